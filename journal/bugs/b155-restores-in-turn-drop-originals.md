@@ -10,6 +10,9 @@
 
 **Test.** `the_originals_of_hosts_that_were_restored_in_turn_still_serve` and `what_a_file_lacks_makes_way_for_its_repair_on_a_full_disk_and_does_not_pile_up`.
 
-**Cost.** After a restore, the old ranges of repaired copies stay taken until they are evicted. On full disks the repair comes first, so there the originals' records still go.
+**Cost.** After a restore, the old ranges of repaired copies stay taken until they are evicted.
 
 **Failed.** At first each record was given up only when its own repair found no room. The next repair then took that room, and the first evicted an object.
+
+**On full disks** the repair comes first, so the originals' records still went, and 75 of 100 objects missed with both back. A returning file's copies are now known by their object ids and
+put back on record (B175). The test is `the_originals_of_full_hosts_that_were_restored_in_turn_still_serve`.

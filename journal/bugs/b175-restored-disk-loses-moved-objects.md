@@ -1,9 +1,18 @@
-# B175: restored disk loses moved objects
+# B175: a restored disk lost the objects that had only been moved
 
-Open, and no fix has been tried. **Found by** an independent test of moves within a disk (model-run).
+**Found by** an independent test of moves within a disk (model-run).
 
-**How it shows.** After a node's disk is restored, objects that were only moved within it since the backup miss.
+**How it showed.** A node returned with a backup from before a large put. 319 objects that the backup held whole missed.
 
-**Cause,** by reading. The record names the new copy, which the restored disk's report lacks. B16's fix brought this.
+**Cause.** A report names copies by generation, and a move gives a new one. So the record seemed to be lacking, and the old copy was released. B16's fix brought this.
 
-**Script.** `tests/known_bugs/moves/restored_disk_loses_moved_objects.py`
+**Fix.** If a report both lacks records and has copies with none, the primary asks the node what those copies are. Each that is of its key's present object is put back on record
+(`Reinstate`), and the disk reports again. A lacking copy that has its range gives that up (`YieldRoom`). If it is its object's last record it stays, with no room, so the large put returns with the original.
+A generation can now leave a disk and come back, so an increment's removals bear only on what came before it.
+
+**Tests.** `a_restored_disk_keeps_what_was_only_moved_since_and_the_original_what_took_its_place`, `only_a_keys_present_object_is_reinstated_and_only_into_vacant_room_before_the_report`,
+`generations_that_leave_and_return_are_kept_by_snapshots_and_increments`.
+
+**Cost.** Two log commands and two messages. A swapped file opens later, and the primary goes over its lacking records on its own thread. Nothing is reinstated from an index that can't all be read.
+
+**Considered.** Dropping the lacking record, which would lose the large put for good if the restore was a mistake. Having the node move each body to its record's range, which needs a buffer, since moves can form a ring.

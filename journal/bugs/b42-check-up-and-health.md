@@ -12,5 +12,11 @@
 
 **Test.** `an_audit_finds_a_zeroed_block_of_the_index_and_not_a_write_under_way`, `a_growth_that_fails_binds_no_later_start`, `a_full_node_answers_probes_of_its_health`.
 
-**Left.** A disk of an earlier format shows zeroed slots only once a node has served it. Those formats left such slots at any ordinary stop, so the file holds nothing that tells the two apart.
+**Left.** A disk of an earlier format shows zeroed slots only once a node has served it. No check can do better, since a sound file and a damaged one can be equal byte for byte:
+
+1. Two puts take slots 0 and 1. Both bodies are written, and the second is saved. The first's client goes away before its write is finished, so slot 0 is never written. The node stops.
+2. The same, but both are saved. Then slot 0 is zeroed.
+
+Bodies have no header that says whether they were saved, and those formats' superblocks count neither entries nor written slots. A check that failed the second file would fail the first.
+Only the masters know the difference, and the next report hides the record.
 Script: `old_format_hides_zeroed_slots.py`.

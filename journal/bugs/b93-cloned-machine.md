@@ -12,6 +12,11 @@
 
 **Cost.** A restore at a new address waits up to a lease.
 
-**Left.** After a longer pause the clone still takes over, and the later objects miss until an operator stops it and starts the original. Script: `cloned_machine_displaces_original.py`.
+**After a longer pause** the clone took over, the original stopped, and the later objects missed until an operator swapped the two. The original now lingers, serving only nodes' reads,
+while the clone copies from it what it lacks. One that is started again does the same. So what either of them saved hits. The test is
+`an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks`.
+
+Those objects miss while the original is away, as after any restore. One that has given its room to a reinstated copy (B175), or fits in no holes, is not fetched, and returns only if the original is started in the clone's stead.
 
 **Considered.** Refusing every older copy at a new address. A pod or a lender, which has a new one at each start, could then never be restored. Nothing tells those from a clone.
+Giving the disk back to the original, which would lose what the clone had saved instead.

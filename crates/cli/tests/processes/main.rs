@@ -30,5 +30,6 @@ mod replay;
 mod replicas;
 mod stalled_disk;
 mod support;
+mod swapped_files;
 mod two_clusters;
 mod up;

@@ -90,7 +90,9 @@ impl Catalog {
         absence: Option<Absence>,
         changes: &mut Vec<Change>,
     ) {
-        if self.find_copy(home, named).is_some_and(|slot| self.absence(slot) != absence) {
+        let Some(slot) = self.find_copy(home, named) else { return };
+        let absence = if self.record(slot).has_no_room() { Some(Absence::Lacking) } else { absence };
+        if self.absence(slot) != absence {
             self.absences.set(self.namespace(home).mounted.id, named.copy.generation, absence);
             changes.push(Change::AbsenceSet(named.name));
         }

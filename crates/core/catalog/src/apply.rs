@@ -9,7 +9,7 @@ use kvkeep_protocol::{
 use crate::{
     Absence, Allocation, Catalog, Cause, ClockLeads, Command, CopyName, Doubts, MAX_TENANTS, Mounted, Name, Namespace,
     NamespaceNumber, Panel, PolicyHint, Record, Save, Slot, Taken, Tenant, TenantNumber, Usage, command::well_formed,
-    history::RECOVERY,
+    history::RECOVERY, reinstate::lie_apart_within,
 };
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
@@ -186,6 +186,16 @@ impl Catalog {
             Command::SetAbsence { namespace, mount, absence, ref copies } => {
                 if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
                     copies.iter().for_each(|&named| self.set_absence(number, named, absence, changes));
+                }
+            }
+            Command::YieldRoom { namespace, mount, copy } => {
+                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)).filter(|(_, it)| !it.reported) {
+                    self.yield_room(number, copy, changes);
+                }
+            }
+            Command::Reinstate { namespace, mount, ref copy } => {
+                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)).filter(|(_, it)| !it.reported) {
+                    self.reinstate(number, copy, changes);
                 }
             }
             Command::NameTenant(ref name) => self.name_tenant(name.clone()),
@@ -390,12 +400,9 @@ impl Catalog {
             probe::reached("catalog: refused a stale grant");
             return None;
         }
-        let vacant = |(at, &extent): (usize, &Extent)| {
-            extent.fits(mounted.disk.geometry.data)
-                && !occupied.overlaps(extent)
-                && !place.extents[..at].iter().any(|earlier| earlier.overlaps(extent))
-        };
-        let sound = well_formed(identity.size, &place.extents) && place.extents.iter().enumerate().all(vacant);
+        let sound = well_formed(identity.size, &place.extents)
+            && lie_apart_within(&place.extents, mounted.disk.geometry.data)
+            && !place.extents.iter().any(|&extent| occupied.overlaps(extent));
         (sound && mounted.owner.is_none_or(|owner| owner == tenant)).then_some(number)
     }
 
@@ -418,7 +425,8 @@ impl Catalog {
         self.doubts.saved(name);
         for place in &save.places {
             let home = self.namespace_number(place.namespace).expect("it was admitted");
-            let slot = self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), place);
+            let slot =
+                self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), &place.extents);
             changes.push(Change::Inserted { slot, hint: Some(save.hint) });
         }
         Some(())
@@ -448,7 +456,7 @@ impl Catalog {
             return None;
         }
         record.generation = place.generation;
-        let slot = self.occupy(home, record, place);
+        let slot = self.occupy(home, record, &place.extents);
         changes.push(Change::Inserted { slot, hint: None });
         if let Some(earlier) = earlier {
             self.remove(earlier, Cause::Surplus, Some(slot), changes);
@@ -457,10 +465,10 @@ impl Catalog {
         Some(())
     }
 
-    fn occupy(&mut self, home: NamespaceNumber, record: Record, place: &Allocation) -> Slot {
+    pub(crate) fn occupy(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
         let occupied = &mut self.namespace_mut(home).occupied;
-        place.extents.iter().for_each(|&extent| occupied.add(extent));
-        let slot = self.store(home, record, &place.extents);
+        extents.iter().for_each(|&extent| occupied.add(extent));
+        let slot = self.store(home, record, extents);
         self.index.insert(self.hash(record.tenant, record.key), slot);
         slot
     }
@@ -507,7 +515,7 @@ impl Catalog {
         }
     }
 
-    fn remove(&mut self, slot: Slot, cause: Cause, heir: Option<Slot>, changes: &mut Vec<Change>) {
+    pub(crate) fn remove(&mut self, slot: Slot, cause: Cause, heir: Option<Slot>, changes: &mut Vec<Change>) {
         let (record, home) = (*self.record(slot), self.namespace_of(slot));
         let is_early = self.is_early(slot);
         let extents: Few<_> = self.extents(slot).collect();

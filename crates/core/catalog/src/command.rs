@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, Few, Identity, InstanceId, KeyDigest, MountGeneration, NamespaceId, ObjectId,
     TenantId, few, is_footprint,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
-    mount::{CopyId, Disk},
+    mount::{CopyId, Disk, HeldCopy},
 };
 
 use crate::{Absence, CallOutcome, Panel};
@@ -198,6 +198,18 @@ pub enum Command {
         tenant: TenantId,
         below: ExtentGeneration,
     },
+    /// A copy that this mount lacks gives up its range. Void once the mount has reported.
+    YieldRoom {
+        namespace: NamespaceId,
+        mount: MountGeneration,
+        copy: CopyName,
+    },
+    /// Puts this mount's copy of a key's present object on record, in place of any that it lacks. Void once it has reported.
+    Reinstate {
+        namespace: NamespaceId,
+        mount: MountGeneration,
+        copy: HeldCopy,
+    },
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.
@@ -297,7 +309,7 @@ impl Command {
     pub fn names(&self, mut visit: impl FnMut(Name)) {
         match self {
             Self::Save(save) => visit(Name { tenant: save.tenant, key: save.identity.key }),
-            Self::Remove { name, .. } => visit(*name),
+            Self::Remove { name, .. } | Self::YieldRoom { copy: CopyName { name, .. }, .. } => visit(*name),
             Self::Drop { copies, .. } | Self::SetAbsence { copies, .. } => {
                 copies.iter().for_each(|named| visit(named.name))
             }

@@ -251,7 +251,7 @@ impl Catalog {
     }
 
     /// The roll calls for the record's tenant that began after it was granted.
-    fn calls_since(&self, slot: Slot) -> impl Iterator<Item = &Call> {
+    pub(crate) fn calls_since(&self, slot: Slot) -> impl Iterator<Item = &Call> {
         let record = self.record(slot);
         let (tenant, granted) = (self.tenant(record.tenant).id, record.generation);
         self.doubts.calls.iter().filter(move |call| call.is_about(granted) && call.owner.is_none_or(|it| it == tenant))

@@ -59,8 +59,11 @@ impl Doubts {
 
 impl Catalog {
     pub(crate) fn is_early(&self, slot: Slot) -> bool {
-        let lender = self.namespace(self.namespace_of(slot)).mounted.owner;
-        lender.and_then(|it| self.doubts.early.bound(it)).is_some_and(|bound| self.record(slot).generation < bound)
+        self.is_early_on(self.namespace(self.namespace_of(slot)).mounted.owner, self.record(slot).generation)
+    }
+
+    pub(crate) fn is_early_on(&self, lender: Option<TenantId>, generation: ExtentGeneration) -> bool {
+        lender.and_then(|it| self.doubts.early.bound(it)).is_some_and(|bound| generation < bound)
     }
 
     /// Whether the key has an early value, or has had one.

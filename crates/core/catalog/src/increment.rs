@@ -8,7 +8,8 @@
 //! that left it, since version 4 those of the records that were pinned, since version 5 those that became
 //! [bereft](Record::is_bereft), since version 6 those that ceased to be, and [sections](crate::section) of the records that came, ended by a count of zero.
 //!
-//! Invariant: a disk never has two records of one generation, so a generation says which record has left.
+//! Invariant: a disk never has two records of one generation, so a generation says which record has left. It may come back
+//! if it is reinstated, so an increment's removals bear only on the records from before it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +18,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Extent, ExtentGeneration, Few, NamespaceId};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use crate::{
     Catalog, Change, Image, Mounted, NamespaceNumber, Paged, Record, Slot,
@@ -31,7 +32,8 @@ pub struct Recorder {
     /// By namespace number. A disk's last record may leave with the disk itself, and its id would then be gone.
     ids: Vec<NamespaceId>,
     added: Paged<Added>,
-    removed: Paged<(NamespaceId, ExtentGeneration)>,
+    /// Each with how many had been added before it left.
+    removed: Paged<(NamespaceId, ExtentGeneration, usize)>,
     pinned: BTreeMap<NamespaceId, BTreeSet<ExtentGeneration>>,
     /// Whether each is bereft now, of those for which that may have changed.
     bereft: BTreeMap<NamespaceId, BTreeMap<ExtentGeneration, bool>>,
@@ -76,7 +78,15 @@ impl Recorder {
                 extents: catalog.extents(slot).collect(),
             }),
             Change::Removed(ref removal) => {
-                self.removed.push((id(removal.namespace), removal.record.generation));
+                // A record that takes the place of its own generation is added just before that leaves.
+                let mut others = catalog.copies_in(removal.record.tenant, removal.record.key);
+                let is_replaced = removal.heir.is_some()
+                    && others.any(|other| {
+                        catalog.namespace_of(other) == removal.namespace
+                            && catalog.record(other).generation == removal.record.generation
+                    });
+                let added_before = self.added.len() - usize::from(is_replaced);
+                self.removed.push((id(removal.namespace), removal.record.generation, added_before));
                 if removal.may_flag_others() {
                     for slot in catalog.copies_in(removal.record.tenant, removal.record.key) {
                         self.bereft
@@ -105,16 +115,16 @@ impl Recorder {
 impl Increment {
     /// `rank` is what the eviction policy knows of a record, and `ticks` is how far its clock moved during the changes.
     pub fn write(self, out: &mut impl Write, ticks: u32, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
-        let mut disks = BTreeMap::<NamespaceId, (FxHashSet<ExtentGeneration>, Vec<&Added>)>::new();
+        let mut disks = BTreeMap::<NamespaceId, (FxHashMap<ExtentGeneration, usize>, Vec<&Added>)>::new();
         disks.extend(
             self.changes.pinned.keys().chain(self.changes.bereft.keys()).map(|&home| (home, Default::default())),
         );
-        for &(home, generation) in self.changes.removed.iter() {
-            disks.entry(home).or_default().0.insert(generation);
+        for &(home, generation, added_before) in self.changes.removed.iter() {
+            disks.entry(home).or_default().0.insert(generation, added_before);
         }
-        for added in self.changes.added.iter() {
+        for (at, added) in self.changes.added.iter().enumerate() {
             let (removed, staying) = disks.entry(added.home).or_default();
-            if !removed.remove(&added.record.generation) {
+            if removed.get(&added.record.generation).is_none_or(|&added_before| added_before <= at) {
                 staying.push(added);
             }
         }
@@ -127,7 +137,7 @@ impl Increment {
             let flags = || self.changes.bereft.get(&id).into_iter().flatten();
             let [bereft, not_bereft] =
                 [true, false].map(|flag| Vec::from_iter(flags().filter(|it| *it.1 == flag).map(|it| it.0)));
-            (id, Vec::from_iter(removed), pinned, bereft, not_bereft).serialize(out)?;
+            (id, Vec::from_iter(removed.into_keys()), pinned, bereft, not_bereft).serialize(out)?;
             for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
                 let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
                 out.write_all(&section::encode(rows.len(), records))?;

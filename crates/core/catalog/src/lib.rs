@@ -22,6 +22,7 @@ mod pages;
 mod panel;
 mod prefetch;
 mod record;
+mod reinstate;
 mod rows;
 mod section;
 mod taken;

@@ -87,22 +87,26 @@ struct Sections<R> {
 /// What decoding any section needs.
 struct Decoder {
     tenants: usize,
-    /// By namespace number, the generations of the records that the increments removed.
-    removed: Vec<FxHashSet<ExtentGeneration>>,
-    /// The same for those that they pinned.
+    /// By namespace number, the generations of the records that the increments removed, with the last that did.
+    removed: Vec<FxHashMap<ExtentGeneration, Layer>>,
+    /// The generations of those that they pinned.
     pinned: Vec<FxHashSet<ExtentGeneration>>,
     /// Whether each is bereft after the last increment that names it.
     bereft: Vec<FxHashMap<ExtentGeneration, bool>>,
     age_rank: AgeRank,
 }
 
-/// A section, and the policy's ticks since it was written.
-type Aged = (Section, u32);
+/// Zero for the snapshot, and then counting the increments.
+type Layer = u32;
+
+/// A section, where it is from, and the policy's ticks since it was written.
+type Aged = (Section, Layer, u32);
 
 /// What all the increments did. The lists are by namespace number.
 #[derive(Default)]
 struct ByDisk {
-    removed: Vec<Vec<Vec<ExtentGeneration>>>,
+    /// The latest first.
+    removed: Vec<Vec<(Layer, Vec<ExtentGeneration>)>>,
     pinned: Vec<FxHashSet<ExtentGeneration>>,
     /// Whether each is bereft after the last increment that names it.
     bereft: Vec<FxHashMap<ExtentGeneration, bool>>,
@@ -205,7 +209,10 @@ impl Catalog {
         }
 
         let ByDisk { removed, pinned, bereft, added, ticks } = catalog.sort_by_disk(changes);
-        let removed = map_all(run_all, removed, |lists| lists.into_iter().flatten().collect());
+        let removed = map_all(run_all, removed, |lists| {
+            let each = |(layer, list): (_, Vec<_>)| list.into_iter().map(move |generation| (generation, layer));
+            lists.into_iter().rev().flat_map(each).collect()
+        });
         let decoder = Decoder { tenants: catalog.tenants.len(), removed, pinned, bereft, age_rank };
         let mut ranks = catalog.read_records(sections, &decoder, ticks, run_all)?;
         let added = (0..).map(NamespaceNumber).zip(added);
@@ -240,17 +247,18 @@ impl Catalog {
         sorted.pinned.resize_with(self.namespaces.len(), FxHashSet::default);
         sorted.bereft.resize_with(self.namespaces.len(), FxHashMap::default);
         sorted.added.resize_with(self.namespaces.len(), Vec::new);
-        for (ticks, disks) in changes.into_iter().rev() {
+        for (at, (ticks, disks)) in changes.into_iter().enumerate().rev() {
+            let layer = at as Layer + 1;
             for DiskChanges { id, removed, pinned, bereft, not_bereft, added } in disks {
                 let Some(number) = self.namespace_number(id) else { continue };
-                sorted.removed[number.0 as usize].push(removed);
+                sorted.removed[number.0 as usize].push((layer, removed));
                 sorted.pinned[number.0 as usize].extend(pinned);
                 for (generations, flag) in [(bereft, true), (not_bereft, false)] {
                     generations
                         .into_iter()
                         .for_each(|it| _ = sorted.bereft[number.0 as usize].entry(it).or_insert(flag));
                 }
-                sorted.added[number.0 as usize].extend(added.into_iter().map(|section| (section, sorted.ticks)));
+                sorted.added[number.0 as usize].extend(added.into_iter().map(|section| (section, layer, sorted.ticks)));
             }
             sorted.ticks = sorted.ticks.saturating_add(ticks);
         }
@@ -267,7 +275,7 @@ impl Catalog {
         let mut ranks = Ranks::default();
         let mut undecoded = sections.read_some(self)?;
         while !undecoded.is_empty() {
-            let decode = |(home, section)| decoder.decode(home, vec![(section, ticks_since)]);
+            let decode = |(home, section)| decoder.decode(home, vec![(section, 0, ticks_since)]);
             let (next, decoded) = join(run_all, || sections.read_some(self), || map_all(run_all, undecoded, decode));
             for section in decoded {
                 self.add_section(section?, &mut ranks);
@@ -354,14 +362,14 @@ impl Decoder {
         let mut filler = PageFiller::default();
         let mut ranks = Vec::new();
         let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
-        for (section, ticks) in sections {
+        for (section, layer, ticks) in sections {
             section.for_each_row(|row| {
                 if !self.is_possible(&row) {
                     return Err(invalid("an impossible record"));
                 }
                 let Row { tenant, identity, generation, mut terms, rank, extents } = row;
                 terms.pinned |= pinned.is_some_and(|pinned| pinned.contains(&generation));
-                if !removed.is_some_and(|removed| removed.contains(&generation)) {
+                if removed.and_then(|removed| removed.get(&generation)).is_none_or(|&removed_in| removed_in <= layer) {
                     let record = Record::new(TenantNumber(tenant), identity, generation, terms);
                     let is_bereft =
                         bereft.and_then(|it| it.get(&generation)).copied().unwrap_or(terms.copies & BEREFT != 0);
@@ -380,7 +388,7 @@ impl Decoder {
     fn is_possible(&self, row: &Row) -> bool {
         let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
         usize::from(row.tenant) < self.tenants
-            && well_formed(row.identity.size, &row.extents)
+            && (well_formed(row.identity.size, &row.extents) || row.extents.is_empty())
             && row.extents.iter().all(addressable)
     }
 }

@@ -68,6 +68,11 @@ impl Record {
         self.footprint.into()
     }
 
+    /// Whether it has given up its range to a [reinstated](crate::Command::Reinstate) copy.
+    pub fn has_no_room(&self) -> bool {
+        self.extent_count == 0
+    }
+
     pub fn extent_count(&self) -> u64 {
         self.extent_count.into()
     }

@@ -36,6 +36,9 @@ impl Unapplied {
             Command::Mount { namespace, .. } => self.mounted.push(namespace),
             Command::AddCopy { name, .. } => _ = self.copied.insert(name),
             Command::MoveCopy { name, .. } => _ = self.names.insert(name),
+            Command::Reinstate { ref copy, .. } => {
+                _ = self.names.insert(Name { tenant: copy.tenant, key: copy.identity.key })
+            }
             _ => command.names(|name| _ = self.names.insert(name)),
         }
     }

@@ -516,3 +516,93 @@ fn a_log_that_names_no_witnesses_calls_its_own_disks() {
         assert!(untold.contains(&owner));
     }
 }
+
+#[test]
+fn a_record_past_the_end_of_its_disk_is_named_and_makes_no_free_map() {
+    let Command::Mount { namespace, instance, replaces, mut disk, owner } = mount(2, Some(1)) else { unreachable!() };
+    disk.geometry.data.length = 8 * 4096;
+    let saves = [save(1, &[8]), save(2, &[7, 9]), save(3, &[20])].map(Command::Save);
+    let catalog = after(saves.into_iter().chain([Command::Mount { namespace, instance, replaces, disk, owner }]));
+    let corrupt = catalog.taken(catalog.namespace_number(namespace).unwrap()).free_map().unwrap_err();
+    assert_eq!(Vec::from_iter(corrupt.iter().map(|copy| copy.name)), [name(2), name(3)]);
+}
+
+fn held(save: &Save) -> mount::HeldCopy {
+    let Allocation { generation, ref extents, .. } = save.places[0];
+    mount::HeldCopy { tenant: save.tenant, identity: save.identity, generation, extents: extents.to_vec() }
+}
+
+fn named(save: &Save) -> CopyName {
+    let copy = mount::CopyId { generation: save.places[0].generation, object: save.identity.object };
+    CopyName { name: Name { tenant: save.tenant, key: save.identity.key }, copy }
+}
+
+/// Mounts a file that lacks these copies, and holds those.
+fn swap_file(generation: u64, lacking: &[&Save], holds: &[&Save]) -> Vec<Command> {
+    let (namespace, at) = (1.into(), MountGeneration(generation));
+    let copies = lacking.iter().map(|save| named(save)).collect();
+    let hide = Command::SetAbsence { namespace, mount: at, absence: Some(Absence::Lacking), copies };
+    let yields = lacking.iter().map(|save| Command::YieldRoom { namespace, mount: at, copy: named(save) });
+    let puts_back = holds.iter().map(|save| Command::Reinstate { namespace, mount: at, copy: held(save) });
+    [mount(generation.into(), Some(generation - 1)), hide].into_iter().chain(yields).chain(puts_back).collect()
+}
+
+/// The same object at an earlier place, under an earlier generation.
+fn earlier(key: u128, blocks: &[u64]) -> Save {
+    let mut earlier = save(key, blocks);
+    earlier.places[0].generation = ExtentGeneration::new(Epoch(1), key as u64 - 10);
+    earlier
+}
+
+#[test]
+fn only_a_keys_present_object_is_reinstated_and_only_into_vacant_room_before_the_report() {
+    let (moved, old, other) = (save(11, &[5]), earlier(11, &[6]), save(12, &[7]));
+    let outcome = |before: Vec<Command>, old: &Save| {
+        let mut swapping = swap_file(2, &[&moved], &[old]);
+        swapping.splice(2..3, before);
+        let catalog = after([&moved, &other].map(|it| Command::Save(it.clone())).into_iter().chain(swapping));
+        Vec::from_iter(dump(&catalog).into_iter().map(|(block, _)| block))
+    };
+    assert_eq!(outcome(Vec::new(), &old), [6, 7]);
+    assert_eq!(outcome(vec![Command::Remove { name: name(11), object: 1011.into() }], &old), [7]);
+    let purge = Command::Purge { tenant: old.tenant, below: ExtentGeneration::new(Epoch(1), 5) };
+    for refusal in [reported(2), mount(3, Some(2)), purge] {
+        assert_eq!(outcome(vec![refusal], &old), [5, 7]);
+    }
+    let another_object = Save { identity: Identity { object: 5.into(), ..old.identity }, ..old.clone() };
+    for unfit in [another_object, earlier(11, &[7]), earlier(11, &[0]), earlier(12, &[9])] {
+        assert_eq!(outcome(Vec::new(), &unfit), [5, 7]);
+    }
+}
+
+#[test]
+fn generations_that_leave_and_return_are_kept_by_snapshots_and_increments() {
+    let (moved, old, large) = (save(11, &[5]), earlier(11, &[6]), save(12, &[6, 7]));
+    let swaps = (2..6).flat_map(|mount| match mount % 2 {
+        0 => swap_file(mount, &[&moved, &large], &[&old]),
+        _ => swap_file(mount, &[&old, &large], &[&moved, &large]),
+    });
+    let swaps = Vec::from_iter(swaps);
+    let contents = |catalog: &Catalog| (dump(catalog), catalog.records(), catalog.tenants().to_vec());
+    for commands_per_increment in 1..=swaps.len() {
+        let mut catalog = after([&moved, &large].map(|it| Command::Save(it.clone())));
+        let (base, at_first, mut increments) = (snapshot(&catalog), contents(&catalog), Vec::new());
+        for commands in swaps.chunks(commands_per_increment) {
+            let mut recorder = Recorder::new(&catalog);
+            for command in commands {
+                let mut changed = Vec::new();
+                catalog.apply(99, command, &mut changed);
+                changed.iter().for_each(|change| recorder.observe(&catalog, change));
+            }
+            let mut bytes = Vec::new();
+            recorder.finish(&catalog).write(&mut bytes, 0, |_| 0).unwrap();
+            increments.push(bytes);
+            let stored = increments.iter().map(|bytes| StoredIncrement::read(&mut &bytes[..]).unwrap()).collect();
+            let merged = Catalog::read_with(&mut &base[..], stored, 2, |rank, _| rank, run_in_turn).unwrap().0;
+            let read = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
+            assert_eq!([contents(&merged), contents(&read)], [(); 2].map(|()| contents(&catalog)));
+            assert_eq!((catalog.records(), catalog.objects()), (2, 2));
+        }
+        assert_eq!(contents(&catalog), at_first);
+    }
+}

@@ -72,16 +72,17 @@ impl Filter {
 }
 
 fn merge(frozen: &Frozen, mut report: Vec<ExtentGeneration>) -> Outcome {
-    let mut records: Vec<_> = frozen.records().map(|(_, record)| record.generation).collect();
+    let mut records: Vec<_> = frozen.records().map(|(_, record)| (record.generation, record.has_no_room())).collect();
     // Copies lie in long runs of rising generations, which this sort merges.
     report.sort();
     report.dedup();
     records.sort();
     let (mut lacked, mut unknown) = (Vec::new(), Vec::new());
     let mut report = report.into_iter().peekable();
-    for record in records {
+    for (record, has_no_room) in records {
         unknown.extend(std::iter::from_fn(|| report.next_if(|&copy| copy < record)));
-        if report.next_if_eq(&record).is_none() && !probe::broken(Guard::ReportReplaces) {
+        // A record with no room does not say where its copy is, so that has to be reinstated.
+        if has_no_room || report.next_if_eq(&record).is_none() && !probe::broken(Guard::ReportReplaces) {
             lacked.push(record);
         }
     }

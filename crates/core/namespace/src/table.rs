@@ -170,6 +170,11 @@ impl Namespaces {
         self.past_grants
     }
 
+    /// Whether a namespace that is not open may have been granted this.
+    pub fn is_past_grant(&self, generation: ExtentGeneration) -> bool {
+        generation <= self.past_grants
+    }
+
     /// Frees the ranges of a grant that will never be committed.
     pub fn cancel(&mut self, hold: Hold) {
         self.end(hold, false);
@@ -197,7 +202,10 @@ impl Namespaces {
             State::Quarantined(Some(occupancy)) => occupancy.freed.extend(&removal.extents),
             State::Quarantined(None) | State::Dormant => {}
         }
-        self.release(removal.namespace, removal.record.generation);
+        // The copy of a record with no room may just have been reinstated. If not, a report has seen to its release.
+        if !removal.record.has_no_room() {
+            self.release(removal.namespace, removal.record.generation);
+        }
     }
 
     /// The mistake that [`Guard::FreeAfterCommit`](kvkeep_protocol::probe::Guard) stands for. Does nothing unless a test has broken it.

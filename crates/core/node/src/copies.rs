@@ -6,7 +6,7 @@ use std::{
     ops::Range,
 };
 
-use kvkeep_protocol::{Extent, ExtentGeneration, Generations, NamespaceId, probe};
+use kvkeep_protocol::{Extent, ExtentGeneration, Generations, NamespaceId, mount::HeldCopy, probe};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -116,6 +116,12 @@ impl Copies {
 
     pub fn get(&self, generation: ExtentGeneration) -> Option<&Held> {
         self.held.get(&generation).map(Box::as_ref)
+    }
+
+    pub fn describe(&self, generation: ExtentGeneration) -> Option<HeldCopy> {
+        let Entry { tenant, identity, extents, .. } =
+            &self.get(generation).filter(|it| it.stage == Stage::Durable)?.entry;
+        Some(HeldCopy { tenant: *tenant, identity: *identity, generation, extents: extents.to_vec() })
     }
 
     pub fn durable_count(&self) -> usize {

@@ -33,6 +33,10 @@ pub(crate) struct Session {
     /// The index has entries that no report has listed, or is full of ones that no record names.
     owes_report: bool,
     is_displaced: bool,
+    /// Whether the primary has said `Linger` since the last `Mount`.
+    may_linger: bool,
+    /// Why it will stop once it is dismissed.
+    lingering: Option<Stopped>,
     next_heartbeat: Time,
     next_afresh: Time,
     wall_clock: Option<(Duration, Time)>,
@@ -52,6 +56,8 @@ impl Session {
             owes_fenced: false,
             owes_report: false,
             is_displaced: false,
+            may_linger: false,
+            lingering: None,
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
             wall_clock: None,
@@ -87,9 +93,16 @@ impl Node {
             // Keeping the beat stops a driver that ticks once a period, a little early, from skipping every other one.
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
-            self.send(NodeMessage::Heartbeat(self.health(now), self.load));
-            self.report_unread();
-            self.say_if_leaderless();
+            if self.is_lingering() {
+                self.send(NodeMessage::Lingering {
+                    address: self.config.address.clone(),
+                    newest: self.superblock.newest,
+                });
+            } else {
+                self.send(NodeMessage::Heartbeat(self.health(now), self.load));
+                self.report_unread();
+                self.say_if_leaderless();
+            }
         }
         self.session.next_heartbeat
     }
@@ -183,6 +196,10 @@ impl Node {
     }
 
     fn mount(&mut self, now: Time) {
+        if self.is_lingering() {
+            return;
+        }
+        self.session.may_linger = false;
         self.send_wall_clock(now);
         self.session.settled = false;
         self.session.next_heartbeat = self.session.next_heartbeat.min(now + HEARTBEAT);
@@ -233,9 +250,16 @@ impl Node {
 
     fn on_order(&mut self, now: Time, connection: ConnectionId, order: NodeOrder) {
         match order {
+            NodeOrder::Linger => self.session.may_linger = true,
+            NodeOrder::Dismiss => self.session.lingering.into_iter().for_each(|why| self.stop(why)),
+            _ if self.is_lingering() => {}
             NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
             NodeOrder::SendReport { mount, from, page } => {
                 self.report(mount, from, (page as usize).clamp(1, REPORT_PAGE))
+            }
+            NodeOrder::Describe(copies) => {
+                let held = copies.0.into_iter().filter_map(|copy| self.copies.describe(copy));
+                self.send(NodeMessage::Described(held.collect()));
             }
             NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {
@@ -342,7 +366,10 @@ impl Node {
                 self.session.replaces = Some(current);
                 self.mount(now);
             }
-            (MountRefusal::Held { current }, Some(fence)) if current > fence.mount => self.stop(Stopped::Superseded),
+            (MountRefusal::Held { current }, Some(fence)) if current > fence.mount => {
+                self.give_way(Stopped::Superseded)
+            }
+            (MountRefusal::InUse, _) => self.give_way(Stopped::Refused(refusal)),
             // A later primary knows nothing of our mount if a recovery gave that up. Then we contend as a new instance does.
             (MountRefusal::Held { current }, Some(_)) if self.primary_epoch() > self.fence_epoch() => {
                 self.session.replaces = Some(current);
@@ -362,12 +389,27 @@ impl Node {
                 MountRefusal::NotAllowed
                 | MountRefusal::Invalid
                 | MountRefusal::TooManyDisks
-                | MountRefusal::InUse
                 | MountRefusal::OlderCopy
                 | MountRefusal::SmallerCopy,
                 _,
             ) => self.stop(Stopped::Refused(refusal)),
         }
+    }
+
+    /// Another file with this disk's id has the mount.
+    fn give_way(&mut self, why: Stopped) {
+        if !self.session.may_linger {
+            return self.stop(why);
+        }
+        tracing::warn!(namespace = %self.namespace(), "a copy of this disk has taken its place, and is given what it lacks");
+        self.close();
+        self.fence = None;
+        self.session.lingering = Some(why);
+    }
+
+    /// Whether it has lost its mount for good, and only lets nodes copy from it.
+    pub fn is_lingering(&self) -> bool {
+        self.session.lingering.is_some() && self.stopped.is_none()
     }
 
     /// Serves nothing until the next `Open`.

@@ -163,7 +163,8 @@ impl Node {
         if read.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
-        if !self.is_open() && !probe::broken(Guard::Quarantine) {
+        let is_handing_over = self.is_lingering() && *principal == Principal::Node;
+        if !self.is_open() && !is_handing_over && !probe::broken(Guard::Quarantine) {
             return Err(Refusal::NotOpen);
         }
         let Some(held) = self.copies.get(generation) else {

@@ -87,6 +87,22 @@ pub enum NodeMessage {
         key: KeyDigest,
         copy: CopyId,
     },
+    /// Answers a [`NodeOrder::Describe`], with those of its copies that are durable.
+    Described(Vec<HeldCopy>),
+    /// In place of a heartbeat after a [`NodeOrder::Linger`], with what a [`Mount`] would say.
+    Lingering {
+        address: Address,
+        newest: ExtentGeneration,
+    },
+}
+
+/// An entry of a disk's index.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct HeldCopy {
+    pub tenant: TenantId,
+    pub identity: Identity,
+    pub generation: ExtentGeneration,
+    pub extents: Vec<Extent>,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -151,6 +167,12 @@ pub enum NodeOrder {
     ClearUnread {
         mount: MountGeneration,
     },
+    /// Say what these reported copies are. They have no record, but may be of objects that have.
+    Describe(Generations),
+    /// Comes before a refusal. The file that holds the mount may lack copies that this one has. So if the refusal is final, write
+    /// nothing more, and serve only nodes' reads until `Dismiss`.
+    Linger,
+    Dismiss,
 }
 
 /// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or

@@ -364,7 +364,10 @@ impl Oracle {
         let disk = self.disks.entry(namespace).or_default();
         gone.extents.iter().for_each(|extent| _ = disk.extents.remove(&extent.offset));
         let copies = self.copies.entry(copy.object).or_default();
-        copies.insert((namespace, copy), false);
+        // A record that gives up its room, or gets it back, takes the place of its own.
+        let is_replaced = gone.heir.is_some()
+            && self.catalog.find_copy(gone.namespace, CopyName { name: value.name, copy }).is_some();
+        copies.insert((namespace, copy), is_replaced);
         let last = copies.values().all(|&kept| !kept);
         let tenure = self.tenures.entry(value.name).or_default().last_mut();
         let live = tenure.filter(|tenure| tenure.object == copy.object && tenure.until.is_none());

@@ -6,6 +6,7 @@
 mod found;
 mod gate;
 mod moves;
+mod rescue;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
@@ -24,12 +25,13 @@ use kvkeep_protocol::{
     probe,
 };
 
-pub(super) use self::gate::Parts;
 use self::{
     found::{Found, cannot_open, disk_of, move_pin},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
     moves::Moves,
+    rescue::Rescues,
 };
+pub(super) use self::{gate::Parts, rescue::Displaced};
 use super::{eviction::Evictions, grants::allocate, loads::DiskLoad};
 use crate::context::Context;
 
@@ -70,6 +72,8 @@ struct Ordered {
     link: ConnectionId,
     room: Admitted,
     last_progress: Time,
+    /// For a move, the copy that the disk lacks, if it is fetched from another file.
+    lacking: Option<CopyName>,
 }
 
 pub(super) struct Copies {
@@ -82,6 +86,7 @@ pub(super) struct Copies {
     /// Those of both that are moves within a disk.
     moved_keys: BTreeSet<Name>,
     moves: Moves,
+    rescues: Rescues,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
     postponed: Vec<Name>,
@@ -109,6 +114,7 @@ impl Copies {
             spares: BTreeMap::new(),
             moved_keys: BTreeSet::new(),
             moves: Moves::default(),
+            rescues: Rescues::default(),
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
             awaits_disks_since: None,
@@ -196,6 +202,7 @@ impl Copies {
             }
             ordered.cancel(parts);
         }
+        self.rescues.review(now);
         self.is_room_short &= !self.is_idle() || !self.postponed.is_empty();
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
         self.hostless.retain(|_, &mut found| now - found <= 2 * RETRY_GAP);
@@ -375,7 +382,7 @@ impl Copies {
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(name, room.charge);
-        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
+        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now, lacking: None });
         true
     }
 
@@ -403,12 +410,16 @@ impl Copies {
         }
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
-        cx.out.propose(&match self.moved_keys.contains(&name) {
+        cx.out.propose(&match self.moved_keys.contains(&name) && ordered.lacking.is_none() {
             true => Command::MoveCopy { name, object: copy.object, place },
             false => Command::AddCopy { name, object: copy.object, place },
         });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
-        if let Some(slot) = draining_copy(cx.catalog, name) {
+        if let Some(slot) = ordered
+            .lacking
+            .and_then(|copy| cx.catalog.find_copy(home, copy))
+            .or_else(|| draining_copy(cx.catalog, name))
+        {
             probe::reached("master: dropped a surplus copy");
             propose_drop(cx, slot, Cause::Surplus);
         }

@@ -24,7 +24,7 @@ use crate::{context::Context, secrets::derive};
 
 const MAX_LENT: usize = MAX_NAMESPACES / 4 * 3;
 const MAX_LENT_BY_ONE: usize = MAX_NAMESPACES / 2;
-const MAX_LABEL_BYTES: usize = 300;
+pub(super) const MAX_LABEL_BYTES: usize = 300;
 /// Of a path, or of one of a node's problems.
 const MAX_TEXT_BYTES: usize = 8192;
 /// A mark further ahead than this is not believed, so that one disk can't use up the epochs. It leaves room for a
@@ -185,6 +185,12 @@ impl Mounts {
 
     fn refuse(&mut self, cx: &mut Context, request: &MountRequest, refusal: MountRefusal) {
         self.undecided.remove(&(request.connection, request.namespace));
+        let may_lack = |holder: &Mounted| !holder.reported || cx.catalog.count_absent(holder.id, Absence::Lacking) > 0;
+        if matches!(refusal, MountRefusal::Held { .. } | MountRefusal::InUse)
+            && cx.catalog.kept_disk(request.namespace).is_some_and(may_lack)
+        {
+            cx.out.order(request.connection, request.namespace, NodeOrder::Linger);
+        }
         cx.out.order(request.connection, request.namespace, NodeOrder::Refused(refusal));
     }
 

@@ -1,8 +1,11 @@
 //! The road out of quarantine, once a node has answered its fence: report, merge, release, hide, rebuild, open. A promotion
-//! and a remount both take it, and a promotion skips only a report that the log already holds.
+//! and a remount both take it, and a promotion skips only a report that the log already holds. A file that has been swapped for
+//! another reports twice, and in between its copies of present objects are put back on record.
 //!
 //! Invariant: a report is logged only after its node has dropped every reported copy that has no record. Such an index
 //! entry may have outlived a crash, and cover the bytes of a later write. The eraser would pass over those.
+
+mod reinstating;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,15 +15,16 @@ use std::{
 use kvkeep_catalog::{Absence, Cause, Command, CopyName, Mounted, NamespaceNumber};
 use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, Generations, Time,
+    ConnectionId, ExtentGeneration, Generations, NamespaceId, Time,
     admin::{NamespaceState, Problem},
     data::GrantKey,
     limits::LEASE,
-    mount::{MountRefusal, NodeOrder},
+    mount::{HeldCopy, MountRefusal, NodeOrder},
     probe,
 };
 use rand::Rng;
 
+use self::reinstating::Describing;
 use super::sweeps::Sweeps;
 use crate::{
     context::Context,
@@ -38,6 +42,9 @@ enum Stage {
     /// With the offset of the page that was asked for, and the copies so far.
     Receiving(ConnectionId, u64, Vec<ExtentGeneration>),
     Merging(JobId),
+    Describing(Describing),
+    /// Until this barrier has passed.
+    Reinstating(u64),
     Releasing(Releasing),
     /// Until the records that it hides or drops, and then `Reported`, are in the log.
     Dropping,
@@ -58,6 +65,8 @@ pub(super) struct Openings {
     stages: BTreeMap<NamespaceNumber, Stage>,
     /// Those whose nodes could not read all of the index for their reports.
     partly_read: BTreeSet<NamespaceNumber>,
+    /// Those whose copies with no record have been looked at.
+    described: BTreeSet<NamespaceNumber>,
     /// A queued report may have become admissible.
     changed: bool,
 }
@@ -66,7 +75,7 @@ impl Openings {
     pub fn fenced(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
         if namespaces[number].serving().is_some() {
             order_open(cx, namespaces, number);
-        } else if let Some(Stage::Merging(_) | Stage::Dropping) = self.stages.get(&number) {
+        } else if let Some(Stage::Merging(_) | Stage::Reinstating(_) | Stage::Dropping) = self.stages.get(&number) {
             // The fence was sent again because the node has reconnected, and its report is already here.
         } else if cx.catalog.namespace(number).mounted.reported {
             rebuild(cx, namespaces, number, key);
@@ -84,6 +93,7 @@ impl Openings {
     pub fn abandon(&mut self, number: NamespaceNumber) {
         self.changed |= self.stages.remove(&number).is_some();
         self.partly_read.remove(&number);
+        self.described.remove(&number);
     }
 
     pub fn index_unreadable(
@@ -180,7 +190,57 @@ impl Openings {
             tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "hiding the copies that the disk does not list");
             probe::reached("master: a report lacked records");
         }
-        self.release_page(cx, namespaces, sweeps, number, unknown, missing);
+        // What an unread part of the index may name must keep its range.
+        if missing.is_empty() || self.partly_read.contains(&number) || self.described.contains(&number) {
+            self.release_page(cx, namespaces, sweeps, number, unknown, missing);
+        } else {
+            self.describe_page(cx, namespaces, sweeps, number, Describing::new(missing, unknown));
+        }
+    }
+
+    /// Asks the node about a page of its copies with no record, or goes on if none are left.
+    fn describe_page(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        mut describing: Describing,
+    ) {
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        if let Some(page) = describing.next_page() {
+            let Some(link) = namespaces[number].link else { return self.abandon(number) };
+            describing.ping = order_then_ping(cx, link, id, NodeOrder::Describe(page));
+            return self.set(number, Stage::Describing(describing));
+        }
+        let commands = describing.commands(cx.catalog, number);
+        if commands.is_empty() {
+            return self.release_page(cx, namespaces, sweeps, number, describing.unknown, describing.missing);
+        }
+        probe::reached("master: reinstated a returning file's copies");
+        let hide = |copies| Command::SetAbsence { namespace: id, mount, absence: Some(Absence::Lacking), copies };
+        let token = cx.out.rng.random();
+        sweeps.log_batches(&describing.missing, hide);
+        sweeps.log_reinstating(commands);
+        sweeps.log(Command::Barrier(token));
+        self.described.insert(number);
+        self.set(number, Stage::Reinstating(token));
+    }
+
+    pub fn described(&mut self, cx: &Context, namespaces: &Namespaces, number: NamespaceNumber, copies: Vec<HeldCopy>) {
+        if let Some(Stage::Describing(describing)) = self.stages.get_mut(&number) {
+            describing.described(cx.catalog, namespaces, number, copies);
+        }
+    }
+
+    pub fn passed(&mut self, token: u64) {
+        if self.described.is_empty() {
+            return;
+        }
+        let is_over = |(_, stage): &(_, &Stage)| matches!(stage, Stage::Reinstating(ours) if *ours == token);
+        if let Some((&number, _)) = self.stages.iter().find(is_over) {
+            self.set(number, Stage::Queued);
+        }
     }
 
     /// Sends the node a page of releases and a ping, or goes on if none are left.
@@ -202,10 +262,7 @@ impl Openings {
         // A node that has hung up reports again when it is back.
         let Some(link) = namespaces[number].link else { return self.abandon(number) };
         let page = unreleased.split_off(unreleased.len().saturating_sub(cx.config.release_page()));
-        // Zero is the table's own ping.
-        let ping = cx.out.rng.random_range(1..u64::MAX);
-        cx.out.order(link, id, NodeOrder::Release(Generations(page)));
-        cx.out.order(link, id, NodeOrder::Ping(ping));
+        let ping = order_then_ping(cx, link, id, NodeOrder::Release(Generations(page)));
         self.set(number, Stage::Releasing(Releasing { ping, unreleased, missing }));
     }
 
@@ -217,11 +274,12 @@ impl Openings {
         number: NamespaceNumber,
         ping: u64,
     ) {
-        if let Some(Stage::Releasing(releasing)) = self.stages.get_mut(&number)
-            && releasing.ping == ping
-        {
-            let (unreleased, missing) = (mem::take(&mut releasing.unreleased), mem::take(&mut releasing.missing));
-            self.release_page(cx, namespaces, sweeps, number, unreleased, missing);
+        match self.stages.remove(&number) {
+            Some(Stage::Describing(it)) if it.ping == ping => self.describe_page(cx, namespaces, sweeps, number, it),
+            Some(Stage::Releasing(it)) if it.ping == ping => {
+                self.release_page(cx, namespaces, sweeps, number, it.unreleased, it.missing);
+            }
+            other => self.stages.extend(other.map(|stage| (number, stage))),
         }
     }
 
@@ -236,7 +294,9 @@ impl Openings {
         let &Mounted { id: namespace, mount, .. } = &cx.catalog.namespace(number).mounted;
         self.set(number, Stage::Dropping);
         let reported = Command::Reported { namespace, mount };
-        if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.log_then(copies, command, reported) }
+        self.described.remove(&number);
+        sweeps.log_batches(copies, command);
+        if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.log(reported) }
     }
 
     pub fn reported(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
@@ -280,8 +340,8 @@ impl Openings {
             if namespace.state() == NamespaceState::Quarantined && waited > LEASE {
                 let step = match self.stages.get(&number) {
                     None => "its node to store a fence",
-                    Some(Stage::Queued | Stage::Receiving(..)) => "its node's report",
-                    Some(Stage::Merging(_) | Stage::Dropping) => "its report to be merged",
+                    Some(Stage::Queued | Stage::Receiving(..) | Stage::Describing(_)) => "its node's report",
+                    Some(Stage::Merging(_) | Stage::Reinstating(_) | Stage::Dropping) => "its report to be merged",
                     Some(Stage::Releasing(_)) => "its node to drop the copies that have no record",
                 };
                 let message =
@@ -290,6 +350,15 @@ impl Openings {
             }
         }
     }
+}
+
+/// Gives the ping, whose answer shows that the node has carried out the order.
+fn order_then_ping(cx: &mut Context, link: ConnectionId, id: NamespaceId, order: NodeOrder) -> u64 {
+    // Zero is the table's own ping.
+    let ping = cx.out.rng.random_range(1..u64::MAX);
+    cx.out.order(link, id, order);
+    cx.out.order(link, id, NodeOrder::Ping(ping));
+    ping
 }
 
 fn rebuild(cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {

@@ -68,6 +68,7 @@ impl Sweeps {
     ) {
         self.queue.extend(disks.map(|disk| (disk, Purpose::DropRestored(through))));
         self.closing.push(then);
+        self.backlog.retain(|command| !matches!(command, Command::Reinstate { .. }));
     }
 
     /// Whether all that was asked for, audits aside, has been applied.
@@ -94,15 +95,23 @@ impl Sweeps {
         true
     }
 
-    /// Logs a command for each batch of these copies, and then one more.
-    pub fn log_then(&mut self, copies: &[CopyName], command: impl Fn(Vec<CopyName>) -> Command, then: Command) {
+    /// Logs a command for each batch of these copies.
+    pub fn log_batches(&mut self, copies: &[CopyName], command: impl Fn(Vec<CopyName>) -> Command) {
         self.backlog.extend(copies.chunks(RECORDS_PER_DROP).map(|copies| command(copies.to_vec())));
-        self.backlog.push_back(then);
+    }
+
+    /// Logs a command after those that wait already.
+    pub fn log(&mut self, command: Command) {
+        self.backlog.push_back(command);
+    }
+
+    /// Logs none of them while restored records are being dropped, since the scans for those would miss a reinstated one.
+    pub fn log_reinstating(&mut self, commands: Vec<Command>) {
+        self.backlog.extend(commands.into_iter().filter(|_| self.closing.is_empty()));
     }
 
     fn drop(&mut self, namespace: NamespaceId, cause: Cause, copies: &[CopyName]) {
-        let drop = |copies: &[CopyName]| Command::Drop { namespace, cause, copies: copies.to_vec() };
-        self.backlog.extend(copies.chunks(RECORDS_PER_DROP).map(drop));
+        self.log_batches(copies, |copies| Command::Drop { namespace, cause, copies });
     }
 
     /// Call before giving an object a time to live, so that the next primary counts it from the same clock.

@@ -12,7 +12,7 @@ use std::{
 
 use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Slot};
 use kvkeep_namespace::Serving;
-use kvkeep_protocol::{ConnectionId, Time, mount::NodeOrder, probe};
+use kvkeep_protocol::{Address, ConnectionId, Time, mount::NodeOrder, objects::CopyAt, probe};
 
 use super::{Copies, Ordered, Parts, gate::Admitted};
 use crate::{
@@ -138,7 +138,7 @@ impl Copies {
             let Some(slot) = catalog.find_copy(home, copy) else { continue };
             if !catalog.is_live(slot) || self.is_being_copied(copy.name) {
                 may_change = true;
-            } else if self.order_move(cx, parts, slot) {
+            } else if self.order_move(cx, parts, slot, None) {
                 copies.push(copy);
             }
         }
@@ -151,8 +151,14 @@ impl Copies {
         }
     }
 
-    /// Says whether the disk has room for it outside the windows.
-    fn order_move(&mut self, cx: &mut Context, parts: &mut Parts, slot: Slot) -> bool {
+    /// Says whether the disk has room for it outside the windows. One that it lacks is fetched from `elsewhere`.
+    pub(super) fn order_move(
+        &mut self,
+        cx: &mut Context,
+        parts: &mut Parts,
+        slot: Slot,
+        elsewhere: Option<&Address>,
+    ) -> bool {
         let catalog = cx.catalog;
         let (record, name, home) = (catalog.record(slot), catalog.name_of(slot), catalog.namespace_of(slot));
         let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
@@ -160,11 +166,13 @@ impl Copies {
         let serving = parts.namespaces.serving(home).expect("it is writable");
         let Some((hold, grant)) = serving.allocate(catalog, tenant, &identity, bytes) else { return false };
         probe::reached("master: moved an object within its disk");
-        let sources = vec![serving.locate(record)];
+        let here = serving.locate(record);
+        let sources = vec![CopyAt { address: elsewhere.unwrap_or(&here.address).clone(), ..here }];
+        let lacking = elsewhere.map(|_| CopyName { name, copy: record.copy_id() });
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, home, bytes);
         let room = Admitted { home, charge: Charge::NONE, debt: None, replaces_draining: false };
-        self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now });
+        self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now, lacking });
         self.moved_keys.insert(name);
         true
     }
@@ -177,7 +185,7 @@ impl Moving {
     }
 }
 
-fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Option<ConnectionId> {
+pub(super) fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Option<ConnectionId> {
     let namespace = parts.namespaces.get(home)?;
     namespace.writable(&catalog.get_namespace(home)?.mounted).and(namespace.link)
 }

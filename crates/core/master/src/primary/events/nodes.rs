@@ -1,16 +1,21 @@
 //! A node's messages about one of its disks, and the jobs that they start.
 
 use kvkeep_catalog::{Absence, Cause, Command, CopyName, Mounted, Name, NamespaceNumber};
-use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, limits::MAX_BATCH, mount::NodeMessage, probe};
+use kvkeep_protocol::{
+    ConnectionId, NamespaceId, TenantId,
+    limits::MAX_BATCH,
+    mount::{NodeMessage, NodeOrder},
+    probe,
+};
 
 use crate::{
     context::Context,
     job::{Finished, Outcome},
     primary::{
         Primary,
-        copies::{CopyOutcome, Parts},
+        copies::{CopyOutcome, Displaced, Parts},
         leases,
-        mounts::MountRequest,
+        mounts::{MAX_LABEL_BYTES, MountRequest},
         reads::Read,
         relief,
     },
@@ -41,6 +46,20 @@ impl Primary {
                 self.mounts.requested(&request);
                 self.reads.push(cx, Read::Mount(Box::new(request)));
             }
+            (NodeMessage::Lingering { address, newest }, _) => {
+                let is_its_disk = |&home: &_| catalog.namespace(home).mounted.owner == owner;
+                let home = catalog
+                    .namespace_number(id)
+                    .filter(is_its_disk)
+                    .filter(|_| address.as_str().len() <= MAX_LABEL_BYTES);
+                let may_copy = self.may_copy(catalog);
+                let (copies, mut parts) = self.copying();
+                if !home.is_some_and(|home| {
+                    copies.rescue(cx, &mut parts, &Displaced { home, link, address, newest }, may_copy)
+                }) {
+                    cx.out.order(link, id, NodeOrder::Dismiss);
+                }
+            }
             (NodeMessage::Heartbeat(..), None) => {
                 self.roll_call.heard(owner, id);
                 self.mounts.stray_heartbeat(cx, link, id);
@@ -58,6 +77,7 @@ impl Primary {
             (NodeMessage::Report { mount, from, copies, next }, Some(number)) if Some(mount) == current => {
                 self.openings.page(cx, link, number, (from, copies), next);
             }
+            (NodeMessage::Described(copies), Some(number)) => self.openings.described(cx, namespaces, number, copies),
             (NodeMessage::Lost { mount, tenant, key, copy, is_corrupt }, Some(number)) if Some(mount) == current => {
                 drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy }, is_corrupt);
             }

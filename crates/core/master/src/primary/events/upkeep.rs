@@ -2,6 +2,8 @@
 
 use std::mem;
 
+use kvkeep_catalog::Catalog;
+
 use crate::context::Context;
 use crate::primary::{
     Primary, ROUND,
@@ -12,6 +14,10 @@ impl Primary {
     pub(super) fn copying(&mut self) -> (&mut Copies, Parts<'_>) {
         let Self { copies, namespaces, evictions, placement, .. } = self;
         (copies, Parts { namespaces, evictions, placement })
+    }
+
+    pub(super) fn may_copy(&self, catalog: &Catalog) -> bool {
+        !self.admin.is_purge_in_log() && !catalog.doubts().concern_all()
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -61,7 +67,7 @@ impl Primary {
         self.mounts.review_contenders(cx, &self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);
         self.witnesses.flush(cx, &mut self.namespaces);
-        let may_copy = !self.admin.is_purge_in_log() && !cx.catalog.doubts().concern_all();
+        let may_copy = self.may_copy(cx.catalog);
         let (copies, mut parts) = self.copying();
         copies.advance_moves(cx, &mut parts, may_copy);
         if may_copy {

@@ -6,7 +6,7 @@
 use kvkeep_catalog::{NamespaceNumber, Record};
 use kvkeep_protocol::{
     Time,
-    limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
+    limits::{BLOCK_BYTES, MAX_EXTENTS, MAX_OBJECT_BYTES},
     objects::{NoRoom, Reserved},
     probe,
 };
@@ -158,5 +158,5 @@ fn is_mostly_pinned(cx: &Context, disk: NamespaceNumber) -> bool {
 
 /// That of the largest object, if the disk is empty.
 fn mean_footprint(logged: &kvkeep_catalog::Namespace) -> u64 {
-    logged.usage.bytes.checked_div(logged.usage.records).unwrap_or(MAX_OBJECT_BYTES)
+    logged.usage.bytes.checked_div(logged.usage.records).unwrap_or(MAX_OBJECT_BYTES).max(BLOCK_BYTES)
 }

@@ -1,0 +1,142 @@
+//! A disk's file is swapped for another with its id. Whatever present object either of them holds is served from it.
+
+use std::{fs, time::Instant};
+
+use kvkeep::PutOptions;
+use kvkeep_cluster::{Cluster, PATIENCE};
+
+use crate::support::*;
+
+/// Stops the node, and exchanges its file with the one that is kept aside for it.
+fn swap(rig: &mut Rig, node: usize) -> Result<()> {
+    let [aside, passing] = ["aside", "passing"].map(|name| rig.path(&format!("{name}-{node}")));
+    rig.nodes[node].kill();
+    fs::rename(&rig.nodes[node].data, &passing)?;
+    fs::rename(&aside, &rig.nodes[node].data)?;
+    Ok(fs::rename(&passing, &aside)?)
+}
+
+fn back_up(rig: &Rig, node: usize) -> Result<()> {
+    Ok(rig.nodes[node].save_copy(&rig.path(&format!("aside-{node}")))?)
+}
+
+#[test]
+fn a_restored_disk_keeps_what_was_only_moved_since_and_the_original_what_took_its_place() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 32 << 20, ..spec(1) })?;
+    let count = rig.disk_of(0)?.capacity as usize * 90 / 100 / 8192;
+    let small = Objects::new("small", count, &[8000]);
+    small.put(&rig.client)?;
+    small.numbered((1..count).step_by(2)).remove(&rig.client)?;
+    back_up(&rig, 0)?;
+    let [kept, removed] = [0, 2].map(|first| small.numbered((first..count).step_by(4)));
+    let [large, given_up] = ["large", "given up"].map(|name| Objects::new(name, 1, &[4 * MB]));
+    [&large, &given_up].into_iter().try_for_each(|object| object.put(&rig.client))?;
+    let totals = rig.status()?.totals;
+    assert!(totals.evicted == 0 && totals.copied > 0, "{totals:?}");
+    removed.remove(&rig.client)?;
+
+    for restarts_masters in [false, true] {
+        for is_original in [false, true] {
+            swap(&mut rig, 0)?;
+            if restarts_masters {
+                rig.kill_all();
+            }
+            rig.revive()?;
+            rig.all_hit(&kept)?;
+            rig.all_miss(&removed)?;
+            if is_original {
+                rig.all_hit(&large)?
+            } else {
+                rig.all_miss(&large)?
+            }
+            assert_eq!(rig.client.remove(&given_up.keys()[0])?.status, Status::Miss);
+            rig.all_miss(&given_up)?;
+        }
+    }
+    rig.finish()
+}
+
+#[test]
+fn the_originals_of_full_hosts_that_were_restored_in_turn_still_serve() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 8 << 20, ..spec(2) })?;
+    (0..2).try_for_each(|node| back_up(&rig, node))?;
+    let objects = Objects::new("twice", 100, &[60 * KB]);
+    objects.put(&rig.client.with_options(PutOptions { copies: 2, ..PutOptions::default() }))?;
+    let has_both =
+        |rig: &Rig| Ok(objects.keys().iter().all(|key| rig.locate(key).is_ok_and(|it| it.copies.len() == 2)));
+    for node in 0..2 {
+        swap(&mut rig, node)?;
+        rig.revive()?;
+        eventually("the repairs", || has_both(&rig))?;
+    }
+    for restarts_masters in [false, true] {
+        (0..2).try_for_each(|node| swap(&mut rig, node))?;
+        if restarts_masters {
+            rig.kill_all();
+        }
+        rig.revive()?;
+        rig.all_hit(&objects)?;
+        eventually("both copies", || has_both(&rig))?;
+    }
+    rig.finish()
+}
+
+#[test]
+fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks() -> Result<()> {
+    for is_restarted in [false, true] {
+        let mut cluster = Cluster::plan(spec(1))?;
+        // Both have one path, as on two machines. Its link leads to the file of the one that is about to start.
+        let (own, path) = (cluster.nodes[0].data.clone(), cluster.dir().join("disk"));
+        let lead_to = |file: &std::path::Path| {
+            _ = fs::remove_file(&path);
+            std::os::unix::fs::symlink(file, &path)
+        };
+        *cluster.nodes[0].argv.iter_mut().find(|word| **word == *own).unwrap() = path.clone().into();
+        fs::File::create(&own)?;
+        lead_to(&own)?;
+        let mut rig = Rig::start(cluster)?;
+        let early = rig.put("early", 20, &[40 * KB])?;
+        let clone = rig.plan_node()?;
+        let cloned = rig.nodes[clone].data.clone();
+        for word in &mut rig.nodes[clone].argv {
+            *word = if *word == "node-1" {
+                "node-0".into()
+            } else if *word == *cloned {
+                path.clone().into()
+            } else {
+                word.clone()
+            };
+        }
+        rig.nodes[0].save_copy(&cloned)?;
+        let (late, removed) = (rig.put("late", 300, &[KB, 100 * KB])?, rig.put("removed", 20, &[KB])?);
+        removed.remove(&rig.client)?;
+
+        if is_restarted {
+            rig.nodes[0].kill()
+        } else {
+            rig.nodes[0].freeze()
+        }
+        lead_to(&cloned)?;
+        rig.nodes[clone].start()?;
+        rig.disk_of(clone)?;
+        rig.all_miss(&late)?;
+        let meanwhile = rig.put("meanwhile", 20, &[40 * KB])?;
+        lead_to(&own)?;
+        if is_restarted {
+            rig.nodes[0].start()?
+        } else {
+            rig.nodes[0].wake()
+        }
+        assert_eq!(rig.nodes[0].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
+        [&early, &late, &meanwhile].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+        rig.all_miss(&removed)?;
+        assert_eq!(rig.disk_of(clone)?.objects, 340);
+
+        rig.nodes[clone].kill();
+        rig.nodes[0].start()?;
+        rig.disk_of(0)?;
+        [&early, &late].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+        rig.finish()?;
+    }
+    Ok(())
+}
