@@ -9,5 +9,3 @@
 **Fix.** If a disk has the bytes to spare, the repair takes its turn at joining holes as a put does. If that fails, it still evicts nothing.
 
 **Test.** `the_repair_of_large_objects_joins_holes_and_evicts_nothing`.
-
-**Cost.** Large puts on that disk may wait behind it.

@@ -192,7 +192,7 @@ impl Placement {
         }
 
         let earlier = claim.filter(|claim| claim.bytes == need.bytes);
-        match self.clearings.take_turn(cx, &search, first) {
+        match self.clearings.take_turn(cx, &search, first, false) {
             Some(turn) => return Ok(self.wait_for_clearing(cx, need, turn, earlier)),
             None if awaits_room => return Err(Reserved::Later),
             None => {}
@@ -249,7 +249,7 @@ impl Placement {
     }
 
     /// For a copy that [`Self::place_in_free_room`] could not place, and that may evict nothing. If the free room is in small
-    /// holes, it is [`Reserved::Later`] while a disk joins some.
+    /// holes, it is [`Reserved::Later`] while a disk joins some. Puts go first, since they have deadlines.
     pub fn place_in_joined_holes(
         &mut self,
         cx: &mut Context,
@@ -264,7 +264,9 @@ impl Placement {
         }
         let suits = |&disk: &_| search.has_bytes_to_spare(disk) && self.pools[disk].is_within_budget(cx.now, need);
         let first = claim.map(|claim| claim.home).or_else(|| self.pools.in_turn(need.name.tenant).find(suits));
-        let Some(turn) = first.and_then(|first| self.clearings.take_turn(cx, &search, first)) else { return Ok(None) };
+        let Some(turn) = first.and_then(|first| self.clearings.take_turn(cx, &search, first, true)) else {
+            return Ok(None);
+        };
         self.wait_for_clearing(cx, need, turn, claim);
         Err(Reserved::Later)
     }

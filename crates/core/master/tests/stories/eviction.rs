@@ -448,3 +448,28 @@ fn pins_past_their_tenants_share_of_the_records_decline_no_others_chain() {
     finish(&mut stage, vec![save], 0, &mut rng);
     assert_eq!(leading(&stage, &keys), 100);
 }
+
+#[test]
+fn a_pinned_chain_keeps_its_head_beside_smaller_pins() {
+    // With the number of small pins, and of the chain's blocks that are sure to fit.
+    for (scene, pins, fits) in [("records", 100, 170), ("disks", 200, 120), ("quota", 200, 120)] {
+        let mut stage =
+            if scene == "records" { Stage::new(0, |config| config.max_records = 300) } else { Stage::with_nodes(0) };
+        stage.add_disk(0.into(), if scene == "disks" { 800 * 4096 } else { 1 << 30 }, 1 << 16);
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: (scene == "quota").then_some(800 * 4096) });
+        for key in 0..pins * 4 / 5 {
+            let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &pinned);
+        }
+        let mut rng = SmallRng::seed_from_u64(0);
+        let keys = Vec::from_iter((0..300).map(|_| rng.random()));
+        let mut save = Saving { fits, ..Saving::of(&mut stage, &keys) };
+        for block in &mut save.blocks {
+            block.pin = true;
+            (block.objects[0].identity.size, block.objects[0].footprint) = (4 * SMALL, 4 * 4096);
+        }
+        finish(&mut stage, vec![save], 0, &mut rng);
+        let stored = keys.iter().filter(|&&key| stage.hits(key..key + 1) == 1).count();
+        assert!(stored >= fits && leading(&stage, &keys) == stored, "{scene}: {} of {stored}", leading(&stage, &keys));
+    }
+}

@@ -242,3 +242,21 @@ fn the_repair_of_large_objects_joins_holes_and_evicts_nothing() {
         assert_nothing_lost(&mut stage, 1);
     }
 }
+
+#[test]
+fn a_large_put_does_not_wait_behind_repairs_that_join_holes() {
+    let mut stage = in_small_holes(1);
+    (1..3u128).for_each(|disk| stage.add_disk(disk.into(), 2050 * 4096, 1 << 16));
+    for key in 90_000..90_012 {
+        let twice = Reserve { copies: 2, avoid: vec![0.into()], ..stage.wanted(key, 160 * SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    slow_down(&mut stage, 0);
+    stage.node(2).beating = false;
+    stage.pass_ms(12_000);
+    assert!(stage.node(0).slow_copies.as_ref().is_some_and(|waiting| !waiting.is_empty()));
+    let large = stage.wanted(91_000, 400 * SMALL);
+    let is_saved = |_| (stage.end_slow_copies(0), try_save(&mut stage, &large)).1.is_some();
+    assert!((0..100).any(is_saved));
+    assert!(stage.namespace(0).objects <= PAIRS as u64 + 3, "{}", stage.namespace(0).objects);
+}

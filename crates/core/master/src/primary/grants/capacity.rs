@@ -3,7 +3,6 @@
 //! Pinned room does not count, since no chain can have it. Disks count whether or not they are open, so that a failover declines nothing.
 
 use kvkeep_catalog::{Mounted, NamespaceNumber, TenantNumber};
-use kvkeep_eviction::Pins;
 use kvkeep_protocol::{Few, TenantId, objects::Reserve};
 use kvkeep_space::{longest_chain, room_for_copies};
 use rustc_hash::FxHashMap;
@@ -20,6 +19,8 @@ pub(super) struct Capacity<'a> {
     pub request: &'a Reserve,
     /// Of a block, by which records and index slots are reckoned as bytes.
     pub footprint: u64,
+    /// How many blocks come before those that are asked for.
+    pub depth: u64,
 }
 
 type Disk<'a> = (NamespaceNumber, &'a Mounted);
@@ -35,7 +36,7 @@ impl Capacity<'_> {
         let tenant = self.cx.catalog.tenant_number(self.tenant);
         let quota = tenant.and_then(|number| {
             let quota = self.cx.catalog.tenant(number).quota?;
-            Some(quota - self.pins(Scope::Tenant(number)).bytes.min(quota / PINNED_PART))
+            Some(quota - self.pinned_bytes(Scope::Tenant(number), quota).min(quota / PINNED_PART))
         });
         let in_quota = quota.map_or(u64::MAX, |quota| longest_chain(quota / copies));
         in_quota.min(self.in_records(enough)).min(self.on_disks(enough))
@@ -45,15 +46,18 @@ impl Capacity<'_> {
         let beside = |pinned| {
             longest_chain(self.beside_pins(self.cx.config.max_records, pinned) / u64::from(self.request.copies))
         };
-        let beside_all = beside(self.pins(Scope::Cluster).records);
+        // The blocks of a save that pins are among the pins.
+        let own = if self.request.pin { self.depth * u64::from(self.request.copies) } else { 0 };
+        let pinned = |scope| self.cx.ranking.pinned.within(scope).records;
+        let beside_all = beside(pinned(Scope::Cluster).saturating_sub(own));
         if beside_all >= enough {
             return beside_all;
         }
         // Another tenant keeps no more than its share, pinned or not.
         let shares = Shares::of(self.cx);
         let staying = (0..=u16::MAX).map(TenantNumber).zip(self.cx.catalog.tenants()).map(|(number, tenant)| {
-            let pinned = self.pins(Scope::Tenant(number)).records;
-            if tenant.id == self.tenant { pinned } else { pinned.min(shares.records(tenant)) }
+            let pinned = pinned(Scope::Tenant(number));
+            if tenant.id == self.tenant { pinned.saturating_sub(own) } else { pinned.min(shares.records(tenant)) }
         });
         beside(staying.sum())
     }
@@ -82,7 +86,8 @@ impl Capacity<'_> {
         let lent = disks().filter(|(_, disk)| disk.owner == Some(self.tenant) && is_usable(disk));
 
         let NodesPins { of_all, in_service } = NodesPins::bounds(self.cx.catalog);
-        let pinned: u64 = nodes().map(|(number, _)| self.pins(Scope::Namespace(number)).bytes).sum();
+        let pinned: u64 =
+            nodes().map(|(number, disk)| self.pinned_bytes(Scope::Namespace(number), bytes_of(disk))).sum();
         let staying = (of_all.min(in_service) as f64 / pinned as f64).min(1.0);
         let mut hosts = FxHashMap::<_, u64>::default();
         for disk in nodes().chain(lent) {
@@ -104,12 +109,11 @@ impl Capacity<'_> {
 
     /// Pins past their bound make way. Of those on the nodes, this part is `staying`.
     fn room(&self, (number, disk): Disk, staying: f64) -> u64 {
-        let pins = self.pins(Scope::Namespace(number));
-        let pinned = match disk.owner {
-            Some(_) => pins.bytes.min(bytes_of(disk) / PINNED_PART),
-            None => (pins.bytes as f64 * staying) as u64,
-        };
-        let records = (pins.records as f64 * pinned as f64 / pins.bytes.max(1) as f64) as u64;
+        let (scope, capacity) = (Scope::Namespace(number), bytes_of(disk));
+        let all = self.pinned_bytes(scope, capacity);
+        let pinned = if disk.owner.is_some() { all.min(capacity / PINNED_PART) } else { (all as f64 * staying) as u64 };
+        let records = if self.request.pin { 0 } else { self.cx.ranking.pinned.within(scope).records };
+        let records = (records as f64 * pinned as f64 / all.max(1) as f64) as u64;
         // Pins are counted up to an eighth too small.
         let bytes = bytes_of(disk).saturating_sub(pinned + pinned / 8);
         bytes.min(self.beside_pins(disk.disk.geometry.max_extents, records))
@@ -119,8 +123,8 @@ impl Capacity<'_> {
         records.saturating_sub(pinned).saturating_mul(self.footprint)
     }
 
-    /// A save that pins would count its own blocks twice, and it lifts older pins once all are past their bound.
-    fn pins(&self, scope: Scope) -> Pins {
-        if self.request.pin { Pins::default() } else { self.cx.ranking.pinned.within(scope) }
+    /// A save that pins can't tell its own from the others, and its own may be lifted first. So it counts on their whole bound.
+    fn pinned_bytes(&self, scope: Scope, capacity: u64) -> u64 {
+        if self.request.pin { capacity / PINNED_PART } else { self.cx.ranking.pinned.within(scope).bytes }
     }
 }

@@ -71,7 +71,7 @@ impl Chain {
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
         let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
 
-        let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0) };
+        let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0), depth: depth(head).into() };
         let (most_in_cache, most_on_own_disk) = (capacity.in_cache(at_most), capacity.on_own_disk());
         let size = (at_most > most_in_cache.min(most_on_own_disk)).then(|| {
             // The ancestors that can be found stand for the rest.

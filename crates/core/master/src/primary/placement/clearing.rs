@@ -20,8 +20,8 @@ pub(in crate::primary) struct Clearing {
     pub name: Name,
     pub copy: usize,
     pub bytes: u64,
-    /// Lower for a put that has waited longer.
-    ticket: u64,
+    /// Whether it yields, and then lower for a put that has waited longer.
+    ticket: (bool, u64),
 }
 
 struct Waiter {
@@ -62,8 +62,14 @@ impl Clearings {
         self.by_disk.keys().copied()
     }
 
-    /// For a copy that has found no room. `None` if it should evict.
-    pub(super) fn take_turn(&mut self, cx: &Context, search: &Search, first: NamespaceNumber) -> Option<Turn> {
+    /// For a copy that has found no room. `None` if it should evict. One that `yields` goes after all that do not.
+    pub(super) fn take_turn(
+        &mut self,
+        cx: &Context,
+        search: &Search,
+        first: NamespaceNumber,
+        yields: bool,
+    ) -> Option<Turn> {
         let (name, copy, bytes) = (search.need.name, search.need.beside.len(), search.need.bytes);
         let goes_on = self.on(first).is_some_and(|it| (it.name, it.copy, it.bytes) == (name, copy, bytes));
         let able = if goes_on { vec![first] } else { self.able_disks(cx, search, first) };
@@ -72,7 +78,7 @@ impl Clearings {
         let new = Waiter { ticket: self.last_ticket, until: cx.now, failed: Few::new() };
         let waiter = self.waiters.entry(name).or_insert(new);
         waiter.until = cx.now + CLAIM_LIFETIME;
-        let ticket = waiter.ticket;
+        let ticket = (yields, waiter.ticket);
 
         let is_to_be_had = |&disk: &_| self.on(disk).is_none_or(|other| other.ticket >= ticket);
         let drawbacks = |&disk: &_| (self.on(disk).is_some(), self.is_moving(disk), search.is_disk_full(disk));
