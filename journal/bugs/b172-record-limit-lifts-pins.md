@@ -6,9 +6,9 @@
 
 **Cause.** The victims come from six disks that are drawn at random. A draw of disks with only pins was taken to mean that nothing else was left.
 
-**Fix.** An empty draw leads to a search of every disk. Pins are lifted only if the policy then holds no unpinned copy at all, in the cluster or in
-the tenant that is over its share. A draw itself lifts none.
+**Fix.** An empty draw leads to a search of every disk. A draw itself lifts no pin. A tenant that is over its share has its pins lifted only if the policy
+holds no unpinned copy of it at all.
 
 **Test.** `the_record_limit_lifts_no_pin_beside_unpinned_objects_on_other_disks`. It makes thousands of draws, so it depends on none.
 
-**Cost.** Pins that take nearly the whole limit leave the others only the rest.
+**What failed.** At first the same held for the cluster, where pins could then take every record ([B255](b255-pins-take-every-record.md)).

@@ -26,7 +26,7 @@ use kvkeep_protocol::KeyDigest;
 pub use budget::WriteBudget;
 pub use history::Rank;
 pub use kvkeep_catalog::Slot;
-pub use pins::{PIN_LIFETIME, Pins};
+pub use pins::{PIN_LIFETIME, PinBound, Pins};
 pub use policy::{End, Policy, Victims};
 pub use table::LoadedQueues;
 pub use view::View;

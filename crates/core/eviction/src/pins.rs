@@ -8,6 +8,15 @@ use kvkeep_protocol::{Time, limits::BLOCK_BYTES};
 pub const PIN_LIFETIME: Duration = Duration::from_secs(30 * 60);
 const MARK_EVERY: Duration = Duration::from_secs(60);
 
+/// The most that may stay pinned.
+#[derive(Clone, Copy)]
+pub enum PinBound {
+    /// The largest go first, and then the oldest.
+    Bytes(u64),
+    /// The oldest go first.
+    Records(u64),
+}
+
 /// The pinned copies of a queue.
 #[derive(Clone, Copy, Default)]
 pub struct Pins {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, iter, ops::Range, time::Duration};
 
-use kvkeep_eviction::{Hint, PIN_LIFETIME, Policy, Queue, Rank, Save, Slot, WriteBudget};
+use kvkeep_eviction::{Hint, PIN_LIFETIME, PinBound, Policy, Queue, Rank, Save, Slot, WriteBudget};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 use proptest::{collection::vec, prelude::*};
 
@@ -19,7 +19,7 @@ fn used(block: u32, slot: Slot) -> kvkeep_eviction::Used {
 
 /// As a primary does, with room for 50 pinned blocks.
 fn pop(policy: &mut Policy, now: Time, queues: &[Queue]) -> Option<Slot> {
-    policy.limit_pins(now, queues, 56 * BYTES, |_| true);
+    policy.limit_pins(now, queues, PinBound::Bytes(56 * BYTES), |_| true);
     policy.victims(queues, |_| false).next()
 }
 
@@ -249,7 +249,7 @@ fn a_pin_that_lapses_ends_none_that_is_still_read() {
     for _ in 0..35 {
         now = now + Duration::from_secs(60);
         ends().for_each(|block| policy.touch_chain(now, &[used(block, Slot(block))]));
-        policy.limit_pins(now, &[QUEUE], u64::MAX, |_| true);
+        policy.limit_pins(now, &[QUEUE], PinBound::Bytes(u64::MAX), |_| true);
     }
     assert_eq!(Vec::from_iter((0..1000).filter(|&block| policy.has_pin(Slot(block)))), Vec::from_iter(ends()));
 }
@@ -272,7 +272,7 @@ fn a_few_large_pins_cannot_take_the_space_of_many_small_blocks() {
         let large = block % 100 == 99;
         let (bytes, pinned) = (if large { 100 * BYTES } else { BYTES }, large || block < 10);
         while used + bytes > DISK {
-            policy.limit_pins(now, &[QUEUE], DISK / 4, |_| true);
+            policy.limit_pins(now, &[QUEUE], PinBound::Bytes(DISK / 4), |_| true);
             let victim = policy.victims(&[QUEUE], |_| false).next().unwrap();
             policy.evicted(victim, &key(victim.0));
             used -= stored.remove(&victim.0).unwrap();
@@ -321,7 +321,7 @@ proptest! {
         let pop = |policy: &mut Policy, model: &mut BTreeMap<Slot, (Queue, bool)>, queue| {
             // The search itself pins blocks, for the sake of pinned descendants in the other queue.
             let victim = (0..60).find_map(|_| {
-                policy.limit_pins(now, &[queue], 0, |other| other == queue);
+                policy.limit_pins(now, &[queue], PinBound::Bytes(0), |other| other == queue);
                 policy.victims(&[queue], |_| false).next()
             });
             match victim {

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::{MAX_WALK, Policy};
 use crate::{
-    Pins, Queue, Slot,
+    PinBound, Pins, Queue, Slot,
     history::History,
     table::{Descendant, Entry, List, State},
 };
@@ -205,13 +205,14 @@ impl Policy {
         is_empty(List::Unpinned) && is_empty(List::Expendable)
     }
 
-    /// Unpins blocks whose pin has lapsed, and then the largest and oldest until at most `max_bytes` are pinned. It works
+    /// Unpins blocks whose pin has lapsed, and then others until the queues keep to the `bound`. It works
     /// by samples, and does a bounded share of that at each call. No pin is lifted in a queue that is not `within_bound`.
-    pub fn limit_pins(&mut self, now: Time, queues: &[Queue], max_bytes: u64, within_bound: impl Fn(Queue) -> bool) {
+    pub fn limit_pins(&mut self, now: Time, queues: &[Queue], bound: PinBound, within_bound: impl Fn(Queue) -> bool) {
         self.pin_clock.advance(now, self.tick);
         for _ in 0..MAX_WALK {
             let sample = self.sample(queues, List::Pinned).into_iter();
-            let cost = |entry: Entry| (!self.is_pinned(entry), entry.size().bytes(), self.age(entry.used));
+            let size = |entry: Entry| matches!(bound, PinBound::Bytes(_)).then(|| entry.size().bytes());
+            let cost = |entry: Entry| (!self.is_pinned(entry), size(entry), self.age(entry.used));
             let Some((slot, entry)) = sample.max_by_key(|&(_, entry)| cost(entry)) else { return };
             if !self.is_pinned(entry) {
                 for later in self.table.descendants(slot, MAX_WALK) {
@@ -219,12 +220,21 @@ impl Policy {
                         self.unpin(later.slot);
                     }
                 }
-            } else if self.pinned_bytes(queues) > max_bytes {
+            } else if self.is_past(queues, bound) {
                 self.lift_descendants(slot, &within_bound);
             } else {
                 return;
             }
             self.unpin(slot);
+        }
+    }
+
+    fn is_past(&self, queues: &[Queue], bound: PinBound) -> bool {
+        match bound {
+            PinBound::Bytes(most) => self.pinned_bytes(queues) > most,
+            PinBound::Records(most) => {
+                queues.iter().map(|&it| self.table.list(it, List::Pinned).len() as u64).sum::<u64>() > most
+            }
         }
     }
 

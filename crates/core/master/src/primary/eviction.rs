@@ -31,7 +31,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub(super) use self::{
     contiguous::{Cleared, REST_PER_RECORD},
     crowds::Crowd,
-    limits::{CLAIM_LIFETIME, Charge},
+    limits::{CLAIM_LIFETIME, Charge, most_pinned_records},
     shares::Shares,
     windows::{Grid, TooFew},
 };

@@ -116,7 +116,7 @@ pub(crate) enum Effort {
     LastResort,
 }
 
-/// How many bytes of a scope may stay pinned. Only this, and time, ever ends a pin.
+/// How much of a scope may stay pinned: bytes, but for `Records`. Only this, and time, ever ends a pin.
 #[derive(Clone, Copy)]
 pub(crate) enum PinLimit {
     None,
@@ -129,6 +129,7 @@ pub(crate) enum PinLimit {
     },
     /// It holds only once nothing else is left in the scope.
     IfAllPinned(u64),
+    Records(u64),
 }
 
 /// A request for victims.

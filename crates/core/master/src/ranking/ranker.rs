@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Ranks, Slot};
-use kvkeep_eviction::{End, Policy, Queue, Rank, Used};
+use kvkeep_eviction::{End, PinBound, Policy, Queue, Rank, Used};
 use kvkeep_protocol::{
     TenantId, Time,
     tasks::{RunAll, map_all},
@@ -258,7 +258,8 @@ fn limit_pins(policy: &mut Policy, all: &Queues, now: Time, queues: &[Queue], li
         PinLimit::IfAllPinned(bytes) if policy.is_all_pinned(queues) => bytes,
         _ => u64::MAX,
     };
-    policy.limit_pins(now, queues, most, |queue| match limit {
+    let bound = if let PinLimit::Records(most) = limit { PinBound::Records(most) } else { PinBound::Bytes(most) };
+    policy.limit_pins(now, queues, bound, |queue| match limit {
         PinLimit::LentDisk(_) => queues.contains(&queue),
         PinLimit::NodesDisk { .. } => !all.is_lent(queue),
         _ => true,

@@ -473,3 +473,16 @@ fn a_pinned_chain_keeps_its_head_beside_smaller_pins() {
         assert!(stored >= fits && leading(&stage, &keys) == stored, "{scene}: {} of {stored}", leading(&stage, &keys));
     }
 }
+
+#[test]
+fn a_chains_own_pinned_head_counts_once() {
+    let (mut stage, mut rng) = (Stage::with_nodes(4), SmallRng::seed_from_u64(0));
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(100 * 4096) });
+    let keys = Vec::from_iter((0..120).map(|_| rng.random()));
+    let mut head = Saving::of(&mut stage, &keys[..20]);
+    head.blocks.iter_mut().for_each(|block| block.pin = true);
+    finish(&mut stage, vec![head], 0, &mut rng);
+    let rest = Saving { waiting: (20..120).collect(), fits: 85, ..Saving::of(&mut stage, &keys) };
+    finish(&mut stage, vec![rest], 0, &mut rng);
+    assert!(leading(&stage, &keys) >= 85, "{}", leading(&stage, &keys));
+}

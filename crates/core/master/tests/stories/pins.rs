@@ -220,7 +220,7 @@ fn the_record_limit_lifts_no_pin_beside_unpinned_objects_on_other_disks() {
     stage.lent.push(9.into());
     stage.add_disk(9.into(), 1 << 30, 1000);
     // Of so many draws of disks, dozens are sure to find only these.
-    for key in 0..160 {
+    for key in 0..140 {
         let request = Reserve { own_disk: Some(9.into()), ..pinned(&mut stage, key) };
         stage.save(CLIENT, &request);
     }
@@ -228,8 +228,8 @@ fn the_record_limit_lifts_no_pin_beside_unpinned_objects_on_other_disks() {
         stage.put(key);
         stage.pass_ms(10);
     }
-    assert_eq!(stage.hits(0..160), 160);
-    assert!((35..=55).contains(&stage.hits(10_000..14_000)), "{}", stage.hits(10_000..14_000));
+    assert_eq!(stage.hits(0..140), 140);
+    assert!((55..=75).contains(&stage.hits(10_000..14_000)), "{}", stage.hits(10_000..14_000));
 }
 
 #[test]
@@ -275,4 +275,16 @@ fn pins_leave_a_part_of_the_nodes_that_are_left_and_a_reboot_lifts_none() {
     pin(&mut stage, 100..300);
     (1000..1200).for_each(|key| _ = stage.put(key));
     assert!(stage.hits(1000..1200) >= 12 && stage.hits(0..300) >= 40);
+}
+
+#[test]
+fn small_pins_leave_a_quarter_of_the_record_limit_to_others() {
+    let mut stage = Stage::new(0, |config| config.max_records = 200);
+    stage.add_disk(0.into(), 1 << 30, 1 << 16);
+    for key in 0..200 {
+        let request = Reserve { pin: true, ..stage.wanted(key, if key < 190 { SMALL } else { 9 * SMALL }) };
+        stage.save(CLIENT, &request);
+    }
+    flood(&mut stage, 1000);
+    assert_eq!((stage.hits(0..190), stage.hits(190..200), stage.hits(10_000..11_000)), (140, 10, 50));
 }

@@ -255,8 +255,9 @@ fn a_large_put_does_not_wait_behind_repairs_that_join_holes() {
     stage.node(2).beating = false;
     stage.pass_ms(12_000);
     assert!(stage.node(0).slow_copies.as_ref().is_some_and(|waiting| !waiting.is_empty()));
-    let large = stage.wanted(91_000, 400 * SMALL);
-    let is_saved = |_| (stage.end_slow_copies(0), try_save(&mut stage, &large)).1.is_some();
+    let large = stage.wanted(91_000, 1400 * SMALL);
+    let is_saved = |_| try_save(&mut stage, &large).is_some() || (stage.end_slow_copies(0), false).1;
     assert!((0..100).any(is_saved));
-    assert!(stage.namespace(0).objects <= PAIRS as u64 + 3, "{}", stage.namespace(0).objects);
+    // The repairs would have taken its room.
+    assert_nothing_lost(&mut stage, 1);
 }

@@ -10,7 +10,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use super::{Amount, Crowd, Effort, Evictions, PINNED_PART, line::Line};
+use super::{Amount, Crowd, Effort, Evictions, PINNED_PART, Shares, line::Line};
 use crate::{
     context::Context,
     ranking::{Goal, Order, PinLimit, Scope},
@@ -124,6 +124,11 @@ fn most_records(cx: &Context) -> u64 {
 /// How many copies can be under way at the record limit.
 pub(super) fn records_in_hand(cx: &Context) -> u64 {
     most_records(cx) - record_line(cx)
+}
+
+/// Small pins may take every record and few bytes. They leave a part of a limit, or of a share of it, to the puts.
+pub(in crate::primary) fn most_pinned_records(records: u64) -> u64 {
+    records - records / PINNED_PART
 }
 
 fn record_line(cx: &Context) -> u64 {
@@ -330,9 +335,25 @@ impl Evictions {
             pins,
         };
         let is_short = search != RecordSearch::Drawn;
-        let whole = self.over_share.of_records.map(Scope::Tenant).or(is_short.then_some(Scope::Cluster));
-        if let Some(scope) = whole {
-            let pins = if is_short { pins_at_record_limit(catalog, scope) } else { self.pin_limit(cx, scope) };
+        let pinned = |scope| cx.ranking.pinned.within(scope).records;
+        let most_pinned = most_pinned_records(cx.config.max_records);
+        let excess_pins = pinned(Scope::Cluster).saturating_sub(most_pinned);
+        let whole = match self.over_share.of_records {
+            Some(number) => {
+                let (scope, tenant) = (Scope::Tenant(number), catalog.tenant(number));
+                let share = most_pinned_records(Shares::of(cx).records(tenant));
+                let pins = if excess_pins > 0 && pinned(scope) > share {
+                    PinLimit::Records(share.max(pinned(scope).saturating_sub(excess_pins)))
+                } else if is_short {
+                    PinLimit::IfAllPinned(tenant.used / PINNED_PART)
+                } else {
+                    self.pin_limit(cx, scope)
+                };
+                Some((scope, pins))
+            }
+            None => (is_short || excess_pins > 0).then_some((Scope::Cluster, PinLimit::Records(most_pinned))),
+        };
+        if let Some((scope, pins)) = whole {
             return cx.ranking.order(order(Few::from_elem(scope, 1), wanted, pins));
         }
         for _ in 0..wanted.div_ceil(batch) {
@@ -343,13 +364,4 @@ impl Evictions {
             cx.ranking.order(order(disks.into_iter().map(Scope::Namespace).collect(), batch, PinLimit::None));
         }
     }
-}
-
-/// Small objects may take every record and few bytes. If only pins are left, they keep a part of what is used.
-fn pins_at_record_limit(catalog: &Catalog, scope: Scope) -> PinLimit {
-    let used = match scope {
-        Scope::Tenant(tenant) => catalog.tenant(tenant).used,
-        _ => catalog.namespaces().map(|(_, it)| it.usage.bytes).sum(),
-    };
-    PinLimit::IfAllPinned(used / PINNED_PART)
 }

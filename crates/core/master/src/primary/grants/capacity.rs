@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     context::Context,
-    primary::eviction::{NodesPins, PINNED_PART, Shares},
+    primary::eviction::{NodesPins, PINNED_PART, Shares, most_pinned_records},
     ranking::Scope,
 };
 
@@ -43,8 +43,11 @@ impl Capacity<'_> {
     }
 
     fn in_records(&self, enough: u64) -> u64 {
+        let most_pinned = if self.request.pin { u64::MAX } else { most_pinned_records(self.cx.config.max_records) };
         let beside = |pinned| {
-            longest_chain(self.beside_pins(self.cx.config.max_records, pinned) / u64::from(self.request.copies))
+            longest_chain(
+                self.beside_pins(self.cx.config.max_records, most_pinned.min(pinned)) / u64::from(self.request.copies),
+            )
         };
         // The blocks of a save that pins are among the pins.
         let own = if self.request.pin { self.depth * u64::from(self.request.copies) } else { 0 };

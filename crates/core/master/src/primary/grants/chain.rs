@@ -5,13 +5,13 @@ use kvkeep_protocol::{
     KeyDigest, TenantId,
     objects::{Reserve, Wanted},
 };
-use kvkeep_space::{Stripe, stripe_width};
+use kvkeep_space::{Stripe, longest_chain, stripe_width};
 
 use super::capacity::Capacity;
 use crate::{
     context::Context,
     primary::{
-        eviction::Evictions,
+        eviction::{Evictions, PINNED_PART},
         placement::{NodeNumber, Placement, Prefer},
         reservations::Reservations,
     },
@@ -66,7 +66,7 @@ impl Chain {
             cx.catalog.copies(Name { tenant, key }).any(is_shared)
                 || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
         });
-        let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|(disk, _)| placement.node_of(disk));
+        let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|(disk, ..)| placement.node_of(disk));
         let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
         let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
@@ -77,7 +77,11 @@ impl Chain {
             // The ancestors that can be found stand for the rest.
             let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));
             let bytes = u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint);
-            Size { bytes, most_in_cache, most_on_own_disk }
+            // Its pinned ancestors are among the pins, whose room has been left out already.
+            let is_on_a_node = |disk| cx.catalog.namespace(disk).mounted.owner.is_none();
+            let pinned = ancestors().take(MAX_ANCESTORS).filter(|it| it.2 && !request.pin && is_on_a_node(it.0));
+            let pinned = longest_chain(pinned.map(|it| it.1).sum()).min(most_in_cache / (PINNED_PART - 1));
+            Size { bytes, most_in_cache: most_in_cache.saturating_add(pinned), most_on_own_disk }
         });
         Self { stripe: Stripe::new(width, earlier), size }
     }
@@ -105,25 +109,28 @@ impl Chain {
     }
 }
 
-/// The disk and footprint of this block and of those before it, whether reserved or stored. Links can be missing, so it
+/// The disk, footprint and pin of this block and of those before it, whether reserved or stored. Links can be missing, so it
 /// may end early, and clients can make a ring, so it may never end.
 fn ancestors(
     cx: &Context,
     reservations: &Reservations,
     tenant: TenantId,
     key: KeyDigest,
-) -> impl Iterator<Item = (NamespaceNumber, u64)> {
+) -> impl Iterator<Item = (NamespaceNumber, u64, bool)> {
     let keys = std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.hint.parent);
     keys.flat_map(move |key| {
         let (name, catalog) = (Name { tenant, key }, cx.catalog);
-        let reserved = reservations.get(name).and_then(|held| Some((held.homes(catalog).next()?, held.footprint())));
+        let reserved =
+            reservations.get(name).and_then(|held| Some((held.homes(catalog).next()?, held.footprint(), false)));
         // Later copies are not linked to their chain.
         let first_stored =
             catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation).filter(|_| reserved.is_none());
         let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.view.branch(slot));
         // The policy may not have heard of the latest removals.
         let stored = stored.take_while(|&slot| catalog.is_occupied(slot));
-        let stored = stored.map(|slot| (catalog.namespace_of(slot), catalog.record(slot).footprint()));
+        let stored = stored.map(|slot| {
+            (catalog.namespace_of(slot), catalog.record(slot).footprint(), cx.ranking.view.rank(slot).is_pinned())
+        });
         reserved.into_iter().chain(stored)
     })
 }
