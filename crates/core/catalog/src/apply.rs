@@ -506,6 +506,11 @@ impl Catalog {
         }
         let needed = |&slot: &Slot| match cause {
             Cause::Surplus => !self.is_surplus(slot, |_| true),
+            Cause::MovedTo(disk) => !self.copies(target.name).any(|other| {
+                other != slot
+                    && self.namespace(self.namespace_of(other)).mounted.id == disk
+                    && self.absence(other).is_none()
+            }),
             Cause::SurplusV1 | Cause::SurplusV3 => usize::from(survivors) < self.record(slot).copies_asked(),
             _ => false,
         };

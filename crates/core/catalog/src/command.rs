@@ -302,6 +302,8 @@ pub enum Cause {
     SurplusV3,
     /// More than were asked for. Void unless [`Catalog::is_surplus`](crate::Catalog::is_surplus).
     Surplus,
+    /// Moved to this disk, since version 6. Void unless that has a copy which can be read.
+    MovedTo(NamespaceId),
 }
 
 impl Command {

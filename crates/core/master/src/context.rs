@@ -104,6 +104,7 @@ impl Outbox {
             | Cause::Removed
             | Cause::Forgotten
             | Cause::Surplus
+            | Cause::MovedTo(_)
             | Cause::SurplusV1
             | Cause::SurplusV3 => {}
         }

@@ -383,7 +383,7 @@ impl Oracle {
             Cause::Removed => replaced || was_dead || self.ever_removed.contains(&value.name),
             Cause::Lost(_) => self.may_be_gone((namespace, copy)),
             // A lent disk leaves with its worker, so it never stands in for a node.
-            Cause::Surplus => !last && (self.is_lent(namespace) || self.is_on_a_node(copy.object)),
+            Cause::Surplus | Cause::MovedTo(_) => !last && (self.is_lent(namespace) || self.is_on_a_node(copy.object)),
             Cause::SurplusV1 | Cause::SurplusV3 => !last,
             Cause::Corrupt => false,
         };

@@ -1,7 +1,7 @@
 //! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
 //! were asked for. [`relief`](super::relief) asks for spare ones beyond those, and [`gate`] finds room for all three.
 //!
-//! Invariant: a copy is dropped as surplus only while enough others are readable, and the state machine checks that again.
+//! Invariant: a copy is dropped only while enough others are readable, or the one that replaces it, and the state machine checks that again.
 
 mod found;
 mod gate;
@@ -319,8 +319,7 @@ impl Copies {
             self.gate.forget(name);
             return Ok(());
         }
-        // An object that a victim leaves short is checked again once that has gone.
-        if found.sources.is_empty() || found.draining.iter().any(|&slot| parts.evictions.is_victim(slot)) {
+        if found.sources.is_empty() {
             return Ok(());
         }
         if awaits_witnesses(catalog, name, &found) {
@@ -408,6 +407,8 @@ impl Copies {
             ordered.cancel(parts);
             return self.not_made(cx.now, name);
         }
+        let replaced =
+            cx.catalog.copies(name).find(|&slot| Some(cx.catalog.namespace_of(slot)) == ordered.room.replaces);
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
         cx.out.propose(&match self.moved_keys.contains(&name) && ordered.lacking.is_none() {
@@ -415,7 +416,9 @@ impl Copies {
             false => Command::AddCopy { name, object: copy.object, place },
         });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
-        if let Some(slot) = ordered
+        if let Some(slot) = replaced {
+            propose_drop(cx, slot, Cause::MovedTo(cx.catalog.namespace(home).mounted.id));
+        } else if let Some(slot) = ordered
             .lacking
             .and_then(|copy| cx.catalog.find_copy(home, copy))
             .or_else(|| draining_copy(cx.catalog, name))
@@ -438,11 +441,6 @@ impl Copies {
         cx.out.totals.copied += 1;
         let was_move = self.moved_keys.remove(&name);
         cx.catalog.holder(name).into_iter().for_each(|record| move_pin(cx, parts.namespaces, record));
-        if let Some(slot) = draining_copy(cx.catalog, name)
-            .filter(|&slot| room.replaces_draining && cx.catalog.namespace_of(slot) != room.home)
-        {
-            parts.evictions.evict_replaced(cx.catalog, slot);
-        }
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
         if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name).is_none() {

@@ -257,20 +257,25 @@ fn expired_objects_are_swept_as_soon_among_many_records_as_among_few() {
     assert_eq!(next_sweep_ms(300), next_sweep_ms(1));
 }
 
+/// A lender has saved with two copies up to its quota or the record limit, beside three nodes. Its disk has evicted most of its own.
+fn lender_at_a_limit(has_quota: bool) -> Stage {
+    let mut stage = if has_quota { Stage::with_nodes(0) } else { Stage::new(0, |config| config.max_records = 400) };
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: has_quota.then_some(400 * 4096) });
+    (0..3u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
+    stage.lent.push(9.into());
+    stage.add_node(9.into());
+    stage.pass_ms(2000);
+    for key in 0..1000 {
+        let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    stage.pass_ms(1000);
+    stage
+}
+
 #[test]
 fn a_drain_at_a_limit_moves_objects_whose_lent_copy_was_evicted() {
-    for has_quota in [false, true] {
-        let mut stage = if has_quota { Stage::with_nodes(0) } else { Stage::new(0, |config| config.max_records = 400) };
-        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: has_quota.then_some(400 * 4096) });
-        (0..3u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 24, 1 << 16));
-        stage.lent.push(9.into());
-        stage.add_node(9.into());
-        stage.pass_ms(2000);
-        for key in 0..1000 {
-            let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
-            stage.save(CLIENT, &twice);
-        }
-        stage.pass_ms(1000);
+    for mut stage in [false, true].map(lender_at_a_limit) {
         let before = stage.hits(0..1000);
         assert!(before > 300, "most have one copy");
         stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
@@ -358,4 +363,27 @@ fn objects_that_were_once_repaired_do_not_evict_each_others_lent_copies_for_ever
         assert_eq!(copy_for_a_while(&mut stage), repaired, "the disks are full, and have lost nothing since");
     }
     assert!(stage.hits(0..1020) >= 90, "{}", stage.hits(0..1020));
+}
+
+#[test]
+fn overlapping_and_cancelled_drains_at_a_limit_neither_pass_it_nor_evict() {
+    for (has_quota, change) in [false, true].into_iter().flat_map(|it| [(it, (1u128, true)), (it, (0, false))]) {
+        let mut stage = lender_at_a_limit(has_quota);
+        let before = (stage.hits(0..1000), stage.master.catalog().counted_records());
+        (1..3).for_each(|node| stage.end_slow_copies(node));
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.pass_ms(1000);
+        stage.admin(AdminRequest::Drain { namespace: change.0.into(), on: change.1 });
+        for node in [1, 2].repeat(30) {
+            // One write to the log at a time, to see every state that it commits.
+            stage.hold_log = true;
+            stage.end_slow_copies(node);
+            stage.store_held_after(|_| {});
+            assert!(stage.master.catalog().counted_records() <= before.1);
+            stage.hold_log = false;
+            stage.pass_ms(100);
+        }
+        assert!(stage.master.status().totals.copied >= 30);
+        assert_eq!(stage.hits(0..1000), before.0);
+    }
 }

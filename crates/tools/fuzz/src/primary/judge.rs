@@ -168,7 +168,7 @@ impl Judge {
             }
             // A liar commits what it never wrote, and may shrink the disk that it lends.
             Cause::Lost(_) | Cause::Corrupt => is_tampered || name.tenant == LIAR,
-            Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 => heir.is_some(),
+            Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 | Cause::MovedTo(_) => heir.is_some(),
             Cause::Forgotten => true,
         };
         assert!(is_justified, "{name:?} lost a copy without cause: {command:?}");

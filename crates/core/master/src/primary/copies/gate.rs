@@ -35,8 +35,8 @@ pub(super) struct Admitted {
     pub home: NamespaceNumber,
     pub charge: Charge,
     pub debt: Option<Debt>,
-    /// Its object has had a copy evicted, and stays that one short. So the draining copy never becomes surplus, and must be evicted.
-    pub replaces_draining: bool,
+    /// The draining disk whose copy this one replaces, if that will not become surplus: its object has had a copy evicted.
+    pub replaces: Option<NamespaceNumber>,
 }
 
 pub(super) enum NotAdmitted {
@@ -117,7 +117,8 @@ impl Gate {
         let is_short = cx.catalog.copies(name).count() < record.copies_asked();
         let is_bereft = is_short && record.is_bereft();
         let was_evicted = is_short && !is_bereft && !is_move;
-        let replaces_draining = is_short && !is_bereft && is_move;
+        let replaces =
+            found.draining.first().filter(|_| is_short && !is_bereft).map(|&slot| cx.catalog.namespace_of(slot));
         let is_counted = is_bereft || was_evicted;
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
         let is_within_limits = match was_evicted {
@@ -136,7 +137,7 @@ impl Gate {
         if let Some(home) = free_room {
             placement.release_claim(name, found.lasting.len());
             self.forget_starved(name);
-            return Ok(Admitted { home, charge, debt: None, replaces_draining });
+            return Ok(Admitted { home, charge, debt: None, replaces });
         }
         match placement.foresee(cx, namespaces, evictions, &need) {
             Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
@@ -173,7 +174,7 @@ impl Gate {
         };
         placement.release_claim(name, found.lasting.len());
         self.paid.remove(&name);
-        Ok(Admitted { home, charge, debt: Some(debt), replaces_draining })
+        Ok(Admitted { home, charge, debt: Some(debt), replaces })
     }
 }
 
@@ -195,7 +196,7 @@ pub(super) fn admit_spare(
         return None;
     }
     let home = placement.place_in_free_room(cx, namespaces, evictions, &need, has_time)?;
-    Some(Admitted { home, charge, debt: None, replaces_draining: false })
+    Some(Admitted { home, charge, debt: None, replaces: None })
 }
 
 fn need(name: Name, bytes: u64, found: &Found) -> Need<'_> {

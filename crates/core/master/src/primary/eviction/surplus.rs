@@ -90,11 +90,6 @@ impl Evictions {
         true
     }
 
-    /// Evicts a copy that another has just replaced, and leaves its object's others.
-    pub fn evict_replaced(&mut self, catalog: &Catalog, slot: Slot) {
-        self.add_victim(catalog, slot);
-    }
-
     /// Drops the scope's spares until they free this much. Gives what is still missing.
     pub(super) fn drop_spares(&mut self, cx: &mut Context, scope: Scope, mut missing: Amount) -> Amount {
         while missing != Amount::NONE
