@@ -199,11 +199,17 @@ impl Masters {
         }
     }
 
+    /// The standby is too slow for this client's puts. It still answers, so the commits and removes under way may end
+    /// there: one that was sent again might not learn what it had done. Further ones wait for the next way.
+    fn is_leaving_relay(&self) -> bool {
+        self.relayed.late_reserves >= if self.detour.is_clear() { MAX_LATE_RESERVES } else { 1 }
+    }
+
     /// Leaves a standby that is slow to relay for the next, and the last for the primary itself.
     /// It goes back only when that makes it send nothing again.
     fn review_route(&mut self, now: Time) {
-        let is_slow = self.relayed.late_reserves >= if self.detour.is_clear() { MAX_LATE_RESERVES } else { 1 };
-        if is_slow || self.relayed.first_due().is_some_and(|due| due <= now) {
+        let may_leave = self.is_leaving_relay() && self.queues[OTHERS].sent_keys == 0;
+        if may_leave || self.relayed.first_due().is_some_and(|due| due <= now) {
             probe::reached("client: left a slow relay");
             self.slow_relays += 1;
             self.detour.failed(now, DETOUR_FOR);
@@ -329,10 +335,12 @@ impl Masters {
     /// A window that is shut still lets one request through at a time.
     fn send_due(&mut self, now: Time, out: &mut Vec<Effect>) {
         let Some(route) = &self.route else { return };
+        let is_leaving = self.is_leaving_relay();
         for (number, queue) in self.queues.iter_mut().enumerate() {
             let rest = Some(self.puts_rest_until).filter(|&until| number == NEW_PUTS && until > now);
             queue.retry_at = queue.backoff.pending(now).max(rest);
             while queue.retry_at.is_none()
+                && !(is_leaving && number == OTHERS)
                 && queue.sent_keys + queue.shut <= REQUEST_WINDOW
                 && let Some((_, id)) = queue.unsent.pop_first()
             {

@@ -388,6 +388,22 @@ fn puts_leave_a_standby_that_is_always_too_slow_for_them_and_try_it_ever_more_ra
 }
 
 #[test]
+fn leaving_a_slow_standby_sends_no_remove_twice() {
+    let mut stage = group(true);
+    let puts = [(); 3].map(|()| brief_put(&mut stage));
+    let first = stage.start(Call::Remove { keys: keys(1) });
+    stage.answer(Reply::Removed(Removed::Holds(5.into())));
+    let under_way = stage.next();
+    stage.wait_ms(300);
+    puts.iter().for_each(|put| stage.reply(put, Reply::Reserved(vec![Reserved::Exists])));
+    stage.start(Call::Remove { keys: keys(1) });
+    assert!(stage.sent.is_empty(), "a stream of removes must not keep it there");
+    stage.reply(&under_way, Reply::Removed(Removed::Done));
+    assert_eq!(stage.statuses(first), [Status::Removed]);
+    assert_ne!(stage.next().master, under_way.master);
+}
+
+#[test]
 fn no_put_goes_through_a_standby_that_abstains() {
     let mut stage = group(true);
     for master in [1, 2] {
