@@ -45,6 +45,9 @@ helpers, and the engine's own Python files. A torch function or dispatch mode co
 **Tests.** In `test_vllm_config.py`, from `test_an_edit_of_vllms_own_files_makes_another_key` to `test_a_layers_helper_counts_by_its_code`, and
 `test_a_kernel_that_is_registered_after_the_first_call_is_not_saved` in `test_transformers_generate.py`.
 
+**Guessed wrongly.** That every table matters. An independent test (model-run) found that a reasoning parser's plug-in ended all sharing (B263). Tables in the files that handle text, sampling
+and transfers are now left out. The test is `test_a_parser_of_ones_own_changes_no_key`.
+
 **Cost.** A tenth of a second at each inspection of a server, for 3,839 operators. transformers asks only about those with kernels in Python.
 
 ## The model runner (vLLM and SGLang)

@@ -114,7 +114,13 @@ def resuming_only_by_single_tokens():
     )
 
 
-@pytest.mark.parametrize("make", [counting_from_its_pad_token, resuming_only_by_single_tokens])
+def skipping_pad_tokens():
+    shape = {"d_model": 64, "decoder_layers": 2, "decoder_attention_heads": 4, "decoder_ffn_dim": 64}
+    config = transformers.TrOCRConfig(**shape, vocab_size=1024, use_learned_position_embeddings=False)
+    return transformers.TrOCRForCausalLM(config)
+
+
+@pytest.mark.parametrize("make", [counting_from_its_pad_token, skipping_pad_tokens, resuming_only_by_single_tokens])
 def test_a_model_that_does_not_resume_as_generate_would_is_not_cached(options, make, caplog):
     model = make().eval()
     assert [run_once(model, options)[0] for _ in range(2)] == [0, 0]

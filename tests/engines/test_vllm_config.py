@@ -339,6 +339,14 @@ def test_an_entry_in_one_of_vllms_tables_makes_another_key(config):
     assert code_key(config) == plain
 
 
+def test_a_parser_of_ones_own_changes_no_key(config):
+    from vllm.reasoning import ReasoningParserManager
+
+    plain = code_key(config)
+    with mock.patch.dict(ReasoningParserManager.reasoning_parsers, ours=lambda: time.time()):
+        assert code_key(config) == plain
+
+
 def test_a_mode_that_sees_torchs_calls_shares_nothing(config):
     class Mode(torch.overrides.TorchFunctionMode):
         def __torch_function__(self, function, types, args=(), kwargs=None):

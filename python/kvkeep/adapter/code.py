@@ -17,8 +17,11 @@ from typing import Any, NamedTuple
 import torch
 
 _INSTALL_FOLDERS = {"site-packages", "dist-packages"}
-#: The parts of a model runner that choose tokens from logits or move state, and its settings, which count apart.
-_COMPUTES_NO_STATE = re.compile("sampl|logits|connector|config|args")
+#: In the names of an engine's parts that handle text, choose tokens or move state, and of settings, which count apart.
+_COMPUTES_NO_STATE = re.compile(
+    "sampl|logits|grammar|structured|parser|reasoning|function_call|tokenizer|renderer|entrypoints|metrics"
+    "|connector|transfer|kv_offload|config|args"
+)
 #: Enough for each attention group's builders. A linked list must not be followed to its end.
 _DEEPEST = 6
 _PLAIN = (int, float, str)
@@ -142,7 +145,7 @@ def code_in(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
                 for key, value in sorted(members.items()):
                     if type(value) in _FUNCTIONS or callable(value):
                         yield f"{owner}.{key}", value
-                    elif type(value) in _TABLES:
+                    elif type(value) in _TABLES and not _COMPUTES_NO_STATE.search(name):
                         yield from _code_in_table(f"{owner}.{key}", value)
 
 

@@ -65,6 +65,9 @@ def try_model(model: Any, keyspace: Keyspace) -> Trial | str:
     if length <= BLOCK_TOKENS:
         return "a model whose prompts are no longer than a block"
     ids = torch.randint(config.vocab_size, (2, length), generator=torch.Generator().manual_seed(0), device="cpu")
+    # Some models leave pad tokens out as they count positions, even those that no mask hides.
+    if isinstance(pad := getattr(config, "pad_token_id", None), int) and 0 <= pad < config.vocab_size:
+        ids[0, 1] = pad
     ids[1, :BLOCK_TOKENS] = ids[0, :BLOCK_TOKENS]
     alone = _run(model, ids[:1, :BLOCK_TOKENS])
     rounding = _rounding(alone)

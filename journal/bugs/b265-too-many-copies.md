@@ -1,6 +1,6 @@
-# B208: an adapter took `"copies": 9`, and then saved nothing
+# B265: an adapter took `"copies": 9`, and then saved nothing
 
-**Found by** an independent test of the connectors (model-run), by reading.
+**Found by** an independent test of the connectors (model-run), by reading. Another showed each save ending in an internal error.
 
 **Cause.** The adapters checked only the lower bound. The masters refuse a put of over 8 copies.
 
