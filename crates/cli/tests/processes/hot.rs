@@ -6,7 +6,6 @@ use std::{
         Ordering::{Relaxed, SeqCst},
     },
     thread,
-    time::Instant,
 };
 
 use kvkeep::{Client, Config, LocalCache, Operation};
@@ -14,11 +13,9 @@ use kvkeep_cluster::{PATIENCE, Value};
 
 use crate::support::*;
 
-const LINK_BYTES: usize = 20_000_000;
-
 /// Nodes whose links are slow enough for a small machine to fill.
 fn capped(nodes: usize) -> Spec {
-    Spec { node_args: vec![format!("--bandwidth={LINK_BYTES}").into()], ..spec(nodes) }
+    Spec { node_args: vec!["--bandwidth=20MB".into()], ..spec(nodes) }
 }
 
 /// The part of the bytes that each node moves, by this counter, while they together move so many.
@@ -93,13 +90,8 @@ fn an_empty_node_among_full_ones_is_not_flooded_with_puts() -> Result<()> {
     rig.nodes[new].start()?;
     rig.wait_ready()?;
     // It has room for every one of these.
-    let (shares, elapsed) = beside(clients.len(), put, || {
-        let start = Instant::now();
-        Ok((shares(&rig, "kvkeep_node_written_bytes_total", 120 * MB)?, start.elapsed()))
-    })?;
-    // Writers that are too slow to fill its link rightly all go there, since the others would have to evict.
-    let link_used = shares[new] * (120 * MB) as f64 / elapsed.as_secs_f64() / LINK_BYTES as f64;
-    assert!(shares[new] < 0.6 || link_used < 0.85, "{shares:?}, with {link_used:.2} of its link used");
+    let shares = beside(clients.len(), put, || shares(&rig, "kvkeep_node_written_bytes_total", 120 * MB))?;
+    assert!(shares[new] < 0.6, "{shares:?}");
     rig.finish()
 }
 
