@@ -20,3 +20,6 @@ Those objects miss while the original is away, as after any restore. One that ha
 
 **Considered.** Refusing every older copy at a new address. A pod or a lender, which has a new one at each start, could then never be restored. Nothing tells those from a clone.
 Giving the disk back to the original, which would lose what the clone had saved instead.
+
+**Failed.** At first a new primary that had granted nothing panicked when it charged the disk's write budget for such a copy. The simulator found that, and
+`a_primary_that_has_granted_nothing_yet_fetches_from_a_displaced_file` shows it.

@@ -240,3 +240,18 @@ fn what_a_file_lacks_makes_way_for_its_repair_on_a_full_disk_and_does_not_pile_u
         }
     }
 }
+
+#[test]
+fn a_primary_that_has_granted_nothing_yet_fetches_from_a_displaced_file() {
+    let mut stage = Stage::with_nodes(1);
+    let newest = (0..5).map(|key| stage.put(key).generation).max().unwrap();
+    swap(&mut stage, vec![(0, Vec::new())]);
+    stage.restart();
+    let original = ConnectionId(900);
+    stage.master.connected(original, Principal::Node);
+    for _ in 0..10 {
+        stage.send(original, ToMaster::Node(0.into(), NodeMessage::Lingering { address: "original:1".into(), newest }));
+        stage.pass_ms(200);
+    }
+    assert_eq!((stage.hits(0..5), stage.namespace(0).objects), (5, 5));
+}

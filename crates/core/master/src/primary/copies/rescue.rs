@@ -68,6 +68,7 @@ impl Copies {
 
     fn advance_rescue(&mut self, cx: &mut Context, parts: &mut Parts, file: &Displaced, rescue: &mut Rescue) -> bool {
         let catalog = cx.catalog;
+        parts.placement.refresh(cx, parts.namespaces, parts.evictions);
         let wanted = |copy| catalog.find_copy(file.home, copy).filter(|&slot| is_wanted(catalog, slot));
         for ended in rescue.ordered.extract_if(.., |copy| !self.is_being_copied(copy.name)) {
             rescue.needs_pass |= wanted(ended).is_none();
