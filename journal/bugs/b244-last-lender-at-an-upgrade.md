@@ -1,12 +1,17 @@
-# B244: the last lender to stop is the only witness at an upgrade from 0.3.0 too
+# B244: the last lender to stop was the only witness at an upgrade from 0.3.0
 
-Open. **Found by** an independent test of the third fixes of the witnesses (model-run). It is the price of [B111](b111-backup-from-before-the-upgrade.md)'s fix, which returned a removed value.
+**Found by** an independent test of the third fixes of the witnesses (model-run). [B111](b111-backup-from-before-the-upgrade.md)'s fix caused it.
 
-**How it shows.** With no node, five lenders of 0.3.0 stop, the last within a lease of the master. All but that one return after the upgrade. Everything is hidden, and `forget` drops it.
+**How it showed.** With no node, five lenders of 0.3.0 stopped, the last within a lease of the master. All but that one returned after the upgrade. Everything was hidden, and `forget` dropped it.
 
-**Cause.** The log's lenders in service become its witnesses, which gives the panel of [B162](b162-last-lender-to-stop.md).
+**Cause.** Only the lenders in service became witnesses. The log does not say when it ended, so those that went dormant just before can't be told from those that left days ago.
 
-**What was weighed.** No fix was built. The log does not say when it ended, so lenders that went dormant just before can't be told from those that left days ago. Seating
-those would cost every object wherever workers have been replaced. Going by the time of the start would let an upgrade and a later restore name different disks.
+**Fix.** Those in service are one panel, and together with those that left last they are another. Both must witness, so either ends the upgrade's roll call.
 
-**Script.** None of its own, since it needs 0.3.0's programs. `lenders_stopped_slowly.py` shows the same panel.
+**Went wrong.** At first either ended later calls too. The model refuted that (`EitherPanelForEver`): the larger panel can agree to leave with marks that a later backup already has.
+Later calls hear the lenders that were in service.
+
+**Test.** `a_log_that_names_no_witnesses_calls_its_own_disks`, and the model.
+
+**Cost.** The tenant's puts wait until most of both panels have mounted, or the rest are forgotten. A further restart before that `forget` is [B162](b162-last-lender-to-stop.md).
+If all the lenders stopped before the masters, most of those that left within the last minute must return, or the objects stay hidden as after any restart.

@@ -50,6 +50,8 @@ pub struct Call {
     /// The witnesses of that time, whoever has taken their seats since. A log before version 4 names none.
     pub panels: Vec<Panel>,
     pub is_stalled: bool,
+    /// It is enough to hear one of the panels.
+    is_either_enough: bool,
     /// The bound of the early values, if these lenders witnessed no others.
     early_below: Option<ExtentGeneration>,
     /// The disks that had records then. A log before version 6 does not say.
@@ -72,7 +74,13 @@ pub enum CallOutcome {
 
 impl Call {
     fn new(owner: Option<TenantId>, through: Epoch, panels: Vec<Panel>) -> Self {
-        Self { owner, through, panels, is_stalled: false, early_below: None, holders: None }
+        Self { owner, through, panels, is_stalled: false, is_either_enough: false, early_below: None, holders: None }
+    }
+
+    /// Whether hearing the disks that count would be enough.
+    pub fn has_majorities(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        let has_majority = |panel: &Panel| panel.has_majority(&counts);
+        if self.is_either_enough { self.panels.iter().any(has_majority) } else { self.panels.iter().all(has_majority) }
     }
 
     /// Whether a record with this generation is among those that it is about.
@@ -314,8 +322,11 @@ impl Catalog {
         }
         if has_no_witness {
             self.seat_heirs();
-            for call in &mut self.doubts.calls {
-                call.panels.extend(self.doubts.seats.get(&call.owner).map(|seats| seats.sitting.clone()));
+            // Whatever followed from this very log left marks on enough of both panels. A later log can't count on that of
+            // the leaving one, which may have agreed to leave with marks that such a log already has.
+            for call in self.doubts.calls.iter_mut().filter(|call| call.panels.is_empty()) {
+                call.panels.extend(self.doubts.seats.get(&call.owner).into_iter().flat_map(Seats::panels).cloned());
+                call.is_either_enough = call.panels.len() > 1;
             }
         }
         // Any log that follows from one which names nodes hears nodes.
@@ -340,7 +351,8 @@ impl Catalog {
         }
         let through = self.epoch();
         for owner in owners {
-            let seated = self.doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
+            let seats = self.doubts.seats.get(&owner);
+            let seated = seats.into_iter().flat_map(|it| it.panels().skip(it.sat_together().into()));
             let panels = Vec::from_iter(seated.flat_map(|panel| to_be_heard(owner, panel)));
             self.doubts.calls.retain(|earlier| (earlier.owner, &earlier.panels) != (owner, &panels));
             self.doubts.calls.push(Call::new(owner, through, panels));

@@ -30,21 +30,23 @@ impl Catalog {
         let has_left = |it: &Mounted, records| it.is_dormant() && (is_replaced(it) || it.draining && records == 0);
         let stay = kept.iter().filter(|it| !has_left(&it.mounted, it.usage.records));
         let mut disks = Vec::from_iter(stay.map(|it| &it.mounted));
-        let left_at = |disk: &Mounted| disk.dormant_since_unix_s.unwrap_or(u32::MAX);
-        let last = disks.iter().map(|disk| left_at(disk)).max().unwrap_or_default();
-        disks.retain(|disk| owner.is_none() || last - left_at(disk) <= LENDERS_LEAVE_TOGETHER_S);
+        let last = disks.iter().filter_map(|disk| disk.dormant_since_unix_s).max().unwrap_or_default();
+        let is_recent = |left_at| last - left_at <= LENDERS_LEAVE_TOGETHER_S;
+        disks.retain(|disk| owner.is_none() || disk.dormant_since_unix_s.is_none_or(is_recent));
         disks
     }
 
     /// The panel for a tenant's records that would otherwise have none. It is empty if the tenant has no lender left.
     pub fn heirs(&self, tenant: TenantId) -> Panel {
-        panel(self.expected(Some(tenant)))
+        let expected = self.expected(Some(tenant));
+        let are_all_dormant = expected.iter().all(|disk| disk.is_dormant());
+        panel(expected.into_iter().filter(|disk| are_all_dormant || !disk.is_dormant()))
     }
 
     /// Gives a log that names no witnesses its own disks as such.
     ///
-    /// Every node that it expects must witness, since an earlier backup may name any of them. But some may have left for
-    /// good, so those that are in service sit, if they are enough, and the rest only have to agree to that.
+    /// The log does not say whether its dormant disks were stopped just before the masters, or have left for good. So those
+    /// in service are one panel and all are another. Both must witness, and either ends this first roll call.
     pub(crate) fn seat_heirs(&mut self) {
         // The nodes come first, and if they sit then no lenders need to.
         for owner in BTreeSet::from_iter(self.namespaces().map(|(_, it)| it.mounted.owner)) {
@@ -55,9 +57,10 @@ impl Catalog {
             let in_service = || expected.iter().copied().filter(|disk| !disk.is_dormant());
             let hosts = BTreeSet::from_iter(in_service().map(|it| &it.disk.host)).len();
             let all = panel(expected.iter().copied());
-            let sitting = if hosts >= LEAST_HOSTS { panel(in_service()) } else { all.clone() };
+            let sitting =
+                if hosts >= if owner.is_none() { LEAST_HOSTS } else { 1 } { panel(in_service()) } else { all.clone() };
             if !sitting.0.is_empty() {
-                let leaving = (all != sitting).then_some((all, self.position));
+                let leaving = (all != sitting).then_some((all, Seats::FROM_THE_START));
                 self.doubts.seats.insert(owner, Seats { sitting, leaving });
             }
         }

@@ -74,6 +74,14 @@ pub struct Seats {
 }
 
 impl Seats {
+    /// Stands for where a panel was replaced, if an older log was given both at once.
+    pub(crate) const FROM_THE_START: u64 = 0;
+
+    /// Whether the leaving panel has never witnessed anything without the sitting one, and so need not be heard.
+    pub(crate) fn sat_together(&self) -> bool {
+        self.leaving.as_ref().is_some_and(|(_, since)| *since == Self::FROM_THE_START)
+    }
+
     /// Each of these must witness a removal, and each must be heard.
     pub fn panels(&self) -> impl Iterator<Item = &Panel> {
         let leaving = self.leaving.iter().map(|(panel, _)| panel);

@@ -502,18 +502,26 @@ fn upgraded(owner: Option<TenantId>, others: &[(&str, Option<u32>)]) -> Catalog 
 fn a_log_that_names_no_witnesses_calls_its_own_disks() {
     let panel = |disks: &[u128]| Panel(disks.iter().map(|&disk| disk.into()).collect());
     let lender = Some(TenantId::of("acme"));
-    for (owner, others, called, witnessing) in [
-        (None, &[("b", None)][..], &[1, 2][..], &[1, 2][..]),
-        (None, &[("b", Some(5)), ("c", Some(9000))], &[1, 2, 3], &[1, 2, 3]),
-        (None, &[("b", Some(5)), ("b", None)], &[1, 3], &[1, 3]),
-        (None, &[("b", None), ("c", None), ("d", Some(5))], &[1, 2, 3], &[1, 2, 3, 4]),
-        (lender, &[("b", None), ("c", Some(5))], &[1, 2], &[1, 2]),
+    let stopped = [("b", Some(5)), ("c", Some(9000)), ("d", Some(9001)), ("e", Some(9002))];
+    for (owner, others, panels) in [
+        (None, &[("b", None)][..], &[&[1, 2][..]][..]),
+        (None, &[("b", Some(5)), ("c", Some(9000))], &[&[1, 2, 3]]),
+        (None, &[("b", Some(5)), ("b", None)], &[&[1, 3]]),
+        (None, &[("b", None), ("c", None), ("d", Some(5))], &[&[1, 2, 3, 4], &[1, 2, 3]]),
+        (lender, &stopped, &[&[1, 3, 4, 5], &[1]]),
     ] {
-        let catalog = upgraded(owner, others);
-        let Doubts { calls, seats, untold, .. } = catalog.doubts();
-        assert_eq!(Vec::from_iter(calls.iter().map(|call| &call.panels[..])), [[panel(called)]]);
-        assert_eq!(Panel(seats[&owner].disks().collect()), panel(witnessing));
-        assert!(untold.contains(&owner));
+        let mut catalog = upgraded(owner, others);
+        let panels = Vec::from_iter(panels.iter().map(|disks| panel(disks)));
+        let doubts @ Doubts { calls, seats, untold, .. } = catalog.doubts();
+        assert!(seats[&owner].panels().eq(&panels) && untold.contains(&owner) && calls.len() == 1);
+        for heard in (0..64).map(|set: u8| move |disk: NamespaceId| set & 1 << disk.0[15] != 0) {
+            let ends_call = calls[0].has_majorities(heard);
+            assert_eq!(ends_call, panels.iter().any(|panel| panel.has_majority(heard)));
+            assert!(!ends_call || !doubts.can_witness_for(TenantId::of("acme"), |disk| !heard(disk)));
+        }
+        catalog.apply(100, &Command::Promote { nonce: 8, at_least: Epoch(0) }, &mut Vec::new());
+        catalog.apply(101, &Command::Doubt, &mut Vec::new());
+        assert_eq!(catalog.doubts().calls.last().unwrap().panels, panels[panels.len() - 1..]);
     }
 }
 

@@ -15,6 +15,8 @@ const DISKS: usize = 3;
 /// A seat for each disk to leave vacant.
 const VACANT: Set = 0b111 << DISKS;
 const BLANK: Set = 1 << (2 * DISKS);
+/// The first position after a log that starts with a value.
+const START: u8 = 2;
 const RECOVERY_LEAP: u8 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -75,6 +77,8 @@ enum Shortcut {
     NarrowingForgetsEnds,
     /// A blank seat agrees to a new panel, as a forgotten disk's does.
     BlankSeatAgrees,
+    /// Either of an older log's two panels ends later roll calls too.
+    EitherPanelForEver,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -137,6 +141,7 @@ struct Seats {
     called: Vec<Set>,
     doubts_holder: bool,
     is_untold: bool,
+    is_either_enough: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -161,6 +166,9 @@ struct State {
 struct Bounds {
     owner: Owner,
     panel: Set,
+    /// An older log was given this panel too, as one that is leaving. Either ends a roll call on that very log, and
+    /// only the sitting one on a later log.
+    second_panel: Set,
     /// The first value has yet to be put, so the log may go back to before the key had any. No value is dropped.
     starts_empty: bool,
     /// It may be seated once.
@@ -279,6 +287,7 @@ impl Rules {
     fn apply(&self, log: &[Entry]) -> Applied {
         let mut it = Applied::default();
         it.seats[self.bounds.owner as usize].sitting = self.bounds.panel;
+        it.seats[self.bounds.owner as usize].leaving = Some((self.bounds.second_panel, START)).filter(|it| it.0 != 0);
         for (position, &entry) in (0..).zip(log) {
             let ends_holder = match entry {
                 Entry::Save(_) | Entry::Drop => true,
@@ -331,6 +340,10 @@ impl Rules {
                     seated.into_iter().for_each(|owner| it.seats[owner as usize].is_untold = true);
                     for (owner, seats) in [Nodes, Lenders].into_iter().zip(&mut it.seats) {
                         seats.called.extend(seats.panels().flat_map(|panel| self.to_be_heard(owner, panel, vacant)));
+                        if seats.leaving == Some((self.bounds.second_panel, START)) {
+                            seats.is_either_enough = position == START || self.takes(Shortcut::EitherPanelForEver);
+                            seats.called.drain(..usize::from(!seats.is_either_enough));
+                        }
                         let is_spared = owner == Lenders && it.is_narrowed && !it.is_holder_early;
                         seats.doubts_holder = !seats.called.is_empty() && !is_spared;
                     }
@@ -457,7 +470,8 @@ impl Rules {
             let is_enough = if self.takes(Shortcut::HalfAreHeard) { is_half } else { is_majority };
             let heard =
                 state.heard | BLANK | if self.takes(Shortcut::ForgottenAreHeard) { applied.forgotten } else { 0 };
-            if called.iter().all(|&panel| is_enough(heard, panel)) {
+            let panels_heard = called.iter().filter(|&&panel| is_enough(heard, panel)).count();
+            if panels_heard == called.len() || seats.is_either_enough && panels_heard > 0 {
                 entries.push(Entry::Heard(owner));
             } else if !called.iter().all(|&panel| is_majority(heard | !(applied.forgotten | VACANT), panel))
                 || owner == Lenders && applied.holder.is_none() && applied.unwitnessed.is_none()
@@ -506,7 +520,8 @@ impl Model for Rules {
             return actions.extend((state.left.recoveries > 0).then_some(Action::Append(Entry::Recover)));
         }
         let is_last_history = state.left.rollbacks == 0 && state.given_up.is_empty();
-        let ever_seated = (self.bounds.panel | self.bounds.next_panel.unwrap_or_default().1) & !state.destroyed;
+        let ever_seated = (self.bounds.panel | self.bounds.second_panel | self.bounds.next_panel.unwrap_or_default().1)
+            & !state.destroyed;
         for disk in (0..DISKS).filter(|disk| ever_seated & 1 << disk != 0) {
             let is_fenced = state.fenced & 1 << disk != 0;
             actions.push(if is_fenced { Action::Store { disk } } else { Action::Mount { disk } });
@@ -604,10 +619,11 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 26] = {
+const SEARCHES: [Bounds; 27] = {
     const ONCE: Bounds = Bounds {
         owner: Nodes,
         panel: 0b011,
+        second_panel: 0,
         starts_empty: false,
         next_panel: None,
         narrows: false,
@@ -629,6 +645,7 @@ const SEARCHES: [Bounds; 26] = {
         Bounds { panel: 0b011 | BLANK, ..FORKED },
         Bounds { panel: 0b011 | BLANK, next_panel: Some((Nodes, 0b001)), values: 1, ..ONCE },
         Bounds { panel: 0b011 | BLANK, forgets: 0b010, returns: 1, values: 1, ..ONCE },
+        Bounds { panel: 0b001, second_panel: 0b111, ..LENT },
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
         Bounds { recoveries: 1, returns: 1, ..ONCE },
@@ -696,6 +713,7 @@ fn every_shortcut_of_the_witnesses_fails() {
         NodesEndEarlyValues,
         NarrowingForgetsEnds,
         BlankSeatAgrees,
+        EitherPanelForEver,
     ];
     let fails = |shortcut, bounds| {
         let checker = Rules { bounds, shortcut: Some(shortcut) }.checker().threads(4);
@@ -715,6 +733,7 @@ fn every_shortcut_of_the_witnesses_fails() {
         PutsWaitForNobody => bounds.starts_empty,
         IdleLendersLeaveUntold => bounds.starts_empty && bounds.owner == Lenders && bounds.panel == 0b001,
         NodesEndEarlyValues | NarrowingForgetsEnds => bounds.narrows,
+        EitherPanelForEver => bounds.second_panel != 0,
         BlankSeatAgrees => bounds.panel & BLANK != 0,
         _ => !bounds.starts_empty,
     };

@@ -47,7 +47,7 @@ impl Calling {
     /// Whether enough witnesses have been heard, or else are among those that `may_come`.
     fn has_majorities(&self, may_come: impl Fn(NamespaceId) -> bool) -> bool {
         let counts = |disk| !self.unheard.contains_key(&disk) || may_come(disk);
-        self.call.panels.iter().all(|panel| panel.has_majority(counts)) || probe::broken(Guard::MajorityHeard)
+        self.call.has_majorities(counts) || probe::broken(Guard::MajorityHeard)
     }
 
     fn is_listening(&self, waited: Duration, lease: Duration) -> bool {

@@ -844,6 +844,41 @@ fn a_backup_with_a_vacant_seat_brings_no_value_back() {
     stage.restart();
     start(&mut stage, 3, spare);
     stage.pass_ms(2 * LEASE_MS);
-    assert_eq!(stage.find(0), Found::Miss);
+    assert_eq!((stage.find(0), stage.node(3).refusal, stage.master.catalog().records()), (Found::Miss, None, 0));
     stage.put(0);
+    assert_eq!(stage.hits(0..1), 1);
+}
+
+#[test]
+fn a_backup_from_before_the_heirs_sat_brings_no_value_back() {
+    for is_lent in [false, true] {
+        let mut stage = Stage::with_nodes(0);
+        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
+        stage.add_node(0.into());
+        stage.put(1);
+        lend(&mut stage, 9);
+        put_on(&mut stage, 9, 0);
+        let object = Some(holder(&stage, 0));
+        let lender = stop(&mut stage, 9);
+        stage.pass_ms(LEASE_MS);
+        stop(&mut stage, 0);
+        // The seat stays vacant until the forgotten disk has been emptied.
+        stage.hold_jobs = true;
+        stage.send(OPERATOR, ToMaster::Admin(RequestId(0), AdminRequest::Forget(0.into())));
+        stage.pass_ms(1000);
+        let backup = stage.folder.files();
+        stage.add_node(1.into());
+        stage.release_jobs();
+        stage.pass_ms(200);
+        assert_eq!(stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object }), DONE);
+
+        stop(&mut stage, 1);
+        stage.folder = MemoryFolder::with_files(backup);
+        stage.restart();
+        start(&mut stage, 9, lender);
+        stage.pass_ms(2 * LEASE_MS);
+        assert_eq!((stage.find(0), stage.node(9).refusal), (Found::Miss, None));
+        put_on(&mut stage, 9, 0);
+        assert_eq!(stage.hits(0..1), 1);
+    }
 }

@@ -27,6 +27,8 @@ pub struct Judge {
     pub commits_due: BTreeSet<ObjectId>,
     /// Disks that a node has lied about, and that it had the right to speak for.
     pub tampered: BTreeSet<NamespaceId>,
+    /// The masters have restarted, and the log has not said since that the nodes' witnesses know.
+    pub is_untold: bool,
     pub counts: Counts,
     applied: u64,
     removes: BTreeSet<(Name, ObjectId)>,
@@ -47,6 +49,7 @@ impl Judge {
             has_room,
             commits_due: BTreeSet::new(),
             tampered: BTreeSet::new(),
+            is_untold: false,
             counts: Counts::new(),
             applied: 0,
             removes: BTreeSet::new(),
@@ -116,6 +119,8 @@ impl Judge {
                 self.saved.insert((save.tenant, save.identity.object));
                 self.count(if save.tenant == LIAR { "a liar's save" } else { "an honest save" });
             }
+            Command::Doubt => self.is_untold = true,
+            Command::Told { owner: None } => self.is_untold = false,
             Command::AddCopy { .. } => self.count("a further copy"),
             Command::Purge { .. } => self.count("a purge"),
             Command::Expire { namespace, .. } => {

@@ -154,9 +154,14 @@ fn check_recovery(world: &mut World) {
 /// After a restart no put is granted without the witnesses, so an operator must give up on one that has left.
 fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
     let status = world.host.master.status();
-    for disk in status.namespaces.iter().filter(|disk| disk.silent).map(|disk| disk.id) {
-        let is_awaited = |message: &str| message.contains("all puts") && message.contains(&disk.to_string());
-        if world.judge.tampered.contains(&disk) && status.problems.iter().any(|it| is_awaited(&it.message)) {
+    let has_left = |disk| status.namespaces.iter().any(|it| it.id == disk && it.silent);
+    let is_liar = |disk| world.judge.tampered.contains(&disk) && has_left(disk);
+    let is_honest = |disk| status.namespaces.iter().any(|it| it.id == disk) && !is_liar(disk);
+    let panels = world.judge.catalog.doubts().seats.get(&None).into_iter().flat_map(|seats| seats.panels());
+    let short = panels.filter(|panel| world.judge.is_untold && !panel.has_half(is_honest));
+    for disk in Vec::from_iter(short.flat_map(|panel| &panel.0).copied().filter(|&disk| is_liar(disk))) {
+        let is_advice = |message: &str| message.contains("all puts") && message.contains(&disk.to_string());
+        if status.problems.iter().any(|it| is_advice(&it.message)) {
             world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Forget(disk)));
             world.pass(LEASE);
         }
