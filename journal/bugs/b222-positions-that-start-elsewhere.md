@@ -1,4 +1,4 @@
-# B222, B207, B264: transformers' `save` computed at other positions than `generate`
+# B222, B207, B264, B267: transformers' `save` computed at other positions than `generate`
 
 **Found by** an independent test of the connectors (model-run), in a sweep over transformers' architectures.
 
@@ -14,6 +14,7 @@ That also mends B207, which an existing test showed by failing the new trial. An
 first token, so each hit gave wrong tokens. That test's model now has a mask.
 
 An independent test of this fix (model-run) found that TrOCR still answered wrongly, as it leaves a call's pad tokens out of its count (B264). The trial's prompt now has one.
+Another found B207 still there in a model of one layer, whose attention shows in no state (B267). The trial now compares logits too.
 
 **Tests.** `test_an_attention_function_without_a_mask_gives_the_uncached_output` in `test_transformers.py`, and `test_a_model_that_does_not_resume_as_generate_would_is_not_cached` in `test_transformers_origin.py`.
 

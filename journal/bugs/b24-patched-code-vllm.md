@@ -53,7 +53,10 @@ and transfers are now left out. The test is `test_a_parser_of_ones_own_changes_n
 ## The model runner (vLLM and SGLang)
 
 The user's code could also replace a method of one object within the runner, such as a buffer of its inputs. The keys now cover the user's code and classes in the objects that
-the runner leads to, but for sampling and connectors. The test is `test_a_patch_within_the_model_runner_changes_the_keys` in `test_vllm_weights.py`.
+the runner leads to, but for sampling, drafts and connectors. The test is `test_a_patch_within_the_model_runner_changes_the_keys` in `test_vllm_weights.py`.
+
+An independent test of that fix (model-run) found three forms that it missed (B266): a `Mock` around the user's function, a method with `kwargs` in its name, which passed for a
+setting, and an object of the user's that is no subclass of the engine's. All count now. The test is `test_the_users_code_in_the_runner_counts_in_any_form` in `test_vllm_config.py`.
 
 ## What is left
 

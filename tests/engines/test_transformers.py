@@ -198,10 +198,11 @@ def test_an_attention_function_counts_by_its_code(options):
     assert_only_equals_share(options, registered, [0.1, 0.2])
 
 
-def test_an_attention_function_without_a_mask_gives_the_uncached_output(options):
+@pytest.mark.parametrize("layers", [1, 3])
+def test_an_attention_function_without_a_mask_gives_the_uncached_output(options, layers):
     """It is then causal only in a call that starts at the first token."""
     transformers.AttentionInterface.register("unmasked", transformers.AttentionInterface()["sdpa"])
-    run_once(model := tiny_model(attn_implementation="unmasked"), options)
+    run_once(model := tiny_model(attn_implementation="unmasked", num_hidden_layers=layers), options)
     with PrefixCache(model, **options) as cache:
         output = model.generate(IDS, past_key_values=cache.load(IDS), **GREEDY)
     assert_same_output(output, model.generate(IDS, **GREEDY))

@@ -32,6 +32,7 @@ from vllm.v1.request import Request
 from kvkeep.adapter import code
 from kvkeep.adapter.costs import GRACE_S
 from kvkeep.adapter.counters import counters
+from kvkeep.adapter.facts import BuiltModelFacts
 from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.adapter.places import vllm_places
 from kvkeep.adapter.store import Settings, Store
@@ -345,6 +346,29 @@ def test_a_parser_of_ones_own_changes_no_key(config):
     plain = code_key(config)
     with mock.patch.dict(ReasoningParserManager.reasoning_parsers, ours=lambda: time.time()):
         assert code_key(config) == plain
+
+
+class Wrapper:
+    build = own_kernel
+
+
+@pytest.mark.parametrize(
+    ("name", "patch", "counts"),
+    [
+        ("_preprocess", lambda: mock.Mock(side_effect=own_kernel), True),
+        ("_preprocess", lambda: mock.create_autospec(ops.rms_norm, side_effect=own_kernel), True),
+        ("_init_model_kwargs", lambda: own_kernel, True),
+        ("builder", Wrapper, True),
+        ("drafter", Wrapper, False),
+    ],
+)
+def test_the_users_code_in_the_runner_counts_in_any_form(name, patch, counts):
+    def key(**fields):
+        facts = BuiltModelFacts(identity.HARMLESS, ["vllm"])
+        facts.add_runner("runner", SimpleNamespace(**fields), ["vllm"])
+        return facts.digest_or_secret("worker")
+
+    assert (key(**{name: patch()}) != key()) == counts
 
 
 def test_a_mode_that_sees_torchs_calls_shares_nothing(config):

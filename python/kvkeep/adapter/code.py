@@ -20,7 +20,7 @@ _INSTALL_FOLDERS = {"site-packages", "dist-packages"}
 #: In the names of an engine's parts that handle text, choose tokens or move state, and of settings, which count apart.
 _COMPUTES_NO_STATE = re.compile(
     "sampl|logits|grammar|structured|parser|reasoning|function_call|tokenizer|renderer|entrypoints|metrics"
-    "|connector|transfer|kv_offload|config|args"
+    "|connector|transfer|kv_offload|drafter|speculator|config|(?<!kw)args"
 )
 #: Enough for each attention group's builders. A linked list must not be followed to its end.
 _DEEPEST = 6
@@ -109,7 +109,7 @@ def wrapped_by(code: Any) -> list[Any]:
         inner = [code._init_fn, *code._backend_fns.values()]
     else:
         inner = list(closure_of(code).values()) if isinstance(code, types.FunctionType) else []
-        inner.append(getattr(code, "__dict__", {}).get("__wrapped__"))
+        inner += map(getattr(code, "__dict__", {}).get, ("__wrapped__", "_mock_side_effect", "_mock_wraps"))
     return [part for part in inner if is_code(part) and not isinstance(part, (type, torch.nn.Module))]
 
 
@@ -156,7 +156,7 @@ def _code_in_table(place: str, table: Any) -> Iterator[tuple[str, Any]]:
 
 
 def code_held(place: str, root: object, packages: Collection[str]) -> Iterator[tuple[str, Any]]:
-    """The classes of `root` and of the objects from `packages` that it leads to, and the code that they hold."""
+    """The classes of `root` and of the objects from `packages` that it leads to, and what they hold: code, classes."""
     queue, seen = [(place, root)], {id(root)}
     for path, owner in queue:
         yield f"{path} class", type(owner)
@@ -169,6 +169,8 @@ def code_held(place: str, root: object, packages: Collection[str]) -> Iterator[t
             elif path.count(".") < _DEEPEST and _leads_on(value, packages):
                 seen.add(id(value))
                 queue.append((f"{path}.{name}", value))
+            elif type(value).__dictoffset__:
+                yield f"{path}.{name} class", type(value)
 
 
 def _fields_of(owner: object) -> list[tuple[str, object]]:

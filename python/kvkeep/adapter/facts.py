@@ -253,8 +253,9 @@ class Facts:
         return package not in self._packages and digest_package(package) is None
 
     def _is_added(self, code: Any, dependants: Collection[str]) -> bool:
-        # Libraries generate methods from text, as for a named tuple.
+        # Libraries generate methods from text, as for a named tuple. So does `unittest.mock`, around the user's.
         is_generated = isinstance(code, types.FunctionType) and code.__code__.co_filename == "<string>"
+        is_generated = is_generated and "mock" not in vars(code)
         is_foreign = self._is_users(code) or package_of(definition_of(code)) in dependants
         return is_foreign and not is_generated and not codes.is_compiled(code)
 

@@ -6,7 +6,7 @@ import functools
 import inspect
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from transformers import DynamicCache, DynamicLayer, PreTrainedModel
@@ -42,6 +42,12 @@ class Trial:
         return int(len(self.states) * BLOCK_TOKENS * self.states[0][..., 0, :].numel() * self.stored_dtype.itemsize)
 
 
+class _Result(NamedTuple):
+    states: list[torch.Tensor]
+    #: Of the first row's last tokens.
+    logits: torch.Tensor
+
+
 def require_supported(model: Any) -> None:
     rope = repr(getattr(model.config.get_text_config(decoder=True), "rope_parameters", None))
     if model.config.is_encoder_decoder or not model.can_generate():
@@ -69,14 +75,14 @@ def try_model(model: Any, keyspace: Keyspace) -> Trial | str:
     if isinstance(pad := getattr(config, "pad_token_id", None), int) and 0 <= pad < config.vocab_size:
         ids[0, 1] = pad
     ids[1, :BLOCK_TOKENS] = ids[0, :BLOCK_TOKENS]
-    alone = _run(model, ids[:1, :BLOCK_TOKENS])
+    alone = _run(model, ids[:1, :BLOCK_TOKENS]).states
     rounding = _rounding(alone)
     pair, limit = _run(model, ids), tolerance(rounding)
-    obstacle = observed_obstacle(alone, pair, limit) or _obstacle_to_resuming(model, ids[:1], pair, limit)
+    obstacle = observed_obstacle(alone, pair.states, limit) or _obstacle_to_resuming(model, ids[:1], pair, limit)
     return obstacle or Trial(keyspace, [state[..., ::16, :].clone() for state in alone], rounding)
 
 
-def _obstacle_to_resuming(model: Any, ids: torch.Tensor, whole: list[torch.Tensor], limit: float) -> str | None:
+def _obstacle_to_resuming(model: Any, ids: torch.Tensor, whole: _Result, limit: float) -> str | None:
     """A call may go on from a prefix, and may spell out its positions and mask as `generate` does, or not."""
     # Qwen's vision models would shift the positions by their last image. The guards see when they do.
     for is_spelt_out in [True] if any(hasattr(part, "rope_deltas") for part in model.modules()) else [False, True]:
@@ -84,7 +90,10 @@ def _obstacle_to_resuming(model: Any, ids: torch.Tensor, whole: list[torch.Tenso
             resumed = _run(model, ids, [BLOCK_TOKENS], is_spelt_out)
         except Exception as error:
             return f"a model that can't go on from a prefix ({type(error).__name__})"
-        for parts, rows in zip(resumed, whole, strict=True):
+        # Only the logits show what the last layer's attention did.
+        if distance(resumed.logits, whole.logits).median() > limit:
+            return "a model whose output depends on where a call starts"
+        for parts, rows in zip(resumed.states, whole.states, strict=True):
             apart = distance(*(state[0].transpose(0, 1).flatten(1) for state in (parts, rows)))
             # A token here and there may go to another expert.
             if max(apart[:BLOCK_TOKENS].median(), apart[BLOCK_TOKENS:].median()) > limit:
@@ -96,26 +105,27 @@ def matmul_precision(device: str) -> str:
     return str((torch.backends.cuda if device == "cuda" else torch.backends.mkldnn).matmul.fp32_precision)
 
 
-def feed(model: Any, ids: torch.Tensor, past: DynamicCache, is_spelt_out: bool = False) -> None:
+def feed(model: Any, ids: torch.Tensor, past: DynamicCache, is_spelt_out: bool = False, logits: int = 1) -> Any:
     """Adds the state of `ids` to `past`. If it `is_spelt_out`, the model is given their positions and a mask."""
     entry = next(module for module in model.modules() if isinstance(module, PreTrainedModel))
-    options: dict[str, object] = {"logits_to_keep": 1}
+    options: dict[str, object] = {"logits_to_keep": logits}
     if is_spelt_out:
         positions = torch.arange(past.get_seq_length() + ids.shape[1], device=model.device).expand(len(ids), -1)
         options |= {"position_ids": positions[:, -ids.shape[1] :], "attention_mask": torch.ones_like(positions)}
     taken = {name: options[name] for name in inspect.signature(type(entry).forward).parameters if name in options}
     with torch.no_grad():
-        model(input_ids=ids.to(model.device), past_key_values=past, use_cache=True, **taken)
+        return model(input_ids=ids.to(model.device), past_key_values=past, use_cache=True, **taken)
 
 
-def _run(model: Any, ids: torch.Tensor, cuts: Sequence[int] = (), is_spelt_out: bool = False) -> list[torch.Tensor]:
+def _run(model: Any, ids: torch.Tensor, cuts: Sequence[int] = (), is_spelt_out: bool = False) -> _Result:
     past = DynamicCache(config=model.config)
     for part in ids.tensor_split(list(cuts), dim=1):
-        feed(model, part, past, is_spelt_out)
+        output = feed(model, part, past, is_spelt_out, _SUFFIX_TOKENS)
     states = [state for layer in past.layers for state in (layer.keys, layer.values)]
     if not states or any(s is None or (s.device, s.shape) != (states[0].device, states[0].shape) for s in states):
         raise Unsupported("every layer must cache keys and values of one shape, on one device")
-    return states
+    # Some models rule tokens out with an infinite logit.
+    return _Result(states, output[0][0, -_SUFFIX_TOKENS:].float().clamp(-1e4, 1e4))
 
 
 def _rounding(states: list[torch.Tensor]) -> float:
