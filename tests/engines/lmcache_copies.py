@@ -20,3 +20,6 @@ LMCacheMPWorkerAdapter.handle_preemptions = noting
 class Extension:
     def copies_have_ended(self):
         return str(flushes[-1])
+
+    def count_waits(self):
+        return str(sum(flushes))

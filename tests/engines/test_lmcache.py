@@ -243,10 +243,27 @@ def test_servers_that_cut_a_hybrids_chunks_differently_share_nothing(options, tm
         assert (answer["token_ids"], loaded) == (expected["token_ids"], 1024)
 
 
-def in_mode(mode, folder, port, model):
+def in_mode(mode, folder, port, model, *more):
     (transfer := connector_to(port))["kv_connector_extra_config"]["lmcache.mp.mp_transfer_mode"] = mode
-    flags = "--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32"
+    flags = "--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32", *more
     return Vllm(folder / "vllm.log", {}, *flags, "--kv-transfer-config", json.dumps(transfer), model=model, threads=1)
+
+
+def test_a_windows_blocks_are_copied_before_the_next_step_can_reuse_them(options, tmp_path):
+    model = models.gemma3(tmp_path / "model", window=300)
+    flags = (
+        "--max-num-batched-tokens",
+        "256",
+        "--max-num-seqs",
+        "8",
+        "--worker-extension-cls",
+        "lmcache_copies.Extension",
+    )
+    with serving(tmp_path, options) as (port, page), in_mode("lmcache_driven", tmp_path, port, model, *flags) as server:
+        server.complete(tokens(0, 4 * 256 + 3))
+        # One after each chunk's step, and one for this call.
+        assert json.loads(server.post("/collective_rpc", method="count_waits"))["results"] == ["5"]
+        wait_for(lambda: count(page, "saved_objects") == 4, "the saves")
 
 
 def test_a_model_with_recurrent_layers_runs_without_the_cache(options, tmp_path):

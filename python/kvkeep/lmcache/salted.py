@@ -75,6 +75,10 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         model_id = options.get("kvkeep.model_id")
         #: See `Step.never_ran`.
         self._never_ran: set[str] = set()
+        specs = (spec for group in kv_cache_config.kv_cache_groups for spec in layer_specs(group).values())
+        #: Whether vLLM may give a running request's blocks to another in the next step, though a store is reading them.
+        self._drops_blocks = any("FullAttentionSpec" not in (kind.__name__ for kind in type(s).__mro__) for s in specs)
+        self._has_just_stored = False
         if role != KVConnectorRole.SCHEDULER:
             self._inspector = Inspector(vllm_config, model_id, _FINISH_METHOD, self._finish_copies)
             return
@@ -133,8 +137,10 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         plan.kvkeep = Step(self._tracker.start_inspection(scheduled), adapters, never_ran)
         if barrier is not None:
             # LMCache ends its copies from a preempted request's blocks only after vLLM 0.32 may have zeroed them.
-            if plan.need_flush_before_forward and self._kv_cache_config.needs_kv_cache_zeroing:
+            may_reuse = plan.need_flush_before_forward or (self._drops_blocks and self._has_just_stored)
+            if may_reuse and self._kv_cache_config.needs_kv_cache_zeroing:
                 barrier.wait()
+            self._has_just_stored = bool(stores)
             barrier.next_step(starts_transfers=True)
         return plan
 
@@ -242,6 +248,9 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         super().register_kv_caches(kv_caches)
 
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
+        if self._drops_blocks and self._has_just_stored:
+            self._has_just_stored = False
+            self._finish_copies()
         super().bind_connector_metadata(connector_metadata)
         step: Step = connector_metadata.kvkeep
         self._never_ran |= step.never_ran
@@ -258,6 +267,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             if item.direction != "STORE"
             or (is_intact and self._inspector.may_save(plan.kvkeep.adapters[item.request_id]))
         ]
+        self._has_just_stored |= any(item.direction == "STORE" for item in plan.requests)
         super().wait_for_save()
 
     def get_finished(self, finished_req_ids: set[str]) -> Any:
