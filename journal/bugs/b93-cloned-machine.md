@@ -16,10 +16,7 @@
 while the clone copies from it what it lacks. One that is started again does the same. So what either of them saved hits. The test is
 `an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks`.
 
-Those objects miss while the original is away, as after any restore. One that has given its room to a reinstated copy (B175), or fits in no holes, is not fetched, and returns only if the original is started in the clone's stead.
+Those objects miss while the original is away, as after any restore. That fix brought B270, and left B271 and B197.
 
 **Considered.** Refusing every older copy at a new address. A pod or a lender, which has a new one at each start, could then never be restored. Nothing tells those from a clone.
 Giving the disk back to the original, which would lose what the clone had saved instead.
-
-**Failed.** At first a new primary that had granted nothing panicked when it charged the disk's write budget for such a copy. The simulator found that, and
-`a_primary_that_has_granted_nothing_yet_fetches_from_a_displaced_file` shows it.

@@ -163,7 +163,9 @@ impl Node {
         if read.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
-        let is_handing_over = self.is_lingering() && *principal == Principal::Node;
+        // A lent disk's successor copies as its tenant.
+        let is_handing_over =
+            self.is_lingering() && (*principal == Principal::Node || self.config.only_tenant.is_some());
         if !self.is_open() && !is_handing_over && !probe::broken(Guard::Quarantine) {
             return Err(Refusal::NotOpen);
         }

@@ -170,7 +170,7 @@ pub enum NodeOrder {
     /// Say what these reported copies are. They have no record, but may be of objects that have.
     Describe(Generations),
     /// Comes before a refusal. The file that holds the mount may lack copies that this one has. So if the refusal is final, write
-    /// nothing more, and serve only nodes' reads until `Dismiss`.
+    /// nothing more, and serve only the holder's copying until `Dismiss`.
     Linger,
     Dismiss,
 }

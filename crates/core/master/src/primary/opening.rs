@@ -190,8 +190,8 @@ impl Openings {
             tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "hiding the copies that the disk does not list");
             probe::reached("master: a report lacked records");
         }
-        // What an unread part of the index may name must keep its range.
-        if missing.is_empty() || self.partly_read.contains(&number) || self.described.contains(&number) {
+        let may_be_of_use = !missing.is_empty() || cx.catalog.lacks_any_copy();
+        if !may_be_of_use || self.described.contains(&number) {
             self.release_page(cx, namespaces, sweeps, number, unknown, missing);
         } else {
             self.describe_page(cx, namespaces, sweeps, number, Describing::new(missing, unknown));
@@ -213,14 +213,14 @@ impl Openings {
             describing.ping = order_then_ping(cx, link, id, NodeOrder::Describe(page));
             return self.set(number, Stage::Describing(describing));
         }
-        let commands = describing.commands(cx.catalog, number);
+        let (giving_way, commands) = describing.commands(cx.catalog, number);
         if commands.is_empty() {
             return self.release_page(cx, namespaces, sweeps, number, describing.unknown, describing.missing);
         }
         probe::reached("master: reinstated a returning file's copies");
         let hide = |copies| Command::SetAbsence { namespace: id, mount, absence: Some(Absence::Lacking), copies };
         let token = cx.out.rng.random();
-        sweeps.log_batches(&describing.missing, hide);
+        sweeps.log_batches(&giving_way, hide);
         sweeps.log_reinstating(commands);
         sweeps.log(Command::Barrier(token));
         self.described.insert(number);

@@ -255,3 +255,82 @@ fn a_primary_that_has_granted_nothing_yet_fetches_from_a_displaced_file() {
     }
     assert_eq!((stage.hits(0..5), stage.namespace(0).objects), (5, 5));
 }
+
+/// Saves the key, and gives its index entry.
+fn put_and_describe(stage: &mut Stage, key: u128) -> HeldCopy {
+    let reserve = stage.wanted(key, SMALL);
+    let grant = stage.save(CLIENT, &reserve).remove(0);
+    let identity = reserve.objects[0].identity;
+    HeldCopy { tenant: tenant(), identity, generation: grant.generation, extents: grant.extents.to_vec() }
+}
+
+fn start_with(stage: &mut Stage, node: u128, file: &[&HeldCopy]) {
+    stage.node(node).described = file.iter().copied().cloned().collect();
+    let ids = file.iter().map(|copy| CopyId { generation: copy.generation, object: copy.identity.object });
+    swap(stage, vec![(node, ids.collect())]);
+}
+
+/// Key 1 before it was moved, and after. Key 2 has then taken its first place.
+fn moved_and_displaced(stage: &mut Stage) -> [HeldCopy; 3] {
+    let gone = put_and_describe(stage, 0);
+    let moved = put_and_describe(stage, 1);
+    remove(stage, 0, Removed::Done);
+    let later = put_and_describe(stage, 2);
+    assert_eq!(later.extents, gone.extents);
+    [HeldCopy { identity: moved.identity, ..gone }, moved, later]
+}
+
+#[test]
+fn an_original_that_returns_with_a_bad_sector_in_its_index_loses_nothing() {
+    let mut stage = Stage::with_nodes(1);
+    let [before, moved, later] = moved_and_displaced(&mut stage);
+    let unread = put_and_describe(&mut stage, 3);
+    start_with(&mut stage, 0, &[&before]);
+    stage.node(0).has_unread_index = true;
+    start_with(&mut stage, 0, &[&moved, &later]);
+    assert_eq!((stage.hits(1..3), stage.find(3)), (2, Found::Hidden));
+    stage.node(0).has_unread_index = false;
+    start_with(&mut stage, 0, &[&moved, &later, &unread]);
+    assert_eq!(stage.hits(1..4), 3);
+}
+
+#[test]
+fn a_torn_backup_costs_the_original_nothing() {
+    let mut stage = Stage::with_nodes(1);
+    let [before, moved, later] = moved_and_displaced(&mut stage);
+    start_with(&mut stage, 0, &[&before]);
+    let copy = stage.node(0).copies[0];
+    for is_corrupt in [true, false] {
+        tell(&mut stage, 0, |mount| NodeMessage::Lost { mount, tenant: tenant(), key: 1.into(), copy, is_corrupt });
+    }
+    assert_eq!(stage.find(1), Found::Miss);
+    start_with(&mut stage, 0, &[&moved, &later]);
+    assert_eq!(stage.hits(1..3), 2);
+}
+
+#[test]
+fn a_drained_disks_backup_is_served_if_the_other_disk_lacks_its_objects_and_displaces_no_good_copy() {
+    for is_other_restored in [false, true] {
+        let mut stage = Stage::with_nodes(1);
+        let drained = put_and_describe(&mut stage, 0);
+        stage.add_node(1.into());
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.pass_ms(3000);
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: false });
+        if is_other_restored {
+            start_with(&mut stage, 1, &[]);
+        } else {
+            // So the backup lacks something.
+            let later = Reserve { avoid: vec![1.into()], ..stage.wanted(1, SMALL) };
+            stage.save(CLIENT, &later);
+            (2..9).for_each(|key| {
+                let filling = Reserve { avoid: vec![0.into()], ..stage.wanted(key, SMALL) };
+                stage.save(CLIENT, &filling);
+            });
+        }
+        start_with(&mut stage, 0, &[&drained]);
+        let Found::Hit(stored) = stage.find(0) else { panic!() };
+        let homes = Vec::from_iter(stored.copies.iter().map(|copy| copy.namespace));
+        assert_eq!(homes, [u128::from(!is_other_restored).into()]);
+    }
+}

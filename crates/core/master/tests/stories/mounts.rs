@@ -287,6 +287,7 @@ fn start_twin(stage: &mut Stage, id: u128) {
     let twin = FakeNode {
         copies: Vec::new(),
         slow_copies: None,
+        described: Vec::new(),
         most_read: Vec::new(),
         mount,
         link: ConnectionId(0),

@@ -29,6 +29,9 @@ pub struct FakeNode {
     pub link: ConnectionId,
     pub mount: Mount,
     pub copies: Vec<CopyId>,
+    /// What it says of the copies that it is asked about.
+    pub described: Vec<HeldCopy>,
+    pub has_unread_index: bool,
     pub beating: bool,
     pub load: Load,
     /// The keys that it would name as most read, each with its reads.
@@ -178,6 +181,8 @@ impl Stage {
                 link,
                 mount,
                 copies: Vec::new(),
+                described: Vec::new(),
+                has_unread_index: false,
                 beating: true,
                 load: Load::default(),
                 most_read: Vec::new(),
@@ -323,7 +328,11 @@ impl Stage {
         if node.link != link {
             return;
         }
+        if let (&NodeOrder::SendReport { mount, .. }, true) = (&order, node.has_unread_index) {
+            self.master.receive(Time(self.now), link, ToMaster::Node(id, NodeMessage::IndexUnreadable { mount }));
+        }
         let answer = match order {
+            NodeOrder::Describe(_) => NodeMessage::Described(node.described.clone()),
             NodeOrder::Fence { mark, mount, .. } => {
                 (node.mount.replaces, node.mount.seen, node.refusal) = (Some(mount), Some(mark), None);
                 NodeMessage::Fenced { epoch: mark.epoch, mount }

@@ -144,7 +144,11 @@ fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName, is_corrupt
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
         tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
         probe::reached("master: a node declared a copy lost");
-        cx.out.propose(&Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] });
+        // A file that lacks other copies is an older one, and the original may have this whole.
+        cx.out.propose(&match catalog.count_absent(namespace, Absence::Lacking) {
+            0 => Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] },
+            _ => Command::SetAbsence { namespace, mount, absence: Some(Absence::Lacking), copies: vec![lost] },
+        });
     }
 }
 

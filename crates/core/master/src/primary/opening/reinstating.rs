@@ -10,7 +10,7 @@ use kvkeep_space::Occupied;
 /// At most 1.1 KB each.
 const COPIES_PER_PAGE: usize = 256;
 
-/// A merged report that both lacks records and has copies with none.
+/// A merged report that has copies with no record, while this or another disk lacks some.
 pub(super) struct Describing {
     /// The ping behind the last page.
     pub ping: u64,
@@ -52,24 +52,30 @@ impl Describing {
         }
     }
 
-    /// What to log once the missing records have been marked as lacking. Nothing if no copy is of use.
-    pub fn commands(&mut self, catalog: &Catalog, home: NamespaceNumber) -> Vec<Command> {
+    /// The missing copies that give way, and what to log once they are marked as lacking. Nothing if no copy is of use.
+    pub fn commands(&mut self, catalog: &Catalog, home: NamespaceNumber) -> (Vec<CopyName>, Vec<Command>) {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
-        let lacking = BTreeMap::from_iter(self.missing.iter().map(|named| (named.copy.generation, named.name)));
-        // The disk must not come to have two records of one generation, or two present copies of one object.
+        let missing = BTreeMap::from_iter(self.missing.iter().map(|named| (named.copy.generation, named.name)));
         self.found.retain(|&name, copy| {
-            let mut here = catalog.copies(name).filter(|&slot| catalog.namespace_of(slot) == home);
-            here.all(|slot| lacking.contains_key(&catalog.record(slot).generation))
-                && lacking.get(&copy.generation).is_none_or(|&other| other == name)
+            let (here, elsewhere): (Vec<_>, Vec<_>) =
+                catalog.copies(name).partition(|&it| catalog.namespace_of(it) == home);
+            // Its body has not been read, and may be torn. So it must not make a good copy surplus.
+            let needed = here.first().map_or(1, |&slot| catalog.record(slot).copies_asked());
+            elsewhere.iter().filter(|&&slot| catalog.is_held(slot)).count() < needed
+                // Nor may the disk come to have two present copies of one object, or two records of one generation.
+                && here.iter().all(|&slot| missing.contains_key(&catalog.record(slot).generation))
+                && missing.get(&copy.generation).is_none_or(|&other| other == name)
         });
         let wanted = Occupied::of(self.found.values().flat_map(|copy| copy.extents.iter().copied()));
-        let is_in_the_way = |&&named: &&CopyName| {
+        let is_in_the_way = |&named: &CopyName| {
             catalog.find_copy(home, named).is_some_and(|slot| catalog.extents(slot).any(|it| wanted.overlaps(it)))
         };
+        let gives_way = |named: &CopyName| self.found.contains_key(&named.name) || is_in_the_way(named);
+        let giving_way = Vec::from_iter(self.missing.iter().copied().filter(gives_way));
         let yields =
-            self.missing.iter().filter(is_in_the_way).map(|&copy| Command::YieldRoom { namespace, mount, copy });
-        yields
-            .chain(self.found.values().map(|copy| Command::Reinstate { namespace, mount, copy: copy.clone() }))
-            .collect()
+            giving_way.iter().copied().filter(is_in_the_way).map(|copy| Command::YieldRoom { namespace, mount, copy });
+        let puts_back = self.found.values().map(|copy| Command::Reinstate { namespace, mount, copy: copy.clone() });
+        let commands = yields.chain(puts_back).collect();
+        (giving_way, commands)
     }
 }
