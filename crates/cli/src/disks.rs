@@ -1,6 +1,9 @@
 //! `kvkeep forget` and `kvkeep drain`: taking a disk out of the cluster.
 
-use std::{thread, time::Duration};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
@@ -13,6 +16,8 @@ use crate::{operator::OperatorArgs, output};
 
 /// Shorter beginnings of an id are too easily typed by accident.
 const SHORTEST_PREFIX: usize = 6;
+/// How long a drain waits for a disk that takes no writes to open. A deleted one does, a moment after each failover.
+const OPENING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct ForgetArgs {
@@ -76,12 +81,15 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     if args.cancel || args.no_wait {
         return Ok(output::line(if args.cancel { "no longer draining" } else { "draining" })?);
     }
-    let total = objects_left(&operator.status()?, &chosen)?;
+    let total = objects_left(&operator.status()?, &chosen, true)?;
     let progress = ProgressBar::new(total);
-    let mut said = None;
+    let (mut said, mut last_open) = (None, Instant::now());
     loop {
         let status = operator.status()?;
-        match objects_left(&status, &chosen)? {
+        if !status.namespaces.iter().any(|it| chosen.contains(&it.id) && it.state == NamespaceState::Quarantined) {
+            last_open = Instant::now();
+        }
+        match objects_left(&status, &chosen, last_open.elapsed() < OPENING_TIME)? {
             0 => break,
             left => progress.set_position(total.saturating_sub(left)),
         }
@@ -97,7 +105,7 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
 }
 
 /// Fails if waiting would be for ever. A disk that can't be read fails it once the others are empty.
-fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId]) -> anyhow::Result<u64> {
+fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bool) -> anyhow::Result<u64> {
     let (mut left, mut unreadable) = (0, Vec::new());
     for id in chosen {
         let disk =
@@ -112,6 +120,7 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId]) -> anyhow::Resul
             NamespaceState::Dormant => {
                 unreadable.push(format!("{id} is dormant, and will drain when its node returns and its drive works"));
             }
+            NamespaceState::Quarantined if is_stuck && may_yet_open => left += disk.objects + disk.writing,
             NamespaceState::Quarantined if is_stuck => {
                 unreadable.push(format!("{id} can't open, and will drain when its drive takes writes again"));
             }

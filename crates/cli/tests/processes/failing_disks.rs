@@ -150,6 +150,23 @@ fn a_deleted_disk_is_named_takes_no_puts_and_can_be_drained() -> Result<()> {
 }
 
 #[test]
+fn the_drain_of_a_deleted_disk_outlasts_its_reopening_after_each_handover() -> Result<()> {
+    let rig = Rig::with(Spec { node_args: vec!["--bandwidth=1MB".into()], ..spec(2) })?;
+    let (disk, objects) = (rig.disk_of(0)?.id, rig.put("old", 100, &[40 * KB])?);
+    fs::remove_file(&rig.nodes[0].data)?;
+    rig.wait_for("the disk to be named", |status| status.problems.iter().any(|it| it.message.contains("deleted")))?;
+    std::thread::scope(|scope| {
+        let drains = Vec::from_iter((0..8).map(|_| scope.spawn(|| rig.run(&["drain", &disk.to_string()]))));
+        rig.wait_for("the drain", |status| status.namespaces.iter().any(|it| it.draining))?;
+        (0..8).for_each(|_| _ = rig.run(&["handover"]));
+        drains.into_iter().for_each(|drain| _ = drain.join().unwrap().succeeds());
+        anyhow::Ok(())
+    })?;
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
+#[test]
 fn space_is_reserved_at_the_start_and_the_size_holds_across_restarts() -> Result<()> {
     let mut rig = Rig::with(Spec { disk_size: 16 << 20, ..spec(1) })?;
     let file = rig.nodes[0].data.clone();
