@@ -123,7 +123,9 @@ impl Ranker {
                 }
             }
             Note::Copied { copy, original } => {
-                let rank = original.map(|original| self.policy.rank(original).with_pin(false));
+                // One that is loaded again, to take another's place, may have been passed its pin already.
+                let has_pin = self.policy.rank(copy.slot).is_pinned();
+                let rank = original.map(|original| self.policy.rank(original).with_pin(has_pin));
                 let queue = self.queues.of(copy.home, copy.tenant, copy.is_lent);
                 self.policy.load(copy.slot, queue, copy.footprint.into(), rank.unwrap_or_default());
             }

@@ -244,7 +244,11 @@ fn what_a_file_lacks_makes_way_for_its_repair_on_a_full_disk_and_does_not_pile_u
 #[test]
 fn a_primary_that_has_granted_nothing_yet_fetches_from_a_displaced_file() {
     let mut stage = Stage::with_nodes(1);
-    let newest = (0..5).map(|key| stage.put(key).generation).max().unwrap();
+    let mut pin = |key| {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &pinned)[0].generation
+    };
+    let newest = (0..5).map(&mut pin).max().unwrap();
     swap(&mut stage, vec![(0, Vec::new())]);
     stage.restart();
     let original = ConnectionId(900);
@@ -253,7 +257,9 @@ fn a_primary_that_has_granted_nothing_yet_fetches_from_a_displaced_file() {
         stage.send(original, ToMaster::Node(0.into(), NodeMessage::Lingering { address: "original:1".into(), newest }));
         stage.pass_ms(200);
     }
-    assert_eq!((stage.hits(0..5), stage.namespace(0).objects), (5, 5));
+    assert_eq!(stage.namespace(0).objects, 5);
+    (100..1000).for_each(|key| _ = (stage.put(key), stage.pass_ms(10)));
+    assert_eq!(stage.hits(0..5), 5, "they keep their pins");
 }
 
 /// Saves the key, and gives its index entry.
