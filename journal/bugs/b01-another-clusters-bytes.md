@@ -27,13 +27,14 @@ It costs a start whose list is mostly removed masters, or mostly dead ones behin
 which broke `recover` on moved masters that were still starting. They now wait out their timeout. Masters that answer and have yet to be added counted against the cluster too, which broke growing from one to three
 (`a_sole_master_is_joined_beside_two_that_wait_to_be_added`). Two that are listed, not yet added and not running still do, since that is the very scene of the bug.
 
-**The third fix.** One silent stranger of two addresses used to be allowed, as it might be a master that was removed. Masters now [name those](b165-first-list-locked-out.md), so the cluster must know
-more than half of the addresses (`half_of_the_addresses_are_too_few`). It costs a start whose list is just half unknown, as with one of two addresses mistyped, or removed by an earlier version.
+**The third fix.** One silent stranger of two addresses used to be allowed, as it might be a master that was removed. The cluster must now know
+more than half of the addresses (`half_of_the_addresses_are_too_few`). It costs a start whose list is just half unknown, as with one of two addresses mistyped, or [removed](b165-first-list-locked-out.md).
 
 **What is left, and why no rule can close it.** A process with no disk knows only its addresses and what they answer.
 
 - Given one address, it sees the same whether that leads to its own cluster or to another. One address must be enough, so it joins.
 - If its other addresses all lead to empty masters with `--join`, it sees the same as while a sole master's group grows.
+- If its other addresses are silent, and a recovered master was started with them, it sees the same as after its own cluster's recovery. This one is a choice: it keeps the first list working after `recover`.
 - A sole master's address that goes to another cluster's member looks like a cluster made anew, which a running client must follow.
 
 Only something that the process brings with it can tell these apart, and credentials from an authority of the cluster's own do. The simulator has no second cluster.

@@ -1,15 +1,17 @@
-# B165: removing two masters locked new clients out
+# B165: removing two masters locks new clients out
+
+**Open.** `tests/known_bugs/cluster/first_list_after_a_shrink.py` shows it.
 
 **Found by** an independent test of the masters' fixes (model-run).
 
-**How it showed.** After two `masters remove`, a new client with the three addresses was `UNAVAILABLE`. This came with a fix, and was never released.
+**How it shows.** After two `masters remove`, a new client with the three addresses is `UNAVAILABLE`. So is one whose list is just half removed masters, as with three old ones and the three that replaced them. This came with the fixes of [B1](b01-another-clusters-bytes.md).
 
-**Cause.** Two silent addresses that are no members are the very scene of [B1](b01-another-clusters-bytes.md).
+**Cause.** Two silent addresses that are no members are the very scene of B1.
 
-**Fix.** The membership in the log keeps the last nine masters that were removed. Every master announces them, and they don't speak against its cluster.
-The first fix covered only a recovered master, which also announces the addresses that it was started with.
+**Fixed in part.** A member of a cluster that has been recovered also announces the other addresses that it was started with, and those don't speak against it.
+`the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed` and `masters_that_a_recovery_left_behind_do_not_speak_against_it` show that.
 
-**Tests.** `the_first_list_still_leads_to_the_last_master_once_the_others_are_removed`, `the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed` and
-`masters_that_a_recovery_left_behind_do_not_speak_against_it`.
+**Tried and undone.** The membership kept the last nine masters that were removed, and they vouched for its cluster. That gave [wrong bytes](b282-removed-addresses-vouch.md).
 
-**Cost.** A field in `Announce`, and one in the membership. Masters that an earlier version removed are not on record. An address that has gone to another cluster still counts for the one that had it, while it is silent.
+**Why no rule can close it.** A client lists A, B and C. A and B are silent, and C's cluster once removed them. Either that cluster is the client's, or the client's now runs at A and B and is down.
+It hears the same in both cases, so it waits. A current `--masters` ends the outage.

@@ -1,8 +1,9 @@
 //! `kvkeep handover`, `kvkeep masters` and `kvkeep recover`. Each waits until its change has taken effect.
 
-use std::{collections::BTreeSet, thread, time::Instant};
+use std::{collections::BTreeSet, slice, thread, time::Instant};
 
 use anyhow::{Context, bail};
+use kvkeep_net::Admin;
 use kvkeep_protocol::{
     Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
@@ -86,13 +87,18 @@ pub fn change(change: Change) -> anyhow::Result<()> {
     let status = match change {
         Change::Add(args) => add(&args)?,
         Change::Remove(args) => remove(&mut args.operator.open()?, &args.address)?,
-        Change::Trim { operator, leaving } => {
-            let mut operator = operator.open()?;
-            // A release that is broken must still be rolled back.
+        Change::Trim { operator: args, mut leaving } => {
+            let mut operator = args.open()?;
             let mut status = match operator.status() {
                 Ok(status) => status,
-                Err(error) => return Ok(output::line(format_args!("no master was removed: {error}"))?),
+                Err(error) => {
+                    rule_out_service(&args, &leaving)?;
+                    // A release that is broken must still be rolled back.
+                    return Ok(output::line(format_args!("no master was removed: {error}"))?);
+                }
             };
+            // While a dead one is still a member, a live one may be refused leave.
+            leaving.sort_by_key(|address| votes(&status, address));
             for address in &leaving {
                 if entry(&status, address).is_some() {
                     status = remove(&mut operator, address)?;
@@ -109,6 +115,24 @@ fn entry<'a>(status: &'a ClusterStatus, address: &Address) -> Option<&'a MasterS
     status.masters.iter().find(|master| master.address == *address)
 }
 
+fn votes(status: &ClusterStatus, address: &Address) -> bool {
+    entry(status, address).is_some_and(|master| matches!(master.role, Role::Primary | Role::Standby))
+}
+
+/// The masters that stay may be away while those that leave serve. Each is asked alone, since most may not exist.
+fn rule_out_service(args: &OperatorArgs, leaving: &[Address]) -> anyhow::Result<()> {
+    for address in leaving {
+        let mut admin = Admin::connect(&args.connect.security.security(), slice::from_ref(address))?;
+        if admin.status(args.timeout / 4).is_ok_and(|status| status.primary.is_some() && votes(&status, address)) {
+            bail!(
+                "{address} is serving, but the masters that would stay lead to no primary, so deleting it would stop the \
+                 cluster. Nothing was changed: try again once they are back"
+            );
+        }
+    }
+    Ok(())
+}
+
 fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterStatus> {
     let mut operator = Operator { admin: operator.connect.admin_for_growth()?, timeout: operator.timeout };
     if entry(&operator.status()?, address).is_none() {
@@ -119,10 +143,7 @@ fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterS
         }
         operator.request(AdminRequest::AddMaster(address.clone()))?;
     }
-    let votes = |status: &ClusterStatus| {
-        entry(status, address).is_some_and(|master| matches!(master.role, Role::Primary | Role::Standby))
-    };
-    operator.wait_until(&format!("{address} to catch up and vote"), votes)
+    operator.wait_until(&format!("{address} to catch up and vote"), |status| votes(status, address))
 }
 
 fn remove(operator: &mut Operator, address: &Address) -> anyhow::Result<ClusterStatus> {

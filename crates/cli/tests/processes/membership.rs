@@ -64,6 +64,7 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
     let mut rig = Rig::new(2)?;
     let old = rig.put("old", 2000, &[KB])?;
     let load = Load::start(&rig)?;
+    let mut retired = Vec::new();
     for (turn, index) in rig.roles()?.into_iter().enumerate() {
         if turn == 1 {
             rig.masters[index].kill();
@@ -71,6 +72,10 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
         add_master(&mut rig)?;
         rig.run(&["masters", "remove", rig.masters[index].address.as_str()]).succeeds();
         rig.masters[index].kill();
+        if turn == 2 {
+            // A new connection needs most of its list to be members (B165). The load and the nodes keep the first list.
+            retired.extend(rig.masters.drain(..3));
+        }
         rig.wait_ready()?;
         load.goes_on()?;
     }
@@ -80,6 +85,37 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
     rig.all_hit(&old)?;
     load.end_intact(&rig)?;
     rig.finish()
+}
+
+#[test]
+fn a_trim_takes_out_a_dead_master_before_a_live_one() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let objects = rig.put("kept", 20, &[KB])?;
+    let [staying, live, dead] = rig.roles()?;
+    rig.masters[dead].kill();
+    rig.wait_for("the demotion", |status| status.masters.iter().filter(|master| master.voter).count() == 2)?;
+    rig.run(&["masters", "trim", rig.masters[live].address.as_str(), rig.masters[dead].address.as_str()]).succeeds();
+    rig.masters[live].kill();
+    rig.masters.swap(0, staying);
+    let _retired = rig.masters.split_off(1);
+    assert_eq!(rig.wait_for("a primary", |_| true)?.masters.len(), 1);
+    rig.all_hit(&objects)
+}
+
+#[test]
+fn a_trim_fails_while_only_the_leaving_masters_serve_and_passes_once_none_does() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let addresses = rig.addresses();
+    let [staying, one, other] = [0, 1, 2].map(|index| addresses[index].as_str());
+    let trim = || kvkeep(["masters", "trim", one, other, "--masters", staying, "--timeout", "12s"]);
+    rig.masters[0].kill();
+    rig.wait_for("the demotion", |status| status.masters.iter().filter(|master| master.voter).count() == 2)?;
+    trim().fails(1, "would stop the cluster");
+    assert_eq!(rig.wait_for("a primary", |_| true)?.masters.len(), 3);
+
+    rig.masters.iter_mut().for_each(|master| master.kill());
+    assert!(trim().succeeds().contains("no master was removed"));
+    Ok(())
 }
 
 #[test]

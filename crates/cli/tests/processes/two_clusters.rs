@@ -143,24 +143,24 @@ fn the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed(
     Ok(())
 }
 
+/// Their addresses may have gone to the client's own cluster, which is down.
 #[test]
-fn the_first_list_still_leads_to_the_last_master_once_the_others_are_removed() -> Result<()> {
+fn removed_masters_do_not_vouch_for_the_cluster_that_had_them() -> Result<()> {
     let mut rig = Rig::new(1)?;
-    let objects = rig.put("kept", 20, &[KB])?;
+    let objects = rig.put("theirs", 20, &[KB])?;
     let [last, leaving @ ..] = rig.roles()?;
     for master in leaving {
         rig.run(&["masters", "remove", rig.masters[master].address.as_str()]).succeeds();
         rig.masters[master].kill();
     }
-    // It knows them from its log, whatever its own list says.
-    let listed = rig.masters[last].argv.iter().position(|word| word == "--masters").unwrap() + 1;
-    rig.masters[last].argv[listed] = rig.masters[last].address.as_str().into();
-    for _ in 0..2 {
-        let client = Client::new(Config::new(rig.addresses(), TENANT))?.with_timeout(BRIEFLY);
-        eventually("hits", || Ok(count(&objects.try_get(&client)?, Status::Hit) == objects.len()))?;
-        rig.masters[last].restart()?;
-    }
-    Ok(())
+    let client = Client::new(Config::new(rig.addresses(), TENANT))?.with_timeout(BRIEFLY);
+    eventually("the cause to be named", || {
+        let answers = objects.try_get(&client)?;
+        assert_eq!(count(&answers, Status::Unavailable), objects.len());
+        Ok(answers[0].cause == Some(Cause::Disputed))
+    })?;
+    let current = Client::new(Config::new([rig.masters[last].address.clone()], TENANT))?.with_timeout(BRIEFLY);
+    eventually("hits", || Ok(count(&objects.try_get(&current)?, Status::Hit) == objects.len()))
 }
 
 #[test]

@@ -3,20 +3,14 @@
 //! A membership takes effect when it is appended, not when it commits. So whoever witnessed a change holds it, and an
 //! election that hears every voter of an old membership hears of the next.
 
-use std::{
-    collections::BTreeSet,
-    io::{self, Read, Write},
-};
+use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Address, ClusterId};
 
 use crate::{MAX_MASTERS, lineage::Lineage};
 
-/// Enough for the largest group to be replaced whole.
-const MAX_FORMER: usize = MAX_MASTERS;
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Membership {
     pub cluster: ClusterId,
     pub forced: Lineage,
@@ -25,26 +19,6 @@ pub(crate) struct Membership {
     pub outgoing: BTreeSet<Address>,
     /// Members outside `voters`. Each is promoted once it has rejoined and caught up.
     pub learners: BTreeSet<Address>,
-    /// The last masters to have been removed, oldest first. Clients may still list them.
-    pub former: Vec<Address>,
-}
-
-/// Earlier versions stored no former masters. There is always a voter, so an empty set in that place says that they follow.
-impl BorshSerialize for Membership {
-    fn serialize<W: Write>(&self, output: &mut W) -> io::Result<()> {
-        (self.cluster, self.forced, BTreeSet::<Address>::new(), &self.former).serialize(output)?;
-        (&self.voters, &self.outgoing, &self.learners).serialize(output)
-    }
-}
-
-impl BorshDeserialize for Membership {
-    fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
-        let (cluster, forced, voters): (_, _, BTreeSet<_>) = BorshDeserialize::deserialize_reader(input)?;
-        let (former, voters) =
-            if voters.is_empty() { BorshDeserialize::deserialize_reader(input)? } else { (Vec::new(), voters) };
-        let (outgoing, learners) = BorshDeserialize::deserialize_reader(input)?;
-        Ok(Self { cluster, forced, voters, outgoing, learners, former })
-    }
 }
 
 impl Membership {
@@ -82,22 +56,11 @@ impl Membership {
     /// The joint step towards other voters. Members that are left out become learners.
     pub fn towards(&self, voters: BTreeSet<Address>) -> Self {
         let learners = self.members().into_iter().filter(|who| !voters.contains(who)).cloned().collect();
-        Self { voters, outgoing: self.voters.clone(), learners, ..self.clone() }
-    }
-
-    /// Call once it is no longer among the voters.
-    pub fn let_go(&mut self, who: &Address) {
-        self.learners.remove(who);
-        self.former.retain(|earlier| earlier != who);
-        self.former.push(who.clone());
-        self.former.drain(..self.former.len().saturating_sub(MAX_FORMER));
+        Self { voters, outgoing: self.voters.clone(), learners, ..*self }
     }
 
     pub fn is_valid(&self) -> bool {
-        !self.voters.is_empty()
-            && self.voters.is_disjoint(&self.learners)
-            && self.members().len() <= MAX_MASTERS
-            && self.former.len() <= MAX_FORMER
+        !self.voters.is_empty() && self.voters.is_disjoint(&self.learners) && self.members().len() <= MAX_MASTERS
     }
 }
 

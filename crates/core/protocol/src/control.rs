@@ -48,7 +48,7 @@ pub struct Announce {
     pub masters: Vec<Address>,
     /// Those of them that vote.
     pub voters: Vec<Address>,
-    /// The masters that were last removed. After a forced recovery, also any other address that this member was started with.
+    /// After a forced recovery, the addresses that this member was started with and that are no members.
     pub left_behind: Vec<Address>,
     /// Given by a primary with so many clients that they should use the standbys. It is this connection's id there.
     pub ticket: Option<ConnectionId>,

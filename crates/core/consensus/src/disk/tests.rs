@@ -27,7 +27,6 @@ fn membership() -> Membership {
         voters: set("a:1"),
         outgoing: set("b:1"),
         learners: set("c:1"),
-        former: Vec::new(),
     }
 }
 

@@ -33,7 +33,7 @@ impl Consensus {
         }
         let mut voters = self.members.voters.clone();
         let mut next = if voters.remove(who) { self.members.towards(voters) } else { self.members.clone() };
-        next.let_go(who);
+        next.learners.remove(who);
         if next.voters.is_empty() || (next.is_joint() && next.voters.len() == 1 && !next.learners.is_empty()) {
             return invalid("too few voters would be left");
         }
@@ -77,7 +77,7 @@ impl Consensus {
         let Membership { voters, learners, .. } = current.towards(survivors);
         let learners = learners.into_iter().take(MAX_MASTERS - voters.len()).collect();
         let forced = self.lineage_after(current.forced);
-        Some(Membership { forced, voters, outgoing: BTreeSet::new(), learners, ..current })
+        Some(Membership { cluster: current.cluster, forced, voters, outgoing: BTreeSet::new(), learners })
     }
 
     pub(super) fn leave_joint_if_due(&mut self) {

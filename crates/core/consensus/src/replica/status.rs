@@ -40,11 +40,6 @@ impl Consensus {
         self.me.forced.count
     }
 
-    /// The last masters to have been removed. Some may have been added again.
-    pub fn former_masters(&self) -> &[Address] {
-        self.log().membership().map_or(&[], |(_, membership)| &membership.former)
-    }
-
     /// The masters to keep links to, in order and without this one.
     pub fn peers(&self) -> Vec<Address> {
         // While recovering, the membership on disk may be out of date.
