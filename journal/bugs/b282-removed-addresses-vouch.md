@@ -11,4 +11,4 @@ This came with a fix of [B165](b165-first-list-locked-out.md), and was never rel
 
 **Test.** `removed_masters_do_not_vouch_for_the_cluster_that_had_them`, which replaces the test that asked for the opposite.
 
-**Cost.** B165 is open again, for a list of which just half are removed masters too, which 70c00c5 allowed. So `every_master_is_replaced_whether_alive_or_dead` now watches the end through the three new masters, not all six. A recovered master still vouches for its own `--masters`, which is listed under [B1](b01-another-clusters-bytes.md).
+**Cost.** B165 is open again, for a list of which just half are removed masters too, which 70c00c5 allowed. So `every_master_is_replaced_whether_alive_or_dead` now watches the end through the three new masters, and asserts that all six give a new client `UNAVAILABLE` while running ones go on. A recovered master still vouches for its own `--masters`, which is listed under [B1](b01-another-clusters-bytes.md).

@@ -64,16 +64,25 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
     let mut rig = Rig::new(2)?;
     let old = rig.put("old", 2000, &[KB])?;
     let load = Load::start(&rig)?;
-    let mut retired = Vec::new();
+    let (mut retired, mut listing_all) = (Vec::new(), Vec::new());
     for (turn, index) in rig.roles()?.into_iter().enumerate() {
         if turn == 1 {
             rig.masters[index].kill();
         }
         add_master(&mut rig)?;
+        let client = rig.new_client()?;
+        assert_eq!(old.hits(&client)?.len(), old.len());
+        listing_all.push(client);
         rig.run(&["masters", "remove", rig.masters[index].address.as_str()]).succeeds();
         rig.masters[index].kill();
         if turn == 2 {
-            // A new connection needs most of its list to be members (B165). The load and the nodes keep the first list.
+            // A new connection needs most of its list to be members (B165). Running clients and nodes keep their lists.
+            let late = rig.new_client()?.with_timeout(BRIEFLY);
+            eventually("the cause to be named", || {
+                let answers = old.try_get(&late)?;
+                assert_eq!(count(&answers, Status::Unavailable), old.len());
+                Ok(answers[0].cause == Some(kvkeep::Cause::Disputed))
+            })?;
             retired.extend(rig.masters.drain(..3));
         }
         rig.wait_ready()?;
@@ -83,6 +92,9 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
 
     rig.primary_process()?.kill();
     rig.all_hit(&old)?;
+    for client in &listing_all {
+        assert_eq!(old.hits(client)?.len(), old.len());
+    }
     load.end_intact(&rig)?;
     rig.finish()
 }
