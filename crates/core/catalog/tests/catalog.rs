@@ -485,6 +485,11 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
 
 /// A log of an earlier release, restarted. Disk 1 holds an object. Each further disk has a host, and may be dormant since then.
 fn upgraded(owner: Option<TenantId>, others: &[(&str, Option<u32>)]) -> Catalog {
+    upgraded_after(owner, others, Vec::new())
+}
+
+/// The same, if the earlier release went on with these commands.
+fn upgraded_after(owner: Option<TenantId>, others: &[(&str, Option<u32>)], later: Vec<Command>) -> Catalog {
     let mut commands = vec![Command::Promote { nonce: 7, at_least: Epoch(0) }];
     for (number, &(host, left_at)) in (1..).zip([("a", None)].iter().chain(others)) {
         let Command::Mount { instance, disk, .. } = mount(1, None) else { unreachable!() };
@@ -492,7 +497,8 @@ fn upgraded(owner: Option<TenantId>, others: &[(&str, Option<u32>)]) -> Catalog 
         commands.push(Command::Mount { namespace, instance, replaces: None, disk, owner });
         commands.extend(left_at.map(|unix_s| Command::Expire { namespace, mount: MountGeneration(number), unix_s }));
     }
-    commands.extend([reported(1), Command::Save(save(1, &[5])), Command::DoubtV5, Command::Doubt]);
+    commands.extend([reported(1), Command::Save(save(1, &[5]))]);
+    commands.extend(later.into_iter().chain([Command::DoubtV5, Command::Doubt]));
     let mut catalog = Catalog::new(1);
     (1..).zip(commands).for_each(|(position, command)| catalog.apply(position, &command, &mut Vec::new()));
     Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0
@@ -523,6 +529,32 @@ fn a_log_that_names_no_witnesses_calls_its_own_disks() {
         catalog.apply(101, &Command::Doubt, &mut Vec::new());
         assert_eq!(catalog.doubts().calls.last().unwrap().panels, panels[panels.len() - 1..]);
     }
+}
+
+#[test]
+#[should_panic(expected = "B285")]
+fn a_lender_that_left_before_an_upgrade_holds_up_no_put() {
+    let lender = Some(TenantId::of("acme"));
+    let is_enough = |others| upgraded(lender, others).doubts().can_tell(lender, |disk| disk == 1.into());
+    assert!(is_enough(&[]));
+    assert!(is_enough(&[("b", Some(5))]), "B285: puts wait for a lender that has left");
+}
+
+#[test]
+#[should_panic(expected = "B286")]
+fn an_old_backups_roll_call_hears_a_witness_of_each_later_remove() {
+    let (tenant, stopped) = (TenantId::of("acme"), [("b", Some(5)), ("c", Some(6))]);
+    let owner = Some(tenant);
+    let returns = |number: u64, host: &str| {
+        let Command::Mount { instance, replaces, disk, .. } = mount(2, Some(number)) else { unreachable!() };
+        let (namespace, disk) = (u128::from(number).into(), Disk { host: host.into(), ..disk });
+        Command::Mount { namespace, instance, replaces, disk, owner }
+    };
+    let first_stops = Command::Expire { namespace: 1.into(), mount: MountGeneration(1), unix_s: 10 };
+    let went_on = upgraded_after(owner, &stopped, vec![first_stops, returns(2, "b"), returns(3, "c")]);
+    assert!(went_on.doubts().can_witness_for(tenant, |disk| disk != 1.into()));
+    let ends_call = upgraded(owner, &stopped).doubts().calls[0].has_majorities(|disk| disk == 1.into());
+    assert!(!ends_call, "B286: the one lender that did not witness the remove ends the call");
 }
 
 #[test]
