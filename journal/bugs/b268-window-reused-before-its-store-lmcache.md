@@ -13,4 +13,4 @@ preemption, and at calls to the workers.
 
 **Cost.** For such models, copies no longer overlap the next step, and a stalled LMCache server stalls the engine until it is given up for dead.
 
-**Not tried.** By reading, a server that was given up for dead, and then runs on, could still copy blocks that have been reused, with any model.
+**Left open.** A server that was given up for dead, and then runs on, still copies blocks that have been reused, with any model: [B292](b292-store-after-being-given-up-lmcache.md).
