@@ -1,6 +1,6 @@
 # B165: removing two masters locks new clients out
 
-**Open.** `tests/known_bugs/cluster/first_list_after_a_shrink.py` shows it.
+**Open.** `tests/known_bugs/cluster/first_list_after_a_shrink.py` and `old_and_new_masters_listed.py` show it. The second case worked in 70c00c5.
 
 **Found by** an independent test of the masters' fixes (model-run).
 
