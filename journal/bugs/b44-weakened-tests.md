@@ -30,6 +30,9 @@ average near 290, `masters_short_of_descriptors_keep_their_group_and_recover_una
 showed none. Those two tests now print the masters' logs. By reading, the heartbeat thread shares locks with ordinary threads: each link's, which
 `Peers::send_now` holds across a write, and the core thread's inbox. Nothing showed that to be the cause, and it is unchanged.
 
+It came again at load averages of 300 to 400, in `three_join_storms_at_once_cause_no_election` and `a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys`.
+In the first, the primary logged pauses of 50 to 140 ms for ten seconds, then one of 762 ms, and was deposed a second later. It then won again.
+
 **Cost.** The wider models take 33 minutes of CPU.
 
 A primary that shared one core with 150 busy loops for 40 s was not replaced.
