@@ -1,13 +1,16 @@
-# B287: a drain beside puts briefly passes the quota
+# B287: a drain beside puts briefly passed the quota
 
-**Found by** an independent test of the last fixes (model-run). **Open.** It is what remains of [B254](b254-drain-passes-the-quota.md).
+**Found by** an independent test of the last fixes (model-run). It is what remained of [B254](b254-drain-passes-the-quota.md).
 
 **How it showed.** A lender at its quota kept two copies of each object, and went on putting while a node was drained. `status` briefly showed 50.07 MB of a quota of 48.
 
-**Cause, by reading.** `Gate::admit` settles the charge, and whether the new copy replaces the draining one, when the copy is ordered. If the lent copy is evicted while the new one is on its way,
-the new one counts, though it was charged nothing and replaces nothing.
+**Cause.** Whether the new copy replaces the draining one was settled when it was ordered. If the lent copy was evicted while the new one was on its way,
+that counted, though it was charged nothing and replaced nothing.
 
-**Weighed, and not tried.** Deciding what it replaces when the copy is proposed would narrow the gap, but an eviction that is in the log and not yet applied would still slip through.
-The state machine would have to decide it.
+**Fix.** It is settled when the copy is proposed (`Admitted::replaces`), and evictions that are still in the log count as done.
 
-**Script.** `tests/known_bugs/disks/drain_beside_puts_passes_the_quota.py`.
+**Test.** `a_drained_copy_replaces_the_old_one_if_the_lent_one_is_evicted_on_its_way`.
+
+**Cost.** Such an object ends the drain with one copy, as does one whose lent copy was evicted before it.
+
+**Not tried.** By reading, an uncharged copy also comes to count if another copy's disk is forgotten while it is on its way. The draining copy is then kept on purpose, as the object's second.

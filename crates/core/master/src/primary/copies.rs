@@ -407,8 +407,7 @@ impl Copies {
             ordered.cancel(parts);
             return self.not_made(cx.now, name);
         }
-        let replaced =
-            cx.catalog.copies(name).find(|&slot| Some(cx.catalog.namespace_of(slot)) == ordered.room.replaces);
+        let replaced = ordered.room.replaces(cx.catalog, parts.evictions, name);
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
         cx.out.propose(&match self.moved_keys.contains(&name) && ordered.lacking.is_none() {

@@ -366,6 +366,35 @@ fn objects_that_were_once_repaired_do_not_evict_each_others_lent_copies_for_ever
 }
 
 #[test]
+fn a_drained_copy_replaces_the_old_one_if_the_lent_one_is_evicted_on_its_way() {
+    for is_eviction_in_log in [true, false] {
+        let mut stage = Stage::with_nodes(1);
+        stage.lent.push(9.into());
+        stage.add_node(9.into());
+        stage.pass_ms(2000);
+        for key in 0..20 {
+            let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &twice);
+        }
+        stage.add_disk(1.into(), 1 << 24, 1 << 16);
+        stage.pass_ms(2000);
+        stage.end_slow_copies(1);
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.pass_ms(1000);
+
+        stage.hold_log = is_eviction_in_log;
+        let large = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(20, 55 * SMALL) };
+        stage.reserve(CLIENT, &large);
+        stage.end_slow_copies(1);
+        stage.hold_log = false;
+        stage.settle();
+        let [drained, filled, lent] = [0, 1, 9].map(|disk| stage.namespace(disk).objects);
+        assert!(lent < 20, "nothing was evicted");
+        assert_eq!((drained, filled, stage.hits(0..20)), (0, 20, 20), "{is_eviction_in_log}");
+    }
+}
+
+#[test]
 fn overlapping_and_cancelled_drains_at_a_limit_neither_pass_it_nor_evict() {
     for (has_quota, change) in [false, true].into_iter().flat_map(|it| [(it, (1u128, true)), (it, (0, false))]) {
         let mut stage = lender_at_a_limit(has_quota);

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Name, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     limits::MAX_RESERVATION,
@@ -35,8 +35,19 @@ pub(super) struct Admitted {
     pub home: NamespaceNumber,
     pub charge: Charge,
     pub debt: Option<Debt>,
-    /// The draining disk whose copy this one replaces, if that will not become surplus: its object has had a copy evicted.
-    pub replaces: Option<NamespaceNumber>,
+    /// The draining disk whose copy this one counts once with.
+    pub stands_in_for: Option<NamespaceNumber>,
+}
+
+impl Admitted {
+    /// The draining copy that the new one must replace, since evictions, some maybe still in the log, keep it from becoming surplus.
+    pub fn replaces(&self, catalog: &Catalog, evictions: &Evictions, name: Name) -> Option<Slot> {
+        let draining = catalog.copies(name).find(|&slot| Some(catalog.namespace_of(slot)) == self.stands_in_for)?;
+        let record = catalog.record(draining);
+        let is_bereft = catalog.copies(name).count() < record.copies_asked() && record.is_bereft();
+        let staying = catalog.copies(name).filter(|&slot| !evictions.is_victim(slot)).count();
+        (staying < record.copies_asked() && !is_bereft).then_some(draining)
+    }
 }
 
 pub(super) enum NotAdmitted {
@@ -117,8 +128,7 @@ impl Gate {
         let is_short = cx.catalog.copies(name).count() < record.copies_asked();
         let is_bereft = is_short && record.is_bereft();
         let was_evicted = is_short && !is_bereft && !is_move;
-        let replaces =
-            found.draining.first().filter(|_| is_short && !is_bereft).map(|&slot| cx.catalog.namespace_of(slot));
+        let stands_in_for = found.draining.first().filter(|_| !is_bereft).map(|&slot| cx.catalog.namespace_of(slot));
         let is_counted = is_bereft || was_evicted;
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
         let is_within_limits = match was_evicted {
@@ -137,7 +147,7 @@ impl Gate {
         if let Some(home) = free_room {
             placement.release_claim(name, found.lasting.len());
             self.forget_starved(name);
-            return Ok(Admitted { home, charge, debt: None, replaces });
+            return Ok(Admitted { home, charge, debt: None, stands_in_for });
         }
         match placement.foresee(cx, namespaces, evictions, &need) {
             Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
@@ -174,7 +184,7 @@ impl Gate {
         };
         placement.release_claim(name, found.lasting.len());
         self.paid.remove(&name);
-        Ok(Admitted { home, charge, debt: Some(debt), replaces })
+        Ok(Admitted { home, charge, debt: Some(debt), stands_in_for })
     }
 }
 
@@ -196,7 +206,7 @@ pub(super) fn admit_spare(
         return None;
     }
     let home = placement.place_in_free_room(cx, namespaces, evictions, &need, has_time)?;
-    Some(Admitted { home, charge, debt: None, replaces: None })
+    Some(Admitted { home, charge, debt: None, stands_in_for: None })
 }
 
 fn need(name: Name, bytes: u64, found: &Found) -> Need<'_> {

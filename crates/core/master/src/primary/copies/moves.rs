@@ -171,7 +171,7 @@ impl Copies {
         let lacking = elsewhere.map(|_| CopyName { name, copy: record.copy_id() });
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, home, bytes);
-        let room = Admitted { home, charge: Charge::NONE, debt: None, replaces: None };
+        let room = Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None };
         self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now, lacking });
         self.moved_keys.insert(name);
         true
