@@ -16,6 +16,7 @@ It also shows at 70c00c5, so B268's fix did not cause it.
 **No fix has been tried. The next to try** is to let no other process touch vLLM's blocks: `LMCacheConnector.__init__` sets `lmcache.mp.mp_transfer_mode` to `engine_driven`, as it turns off
 `lazy_offload`. That one rule covers stores, loads, preemption and sliding windows.
 
+- The script was run once in that mode. The prompt waited for the server, which was resumed by hand after 182 s, and none of seven hits was wrong. So the wait needs a bound too.
 - Raise the engine keys' version, since wrong state may have been saved.
 - A server with LMCache's default `--supported-transfer-mode` does not offer that mode. That needs a clear error, and it breaks set-ups that follow today's docs.
 - Check that a late commit in that mode can't publish a staging buffer that has been reused, and measure the cost on a GPU.
