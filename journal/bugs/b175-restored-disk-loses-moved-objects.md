@@ -13,6 +13,6 @@ A generation can now leave a disk and come back, so an increment's removals bear
 **Tests.** `a_restored_disk_keeps_what_was_only_moved_since_and_the_original_what_took_its_place`, `only_a_keys_present_object_is_reinstated_and_only_into_vacant_room_before_the_report`,
 `generations_that_leave_and_return_are_kept_by_snapshots_and_increments`.
 
-**Cost.** Two log commands and two messages. A swapped file opens later, and the primary goes over its lacking records on its own thread. The fix brought B273 and B274, and left B272.
+**Cost.** Two log commands and two messages. A swapped file opens later, and the primary goes over its lacking records on its own thread. The fix brought B273, B274 and a part of B291, and left B272.
 
 **Considered.** Dropping the lacking record, which would lose the large put for good if the restore was a mistake. Having the node move each body to its record's range, which needs a buffer, since moves can form a ring.

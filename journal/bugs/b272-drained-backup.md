@@ -1,17 +1,15 @@
-# B272: a drained disk's backup released objects that the other disk lacked
+# B272: a drained disk's backup releases objects that the other disk lacks
 
-**Found by** an independent test of the fixes for swapped disk files (model-run).
+Open. **Found by** an independent test of the fixes for swapped disk files (model-run).
 
-**How it showed.** Two hosts were restored from backups taken before one was drained. The drained one's file held 50 present objects whole, and they missed.
+**How it shows.** Two hosts are restored from backups taken before one was drained onto the other. The drained one's file holds 50 present objects whole, and they miss, whichever starts first.
+They hit again if the other disk's original returns.
 
-**Cause.** The primary asked what a file's copies were only if that same disk lacked a record.
+**Cause.** Their only records are on the other disk, so the drained disk's copies are released.
 
-**Fix.** It asks if any disk lacks one.
+**Failed.** Reinstating them while any disk lacked a copy. That helped only if the drained disk started last, and it lost the objects if both restores were then undone (B291). It was taken back.
 
-**Test.** `a_drained_disks_backup_is_served_if_the_other_disk_lacks_its_objects_and_displaces_no_good_copy`.
+**Considered.** Reinstating every copy of a present object. Its body has not been read, and a power cut can keep an entry without one, so it could displace a good copy.
+A fix needs the node to verify each first, and a rule for surplus copies that keeps the original's.
 
-**Cost.** While some disk lacks a copy, every disk that reports is asked about its copies with no record.
-
-**Left.** If the drained disk starts first, the other's copies still seem good, and its own are released. Script: `drained_backup_returns_first.py`.
-
-**Considered.** Reinstating every copy of a present object. Its body has not been read, and a power cut can keep an entry without one, so it could displace a good copy. That needs the node to verify each first.
+**Script.** `tests/known_bugs/disks/backups_from_before_a_drain.py`

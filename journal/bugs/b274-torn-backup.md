@@ -9,6 +9,6 @@
 **Fix.** On a disk that lacks other copies, a corrupt one is marked as lacking too, and keeps its record. The same mistake elsewhere: a reinstated copy could make a good one on another disk surplus.
 Now it is reinstated only if its object is short of copies.
 
-**Tests.** `a_torn_backup_costs_the_original_nothing`, and B272's.
+**Tests.** `a_torn_backup_costs_the_original_nothing`, and B291's.
 
 **Cost.** On such a disk a corrupt copy keeps its room until it is replaced or evicted. If the backup lacks nothing that is still on record, a corrupt copy is dropped as on any disk.

@@ -73,10 +73,6 @@ impl Catalog {
         self.is_live(slot) && self.absence(slot) != Some(Absence::Lacking)
     }
 
-    pub fn lacks_any_copy(&self) -> bool {
-        self.absences.0.values().any(|copies| !copies.sets[Absence::Lacking as usize].is_empty())
-    }
-
     pub fn count_absent(&self, disk: NamespaceId, absence: Absence) -> u64 {
         self.absences.0.get(&disk).map_or(0, |copies| copies.sets[absence as usize].len() as u64)
     }

@@ -190,8 +190,7 @@ impl Openings {
             tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "hiding the copies that the disk does not list");
             probe::reached("master: a report lacked records");
         }
-        let may_be_of_use = !missing.is_empty() || cx.catalog.lacks_any_copy();
-        if !may_be_of_use || self.described.contains(&number) {
+        if missing.is_empty() || self.described.contains(&number) {
             self.release_page(cx, namespaces, sweeps, number, unknown, missing);
         } else {
             self.describe_page(cx, namespaces, sweeps, number, Describing::new(missing, unknown));

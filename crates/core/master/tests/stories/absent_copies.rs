@@ -315,28 +315,29 @@ fn a_torn_backup_costs_the_original_nothing() {
 }
 
 #[test]
-fn a_drained_disks_backup_is_served_if_the_other_disk_lacks_its_objects_and_displaces_no_good_copy() {
-    for is_other_restored in [false, true] {
+fn a_drained_disks_backup_displaces_no_copy_of_the_other_disks_original() {
+    for (is_other_restored, lacks_a_later_put) in [(false, true), (true, false), (true, true)] {
         let mut stage = Stage::with_nodes(1);
         let drained = put_and_describe(&mut stage, 0);
         stage.add_node(1.into());
         stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
         stage.pass_ms(3000);
         stage.admin(AdminRequest::Drain { namespace: 0.into(), on: false });
+        // The fuller disk's copy would be the surplus one.
+        for key in u128::from(!lacks_a_later_put)..8 {
+            let later = Reserve { avoid: vec![u128::from(key == 0).into()], ..stage.wanted(key + 1, SMALL) };
+            stage.save(CLIENT, &later);
+        }
+        let originals = [0, 1].map(|node| stage.node(node).copies.clone());
         if is_other_restored {
             start_with(&mut stage, 1, &[]);
-        } else {
-            // So the backup lacks something.
-            let later = Reserve { avoid: vec![1.into()], ..stage.wanted(1, SMALL) };
-            stage.save(CLIENT, &later);
-            (2..9).for_each(|key| {
-                let filling = Reserve { avoid: vec![0.into()], ..stage.wanted(key, SMALL) };
-                stage.save(CLIENT, &filling);
-            });
         }
         start_with(&mut stage, 0, &[&drained]);
-        let Found::Hit(stored) = stage.find(0) else { panic!() };
-        let homes = Vec::from_iter(stored.copies.iter().map(|copy| copy.namespace));
-        assert_eq!(homes, [u128::from(!is_other_restored).into()]);
+        for node in [1, 0] {
+            stage.node(node).described.clear();
+            swap(&mut stage, vec![(node, originals[node as usize].clone())]);
+            stage.pass_ms(3000);
+        }
+        assert_eq!(stage.hits(0..1), 1, "{is_other_restored} {lacks_a_later_put}");
     }
 }

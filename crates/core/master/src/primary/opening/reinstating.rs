@@ -10,7 +10,7 @@ use kvkeep_space::Occupied;
 /// At most 1.1 KB each.
 const COPIES_PER_PAGE: usize = 256;
 
-/// A merged report that has copies with no record, while this or another disk lacks some.
+/// A merged report that both lacks records and has copies with none.
 pub(super) struct Describing {
     /// The ping behind the last page.
     pub ping: u64,
@@ -59,8 +59,10 @@ impl Describing {
         self.found.retain(|&name, copy| {
             let (here, elsewhere): (Vec<_>, Vec<_>) =
                 catalog.copies(name).partition(|&it| catalog.namespace_of(it) == home);
-            // Its body has not been read, and may be torn. So it must not make a good copy surplus.
-            let needed = here.first().map_or(1, |&slot| catalog.record(slot).copies_asked());
+            // It may be torn, or leave again with its file. So it must not make a good copy surplus, nor come to
+            // rival another disk's only one.
+            let keeps_several = elsewhere.iter().any(|&slot| catalog.record(slot).copies_asked() > 1);
+            let needed = here.first().map_or(usize::from(keeps_several), |&slot| catalog.record(slot).copies_asked());
             elsewhere.iter().filter(|&&slot| catalog.is_held(slot)).count() < needed
                 // Nor may the disk come to have two present copies of one object, or two records of one generation.
                 && here.iter().all(|&slot| missing.contains_key(&catalog.record(slot).generation))

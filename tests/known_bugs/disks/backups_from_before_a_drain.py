@@ -1,7 +1,7 @@
-"""Two hosts are restored from backups taken before one was drained. The drained one starts first, and is told to release
-objects that the other then lacks.
+"""Two hosts are restored from backups taken before one was drained. The drained one is told to release objects that the
+other lacks, even if it starts last.
 
---control: it starts last.
+--control: nothing is drained.
 """
 
 from rig import *
@@ -17,9 +17,10 @@ def scene():
         for node in nodes:
             node.kill(signal.SIGTERM), shutil.copy(node.disks[0], node.disks[0] + ".backup"), node.start()
             cluster.settle()
-        need(all(cluster.cli("drain", disk, *more).returncode == 0 for more in ([], ["--cancel"])), "no drain")
+        for more in [] if CONTROL else [[], ["--cancel"]]:
+            need(cluster.cli("drain", disk, *more).returncode == 0, "no drain")
         [node.kill(signal.SIGTERM) for node in nodes]
-        for running, node in enumerate([other, drained] if CONTROL else nodes, 1):
+        for running, node in enumerate([other, drained], 1):
             shutil.copy(node.disks[0] + ".backup", node.disks[0]), node.start(), cluster.settle(running)
         saw = count(client, keys, 4000)
         return saw != {"HIT": 100}, f"the objects in the backups give {saw}"
