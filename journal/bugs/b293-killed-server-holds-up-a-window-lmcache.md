@@ -1,6 +1,6 @@
 # B293: a killed LMCache server holds up a sliding-window model
 
-**Found by** an independent test of the last fixes (model-run). **Open.** It was seen once, with no control, and was not tried at 70c00c5.
+**Found by** an independent test of the last fixes (model-run). **Open.** It was not tried at 70c00c5.
 
 **How it showed.** Gemma 3, the `lmcache_driven` mode. LMCache's server was killed during a prefill. vLLM gave it up for dead, but the request was still unanswered 97 s later, when the run was ended.
 
@@ -10,4 +10,4 @@
 **Not tried.** Running the loop that watches the heartbeat before that call should end the wait. But a server that had only stalled would then reach
 [B292](b292-store-after-being-given-up-lmcache.md) sooner, so fix that first.
 
-**No script yet.** Take B292's, with `models.gemma3(window=300)` and `SIGKILL`.
+**Script.** `tests/known_bugs/engines/lmcache_killed_stalls_the_engine.py`.
