@@ -37,4 +37,7 @@ more than half of the addresses (`half_of_the_addresses_are_too_few`). It costs 
 - If its other addresses are silent, and a recovered master was started with them, it sees the same as after its own cluster's recovery. This one is a choice: it keeps the first list working after `recover`.
 - A sole master's address that goes to another cluster's member looks like a cluster made anew, which a running client must follow.
 
-Only something that the process brings with it can tell these apart, and credentials from an authority of the cluster's own do. The simulator has no second cluster.
+Only something that the process brings with it can tell these apart, and credentials from an authority of the cluster's own do.
+
+**In the simulator,** emptied masters make a second cluster at the first one's addresses, and it must take no used disk. Two that answer at once are not simulated. `Binding` is driven only by the dialler, which is
+socket code, so the simulator would be testing its own copy of that. Its oracle also follows only one log.

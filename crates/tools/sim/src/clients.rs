@@ -183,7 +183,9 @@ impl World {
             _ => {}
         }
         let lends = self.lent_host().filter(|_| host == self.client_hosts().start);
-        let own_disk = lends.and_then(|lent| self.nodes.get(&lent)?.node.as_ref()).map(|node| node.namespace());
+        let lent = lends.and_then(|lent| self.nodes.get(&lent)?.node.as_ref());
+        // As in the real client, a disk that has stopped is no longer its own.
+        let own_disk = lent.filter(|node| node.stopped().is_none()).map(|node| node.namespace());
         let (now, began) = (self.clock(host), self.oracle.moment());
         let client = self.clients.get_mut(&host).expect("it is up");
         client.machine.set_own_disk(own_disk);

@@ -4,10 +4,12 @@
 //! A run injects faults under load, checks the promises at every step, then stops the faults and checks that service
 //! returns with every object that should have survived.
 
+mod anew;
 mod bursts;
 mod clients;
 mod core_thread;
 mod faults;
+mod lingering;
 mod links;
 mod local_cache;
 mod lookups;

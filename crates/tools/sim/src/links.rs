@@ -186,16 +186,14 @@ impl World {
                         world.oracle.told_of_lost_history(owner);
                     }
                     for disk in world.same_process(host) {
-                        world.drive_node(disk, |node, now| node.on_master(now, id, message.clone()));
+                        world.deliver_to_node(disk, id, Some(message.clone()));
                     }
                 }
                 (Segment::End, is_client) => {
                     if is_client {
                         world.drive_client(host, |client, now| client.closed(now, id));
                     } else {
-                        world
-                            .same_process(host)
-                            .for_each(|disk| world.drive_node(disk, |node, now| node.on_closed(now, id)));
+                        world.same_process(host).for_each(|disk| world.deliver_to_node(disk, id, None));
                     }
                     world.step(host, Duration::ZERO, move |world| world.dial(host, from));
                 }

@@ -21,6 +21,12 @@ struct Args {
     /// Makes the masters' disks go back in time in every run that lets them.
     #[arg(long)]
     turn_back: bool,
+    /// Leaves only emptied masters after that, which may go on as a second cluster.
+    #[arg(long, conflicts_with = "turn_back")]
+    emptied: bool,
+    /// Begins with a lent disk alone, which is away when the nodes come.
+    #[arg(long)]
+    lender_first: bool,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -54,7 +60,12 @@ fn main() -> anyhow::Result<ExitCode> {
     let args = Args::parse();
     let mut out = std::io::stdout();
     let seeds = args.replay.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
-    let plan = |seed| if args.turn_back { Plan::from_seed(seed).turning_back() } else { Plan::from_seed(seed) };
+    let plan = |seed| {
+        let plan = Plan::from_seed(seed);
+        let plan = if args.lender_first { plan.lender_first() } else { plan };
+        let plan = if args.emptied { plan.emptied() } else { plan };
+        if args.turn_back { plan.turning_back() } else { plan }
+    };
     if let Some(seed) = args.replay {
         tracing_subscriber::fmt().without_time().with_ansi(false).with_target(false).with_max_level(args.log).init();
         writeln!(out, "{:?}", plan(seed))?;

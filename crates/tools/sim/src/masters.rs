@@ -134,11 +134,6 @@ impl World {
             .max_by_key(|(_, master)| master.announced().leads)
     }
 
-    pub fn running_masters_are_empty(&self) -> bool {
-        let mut running = self.masters.values().filter_map(|master| master.running.as_ref());
-        running.all(|it| it.master.consensus().cluster().is_none())
-    }
-
     pub fn has_caught_up(&self, host: HostId) -> bool {
         let Some(running) = &self.masters[&host].running else { return false };
         let mut masters = running.master.consensus().status().masters.into_iter();
@@ -164,6 +159,7 @@ impl World {
         let effects: Vec<_> = master.flush_watching(now, &mut watch).expect("every entry can be read").collect();
         if master.announced().leads.is_some() {
             self.oracle.find_history_again(master);
+            self.check_founding(host);
         }
         let running = self.masters.get_mut(&host).and_then(|master| master.running.as_mut()).expect("it is up");
         if running.is_unchecked {
@@ -184,6 +180,7 @@ impl World {
                 grants(&message).for_each(|grant| self.oracle.granted(grant));
                 if let FromMaster::Node(disk, NodeOrder::Fence { .. }) = message {
                     self.oracle.accepted(disk);
+                    self.check_cluster(host, disk);
                 }
                 self.send_by_route(connection, message);
             }

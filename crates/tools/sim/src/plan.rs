@@ -67,6 +67,10 @@ pub struct Plan {
     pub faults_for: Duration,
     /// After this, clients only read until the faults stop.
     pub writes_for: Duration,
+    /// Until then the lent disk is the only one, and no fault strikes.
+    pub nodes_come_after: Option<Duration>,
+    /// Whether [`Fault::TurnBack`] loses some masters and empties the rest.
+    pub empties_survivors: bool,
 }
 
 impl Plan {
@@ -98,6 +102,8 @@ impl Plan {
             fault_gap: ms(any(rng, &[250, 700, 1500])),
             faults_for: ms(12_000),
             writes_for: Duration::MAX,
+            nodes_come_after: None,
+            empties_survivors: false,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),
             link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),
@@ -135,6 +141,22 @@ impl Plan {
             writes_for: Duration::from_secs(5),
             ..self
         }
+    }
+
+    /// The same, with a lender that has values from before the nodes came, and is not there to hand over to them.
+    pub fn lender_first(self) -> Self {
+        Self {
+            nodes: self.nodes.max(2),
+            lender: true,
+            roomy: false,
+            nodes_come_after: Some(Duration::from_secs(3)),
+            ..self
+        }
+    }
+
+    /// The same, with only emptied masters left once they have gone back in time.
+    pub fn emptied(self) -> Self {
+        Self { masters: self.masters.max(3), empties_survivors: true, ..self.turning_back() }
     }
 
     /// The same, with [`Fault::TurnBack`] as one fault in five.

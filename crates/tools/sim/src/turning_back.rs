@@ -45,13 +45,18 @@ impl World {
             away.into_iter().for_each(|host| world.start(host));
 
             // One master, or all but one, may be lost for good, so that the rest need an operator's order.
-            let lost = (is_group && world.rng.random_ratio(1, 3)).then(|| world.rng.random_range(world.master_hosts()));
+            let lost = (is_group && (world.plan.empties_survivors || world.rng.random_ratio(1, 3)))
+                .then(|| world.rng.random_range(world.master_hosts()));
             let is_lone = lost.is_some() && world.rng.random();
             for host in world.master_hosts().filter(|&host| (Some(host) == lost) != is_lone) {
                 world.kill(host, false);
                 world.hosts[host].lost = true;
             }
             for host in world.master_hosts() {
+                if world.plan.empties_survivors && is_group && !world.hosts[host].lost {
+                    world.kill(host, false);
+                    world.masters.insert(host, Default::default());
+                }
                 world.hosts[host].frozen = false;
                 world.start(host);
             }
@@ -88,12 +93,7 @@ impl World {
                     if is_patient {
                         self.ask(host, AdminRequest::RecoverWitnessed);
                     } else if self.running_masters_are_empty() {
-                        // The refusal has said that they would make a new cluster, so the others are found after all.
-                        probe::reached("sim: only emptied masters were left");
-                        for host in self.master_hosts() {
-                            self.hosts[host].lost = false;
-                            self.start(host);
-                        }
+                        self.attend_to_emptied_masters(host);
                     } else {
                         self.ask(host, AdminRequest::Recover);
                     }

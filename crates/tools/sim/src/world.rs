@@ -14,7 +14,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
 use crate::{
-    Plan,
+    Fault, Plan,
+    anew::Clusters,
     bursts::Spells,
     clients::ClientHost,
     links::Links,
@@ -40,7 +41,7 @@ pub struct Host {
     boot: u32,
     pub up: bool,
     pub frozen: bool,
-    /// It stays down until an operator has recovered the cluster without it.
+    /// It stays down until an operator has recovered the cluster without it, or first brings it in.
     pub lost: bool,
     /// How far its monotonic clock has jumped ahead.
     pub skew: Duration,
@@ -72,6 +73,7 @@ pub struct World {
     /// Each mount that a primary has opened, with the nonce of that primary's promotion.
     pub opened_mounts: BTreeSet<(u64, MountGeneration)>,
     pub spells: Spells,
+    pub clusters: Clusters,
     /// False once the faults have stopped.
     pub stormy: bool,
     /// A master whose disk went bad and which has not caught up since. There is at most one.
@@ -112,6 +114,7 @@ impl World {
             oracle: Oracle::new(),
             opened_mounts: BTreeSet::new(),
             spells: Spells::default(),
+            clusters: Clusters::default(),
             stormy: true,
             bad_master: None,
             is_turning_back: false,
@@ -153,8 +156,32 @@ impl World {
             self.hosts[host].wall_skew_s = self.rng.random_range(0..=self.plan.wall_skew_s);
         }
         self.later(Duration::ZERO, World::watch_drains);
+        let calm = match self.plan.nodes_come_after {
+            Some(wait) => self.hold_back_nodes(wait),
+            None => Duration::from_millis(500),
+        };
         self.start_all();
-        self.later(Duration::from_millis(500), World::strike);
+        self.later(calm, World::strike);
+    }
+
+    /// The lender serves alone, and is away when the nodes come. Returns when that is.
+    fn hold_back_nodes(&mut self, wait: Duration) -> Duration {
+        let lender = self.lent_host().expect("the plan has one");
+        let nodes = self.node_hosts().start..lender;
+        self.hosts[nodes.clone()].iter_mut().for_each(|host| host.lost = true);
+        self.later(wait, move |world| {
+            world.oracle.upset(world.plan.lease);
+            world.kill(lender, false);
+            world.hosts[nodes].iter_mut().for_each(|host| host.lost = false);
+            world.node_hosts().filter(|&host| host != lender).for_each(|host| world.start(host));
+            // What the masters then go back to is a log that hears only the lender.
+            if world.plan.faults.contains(&Fault::TurnBack) && world.rng.random() {
+                world.turn_back();
+            }
+            let away = world.up_to(world.plan.faults_for - wait);
+            world.later(away, move |world| world.start(lender));
+        });
+        wait
     }
 
     pub fn start_all(&mut self) {

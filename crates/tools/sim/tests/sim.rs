@@ -57,6 +57,32 @@ fn with_no_puts_neither_reads_nor_reboots_evict_from_full_disks() {
 }
 
 #[test]
+fn emptied_masters_make_a_second_cluster_only_when_told_to_and_it_takes_no_used_disk() {
+    let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(Plan::from_seed(seed).emptied(), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "kvkeep-sim --emptied --replay {seed}");
+    }
+    let runs_with = |path| reports.iter().filter(|report| report.reached.contains_key(path)).count();
+    let (left, made) = (runs_with("sim: only emptied masters were left"), runs_with("sim: a second cluster was made"));
+    assert!(made > 15 && left > made + 15, "{made} of {left}");
+}
+
+#[test]
+fn values_from_before_the_nodes_came_keep_every_promise() {
+    let plan = |seed| Plan::from_seed(seed).lender_first();
+    let plan = |seed: u64| if seed.is_multiple_of(2) { plan(seed) } else { plan(seed).turning_back() };
+    let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(plan(seed), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(
+            report.violation, None,
+            "kvkeep-sim --lender-first --replay {seed}, with --turn-back if that is odd"
+        );
+    }
+    let path = "master: lenders were left only the early values";
+    assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 30);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let traces: std::collections::BTreeSet<_> = (0..8)
         .map(|seed| {

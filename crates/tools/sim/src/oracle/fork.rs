@@ -27,6 +27,8 @@ pub(super) struct Witnesses {
     displaced: BTreeSet<NamespaceId>,
     /// Witnesses whose seats were given up without them. They count as having stored that, and as rolled back if they return.
     written_off: BTreeSet<NamespaceId>,
+    /// The roll calls that began on a log with no witnesses, each by its owner and epoch. Any one of their panels is enough.
+    first_calls: BTreeSet<(Option<TenantId>, Epoch)>,
     fork: Option<Fork>,
 }
 
@@ -96,6 +98,14 @@ impl Oracle {
         self.witnesses.forgotten.insert(disk);
     }
 
+    /// A doubt is about to be applied.
+    pub(super) fn note_doubt(&mut self) {
+        if self.catalog.doubts().seats.is_empty() {
+            let owners = self.catalog.namespaces().map(|(_, it)| (it.mounted.owner, self.catalog.epoch()));
+            self.witnesses.first_calls.extend(owners);
+        }
+    }
+
     /// A doubt seats the disks of a log that names no witnesses.
     pub(super) fn note_heirs(&mut self) {
         for (owner, seats) in self.catalog.doubts().seats.clone() {
@@ -131,8 +141,10 @@ impl Oracle {
         let is_abandoned = |call: &&Call| {
             let is_kept =
                 |disk| disk == Panel::BLANK || !self.witnesses.forgotten.contains(&disk) && !Panel::is_vacant(disk);
-            call.owner.is_none_or(|tenant| disk_owner == Some(tenant))
-                && !call.panels.iter().all(|panel| panel.has_majority(is_kept))
+            let left = call.panels.iter().filter(|panel| panel.has_majority(is_kept)).count();
+            let is_first = self.witnesses.first_calls.contains(&(call.owner, call.through));
+            let needed = if is_first { call.panels.len().min(1) } else { call.panels.len() };
+            call.owner.is_none_or(|tenant| disk_owner == Some(tenant)) && left < needed
         };
         let through = self.catalog.doubts().calls.iter().filter(is_abandoned).map(Call::last_generation).max();
         let home = self.catalog.namespace_number(disk).expect("it is kept");
@@ -295,5 +307,76 @@ impl Oracle {
             return probe::reached("sim: a value returned, and a witness had gone back in time too");
         }
         self.violate(Promise::RightBytes, format!("{object:?} returned under {name:?}. Known lost: {is_known_lost}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvkeep_catalog::{Allocation, Cause, Command, PolicyHint, Save, StorageOptions};
+    use kvkeep_protocol::{
+        Extent, ExtentGeneration, Geometry, Identity, MountGeneration,
+        mount::{CopyId, Disk},
+    };
+
+    use super::*;
+
+    const GENERATION: ExtentGeneration = ExtentGeneration(1 << ExtentGeneration::COUNTER_BITS | 1);
+
+    /// No run begins with a log of an earlier release, which names no witnesses. This one has an object on disk 1, and
+    /// disks 4 and 5 are dormant. So its roll call may hear either disks 1 to 3, or all five.
+    fn upgraded() -> Oracle {
+        let mount = |number: u128| {
+            let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
+            let host = number.to_string();
+            let disk = Disk { address: host.as_str().into(), host, geometry, write_budget: None };
+            Command::Mount { namespace: number.into(), instance: number.into(), replaces: None, disk, owner: None }
+        };
+        let (namespace, first) = (1.into(), MountGeneration(1));
+        let extents = [Extent { offset: 4096, length: 4096 }].into_iter().collect();
+        let save = Save {
+            tenant: 0.into(),
+            identity: Identity { key: 0.into(), object: 0.into(), size: 1 },
+            replaces: None,
+            places: vec![Allocation { namespace, mount: first, generation: GENERATION, extents }].into(),
+            hint: PolicyHint::default(),
+            terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
+        };
+        let expire =
+            |it: u64| Command::Expire { namespace: u128::from(it).into(), mount: MountGeneration(it), unix_s: 1 };
+        let mut commands = vec![Command::Promote { nonce: 7, at_least: Epoch(0) }];
+        commands.extend((1..=5).map(mount));
+        commands.extend([Command::Reported { namespace, mount: first }, Command::Save(save), expire(4), expire(5)]);
+        let mut oracle = Oracle::new();
+        for (index, command) in (1..).zip(commands) {
+            oracle.catalog.apply(index, &command, &mut Vec::new());
+        }
+        apply(&mut oracle, Command::Doubt);
+        oracle
+    }
+
+    fn apply(oracle: &mut Oracle, command: Command) {
+        let mut entry = Vec::new();
+        command.append_to(&mut entry);
+        oracle.applied(100 + oracle.log.len() as u64, &entry);
+    }
+
+    #[test]
+    fn a_first_roll_call_gives_up_its_records_only_once_neither_panel_can_be_heard() {
+        for (forgotten, may_go) in [(&[2][..], false), (&[2, 3], false), (&[2, 4, 5], false), (&[2, 3, 4], true)] {
+            let mut oracle = upgraded();
+            for &number in forgotten {
+                let namespace = u128::from(number).into();
+                oracle.may_forget(namespace);
+                apply(&mut oracle, Command::Forget { namespace, mount: MountGeneration(number) });
+            }
+            assert_eq!(oracle.violation, None);
+            let is_kept = |disk| oracle.catalog.kept_disk(disk).is_some();
+            assert_eq!(oracle.catalog.doubts().calls[0].has_majorities(is_kept), !may_go, "{forgotten:?}");
+
+            let name = Name { tenant: 0.into(), key: 0.into() };
+            let copies = vec![CopyName { name, copy: CopyId { generation: GENERATION, object: 0.into() } }];
+            apply(&mut oracle, Command::Drop { namespace: 1.into(), cause: Cause::Forgotten, copies });
+            assert_eq!(oracle.violation.is_none(), may_go, "{forgotten:?}");
+        }
     }
 }

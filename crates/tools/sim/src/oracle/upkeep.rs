@@ -81,6 +81,7 @@ impl Oracle {
 
     pub(super) fn before(&mut self, command: &Command) {
         match *command {
+            Command::Doubt => self.note_doubt(),
             Command::Retire { owner } => self.check_retirement(owner),
             Command::Seat { owner, ref panel } => self.note_seats(owner, panel),
             Command::Drop { namespace, cause: Cause::Forgotten, ref copies } => {

@@ -1,0 +1,89 @@
+//! Only emptied masters are left. They must wait until an operator gives up the rest, and are then a second cluster at the
+//! first one's addresses, which must take none of its disks.
+
+use std::{collections::BTreeMap, rc::Rc, time::Duration};
+
+use kvkeep_protocol::{ClusterId, NamespaceId, admin::AdminRequest, probe};
+
+use crate::{
+    Promise,
+    world::{HostId, World},
+};
+
+/// How long the used disks are left to meet the second cluster.
+const MEETING: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Clusters {
+    /// Of the first master to fence each disk.
+    of_disks: BTreeMap<NamespaceId, ClusterId>,
+    /// Of the first primary.
+    first: Option<ClusterId>,
+    is_first_given_up: bool,
+    has_second_led: bool,
+}
+
+impl World {
+    fn cluster_of(&self, host: HostId) -> Option<ClusterId> {
+        self.masters[&host].running.as_ref()?.master.consensus().cluster()
+    }
+
+    pub fn running_masters_are_empty(&self) -> bool {
+        self.master_hosts().all(|host| self.cluster_of(host).is_none())
+    }
+
+    /// The operator has been refused for long enough, and finds the other masters after all, or says that they are lost.
+    pub fn attend_to_emptied_masters(&mut self, host: HostId) {
+        probe::reached("sim: only emptied masters were left");
+        let is_any_lost = self.master_hosts().any(|host| self.hosts[host].lost);
+        if is_any_lost && self.plan.seed.is_multiple_of(2) {
+            self.clusters.is_first_given_up = true;
+            self.ask(host, AdminRequest::Recover);
+            return;
+        }
+        for host in self.master_hosts() {
+            self.hosts[host].lost = false;
+            self.start(host);
+        }
+        // A fault may have emptied those too.
+        self.clusters.is_first_given_up |= self.running_masters_are_empty();
+    }
+
+    /// This master has told a disk to take its fence.
+    pub fn check_cluster(&mut self, host: HostId, disk: NamespaceId) {
+        let Some(cluster) = self.cluster_of(host) else { return };
+        if *self.clusters.of_disks.entry(disk).or_insert(cluster) != cluster {
+            self.oracle.violate(Promise::OneHistory, format!("master {host} took {disk} from another cluster"));
+        }
+    }
+
+    /// This master leads.
+    pub fn check_founding(&mut self, host: HostId) {
+        // A cluster that no disk has joined may be made again.
+        let Some(cluster) = self.cluster_of(host).filter(|_| !self.clusters.of_disks.is_empty()) else { return };
+        if *self.clusters.first.get_or_insert(cluster) == cluster {
+            return;
+        }
+        if !self.clusters.is_first_given_up {
+            self.oracle.violate(Promise::OneHistory, format!("master {host} made a second cluster unasked"));
+        } else if !std::mem::replace(&mut self.clusters.has_second_led, true) {
+            probe::reached("sim: a second cluster was made");
+            self.later(MEETING, World::replace_used_disks);
+        }
+    }
+
+    /// Clients restart too, since the code that moves a running one to another cluster is not simulated.
+    fn replace_used_disks(&mut self) {
+        self.kill(self.spare_host(), false);
+        for host in self.node_hosts().chain(self.client_hosts()) {
+            self.kill(host, false);
+        }
+        for state in self.nodes.values_mut() {
+            let held = kvkeep_node::inspect(&*state.disk).ok().flatten();
+            if held.is_some_and(|held| self.clusters.of_disks.get(&held.namespace) == self.clusters.first.as_ref()) {
+                state.disk = Rc::default();
+            }
+        }
+        self.start_all();
+    }
+}
