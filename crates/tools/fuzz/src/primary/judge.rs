@@ -27,8 +27,10 @@ pub struct Judge {
     pub commits_due: BTreeSet<ObjectId>,
     /// Disks that a node has lied about, and that it had the right to speak for.
     pub tampered: BTreeSet<NamespaceId>,
-    /// The masters have restarted, and the log has not said since that the nodes' witnesses know.
-    pub is_untold: bool,
+    /// The master has restarted, and the log has not said since that the nodes' witnesses know.
+    is_untold: bool,
+    /// The disks that have answered a fence since then, and not been mounted again or expired.
+    fenced: BTreeSet<NamespaceId>,
     pub counts: Counts,
     applied: u64,
     removes: BTreeSet<(Name, ObjectId)>,
@@ -50,6 +52,7 @@ impl Judge {
             commits_due: BTreeSet::new(),
             tampered: BTreeSet::new(),
             is_untold: false,
+            fenced: BTreeSet::new(),
             counts: Counts::new(),
             applied: 0,
             removes: BTreeSet::new(),
@@ -62,6 +65,29 @@ impl Judge {
 
     fn count(&mut self, what: &'static str) {
         *self.counts.entry(what).or_default() += 1;
+    }
+
+    pub fn restarted(&mut self) {
+        self.is_untold = true;
+        self.fenced.clear();
+        self.commits_due.clear();
+    }
+
+    pub fn answered_fence(&mut self, disk: NamespaceId) {
+        self.fenced.insert(disk);
+    }
+
+    /// Whether puts may wait for witnesses, since too few of them have heard of the restart. Ask it of a primary at rest.
+    pub fn may_await_witnesses(&self) -> bool {
+        self.is_untold && self.short_panels(|disk| self.fenced.contains(&disk)).next().is_some()
+    }
+
+    /// The seats of each of the nodes' panels of which under half count.
+    pub fn short_panels(&self, counts: impl Fn(NamespaceId) -> bool) -> impl Iterator<Item = &BTreeSet<NamespaceId>> {
+        let panels = self.catalog.doubts().seats.get(&None).into_iter().flat_map(|seats| seats.panels());
+        panels
+            .map(|panel| &panel.0)
+            .filter(move |seats| 2 * seats.iter().filter(|&&it| counts(it)).count() < seats.len())
     }
 
     /// Notes what a message entitles the primary to do.
@@ -119,11 +145,12 @@ impl Judge {
                 self.saved.insert((save.tenant, save.identity.object));
                 self.count(if save.tenant == LIAR { "a liar's save" } else { "an honest save" });
             }
-            Command::Doubt => self.is_untold = true,
+            Command::Mount { namespace, .. } => _ = self.fenced.remove(&namespace),
             Command::Told { owner: None } => self.is_untold = false,
             Command::AddCopy { .. } => self.count("a further copy"),
             Command::Purge { .. } => self.count("a purge"),
             Command::Expire { namespace, .. } => {
+                self.fenced.remove(&namespace);
                 self.dormant_since.insert(namespace, self.now);
                 self.count("an expiry");
             }

@@ -114,6 +114,7 @@ fn check_recovery(world: &mut World) {
     world.host.stuck = Stuck::default();
     world.pass(Duration::from_millis(200));
     assert!(world.judge.commits_due.is_empty(), "{:?} lost their reservations", world.judge.commits_due);
+    let may_await_witnesses = world.judge.may_await_witnesses();
 
     (HONEST_CLIENTS..CLIENTS.len()).for_each(|client| world.reconnect_client(client));
     [LYING_LENDER, LYING_NODE].into_iter().for_each(|disk| world.stop_disk(disk));
@@ -137,7 +138,9 @@ fn check_recovery(world: &mut World) {
         assert!(world.judge.tampered.len() > 1 || !world.judge.has_room, "a tenant stopped the cluster");
         return;
     }
-    forget_the_liar_if_puts_wait_for_it(world);
+    if may_await_witnesses {
+        forget_the_liar_if_puts_wait_for_it(world);
+    }
     let status = world.host.master.status();
     let nodes = world.disks[..LENT_DISK].iter().map(|disk| disk.id).filter(|id| !world.judge.tampered.contains(id));
     let mut nodes =
@@ -154,12 +157,10 @@ fn check_recovery(world: &mut World) {
 /// After a restart no put is granted without the witnesses, so an operator must give up on one that has left.
 fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
     let status = world.host.master.status();
-    let has_left = |disk| status.namespaces.iter().any(|it| it.id == disk && it.silent);
-    let is_liar = |disk| world.judge.tampered.contains(&disk) && has_left(disk);
-    let is_honest = |disk| status.namespaces.iter().any(|it| it.id == disk) && !is_liar(disk);
-    let panels = world.judge.catalog.doubts().seats.get(&None).into_iter().flat_map(|seats| seats.panels());
-    let short = panels.filter(|panel| world.judge.is_untold && !panel.has_half(is_honest));
-    for disk in Vec::from_iter(short.flat_map(|panel| &panel.0).copied().filter(|&disk| is_liar(disk))) {
+    let is_running = |disk| world.disks.iter().any(|it| it.id == disk && it.link.is_some());
+    let short = world.judge.short_panels(is_running).filter(|_| world.judge.may_await_witnesses());
+    let has_left = |&disk: &_| world.judge.tampered.contains(&disk) && !is_running(disk);
+    for disk in Vec::from_iter(short.flatten().copied().filter(has_left)) {
         let is_advice = |message: &str| message.contains("all puts") && message.contains(&disk.to_string());
         if status.problems.iter().any(|it| is_advice(&it.message)) {
             world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Forget(disk)));

@@ -97,7 +97,7 @@ impl World {
     pub fn restart_master(&mut self) {
         self.host.restart();
         self.principals.clear();
-        self.judge.commits_due.clear();
+        self.judge.restarted();
         self.connect_once_it_leads();
         let running: Vec<_> = (0..self.disks.len()).filter(|&disk| self.disks[disk].link.is_some()).collect();
         running.into_iter().for_each(|disk| self.reconnect_disk(disk));
@@ -197,6 +197,9 @@ impl World {
             FromMaster::Node(id, order) => {
                 let disk = self.disks.iter_mut().find(|disk| disk.id == id && disk.link == Some(connection));
                 if let Some(answer) = disk.and_then(|disk| disk.obey(order)) {
+                    if matches!(answer, NodeMessage::Fenced { .. }) {
+                        self.judge.answered_fence(id);
+                    }
                     self.send(connection, ToMaster::Node(id, answer));
                 }
             }
