@@ -15,7 +15,7 @@ is ready, which means that it votes. The tag must be a string.
 
 **The second fix.** `helm rollback` renders nothing anew, so a rollback from three masters to one still stopped the cluster. Each revision now has a hook that runs before a rollback to it, and removes the masters that it lacks
 (the hidden `kvkeep masters trim`). With no primary it does nothing, so a broken release can still be rolled back. `test_a_rollback_to_one_master_removes_the_others_first` and
-`test_a_release_with_no_primary_can_be_rolled_back` show both.
+`test_a_release_with_no_primary_can_be_rolled_back` show both. `test_a_rollback_whose_hook_fails_deletes_no_master` and `test_three_masters_of_five_go_on_after_a_rollback_without_the_hook` cover the rest.
 
 **Cost.** `--set image.tag=123` now needs `--set-string`. Whoever runs Helm must be allowed to get pods and to make jobs. A rollback with no primary takes 20 s longer. The hook needs the operator's secret, so it goes with the console.
 Revisions of earlier charts have none.

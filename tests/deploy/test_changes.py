@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -87,6 +88,49 @@ def test_going_from_five_masters_to_three_never_stops_the_cluster(stack, checkou
     wait_for_pods(kubelet, 3)
     assert_all_hit(client)
     assert len(status()["masters"]) == 3 and set(kubelet.running("master")) == first
+
+
+def test_three_masters_of_five_go_on_after_a_rollback_without_the_hook(stack, checkout):
+    kubelet, client = install(stack, checkout, 3)
+    first = set(kubelet.running("master"))
+    grow(kubelet, 3, 5)
+    bash("helm rollback kvkeep --no-hooks")
+    wait_for_pods(kubelet, 3)
+    assert client.put("later", b"x") is Status.SAVED
+    assert len(status()["masters"]) == 5
+    change_masters("remove", [3, 4])
+    assert_all_hit(client)
+    assert len(status()["masters"]) == 3 and set(kubelet.running("master")) == first
+
+
+def test_a_rollback_whose_hook_fails_deletes_no_master(stack, checkout):
+    def send(number, sent):
+        next(pod for pod in five if pod.name == f"kvkeep-master-{number}").process.send_signal(sent)
+
+    def voters():
+        return {found["address"] for found in status()["masters"] if found["voter"]}
+
+    kubelet, client = install(stack, checkout, 3)
+    grow(kubelet, 3, 5)
+    five = set(kubelet.running("master"))
+    # In the end only the two masters that the rollback would delete are serving.
+    for number in 0, 1:
+        send(number, signal.SIGSTOP)
+    wait_for(lambda: voters() == {master(2), master(3), master(4)}, "the frozen masters to lose their votes")
+    send(2, signal.SIGSTOP)
+    assert attempt("helm rollback kvkeep 1").returncode
+    assert "is serving" in "".join(log.read_text() for log in checkout.glob("kvkeep-rollback-*.log"))
+    assert get("statefulset/kvkeep-master")["spec"]["replicas"] == 5
+    assert client.put("later", b"x") is Status.SAVED
+
+    for number in 0, 1, 2:
+        send(number, signal.SIGCONT)
+    assert_all_hit(client)
+    assert set(kubelet.running("master")) == five
+    bash("helm rollback kvkeep 1")
+    wait_for_pods(kubelet, 3)
+    assert_all_hit(client)
+    assert client.get("later") == b"x" and len(status()["masters"]) == 3
 
 
 def test_an_upgrade_to_another_wire_protocol_keeps_a_grown_group(stack, checkout):

@@ -486,3 +486,20 @@ fn a_chains_own_pinned_head_counts_once() {
     finish(&mut stage, vec![rest], 0, &mut rng);
     assert!(leading(&stage, &keys) >= 85, "{}", leading(&stage, &keys));
 }
+
+#[test]
+fn a_chain_may_take_just_nine_tenths_of_the_disks_and_is_not_declined_while_there_are_none() {
+    let declined = |disks: &[u64], length| {
+        let mut stage = Stage::with_nodes(0);
+        (0u128..).zip(disks).for_each(|(node, blocks)| stage.add_disk(node.into(), blocks * 4096, 1000));
+        let blocks = Saving::new(&mut stage, 0, length).blocks;
+        let objects = blocks.iter().map(|block| block.objects[0]).collect();
+        let request = Request::Reserve(Reserve { objects, ..blocks[0].clone() });
+        let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
+        let granted = answers.iter().filter(|answer| matches!(answer, Reserved::Granted(_))).count();
+        (granted, answers.iter().position(|answer| *answer == Reserved::Declined))
+    };
+    assert_eq!(declined(&[100, 150], 225), (225, None));
+    assert_eq!(declined(&[100, 150], 226), (225, Some(225)));
+    assert_eq!(declined(&[], 226), (0, None));
+}
