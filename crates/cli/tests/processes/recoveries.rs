@@ -262,6 +262,38 @@ fn two_masters_that_were_recovered_in_turn_serve_nothing_once_they_meet() -> Res
 }
 
 #[test]
+fn a_second_recovery_of_one_part_does_not_hide_that_another_replaced_its_values() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(5, 3))?;
+    let run_only = |rig: &mut Rig, masters: &[usize], nodes: &[usize]| -> Result<()> {
+        (0..5).for_each(|master| rig.masters[master].kill());
+        (0..3).for_each(|node| rig.nodes[node].kill());
+        masters.iter().try_for_each(|&master| rig.masters[master].start())?;
+        nodes.iter().try_for_each(|&node| rig.nodes[node].start())?;
+        eventually("the masters to hear each other", || {
+            let is_heard = |master: &&MasterStatus| master.role != Role::Unreachable;
+            Ok(rig.status().is_ok_and(|status| status.masters.iter().filter(is_heard).count() == masters.len()))
+        })
+    };
+    rig.put("used", 1, &[KB])?;
+    run_only(&mut rig, &[0, 1, 2], &[0, 1])?;
+    rig.recover();
+    let objects = rig.put("twice", 10, &[KB])?;
+    run_only(&mut rig, &[3, 4], &[2])?;
+    recover_without_nodes(&rig)?;
+    objects.version(1).put(&rig.client)?;
+    run_only(&mut rig, &[0, 1], &[0, 1])?;
+    rig.recover();
+    (2..5).try_for_each(|master| rig.masters[master].start())?;
+    rig.wait_for("the alarm", is_alarmed)?;
+    rig.start_all()?;
+    rig.all_miss(&objects)?;
+    rig.recover();
+    rig.wait_ready()?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.finish()
+}
+
+#[test]
 fn masters_that_missed_a_recovery_need_every_node_to_go_on_without_its_master() -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let [primary, standby, lone] = rig.roles()?;

@@ -164,7 +164,7 @@ impl Log {
     }
 
     pub fn lineage_at(&self, index: LogIndex) -> Lineage {
-        self.membership_at(index).map(|(_, membership)| membership.forced).unwrap_or_default()
+        self.membership_at(index).map(|(_, membership)| membership.forced.latest).unwrap_or_default()
     }
 
     pub fn never_held_proposals(&self) -> bool {

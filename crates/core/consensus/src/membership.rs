@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Address, ClusterId};
 
-use crate::{MAX_MASTERS, lineage::Lineage};
+use crate::{MAX_MASTERS, lineage::Recoveries};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Membership {
     pub cluster: ClusterId,
-    pub forced: Lineage,
+    pub forced: Recoveries,
     pub voters: BTreeSet<Address>,
     /// The previous voters during a joint change, and otherwise empty.
     pub outgoing: BTreeSet<Address>,
@@ -56,11 +56,14 @@ impl Membership {
     /// The joint step towards other voters. Members that are left out become learners.
     pub fn towards(&self, voters: BTreeSet<Address>) -> Self {
         let learners = self.members().into_iter().filter(|who| !voters.contains(who)).cloned().collect();
-        Self { voters, outgoing: self.voters.clone(), learners, ..*self }
+        Self { voters, outgoing: self.voters.clone(), learners, ..self.clone() }
     }
 
     pub fn is_valid(&self) -> bool {
-        !self.voters.is_empty() && self.voters.is_disjoint(&self.learners) && self.members().len() <= MAX_MASTERS
+        !self.voters.is_empty()
+            && self.voters.is_disjoint(&self.learners)
+            && self.members().len() <= MAX_MASTERS
+            && self.forced.earlier.is_valid()
     }
 }
 

@@ -9,7 +9,7 @@ use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES};
 use crate::{
     LogIndex, MAX_MASTERS,
     entry::{BootId, DiskState, Entry, MAX_NUMBER, Position, SnapshotMeta},
-    lineage::Lineage,
+    lineage::{Ago, Earlier, Lineage},
     replica::Stamp,
 };
 
@@ -20,6 +20,8 @@ pub struct PeerMessage {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) term: u64,
     pub(crate) sender: Standing,
+    /// What came before the last forced recovery in the sender's log.
+    pub(crate) earlier: Earlier,
     /// The boot that the sender has in mind. A reply to another boot is dropped.
     pub(crate) to_boot: BootId,
     pub(crate) stamp: Stamp,
@@ -47,14 +49,6 @@ pub(crate) struct Standing {
     /// It was still part of a majority with a leader after an election had been forced without them. This is the count of
     /// forced recoveries on that side.
     pub ran_beside: Option<u32>,
-}
-
-/// In milliseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Ago {
-    /// For how much of that time this boot has been awake. It leaves out stalls, and no clock's jump adds to it.
-    pub awake: i64,
-    pub by_wall_clock: Option<i64>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -138,6 +132,7 @@ impl PeerMessage {
     pub(crate) fn is_valid(&self) -> bool {
         let within_term = |position: &Position| position.is_valid() && position.term <= self.term;
         self.term < MAX_NUMBER
+            && self.earlier.is_valid()
             && match &self.body {
                 Body::Hello { unheard, version, .. } => {
                     unheard.len() <= MAX_MASTERS && version.len() <= MAX_VERSION_BYTES

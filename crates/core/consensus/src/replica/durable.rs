@@ -97,6 +97,7 @@ impl Consensus {
             cluster: self.cluster,
             term: self.raft.term,
             sender: self.own_standing(),
+            earlier: self.earlier_recoveries(),
             to_boot,
             stamp: self.stamp(heard.map(|peer| peer.wall_clock)),
             body,

@@ -409,7 +409,7 @@ impl Consensus {
         let forced = self.election.forced.take();
         let is_lossless = forced.as_ref().is_some_and(|it| it.is_witnessed || self.hold_every_commit(&ballot.votes))
             && !self.is_superseded();
-        let opening = self.opening_membership(forced.map(|it| it.survivors));
+        let opening = self.opening_membership(forced.map(|it| it.survivors), is_lossless);
         self.begin_leading(voted, opening, !by_majority, is_lossless);
     }
 }

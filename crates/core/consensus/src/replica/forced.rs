@@ -6,7 +6,12 @@ use kvkeep_protocol::{Address, probe};
 use rand::Rng;
 
 use super::{Consensus, election::FORCED_TERM_LEAP};
-use crate::{LogIndex, PeerMessage, Refused, lineage::Lineage, membership::Membership, message::Ago};
+use crate::{
+    LogIndex, PeerMessage, Refused,
+    lineage::{Ago, Earlier, Lineage, Recoveries},
+    membership::Membership,
+    message::Standing,
+};
 
 /// A leader was still leading if a majority had proved this recently that they heard it. Its own timers leave out its
 /// stalls, so by them a leader that was frozen for an hour would pass.
@@ -17,7 +22,7 @@ impl Consensus {
     pub fn accept_loss(&mut self) -> Result<(), Refused> {
         self.ready_for_change()?;
         let highest = self.peers.values().map(|peer| peer.standing.forced).fold(self.me.forced, Lineage::max);
-        let forced = self.lineage_after(highest);
+        let forced = Recoveries::emptied_by(self.lineage_after(highest));
         self.change_to(Membership { forced, ..self.members.clone() });
         Ok(())
     }
@@ -31,7 +36,10 @@ impl Consensus {
     pub(super) fn note_lineage(&mut self) {
         let forced = self.log().lineage_at(LogIndex::MAX);
         if forced > self.me.forced {
-            self.memo.forced_at = Some(self.unix_ms());
+            // One that joins later may come to be the only master that can tell when it was.
+            let tellers = self.peers.values().filter(|peer| peer.standing.forced == forced);
+            let ago = tellers.map(|peer| peer.standing.forced_ago.ms(self.agrees_with(peer.wall_clock.stamp))).max();
+            self.memo.forced_at = Some(self.unix_ms().saturating_sub(ago.unwrap_or(0)));
             self.forced_at = Some(self.clock);
             self.me.ran_beside.take_if(|theirs| *theirs <= forced.count);
         }
@@ -132,19 +140,31 @@ impl Consensus {
         Ago { awake, by_wall_clock: self.memo.forced_at.and_then(|at| self.ago(at)) }
     }
 
-    /// Each side goes by its own clock. One that had jumped ahead would put every recovery before all service.
-    fn served_after_recovery_of(&self, message: &PeerMessage) -> bool {
-        let Ago { awake, by_wall_clock } = message.sender.forced_ago;
-        let forced_ago = by_wall_clock.filter(|_| self.agrees_with(message.stamp)).map_or(awake, |ago| ago.max(awake));
-        let Some((served_at, forced)) = self.memo.served else { return false };
-        message.sender.forced > forced.max(self.me.forced) && self.ago(served_at).is_some_and(|ago| ago < forced_ago)
+    pub(super) fn earlier_recoveries(&self) -> Earlier {
+        self.log().membership().map(|(_, membership)| membership.forced.earlier.clone()).unwrap_or_default()
     }
 
-    /// Whether this master has served in a history that gives way to one with as many recoveries. Those were made without
-    /// knowing of each other, so the other may have kept what this one replaced, whichever came first.
-    fn served_a_twin_of(&self, prevailing: Lineage) -> bool {
-        let is_twin = |served: Lineage| served.count == prevailing.count && prevailing > served.max(self.me.forced);
-        self.memo.served.is_some_and(|(_, served)| is_twin(served))
+    /// Whether it served after a recovery that it lacks, and since which the sender may have kept objects. Each side goes by
+    /// its own clock. One that had jumped ahead would put every recovery before all service.
+    fn served_after_recovery_of(&self, message: &PeerMessage) -> bool {
+        let Standing { forced, forced_ago, .. } = message.sender;
+        let Some((served_at, served)) = self.memo.served else { return false };
+        let earlier = message.earlier.iter().map(|(lineage, before)| (lineage, before.plus(forced_ago)));
+        let mut lacked = earlier.chain([(forced, forced_ago)]).filter(|&(it, _)| it > served.max(self.me.forced));
+        let clocks_agree = self.agrees_with(message.stamp);
+        self.ago(served_at).is_some_and(|served_ago| lacked.any(|(_, ago)| served_ago < ago.ms(clocks_agree)))
+    }
+
+    /// Whether this master has served in a history that gives way to one which may hold objects from another recovery of the
+    /// same count. Those two were made without knowing of each other, so the other may have kept what this one replaced,
+    /// whichever came first.
+    fn served_a_twin_of(&self, message: &PeerMessage) -> bool {
+        let Standing { forced, prevailing, .. } = message.sender;
+        let Some((_, served)) = self.memo.served else { return false };
+        let is_twin = |lineage: Lineage| lineage.count == served.count && lineage != served;
+        let has_earlier_twin =
+            message.earlier.iter().any(|(it, _)| is_twin(it)) || message.earlier.may_lack_the_one_after(served);
+        prevailing > served.max(self.me.forced) && (is_twin(prevailing) || prevailing == forced && has_earlier_twin)
     }
 
     /// Call with each message, before it can depose this master's leader.
@@ -166,7 +186,7 @@ impl Consensus {
                 self.me.forced.count + 1
             });
         }
-        if self.served_a_twin_of(sender.prevailing) {
+        if self.served_a_twin_of(message) {
             self.tell_of_a_rival(sender.prevailing.count);
         }
         // The sender says so only until it has given way.
@@ -181,8 +201,10 @@ impl Consensus {
         }
     }
 
-    /// Whether a master has said that it went on beside this history's latest forced recovery.
+    /// Whether a master has said that it went on beside this history, and the cache has not been emptied since.
     pub fn has_met_a_rival(&self) -> bool {
-        self.rivalled == Some(self.me.forced.count)
+        self.rivalled.is_some_and(|count| {
+            count == self.me.forced.count || self.earlier_recoveries().iter().any(|(it, _)| it.count == count)
+        })
     }
 }

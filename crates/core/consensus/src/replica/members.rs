@@ -6,7 +6,7 @@ use kvkeep_protocol::{Address, ClusterId, probe};
 use rand::Rng;
 
 use super::Consensus;
-use crate::{MAX_MASTERS, Refused, entry::Payload, membership::Membership};
+use crate::{MAX_MASTERS, Refused, entry::Payload, lineage::Recoveries, membership::Membership};
 
 impl Consensus {
     /// Begins to add a master. It becomes a voter by itself once it has caught up.
@@ -62,7 +62,11 @@ impl Consensus {
     }
 
     /// The membership with which a new leader must open its term: a new cluster's, or the one an operator forced.
-    pub(super) fn opening_membership(&mut self, survivors: Option<BTreeSet<Address>>) -> Option<Membership> {
+    pub(super) fn opening_membership(
+        &mut self,
+        survivors: Option<BTreeSet<Address>>,
+        is_lossless: bool,
+    ) -> Option<Membership> {
         let logged = self.log().membership().map(|(_, membership)| membership.clone());
         if logged.is_some() && survivors.is_none() {
             return None;
@@ -76,7 +80,9 @@ impl Consensus {
         probe::reached("consensus: forced recovery");
         let Membership { voters, learners, .. } = current.towards(survivors);
         let learners = learners.into_iter().take(MAX_MASTERS - voters.len()).collect();
-        let forced = self.lineage_after(current.forced);
+        let next = self.lineage_after(current.forced.latest);
+        let forced =
+            if is_lossless { current.forced.kept_by(next, self.forced_ago()) } else { Recoveries::emptied_by(next) };
         Some(Membership { cluster: current.cluster, forced, voters, outgoing: BTreeSet::new(), learners })
     }
 

@@ -68,7 +68,7 @@ impl Consensus {
         // term until something commits, which may need that very master.
         let least_term = if self.gives_way(to) && self.can_commit_without(Some(to)) { self.raft.term } else { 0 };
         let usable = |(meta, _): &(SnapshotMeta, u64)| {
-            meta.membership.forced == forced && meta.last.term >= least_term && !self.snapshots.wanted
+            meta.membership.forced.latest == forced && meta.last.term >= least_term && !self.snapshots.wanted
         };
         let Some((meta, size)) = self.snapshots.latest.clone().filter(usable) else {
             self.snapshots.wanted = true;
@@ -159,7 +159,7 @@ impl Consensus {
         // Terms never fall within one history.
         let is_further =
             self.log().position(self.committed()).is_some_and(|own| own.index < meta.index() && own < meta.last);
-        !self.log().contains(meta.last) && (is_further || meta.membership.forced > forced)
+        !self.log().contains(meta.last) && (is_further || meta.membership.forced.latest > forced)
     }
 
     pub(super) fn on_chunk(&mut self, from: &Address, meta: SnapshotMeta, size: u64, offset: u64, bytes: Bytes) {

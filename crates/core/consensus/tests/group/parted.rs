@@ -1,6 +1,9 @@
 //! Masters that meet again after a forced recovery.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use rand::Rng;
 
@@ -204,6 +207,107 @@ fn a_recovery_that_never_served_gives_way_to_a_later_one_of_the_same_count() {
         let (mut world, _) = recover_twice_and_meet(seed, false, 900);
         let primary = world.primary().unwrap();
         assert!(world.consensus(primary).has_met_a_rival(), "seed {seed}");
+    }
+}
+
+/// Starts these masters alone, and recovers them with their cache.
+fn recover_only(world: &mut World, masters: &[usize]) -> usize {
+    stop_all(world);
+    masters.iter().for_each(|&master| world.start(master));
+    world.run(3000);
+    world.consensus(masters[0]).force_witnessed_recovery().unwrap();
+    world.run(3000);
+    world.primary().unwrap()
+}
+
+fn stop_all(world: &mut World) {
+    (0..world.masters.len()).for_each(|master| world.kill(master));
+}
+
+fn serve(world: &mut World, primary: usize) {
+    world.consensus(primary).began_to_serve();
+    world.run(2000);
+}
+
+fn is_alarmed_once_all_meet(world: &mut World) -> bool {
+    stop_all(world);
+    (0..world.masters.len()).for_each(|master| world.start(master));
+    world.run(8000);
+    let primary = world.primary().unwrap();
+    world.consensus(primary).has_met_a_rival()
+}
+
+fn five_serving(seed: u64) -> World {
+    let mut world = World::new(5, seed);
+    world.wait_until_healthy();
+    (world.has_liars, world.load) = (true, 0.02);
+    let primary = world.primary().unwrap();
+    serve(&mut world, primary);
+    world
+}
+
+#[test]
+fn recoveries_that_keep_the_cache_hide_no_earlier_split() {
+    for (seed, other_is_first, empties) in
+        (0..4).flat_map(|it| [(it, false, false), (it, true, false), (it, false, true)])
+    {
+        let mut world = five_serving(seed);
+        let mut parts = [&[0, 1, 2][..], &[3, 4]];
+        parts.rotate_left(other_is_first.into());
+        for part in parts {
+            let primary = recover_only(&mut world, part);
+            serve(&mut world, primary);
+        }
+        let primary = recover_only(&mut world, &[0, 1]);
+        if empties {
+            world.consensus(primary).accept_loss().unwrap();
+        }
+        serve(&mut world, primary);
+        recover_only(&mut world, &[0]);
+        assert_eq!(is_alarmed_once_all_meet(&mut world), !empties, "{:?}", (seed, other_is_first, empties));
+    }
+}
+
+/// Recovers masters 0 and 1 beyond a partition, and gives their primary. The others have stopped when it returns.
+fn recover_two_of_five(world: &mut World, others_go_on: bool) -> usize {
+    world.cut.extend([0, 1].into_iter().flat_map(|near| (2..5).flat_map(move |far| [(near, far), (far, near)])));
+    world.run(4000);
+    let primary = (2..5).find(|&master| leads(world, master)).unwrap();
+    serve(world, primary);
+    if !others_go_on {
+        (2..5).for_each(|master| world.kill(master));
+    }
+    world.run(1000);
+    world.consensus(0).force_witnessed_recovery().unwrap();
+    world.run(3000);
+    (2..5).for_each(|master| world.kill(master));
+    world.cut.clear();
+    world.run(3000);
+    world.primary().unwrap()
+}
+
+#[test]
+fn a_second_recovery_hides_no_majority_that_served_beside_the_first() {
+    for (seed, others_go_on) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut world = five_serving(seed);
+        let primary = recover_two_of_five(&mut world, others_go_on);
+        serve(&mut world, primary);
+        recover_only(&mut world, &[0]);
+        assert_eq!(is_alarmed_once_all_meet(&mut world), others_go_on, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_master_that_joined_after_a_recovery_can_tell_who_served_beside_it() {
+    for (seed, others_go_on) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
+        let mut world = five_serving(seed);
+        recover_two_of_five(&mut world, others_go_on);
+        world.restart_with(4, BTreeMap::new());
+        world.run(8000);
+        [0, 1].into_iter().for_each(|master| world.kill(master));
+        [2, 3].into_iter().for_each(|master| world.start(master));
+        world.run(8000);
+        assert_eq!(world.consensus(4).has_met_a_rival(), others_go_on, "seed {seed}");
     }
 }
 
