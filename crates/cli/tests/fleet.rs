@@ -129,8 +129,7 @@ fn three_join_storms_at_once_cause_no_election() -> Result<()> {
     };
     let mut fleets = Vec::new();
     for _ in 0..3 {
-        // Formatting them all on one drive can keep a CPU in its interrupts for an election timeout, which pauses a master there.
-        let mut fleet = Fleet::start(Shape { disks_dir: Some("/dev/shm".into()), ..shape(NODES, RECORDS / 32) })?;
+        let mut fleet = Fleet::start(shape(NODES, RECORDS / 32))?;
         fleet.start_nodes(0..20)?;
         fleet.wait_open(Epoch(0))?;
         fleet.worker.fill(RECORDS / 2)?;

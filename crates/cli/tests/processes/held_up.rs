@@ -1,8 +1,15 @@
-//! A master's core thread is held up, as by a long apply or a lock, while its other threads run.
+//! Some of a master's threads are held up, as by a long apply, a lock or a CPU's interrupts, while the others run.
 
-use std::{fs, ptr::null_mut, thread::sleep, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    ptr::null_mut,
+    thread::sleep,
+    time::Duration,
+};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use kvkeep_cluster::Process;
 
 use crate::support::*;
@@ -10,17 +17,23 @@ use crate::support::*;
 /// Several election timeouts.
 const LONG_PAUSE: Duration = Duration::from_millis(1500);
 
-/// The core thread of one of this test's masters, stopped until this is dropped.
-struct HeldCore(i32);
+/// A thread of one of this test's masters, stopped until this is dropped.
+struct Held(i32);
+
+fn threads_named(master: &Process, name: &str) -> Result<Vec<PathBuf>> {
+    let tasks = fs::read_dir(format!("/proc/{}/task", master.pid().context("it is not running")?))?;
+    let is_named = |task: &PathBuf| fs::read_to_string(task.join("comm")).is_ok_and(|it| it.trim_end() == name);
+    Ok(tasks.flatten().map(|task| task.path()).filter(is_named).collect())
+}
 
 #[expect(unsafe_code, reason = "only a debugger's calls can stop one thread of a process")]
-impl HeldCore {
-    fn of(master: &Process) -> Result<Self> {
-        let tasks = fs::read_dir(format!("/proc/{}/task", master.pid().context("it is not running")?))?;
-        let is_core = |task: &fs::DirEntry| fs::read(task.path().join("comm")).is_ok_and(|name| name == b"core\n");
-        let core = tasks.flatten().find(is_core).context("it has no core thread")?;
-        let held = Self(core.file_name().to_string_lossy().parse()?);
-        ensure!(held.trace(libc::PTRACE_SEIZE) && held.trace(libc::PTRACE_INTERRUPT), "cannot stop the core thread");
+impl Held {
+    /// The first of that name.
+    fn of(master: &Process, name: &str) -> Result<Self> {
+        let task =
+            threads_named(master, name)?.into_iter().next().with_context(|| format!("it has no {name} thread"))?;
+        let held = Self(task.file_name().context("no id")?.to_string_lossy().parse()?);
+        ensure!(held.trace(libc::PTRACE_SEIZE) && held.trace(libc::PTRACE_INTERRUPT), "cannot stop the {name} thread");
         // SAFETY: the status may be null.
         unsafe { libc::waitpid(held.0, null_mut(), libc::__WALL) };
         Ok(held)
@@ -32,7 +45,7 @@ impl HeldCore {
     }
 }
 
-impl Drop for HeldCore {
+impl Drop for Held {
     fn drop(&mut self) {
         self.trace(libc::PTRACE_DETACH);
     }
@@ -40,12 +53,45 @@ impl Drop for HeldCore {
 
 #[test]
 fn a_long_pause_of_the_primary_or_of_both_standbys_causes_no_election() -> Result<()> {
+    pause_and_see_no_election(&["core"])
+}
+
+#[test]
+fn a_long_pause_of_the_thread_of_the_links_causes_no_election() -> Result<()> {
+    pause_and_see_no_election(&["peer"])
+}
+
+#[test]
+fn a_long_pause_of_every_thread_that_may_share_one_cpu_causes_no_election() -> Result<()> {
+    pause_and_see_no_election(&["pulse", "core", "peer"])
+}
+
+#[test]
+fn the_threads_that_repeat_heartbeats_share_no_cpu() -> Result<()> {
+    let rig = Rig::new(1)?;
+    let cpus = |task: &Path| -> Result<BTreeSet<usize>> {
+        let status = fs::read_to_string(task.join("status"))?;
+        let mask = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed:")).context("no mask")?;
+        let digits = mask.chars().rev().filter_map(|digit| digit.to_digit(16)).enumerate();
+        Ok(digits
+            .flat_map(|(at, bits)| (0..4).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| 4 * at + bit))
+            .collect())
+    };
+    let [one, other] = &threads_named(&rig.masters[0], "pulse")?[..] else { bail!("there are not two") };
+    let (one, other, all) = (cpus(one)?, cpus(other)?, cpus("/proc/self".as_ref())?);
+    assert!(one.is_disjoint(&other) || all.len() == 1, "{one:?} and {other:?}");
+    assert_eq!(&one | &other, all);
+    rig.finish()
+}
+
+fn pause_and_see_no_election(threads: &[&str]) -> Result<()> {
     let rig = Rig::new(1)?;
     let objects = rig.put("old", 4, &[KB])?;
     let epoch = rig.status()?.epoch;
     let [primary, standbys @ ..] = rig.roles()?;
     for paused in [&[primary][..], &standbys] {
-        let held = paused.iter().map(|&master| HeldCore::of(&rig.masters[master])).collect::<Result<Vec<_>>>()?;
+        let each = paused.iter().flat_map(|&master| threads.iter().map(move |name| (master, name)));
+        let held = each.map(|(master, name)| Held::of(&rig.masters[master], name)).collect::<Result<Vec<_>>>()?;
         sleep(LONG_PAUSE);
         drop(held);
         rig.all_hit(&objects)?;
@@ -57,9 +103,18 @@ fn a_long_pause_of_the_primary_or_of_both_standbys_causes_no_election() -> Resul
 
 #[test]
 fn a_primary_whose_core_thread_is_stuck_is_replaced() -> Result<()> {
+    stick_and_see_it_replaced("core")
+}
+
+#[test]
+fn a_primary_whose_links_are_stuck_is_replaced() -> Result<()> {
+    stick_and_see_it_replaced("peer")
+}
+
+fn stick_and_see_it_replaced(thread: &str) -> Result<()> {
     let mut rig = Rig::new(1)?;
     let primary = rig.primary()?;
-    let held = HeldCore::of(&rig.masters[primary])?;
+    let held = Held::of(&rig.masters[primary], thread)?;
     let objects = Objects::new("meanwhile", 4, &[KB]);
     objects.put(&rig.client.with_timeout(kvkeep_cluster::PATIENCE))?;
     rig.all_hit(&objects)?;

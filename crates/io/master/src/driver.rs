@@ -55,6 +55,10 @@ impl Driver {
         let (mut events, mut next_tick) = (Vec::new(), Instant::now());
         loop {
             let has_more = self.events.take(next_tick, &mut events);
+            let waited = self.progress.wait_for_links();
+            if waited >= LONG_PAUSE {
+                tracing::warn!(?waited, "the links to the other masters were held up");
+            }
             let began = Instant::now();
             let (now, wall) = (Time(began - self.started), kvkeep_host::wall_clock());
             self.master.set_time_suspended(now, time_suspended());

@@ -40,7 +40,7 @@ use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
 pub use memory::Allocator;
-use rustix::{io::fcntl_dupfd_cloexec, process::setpriority_process, thread::gettid};
+use rustix::io::fcntl_dupfd_cloexec;
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGUSR1},
     iterator::Signals,
@@ -70,7 +70,6 @@ use crate::{
 /// Descriptors kept for files, runtimes and dials, so that no number of connections can keep the log from a new file.
 const OWN_DESCRIPTORS: usize = 80;
 const MOST_LOADERS: usize = 16;
-const PEER_NICENESS: i32 = -15;
 const CLOSING_TIME: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -82,8 +81,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // The first is for handshakes, so that a storm of them delays no request, and no request delays the last.
     let [accept, io, peer] = [("accept", share(2)), ("io", share(6)), ("peer", 1)].map(start_runtime);
     let (runtime, io, peer) = (accept?, io?, peer?);
-    // So that heartbeats go first on a crowded machine. Without the right to that, the thread runs like any other.
-    peer.spawn(async { setpriority_process(Some(gettid()), PEER_NICENESS) });
     // A master that is loading has nothing else to do. This fails only if the pool exists, as it may in a test.
     let _ = rayon::ThreadPoolBuilder::new()
         .num_threads(cores.min(MOST_LOADERS))
@@ -131,6 +128,9 @@ async fn serve(
     let (replies, turns) = unbounded_channel();
     let progress = Progress::new(config.consensus.timings);
     let peers = Peers::new(endpoint.clone(), peer.clone(), progress.clone());
+    peer.spawn(progress.clone().watch_links());
+    let repeating = peers.clone();
+    pulse::start(&threads, config.consensus.timings.heartbeat, move || repeating.repeat_heartbeats())?;
     let tick = config.consensus.timings.tick();
     let mut master = Master::new(config, opened.restored, rand::random(), Time::default(), kvkeep_host::wall_clock());
     let started = Instant::now();

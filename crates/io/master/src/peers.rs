@@ -84,6 +84,16 @@ impl Peers {
         }
     }
 
+    /// Writes from this thread, and only if the core thread is held up.
+    pub fn repeat_heartbeats(&self) {
+        for link in self.links.read().values() {
+            if let Some((heartbeat, sender)) = link.pulse.due().zip(link.sender.borrow().clone()) {
+                sender.send_if_free(&Frame::Message(ToPeer::Consensus(heartbeat)));
+                metrics::counter!("kvkeep_master_repeated_heartbeats_total").increment(1);
+            }
+        }
+    }
+
     pub fn knows(&self, master: &Address) -> bool {
         self.links.read().contains_key(master)
     }
@@ -117,21 +127,20 @@ impl Peers {
 /// Keeps a link to one master until it is dropped.
 struct Dialled {
     sender: watch::Receiver<Option<FrameSender>>,
-    pulse: Arc<Pulse>,
+    pulse: Pulse,
 }
 
 impl Dialled {
     fn start(runtime: &Handle, endpoint: &Endpoint, to: &Address, pulse: Pulse) -> Self {
         let (current, sender) = watch::channel(None);
-        let dialled = Self { sender, pulse: Arc::new(pulse) };
-        let (endpoint, to, pulse) = (endpoint.clone(), to.clone(), dialled.pulse.clone());
+        let (endpoint, to) = (endpoint.clone(), to.clone());
         runtime.spawn(async move {
             tokio::select! {
-                never = keep(&endpoint, &to, &current, &pulse) => match never {},
+                never = keep(&endpoint, &to, &current) => match never {},
                 () = current.closed() => {}
             }
         });
-        dialled
+        Self { sender, pulse }
     }
 
     fn send(&self, message: ToPeer) {
@@ -154,34 +163,22 @@ fn queue(sender: &FrameSender, frame: &Frame) {
     }
 }
 
-async fn keep(
-    endpoint: &Endpoint,
-    to: &Address,
-    current: &watch::Sender<Option<FrameSender>>,
-    pulse: &Pulse,
-) -> Infallible {
+async fn keep(endpoint: &Endpoint, to: &Address, current: &watch::Sender<Option<FrameSender>>) -> Infallible {
     loop {
         let mut link = dial(endpoint, to).await;
         tracing::info!(master = %to, "connected to a master");
         current.send_replace(Some(link.sender.clone()));
-        let error = keep_alive(&mut link, pulse).await;
+        let error = keep_alive(&mut link).await;
         current.send_replace(None);
         tracing::info!(master = %to, %error, "lost the link to a master");
     }
 }
 
-async fn keep_alive(link: &mut Link, pulse: &Pulse) -> io::Error {
-    let mut beats = every(pulse.period());
+async fn keep_alive(link: &mut Link) -> io::Error {
     let mut paddings = every(PAD_EVERY);
     loop {
         tokio::select! {
             _ = paddings.tick() => queue(&link.sender, &Frame::Padding(vec![0; PADDING_BYTES])),
-            _ = beats.tick() => {
-                if let Some(heartbeat) = pulse.due() {
-                    metrics::counter!("kvkeep_master_repeated_heartbeats_total").increment(1);
-                    queue(&link.sender, &Frame::Message(ToPeer::Consensus(heartbeat)));
-                }
-            }
             // Nothing comes this way but the echoes that show the link to be alive.
             echo = link.reader.next::<()>() => {
                 if let Err(error) = echo {

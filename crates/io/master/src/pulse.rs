@@ -1,29 +1,86 @@
-//! Heartbeats that wait for nothing. While the core thread is held up, by a long apply, a lock or a shortage of CPU, each
-//! link to a peer repeats the last heartbeat or reply that it carried. Raft allows any message to be repeated.
+//! Heartbeats that depend on no one thread or CPU. While the core thread is held up, by a long apply, a lock or a shortage
+//! of CPU, two threads that share no CPU repeat the last heartbeat or reply on each link. Raft allows any message to be
+//! repeated. While the links' thread is held up, the core thread waits for it, and so blames the silence on no peer.
 //!
-//! So load causes no election. A core thread that is stuck for good is covered only for a while, and is then replaced.
+//! So load causes no election. A thread that is stuck for good is covered only for a while, and its master is then replaced.
 
 use std::{
+    convert::Infallible,
+    io,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
 use kvkeep_consensus::{PeerMessage, Timings};
 use parking_lot::Mutex;
+use rustix::{
+    process::setpriority_process,
+    thread::{CpuSet, gettid, sched_getaffinity, sched_setaffinity},
+};
 
-/// The core thread counts as stuck after this many election timeouts without a tick: 3 s by default.
+use crate::threads::Threads;
+
+/// A thread counts as stuck after this many election timeouts without progress: 3 s by default.
 const STUCK_AFTER: u32 = 10;
+const NICENESS: i32 = -15;
 
-/// When the core thread last finished a tick.
+/// So that heartbeats go first on a crowded machine. Without the right to that, this thread runs like any other.
+fn raise_priority() {
+    let _ = setpriority_process(Some(gettid()), NICENESS);
+}
+
+/// Calls `repeat` every `period`, on each half of this process's CPUs. Interrupts can hold one CPU for an election timeout,
+/// and with it every thread that runs or sleeps there.
+pub fn start(threads: &Threads, period: Duration, repeat: impl Fn() + Clone + Send + 'static) -> io::Result<()> {
+    let allowed = sched_getaffinity(None).unwrap_or_default();
+    let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)));
+    <[_; 2]>::from(cpus.split_at(cpus.len() / 2)).into_iter().try_for_each(|half| {
+        let (repeat, mut own) = (repeat.clone(), CpuSet::new());
+        half.iter().for_each(|&cpu| own.set(cpu));
+        threads.spawn("pulse", move || {
+            // With an empty half, or without the right, it runs anywhere.
+            let _ = sched_setaffinity(None, &own);
+            raise_priority();
+            loop {
+                thread::sleep(period);
+                repeat();
+            }
+        })
+    })
+}
+
+/// When the core thread last finished a tick, and when the links' thread last ran.
 #[derive(Clone)]
 pub struct Progress {
     ticked: Arc<Mutex<Instant>>,
+    links_ran: Arc<Mutex<Instant>>,
     timings: Timings,
 }
 
 impl Progress {
     pub fn new(timings: Timings) -> Self {
-        Self { ticked: Arc::new(Mutex::new(Instant::now())), timings }
+        let [ticked, links_ran] = [(); 2].map(|()| Arc::new(Mutex::new(Instant::now())));
+        Self { ticked, links_ran, timings }
+    }
+
+    /// To be run on the links' thread.
+    pub async fn watch_links(self) -> Infallible {
+        raise_priority();
+        loop {
+            *self.links_ran.lock() = Instant::now();
+            tokio::time::sleep(self.timings.heartbeat).await;
+        }
+    }
+
+    /// For the core thread. Gives how long it waited.
+    pub fn wait_for_links(&self) -> Duration {
+        let (Timings { heartbeat, election, .. }, began) = (self.timings, Instant::now());
+        let silence = || self.links_ran.lock().elapsed();
+        while (3 * heartbeat..STUCK_AFTER * election).contains(&silence()) {
+            thread::sleep(Duration::from_millis(1));
+        }
+        began.elapsed()
     }
 
     pub fn note_tick(&self, now: Instant) {
@@ -50,11 +107,6 @@ pub struct Pulse {
 impl Pulse {
     pub fn new(progress: Progress) -> Self {
         Self { progress, last: Mutex::new(None) }
-    }
-
-    /// How often to ask for [`Self::due`].
-    pub fn period(&self) -> Duration {
-        self.progress.timings.heartbeat
     }
 
     pub fn sending(&self, message: &PeerMessage) {

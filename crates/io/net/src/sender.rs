@@ -39,9 +39,10 @@ struct Wire {
     /// `None` once closed.
     socket: Option<Transport<Stream>>,
     queued: BytesMut,
-    /// Present while the writer task has nothing to do. Only then may another thread write to the socket, or it would
-    /// displace the task's own wake-up.
-    idle_writer: Option<Waker>,
+    /// The writer task has nothing to do. At any other time, a thread that writes to the socket may displace the task's
+    /// own wake-up, and so must wake it.
+    is_writer_idle: bool,
+    writer: Waker,
     /// Whoever last waited to read, to be woken by a close.
     reader: Waker,
 }
@@ -66,8 +67,8 @@ impl Wire {
 
 impl FrameSender {
     pub(crate) fn spawn(socket: Transport<Stream>) -> Self {
-        let wire =
-            Wire { socket: Some(socket), queued: BytesMut::new(), idle_writer: None, reader: Waker::noop().clone() };
+        let [writer, reader] = [Waker::noop(); 2].map(Waker::clone);
+        let wire = Wire { socket: Some(socket), queued: BytesMut::new(), is_writer_idle: false, writer, reader };
         let sender = Self(Arc::new(Shared { wire: Mutex::new(wire), drained: Notify::new(), closed: Notify::new() }));
         let writer = sender.clone();
         tokio::spawn(async move {
@@ -81,11 +82,12 @@ impl FrameSender {
 
     fn poll_until_broken(&self, context: &mut Context<'_>) -> Poll<()> {
         let mut wire = self.0.wire.lock().unwrap();
-        wire.idle_writer = None;
+        wire.is_writer_idle = false;
+        wire.writer.clone_from(context.waker());
         if ready!(wire.poll_write(context, &mut &[][..])).is_err() {
             return Poll::Ready(());
         }
-        wire.idle_writer = Some(context.waker().clone());
+        wire.is_writer_idle = true;
         self.0.drained.notify_waiters();
         Poll::Pending
     }
@@ -125,18 +127,33 @@ impl FrameSender {
             return false;
         }
         if at_once
-            && wire.idle_writer.is_some()
+            && wire.is_writer_idle
             && let Poll::Ready(Ok(())) = wire.poll_write(&mut Context::from_waker(Waker::noop()), &mut frames)
         {
             return true;
         }
         wire.queued.extend_from_slice(frames);
-        let writer = wire.idle_writer.take();
+        let writer = std::mem::take(&mut wire.is_writer_idle).then(|| wire.writer.clone());
         drop(wire);
         if let Some(writer) = writer {
             writer.wake();
         }
         true
+    }
+
+    /// Writes what is queued and then this, though the link's task may be getting no CPU. It waits for no other thread, and
+    /// leaves the message out if another has the socket, or that is full.
+    pub fn send_if_free(&self, message: &impl BorshSerialize) {
+        let Ok(mut wire) = self.0.wire.try_lock() else { return };
+        let context = &mut Context::from_waker(Waker::noop());
+        if let Poll::Ready(Ok(())) = wire.poll_write(context, &mut &[][..]) {
+            wire.queued.extend_from_slice(&encoded(message));
+            let _ = wire.poll_write(context, &mut &[][..]);
+        }
+        wire.is_writer_idle = false;
+        let writer = wire.writer.clone();
+        drop(wire);
+        writer.wake();
     }
 
     pub fn is_same_link(&self, other: &Self) -> bool {
@@ -153,7 +170,7 @@ impl FrameSender {
             let drained = self.0.drained.notified();
             match &*self.0.wire.lock().unwrap() {
                 Wire { socket: None, .. } => return false,
-                Wire { idle_writer: Some(_), .. } => return true,
+                Wire { is_writer_idle: true, .. } => return true,
                 _ => {}
             }
             drained.await;
@@ -164,7 +181,7 @@ impl FrameSender {
     pub fn close(&self) {
         let mut wire = self.0.wire.lock().unwrap();
         wire.socket = None;
-        wire.queued = BytesMut::new();
+        (wire.queued, wire.writer) = (BytesMut::new(), Waker::noop().clone());
         let reader = std::mem::replace(&mut wire.reader, Waker::noop().clone());
         drop(wire);
         reader.wake();
