@@ -17,7 +17,11 @@ here. It caused [B246](b246-fleet-scales-down-and-up.md), which was worse, and w
 | May witness a removal, or pass on its seat | A log from that time must hear it, by [B84](b84-two-witnesses.md)'s argument. That is this bug |
 | May do neither | A fleet that shrinks to one can't remove, and its later lenders' objects hang on disks that have left. That is B246 |
 
-Only witnessing each value by the disks of its own time, as [B83](b83-early-lender.md)'s fix does once, would escape that. It would leave departed lenders' keys
-impossible to replace, and was not built.
+**Why the four can't take over when they return.** They have later marks than any log that names only the fifth, so a restore of that would be caught. But stop everything where the script restarts the masters,
+and run such an older folder with the fifth alone. That is a plain restart of a fleet that has shrunk, so it must replace a key that the four hold. Now the fifth dies, and the newer folder is put back with the four.
+Every process in reach is as in the script, and the old value must not be served.
+
+So no fix is possible while a lone lender may replace a dormant disk's keys. Making each disk a witness of its own values, as [B286](b286-one-lender-vouches-for-an-old-backup.md)'s fix does once, would end that in every
+fleet that scales down, and break the promise that such keys can be replaced.
 
 **Script.** `lenders_stopped_slowly.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Absent nodes no longer inherit seats. Test: `new_nodes_do_not_depend_on_a_dead_one_that_had_no_seat`.
 
-**Cost.** B164 is open again for such nodes. That takes a restart before any node has come, and costs only what they hold.
+**Cost.** That opened B164 again for such nodes, until a blank panel closed it.

@@ -20,8 +20,8 @@ The cost is that a failed drive stops removes and puts of keys that have had a v
 
 ## Still open: two nodes, or two lenders
 
-Removes must go on while one node of two reboots, and with that no fix is possible. Take a backup of the masters, and stop node A. In one run B then witnesses the removal of a
-value on A, and in the other nothing happens. Now B dies, the masters start from the backup, and A returns. Every process in reach is in the same state in
+The keys of one node of two must be removable while it reboots, and with that no fix is possible. Stop node A, and take a backup of the masters. In one run B then witnesses the removal of a
+value on A, and in the other the masters stop at once. Now B dies, the masters start from the backup, and A returns. Every process in reach is in the same state in
 both runs. The value must not be served in the first, so it can't be in the second, which is a plain restart. The model shows it as `HalfAreHeard`.
 
 The blank seat was tried for every pair. It ends the loss, but then no key can be removed or replaced while either is down, which breaks the promise that a

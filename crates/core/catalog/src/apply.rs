@@ -251,6 +251,7 @@ impl Catalog {
                 if *command == Command::Doubt { self.doubt() } else { self.doubt_records() }
             }
             Command::Told { owner } => _ = self.doubts.untold.remove(&owner),
+            Command::Aware(ref disks) => self.doubts.unaware.remove(disks),
             Command::Narrow { tenant, below } => self.doubts.narrow(tenant, below, position),
             Command::MarksShown { owner } => self.doubts.calls.retain(|call| call.owner != owner),
             Command::Called { owner, through, outcome } => self.called(owner, through, outcome),
@@ -351,6 +352,7 @@ impl Catalog {
     }
 
     fn begin_forgetting(&mut self, number: NamespaceNumber, changes: &mut Vec<Change>) {
+        self.doubts.unaware.remove(&[self.namespace(number).mounted.id]);
         let Namespace { mounted, usage, .. } = self.namespace_mut(number);
         mounted.forgetting = true;
         mounted.dormant_since_unix_s.get_or_insert(0);
@@ -408,7 +410,7 @@ impl Catalog {
 
     fn save(&mut self, name: Name, save: &Save, changes: &mut Vec<Change>) -> Option<()> {
         let held = self.holder(name).map(|record| record.object);
-        if save.places.is_empty() || held.is_some() && held != save.replaces {
+        if save.places.is_empty() || held.is_some() && held != save.replaces || !self.unaware_holders(name).is_empty() {
             return None;
         }
         for (at, place) in save.places.iter().enumerate() {
@@ -536,10 +538,13 @@ impl Catalog {
         if cause == Cause::Evicted || namespace.mounted.is_dormant() {
             namespace.given_up_bytes = namespace.given_up_bytes.saturating_add(record.footprint());
         }
+        let name = Name { tenant: self.tenants[usize::from(record.tenant.0)].id, key: record.key };
+        if !namespace.mounted.forgetting {
+            self.doubts.copy_ended(name, namespace.mounted.id);
+        }
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
         if heir.is_none() {
-            let name = Name { tenant: self.tenant(record.tenant).id, key: record.key };
             self.doubts.emptied(name, is_early, self.position);
         }
         if self.has_extra_copies(&record) {

@@ -210,6 +210,8 @@ pub enum Command {
         mount: MountGeneration,
         copy: HeldCopy,
     },
+    /// These disks are [unaware](crate::Unaware) no longer.
+    Aware(Vec<NamespaceId>),
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.

@@ -14,7 +14,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Early, Mounted, Name, Panel, Seats, Slot, Unwitnessed};
+use crate::{Catalog, Early, Mounted, Name, Panel, Seats, Slot, Unaware, Unwitnessed};
 
 /// Whether a record may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,7 @@ pub struct Doubts {
     /// that this log lacks, and if that history were put back, they would not know of a later one. So no put is granted.
     pub untold: BTreeSet<Option<TenantId>>,
     pub early: Early,
+    pub unaware: Unaware,
 }
 
 /// A roll call that has yet to end.
@@ -51,7 +52,7 @@ pub struct Call {
     pub panels: Vec<Panel>,
     pub is_stalled: bool,
     /// It is enough to hear one of the panels.
-    is_either_enough: bool,
+    pub(crate) is_either_enough: bool,
     /// The bound of the early values, if these lenders witnessed no others.
     early_below: Option<ExtentGeneration>,
     /// The disks that had records then. A log before version 6 does not say.
@@ -296,7 +297,11 @@ impl Catalog {
 
     /// Records that this leaves with no panel get one of a single vacant seat.
     pub(crate) fn retire(&mut self, owner: Option<TenantId>) {
+        let was_blank = self.doubts.has_blank_panel();
         self.doubts.retire(owner);
+        if was_blank && !self.doubts.has_blank_panel() {
+            self.await_holders(|_| true);
+        }
         if self.doubts.seats.contains_key(&owner) {
             return;
         }
@@ -322,12 +327,6 @@ impl Catalog {
         }
         if has_no_witness {
             self.seat_heirs();
-            // Whatever followed from this very log left marks on enough of both panels. A later log can't count on that of
-            // the leaving one, which may have agreed to leave with marks that such a log already has.
-            for call in self.doubts.calls.iter_mut().filter(|call| call.panels.is_empty()) {
-                call.panels.extend(self.doubts.seats.get(&call.owner).into_iter().flat_map(Seats::panels).cloned());
-                call.is_either_enough = call.panels.len() > 1;
-            }
         }
         // Any log that follows from one which names nodes hears nodes.
         let nodes_sit = self.doubts.seats.contains_key(&None);

@@ -46,7 +46,8 @@ impl Catalog {
     /// Gives a log that names no witnesses its own disks as such.
     ///
     /// The log does not say whether its dormant disks were stopped just before the masters, or have left for good. So those
-    /// in service are one panel and all are another. Both must witness, and either ends this first roll call.
+    /// in service are one panel and all are another, and either ends this first roll call. Of the nodes, both must witness.
+    /// Of lenders only the first does, since they leave for good all the time, and each record's own disk stands in for the other.
     pub(crate) fn seat_heirs(&mut self) {
         // The nodes come first, and if they sit then no lenders need to.
         for owner in BTreeSet::from_iter(self.namespaces().map(|(_, it)| it.mounted.owner)) {
@@ -59,10 +60,20 @@ impl Catalog {
             let all = panel(expected.iter().copied());
             let sitting =
                 if hosts >= if owner.is_none() { LEAST_HOSTS } else { 1 } { panel(in_service()) } else { all.clone() };
-            if !sitting.0.is_empty() {
-                let leaving = (all != sitting).then_some((all, Seats::FROM_THE_START));
-                self.doubts.seats.insert(owner, Seats { sitting, leaving });
+            if sitting.0.is_empty() {
+                continue;
             }
+            let wider = (all != sitting).then_some(all);
+            // A later log can't count on the wider panel, which may have agreed to leave with marks that such a log has.
+            for call in self.doubts.calls.iter_mut().filter(|call| call.owner == owner && call.panels.is_empty()) {
+                call.panels.extend(wider.iter().chain([&sitting]).cloned());
+                call.is_either_enough = wider.is_some();
+            }
+            let leaving = wider.filter(|_| owner.is_none()).map(|all| (all, Seats::FROM_THE_START));
+            self.doubts.seats.insert(owner, Seats { sitting, leaving });
+        }
+        if !self.doubts.seats.contains_key(&None) {
+            self.await_holders(|owner| owner.is_some());
         }
     }
 }

@@ -27,6 +27,7 @@ mod rows;
 mod section;
 mod taken;
 mod unapplied;
+mod unaware;
 mod unwitnessed;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -56,6 +57,7 @@ pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
 pub use taken::Taken;
 pub use unapplied::Unapplied;
+pub use unaware::Unaware;
 pub use unwitnessed::Unwitnessed;
 
 use crate::{

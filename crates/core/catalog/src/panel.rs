@@ -30,6 +30,16 @@ impl Panel {
     /// It is vacant, but never agrees to a new panel. So it counts as heard.
     pub const BLANK: NamespaceId = NamespaceId(*b"the blank seat..");
 
+    /// What the nodes have while all their witnesses are forgotten and the other nodes away. It witnesses nothing, a
+    /// roll call hears nobody for it, and it leaves unasked. [`Unaware`](crate::Unaware) covers the records instead.
+    pub fn blank() -> Self {
+        Self([Self::BLANK].into())
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.0.iter().eq([&Self::BLANK])
+    }
+
     pub fn is_vacant(seat: NamespaceId) -> bool {
         seat.0.starts_with(&VACANT) || seat == Self::BLANK
     }

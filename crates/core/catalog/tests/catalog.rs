@@ -519,11 +519,16 @@ fn a_log_that_names_no_witnesses_calls_its_own_disks() {
         let mut catalog = upgraded(owner, others);
         let panels = Vec::from_iter(panels.iter().map(|disks| panel(disks)));
         let doubts @ Doubts { calls, seats, untold, .. } = catalog.doubts();
-        assert!(seats[&owner].panels().eq(&panels) && untold.contains(&owner) && calls.len() == 1);
+        let seated = &panels[if owner.is_some() { panels.len() - 1 } else { 0 }..];
+        assert!(seats[&owner].panels().eq(seated) && untold.contains(&owner) && calls.len() == 1);
+        let unaware = catalog.unaware_holders(name(1));
+        assert_eq!(unaware, Vec::from_iter(owner.map(|_| 1.into())));
         for heard in (0..64).map(|set: u8| move |disk: NamespaceId| set & 1 << disk.0[15] != 0) {
             let ends_call = calls[0].has_majorities(heard);
             assert_eq!(ends_call, panels.iter().any(|panel| panel.has_majority(heard)));
-            assert!(!ends_call || !doubts.can_witness_for(TenantId::of("acme"), |disk| !heard(disk)));
+            let is_removed_unheard = doubts.can_witness_for(TenantId::of("acme"), |disk| !heard(disk))
+                && !unaware.iter().any(|&it| heard(it));
+            assert!(!(ends_call && is_removed_unheard) || owner.is_some() && !heard(1.into()));
         }
         catalog.apply(100, &Command::Promote { nonce: 8, at_least: Epoch(0) }, &mut Vec::new());
         catalog.apply(101, &Command::Doubt, &mut Vec::new());
@@ -532,29 +537,57 @@ fn a_log_that_names_no_witnesses_calls_its_own_disks() {
 }
 
 #[test]
-#[should_panic(expected = "B285")]
 fn a_lender_that_left_before_an_upgrade_holds_up_no_put() {
     let lender = Some(TenantId::of("acme"));
     let is_enough = |others| upgraded(lender, others).doubts().can_tell(lender, |disk| disk == 1.into());
     assert!(is_enough(&[]));
-    assert!(is_enough(&[("b", Some(5))]), "B285: puts wait for a lender that has left");
+    assert!(is_enough(&[("b", Some(5))]));
 }
 
-#[test]
-#[should_panic(expected = "B286")]
-fn an_old_backups_roll_call_hears_a_witness_of_each_later_remove() {
-    let (tenant, stopped) = (TenantId::of("acme"), [("b", Some(5)), ("c", Some(6))]);
-    let owner = Some(tenant);
+/// Disks 2 and 3 were dormant in a backup. They have returned, disk 1 has stopped, and then these commands have followed.
+fn upgraded_with_other_lenders(later: &[Command]) -> (Catalog, Catalog) {
+    let (owner, stopped) = (Some(TenantId::of("acme")), [("b", Some(5)), ("c", Some(6))]);
     let returns = |number: u64, host: &str| {
         let Command::Mount { instance, replaces, disk, .. } = mount(2, Some(number)) else { unreachable!() };
         let (namespace, disk) = (u128::from(number).into(), Disk { host: host.into(), ..disk });
         Command::Mount { namespace, instance, replaces, disk, owner }
     };
     let first_stops = Command::Expire { namespace: 1.into(), mount: MountGeneration(1), unix_s: 10 };
-    let went_on = upgraded_after(owner, &stopped, vec![first_stops, returns(2, "b"), returns(3, "c")]);
-    assert!(went_on.doubts().can_witness_for(tenant, |disk| disk != 1.into()));
-    let ends_call = upgraded(owner, &stopped).doubts().calls[0].has_majorities(|disk| disk == 1.into());
-    assert!(!ends_call, "B286: the one lender that did not witness the remove ends the call");
+    let commands = [&[first_stops, returns(2, "b"), returns(3, "c")], later].concat();
+    (upgraded(owner, &stopped), upgraded_after(owner, &stopped, commands))
+}
+
+#[test]
+fn a_value_from_before_an_upgrade_ends_only_with_its_own_lender_as_a_witness() {
+    let forget = Command::Forget { namespace: 1.into(), mount: MountGeneration(1) };
+    for release in [Command::Aware(vec![1.into()]), forget] {
+        let (backup, mut catalog) = upgraded_with_other_lenders(&[]);
+        assert!(backup.doubts().calls[0].has_majorities(|disk| disk == 1.into()));
+        assert!(catalog.doubts().can_witness_for(TenantId::of("acme"), |disk| disk != 1.into()));
+        let is_saved = |catalog: &mut Catalog, key: u128, block| {
+            let mut save = Save { replaces: Some(1001.into()), ..save(key, &[block]) };
+            (save.identity.object, save.places[0].namespace) = (7.into(), 2.into());
+            save.places[0].mount = MountGeneration(4);
+            catalog.apply(100, &Command::Reported { namespace: 2.into(), mount: MountGeneration(4) }, &mut Vec::new());
+            catalog.apply(101, &Command::Save(save), &mut Vec::new());
+            catalog.holder(name(key)).is_some_and(|record| record.object == 7.into())
+        };
+        assert!(!is_saved(&mut catalog, 1, 8) && is_saved(&mut catalog, 2, 9));
+        catalog.apply(102, &Command::Remove { name: name(1), object: 1001.into() }, &mut Vec::new());
+        let mut catalog = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
+        assert!(catalog.unaware_holders(name(1)) == [1.into()] && !is_saved(&mut catalog, 1, 8));
+        catalog.apply(103, &release, &mut Vec::new());
+        assert!(catalog.unaware_of(TenantId::of("acme")).is_empty() && is_saved(&mut catalog, 1, 8));
+    }
+}
+
+#[test]
+#[should_panic(expected = "B330")]
+fn an_old_backup_hears_a_witness_of_what_its_own_release_removed() {
+    let (backup, went_on) = upgraded_with_other_lenders(&[Command::Remove { name: name(1), object: 1001.into() }]);
+    assert_eq!((backup.objects(), went_on.objects()), (1, 0));
+    let ends_call = backup.doubts().calls[0].has_majorities(|disk| disk == 1.into());
+    assert!(!ends_call, "B330: the one lender that did not witness the remove ends the call");
 }
 
 #[test]

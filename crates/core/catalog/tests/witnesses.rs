@@ -79,6 +79,12 @@ enum Shortcut {
     BlankSeatAgrees,
     /// Either of an older log's two panels ends later roll calls too.
     EitherPanelForEver,
+    /// The end of a value on an unaware disk takes only the panel.
+    NoDiskIsUnaware,
+    /// A disk is aware once it has been fenced, though the blank panel may have left later.
+    FenceMakesAware,
+    /// A disk is unaware only if it still holds the value when the blank panel leaves.
+    BlankPanelForgetsEnds,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -96,6 +102,8 @@ enum Entry {
     Forget(Set),
     Doubt,
     Told(Owner),
+    /// Of the home disk.
+    Aware,
     /// The lenders witness only the values so far.
     Narrow,
     Heard(Owner),
@@ -128,6 +136,9 @@ struct Applied {
     is_narrowed: bool,
     is_holder_early: bool,
     has_early_end: bool,
+    is_holder_at_home: bool,
+    /// What the home disk must store, if it is unaware.
+    unaware_until: Option<u8>,
     /// By owner.
     seats: [Seats; 2],
     forgotten: Set,
@@ -166,9 +177,13 @@ struct State {
 struct Bounds {
     owner: Owner,
     panel: Set,
-    /// An older log was given this panel too, as one that is leaving. Either ends a roll call on that very log, and
-    /// only the sitting one on a later log.
+    /// An older log was given this panel too, as one that is leaving if it is of nodes. Either ends a roll call on that
+    /// very log, and only the sitting one on a later log.
     second_panel: Set,
+    /// If there is such a disk, it has the first value and any that a blank panel sits for. They are served only once it has mounted.
+    home: Set,
+    /// The first log is of lenders, and from before version 4. A backup of it seats these, which need not be `panel`.
+    backup_panel: Set,
     /// The first value has yet to be put, so the log may go back to before the key had any. No value is dropped.
     starts_empty: bool,
     /// It may be seated once.
@@ -243,6 +258,10 @@ impl Applied {
         self.seats.iter().any(|seats| seats.panels().next().is_some())
     }
 
+    fn has_blank_panel(&self) -> bool {
+        self.of(Nodes).panels().any(|panel| panel == BLANK)
+    }
+
     fn is_holder_doubted(&self) -> bool {
         self.of(Nodes).doubts_holder || self.of(Lenders).doubts_holder && !self.is_holder_on_a_node
     }
@@ -287,7 +306,9 @@ impl Rules {
     fn apply(&self, log: &[Entry]) -> Applied {
         let mut it = Applied::default();
         it.seats[self.bounds.owner as usize].sitting = self.bounds.panel;
-        it.seats[self.bounds.owner as usize].leaving = Some((self.bounds.second_panel, START)).filter(|it| it.0 != 0);
+        let second_panel = Some(self.bounds.second_panel).filter(|&panel| panel != 0);
+        it.seats[Nodes as usize].leaving = second_panel.zip((self.bounds.owner == Nodes).then_some(START));
+        it.unaware_until = (self.bounds.backup_panel != 0).then_some(START);
         for (position, &entry) in (0..).zip(log) {
             let ends_holder = match entry {
                 Entry::Save(_) | Entry::Drop => true,
@@ -297,6 +318,9 @@ impl Rules {
             if let Some(value) = it.holder.take_if(|_| ends_holder) {
                 it.ended |= 1 << value;
                 it.unwitnessed = Some(position);
+                if it.has_blank_panel() && !self.takes(Shortcut::BlankPanelForgetsEnds) {
+                    it.unaware_until = Some(u8::MAX);
+                }
                 it.has_early_end |=
                     std::mem::take(&mut it.is_holder_early) && !self.takes(Shortcut::NodesEndEarlyValues);
             }
@@ -304,6 +328,7 @@ impl Rules {
                 Entry::Promote { nonce } => it.epochs.push(Mark { epoch: it.mark().epoch + 1, nonce, position }),
                 Entry::Save(value) => {
                     (it.holder, it.is_holder_on_a_node) = (Some(value), it.of(Nodes).sitting != 0);
+                    it.is_holder_at_home = value == 0;
                     it.seats.iter_mut().for_each(|seats| seats.doubts_holder = false);
                 }
                 Entry::Drop => {}
@@ -318,8 +343,12 @@ impl Rules {
                     let seats = &mut it.seats[owner as usize];
                     (seats.leaving, seats.sitting) = ((seats.sitting != 0).then_some((seats.sitting, position)), new);
                 }
+                Entry::Aware => it.unaware_until = None,
                 Entry::Retire(owner) => {
-                    it.seats[owner as usize].leaving = None;
+                    let left = it.seats[owner as usize].leaving.take();
+                    if matches!(left, Some((BLANK, _))) && (it.holder.is_some() || it.unaware_until.is_some()) {
+                        it.unaware_until = Some(position);
+                    }
                     if it.of(Lenders).panels().next().is_none() {
                         (it.is_narrowed, it.is_holder_early, it.has_early_end) = (false, false, false);
                     }
@@ -336,6 +365,13 @@ impl Rules {
                 }
                 Entry::Doubt => {
                     let vacant = self.vacant(&it);
+                    if self.bounds.backup_panel != 0 {
+                        let seats = &mut it.seats[Lenders as usize];
+                        seats.is_either_enough = position == START;
+                        if position == START {
+                            (seats.sitting, seats.called) = (self.bounds.backup_panel, Vec::from_iter(second_panel));
+                        }
+                    }
                     let seated = [Nodes, Lenders].into_iter().find(|&owner| it.of(owner).panels().next().is_some());
                     seated.into_iter().for_each(|owner| it.seats[owner as usize].is_untold = true);
                     for (owner, seats) in [Nodes, Lenders].into_iter().zip(&mut it.seats) {
@@ -360,6 +396,7 @@ impl Rules {
                     it = Applied { epochs: it.epochs, holder, ..Applied::default() };
                 }
             }
+            it.is_holder_at_home |= it.has_blank_panel();
             if entry != Entry::Doubt || self.takes(Shortcut::DoubtLengthensEpoch) {
                 it.epochs.last_mut().expect("a log begins with a promotion").position = position;
             }
@@ -393,7 +430,13 @@ impl Rules {
             (applied.unwitnessed.is_some() || applied.has_early_end) && !self.takes(Shortcut::NextValueAtOnce);
         let is_withheld =
             applied.is_lost || state.primary_knows_loss || applied.is_holder_doubted() || awaits_witnesses;
-        applied.holder.filter(|_| !is_withheld)
+        let is_away = applied.is_holder_at_home && self.bounds.home & !state.fenced != 0;
+        applied.holder.filter(|_| !is_withheld && !is_away)
+    }
+
+    fn has_unaware_holder(&self, applied: &Applied) -> bool {
+        (applied.unaware_until.is_some() || applied.has_blank_panel() && applied.holder.is_some())
+            && !self.takes(Shortcut::NoDiskIsUnaware)
     }
 
     /// Whether these disks are enough of a panel to witness a removal.
@@ -426,6 +469,7 @@ impl Rules {
             && !applied.has_early_end
             && is_in_time;
         self.takes(Shortcut::PanelLeavesAtOnce)
+            || old == BLANK
             || match owner {
                 Nodes if self.takes(Shortcut::HalfAgreeToLeave) => is_half(agreed, old),
                 Nodes => is_majority(agreed, old),
@@ -439,6 +483,10 @@ impl Rules {
         let is_witnessed = |position| self.is_witnessed(state, applied, position);
         entries.extend(applied.unwitnessed.is_some_and(is_witnessed).then_some(Entry::Witnessed));
         entries.extend((state.left.forgets != 0).then_some(Entry::Forget(state.left.forgets)));
+        let stored =
+            |position| if self.takes(Shortcut::FenceMakesAware) { state.fenced } else { state.stored(position) };
+        let is_aware = applied.unaware_until.is_some_and(|position| stored(position) & self.bounds.home != 0);
+        entries.extend((is_aware && !applied.has_blank_panel()).then_some(Entry::Aware));
         let nodes_sit = applied.of(Nodes).sitting != 0;
         let lenders_sit = applied.of(Lenders).panels().next().is_some();
         entries
@@ -459,6 +507,9 @@ impl Rules {
                 let is_deserted = seats.sitting != 0 && seats.sitting & !VACANT == 0;
                 let has_left = state.log.contains(&Entry::Seat(owner, 0));
                 entries.extend((is_deserted && !has_left).then_some(Entry::Seat(owner, 0)));
+                entries.extend(
+                    (is_deserted && owner == Nodes && self.bounds.home != 0).then_some(Entry::Seat(owner, BLANK)),
+                );
             }
             let can_tell = seats.panels().all(|panel| self.can_witness(applied, owner, state.fenced, panel));
             entries.extend((seats.is_untold && can_tell).then_some(Entry::Told(owner)));
@@ -520,9 +571,10 @@ impl Model for Rules {
             return actions.extend((state.left.recoveries > 0).then_some(Action::Append(Entry::Recover)));
         }
         let is_last_history = state.left.rollbacks == 0 && state.given_up.is_empty();
-        let ever_seated = (self.bounds.panel | self.bounds.second_panel | self.bounds.next_panel.unwrap_or_default().1)
-            & !state.destroyed;
-        for disk in (0..DISKS).filter(|disk| ever_seated & 1 << disk != 0) {
+        let Bounds { panel, second_panel, backup_panel, home, next_panel, .. } = self.bounds;
+        let in_play =
+            (panel | second_panel | backup_panel | home | next_panel.unwrap_or_default().1) & !state.destroyed;
+        for disk in (0..DISKS).filter(|disk| in_play & 1 << disk != 0) {
             let is_fenced = state.fenced & 1 << disk != 0;
             actions.push(if is_fenced { Action::Store { disk } } else { Action::Mount { disk } });
             actions.extend(self.takes(Shortcut::RefusedCopyIsHeard).then_some(Action::OfferOlderCopy { disk }));
@@ -537,6 +589,9 @@ impl Model for Rules {
         // A disk that can take a put has been given a seat, or else others have.
         let may_put = !is_last_history && applied.has_panel() || state.log.contains(&Entry::Recover);
         let are_told = applied.seats.iter().all(|seats| !seats.is_untold) || self.takes(Shortcut::PutsWaitForNobody);
+        if self.has_unaware_holder(&applied) {
+            return;
+        }
         actions.extend((state.puts < self.bounds.values && may_put && are_told).then_some(Action::Put));
         if !is_last_history {
             let is_witnessed = self.is_witnessed(state, &applied, applied.mark().position) && !applied.has_early_end;
@@ -555,7 +610,8 @@ impl Model for Rules {
             Action::Append(entry) => {
                 state.log.push(entry);
                 match entry {
-                    Entry::Seat(_, 1..) => state.left.next_panel = None,
+                    Entry::Seat(_, 0 | BLANK) => {}
+                    Entry::Seat(..) => state.left.next_panel = None,
                     Entry::Forget(_) if self.bounds.forgotten_return => state.left.forgets = 0,
                     Entry::Forget(disks) => (state.destroyed, state.left.forgets) = (disks, 0),
                     Entry::Recover => {
@@ -619,11 +675,13 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 27] = {
+const SEARCHES: [Bounds; 31] = {
     const ONCE: Bounds = Bounds {
         owner: Nodes,
         panel: 0b011,
         second_panel: 0,
+        home: 0,
+        backup_panel: 0,
         starts_empty: false,
         next_panel: None,
         narrows: false,
@@ -645,7 +703,11 @@ const SEARCHES: [Bounds; 27] = {
         Bounds { panel: 0b011 | BLANK, ..FORKED },
         Bounds { panel: 0b011 | BLANK, next_panel: Some((Nodes, 0b001)), values: 1, ..ONCE },
         Bounds { panel: 0b011 | BLANK, forgets: 0b010, returns: 1, values: 1, ..ONCE },
-        Bounds { panel: 0b001, second_panel: 0b111, ..LENT },
+        Bounds { panel: 0b001, second_panel: 0b111, ..ONCE },
+        Bounds { panel: 0b001, backup_panel: 0b001, second_panel: 0b111, home: 0b010, ..LENT },
+        Bounds { panel: 0b110, backup_panel: 0b001, home: 0b001, returns: 1, values: 1, ..LENT },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), forgets: 0b001, home: 0b100, values: 1, ..ONCE },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b100)), forgets: 0b001, home: 0b100, values: 1, ..ONCE },
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
         Bounds { recoveries: 1, returns: 1, ..ONCE },
@@ -714,6 +776,9 @@ fn every_shortcut_of_the_witnesses_fails() {
         NarrowingForgetsEnds,
         BlankSeatAgrees,
         EitherPanelForEver,
+        NoDiskIsUnaware,
+        FenceMakesAware,
+        BlankPanelForgetsEnds,
     ];
     let fails = |shortcut, bounds| {
         let checker = Rules { bounds, shortcut: Some(shortcut) }.checker().threads(4);
@@ -734,8 +799,10 @@ fn every_shortcut_of_the_witnesses_fails() {
         IdleLendersLeaveUntold => bounds.starts_empty && bounds.owner == Lenders && bounds.panel == 0b001,
         NodesEndEarlyValues | NarrowingForgetsEnds => bounds.narrows,
         EitherPanelForEver => bounds.second_panel != 0,
+        NoDiskIsUnaware => bounds.home != 0,
+        FenceMakesAware | BlankPanelForgetsEnds => bounds.home != 0 && bounds.owner == Nodes,
         BlankSeatAgrees => bounds.panel & BLANK != 0,
-        _ => !bounds.starts_empty,
+        _ => !bounds.starts_empty && bounds.home == 0,
     };
     let is_caught = |shortcut| SEARCHES.into_iter().any(|it| could_use(shortcut, &it) && fails(shortcut, it));
     let survivors = shortcuts.into_iter().filter(|&shortcut| !is_caught(shortcut));

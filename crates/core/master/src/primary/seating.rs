@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kvkeep_catalog::{Catalog, Command, LEAST_HOSTS, Mounted, Name, Panel, Seats};
 use kvkeep_namespace::{Namespace, Namespaces};
 use kvkeep_protocol::{
-    NamespaceId, TenantId,
+    Address, NamespaceId, TenantId,
     admin::Problem,
     mount::Health,
     objects::Reserved,
@@ -42,6 +42,11 @@ pub(super) struct Seating<'a> {
 pub(super) fn list(catalog: &Catalog, disks: impl Iterator<Item = NamespaceId>) -> String {
     let known = disks.filter_map(|disk| Some(&catalog.namespace(catalog.namespace_number(disk)?).mounted));
     Vec::from_iter(known.map(|mounted| format!("disk {} at {}", mounted.id, mounted.disk.address))).join(", ")
+}
+
+/// Machines may share a host label and a path. A lender's address changes with each start.
+fn place(it: &Mounted) -> (Option<TenantId>, &str, &str, Option<&Address>) {
+    (it.owner, &it.disk.host, &it.path, it.owner.is_none().then_some(&it.disk.address))
 }
 
 fn can_write(namespace: &Namespace) -> bool {
@@ -86,7 +91,7 @@ impl<'a> Seating<'a> {
         } else if (replaces || doubts.unwitnessed.awaited_by(name).is_some()) && !self.can_witness(name.tenant) {
             doubts.can_witness_for(name.tenant, |disk| !self.is_away(disk))
         } else {
-            return None;
+            self.catalog.unaware_holders(name).into_iter().map(|disk| !self.is_away(disk)).min()?
         };
         Some(if is_soon { Reserved::Later } else { Reserved::Unwitnessed })
     }
@@ -103,13 +108,17 @@ impl<'a> Seating<'a> {
         self.catalog.is_idle(owner) && !self.catalog.doubts().untold.contains(&owner)
     }
 
-    /// Whether a roll call names the disk and hides records on one that `is_kept`, or its absence keeps its panel from
-    /// witnessing. Forgetting it would give up what those protect.
+    /// Whether a roll call names the disk and hides records on one that `is_kept`, its absence keeps its panel from
+    /// witnessing, or it is unaware. Forgetting it would give up what those protect.
     pub fn is_needed(&self, &Mounted { id, owner, .. }: &Mounted, is_kept: impl Fn(&Mounted) -> bool) -> bool {
         let doubts = self.catalog.doubts();
         let holders = || self.catalog.namespaces().filter(|(_, it)| it.usage.records > 0).map(|(_, it)| &it.mounted);
         let mut panels = doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
-        doubts.calls.iter().any(|call| call.names(id) && holders().any(|disk| call.bears_on(disk) && is_kept(disk)))
+        doubts.unaware.contains(id)
+            || doubts
+                .calls
+                .iter()
+                .any(|call| call.names(id) && holders().any(|disk| call.bears_on(disk) && is_kept(disk)))
             || panels.any(|panel| panel.0.contains(&id) && !doubts.can_witness(owner, panel, |disk| self.is_up(disk)))
     }
 
@@ -123,12 +132,22 @@ impl<'a> Seating<'a> {
         let Some(number) = self.catalog.namespace_number(disk) else { return disk != Panel::BLANK };
         let old = &self.catalog.namespace(number).mounted;
         let replaces_it = |(new, namespace): (&Mounted, &Namespace)| {
-            // Machines may share a host label and a path. A lender's address changes with each start.
-            let is_same_process = old.owner.is_some() || new.disk.address == old.disk.address;
-            let is_same_file = (new.owner, &new.disk.host, &new.path) == (old.owner, &old.disk.host, &old.path);
-            new.mount > old.mount && !namespace.silent && is_same_process && is_same_file
+            new.mount > old.mount && !namespace.silent && place(new) == place(old)
         };
         old.forgetting || self.namespaces[number].silent && self.disks().any(replaces_it)
+    }
+
+    /// The unaware disks that have stored what they must, or are gone.
+    fn now_aware(&self, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<Command> {
+        let doubts = self.catalog.doubts();
+        doubts.unaware.disks().next().filter(|_| !doubts.has_blank_panel())?;
+        // Thousands of lenders may have left, and `is_gone` looks at every disk.
+        let taken = BTreeSet::from_iter(self.disks().filter(|(_, it)| !it.silent).map(|(it, _)| place(it)));
+        let is_gone =
+            |disk| self.catalog.kept_disk(disk).is_some_and(|it| taken.contains(&place(it))) && self.is_gone(disk);
+        let aware = doubts.unaware.disks().filter(|&(disk, position)| stored(disk) >= Some(position) || is_gone(disk));
+        let disks = Vec::from_iter(aware.map(|(disk, _)| disk));
+        (!disks.is_empty()).then_some(Command::Aware(disks))
     }
 
     /// Whether the panel may be replaced. A disk that is gone counts only if too few are up without it.
@@ -137,6 +156,7 @@ impl<'a> Seating<'a> {
         let is_short = !doubts.can_agree(owner, panel, |disk| self.is_up(disk));
         doubts.can_agree(owner, panel, |disk| counts(disk) || is_short && self.is_gone(disk))
             || self.are_idle(owner)
+            || panel.is_blank()
             || probe::broken(Guard::OldWitnessesAgree)
     }
 
@@ -196,13 +216,13 @@ impl<'a> Seating<'a> {
                     .then_some(Command::Retire { owner });
             }
             let mut panel = choose(owner, sitting.0.len(), claims, is_drained);
-            // Any newcomer could take a vacant seat unknown to lenders that are away, so a restart would cost their records.
+            // Any newcomer could take a vacant seat unknown to disks that are away, so a restart would cost their records.
             // Nodes that are away are not seated, since all that later nodes hold would depend on them.
             let is_deserted = panel.0.is_empty() && sitting.is_deserted();
             // They need not witness the end of what the forgotten disks held, so that goes first.
             let is_ready = || !self.catalog.doubts().is_in_doubt(owner) && self.disks().all(|(it, _)| !it.forgetting);
-            if let Some(tenant) = owner.filter(|_| is_deserted && self.catalog.needs_panel(owner) && is_ready()) {
-                panel = self.catalog.heirs(tenant);
+            if is_deserted && self.catalog.needs_panel(owner) && is_ready() {
+                panel = owner.map_or_else(Panel::blank, |tenant| self.catalog.heirs(tenant));
             }
             let is_due = panel != *sitting
                 && !(panel.0.is_empty() && self.catalog.needs_panel(owner))
@@ -211,6 +231,7 @@ impl<'a> Seating<'a> {
         };
         let mut commands = Vec::from_iter(claims.into_iter().filter_map(change));
         commands.extend(self.clean_slate(&commands));
+        commands.extend(self.now_aware(stored));
         commands
     }
 
@@ -247,6 +268,7 @@ impl<'a> Seating<'a> {
         if doubts.seats.get(&None).map_or(doubts.seats.is_empty(), is_vacant) && !self.nodes().any(is_there) {
             panels.push((None, Panel(self.nodes().collect())));
         }
+        self.unaware_problem(problems);
         // A disk that has seen lost history is dormant because it was refused.
         for (owner, panel) in panels.into_iter().filter(|(owner, _)| !doubts.lost.contains_key(owner)) {
             // With no disk in service, the witnesses are not what is missing.
@@ -272,6 +294,20 @@ impl<'a> Seating<'a> {
             );
             problems.extend(missing.first().map(|first| Problem::new("witnesses_missing", first, message)));
         }
+    }
+
+    fn unaware_problem(&self, problems: &mut Vec<Problem>) {
+        let doubts = self.catalog.doubts();
+        let is_refused = |disk| self.catalog.kept_disk(disk).is_some_and(|it| doubts.lost.contains_key(&it.owner));
+        let unaware = doubts.unaware.disks().map(|(disk, _)| disk);
+        let missing = Vec::from_iter(unaware.filter(|&disk| self.is_away(disk) && !is_refused(disk)));
+        let Some(first) = missing.first() else { return };
+        let message = format!(
+            "{} disks have been away since an upgrade, or since the last witness was forgotten. The keys that they hold can't be removed or replaced, and purges wait for them. Start them, such as {}. If they are gone for good, `kvkeep forget` them.",
+            missing.len(),
+            list(self.catalog, missing.iter().copied().take(MAX_SEATS))
+        );
+        problems.push(Problem::new("witnesses_missing", first, message));
     }
 }
 

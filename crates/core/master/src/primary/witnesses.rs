@@ -87,6 +87,7 @@ impl Witnesses {
             progress.owes_since = None;
             self.changed = true;
             self.may_reseat |= catalog.doubts().seats.values().any(|seats| seats.leaving.is_some());
+            self.may_reseat |= catalog.doubts().unaware.contains(disk);
         }
     }
 
@@ -172,10 +173,14 @@ impl Witnesses {
         let (catalog, witnessed) = (cx.catalog, self.position(cx.catalog, tenant));
         let is_due = |held: &mut Held| match &held.answer {
             Answer::Committed(_, names) => !names.iter().any(|&(_, name)| catalog.doubts().unwitnessed.withholds(name)),
-            Answer::Removed(..) | Answer::Purged => Some(held.position) <= witnessed,
+            Answer::Removed(..) | Answer::Purged => {
+                // An unaware disk that is up is about to be aware.
+                let unaware = held.answer.unaware_disks(catalog, tenant);
+                Some(held.position) <= witnessed && (unaware.is_empty() || unaware.iter().any(|&it| !seating.is_up(it)))
+            }
         };
         while let Some(held) = queue.pop_front_if(is_due) {
-            if held.answer.awaits_lenders(catalog, tenant) {
+            if held.answer.awaits_lenders(catalog, tenant) || !held.answer.unaware_disks(catalog, tenant).is_empty() {
                 held.answer.give_unwitnessed(cx, held.caller);
             } else {
                 held.answer.give(cx, held.caller);
@@ -210,6 +215,10 @@ impl Witnesses {
     fn tell_log(&mut self, cx: &mut Context, seating: &Seating) {
         let mut commands = Vec::new();
         if self.may_reseat {
+            let doubts = seating.catalog.doubts();
+            for (disk, position) in doubts.unaware.disks().filter(|_| !doubts.has_blank_panel()) {
+                self.ask(cx, seating, disk, position);
+            }
             let owed_since = |disk| self.disks.get(&disk)?.owes_since;
             let is_hung = |disk| owed_since(disk).is_some_and(|since| cx.now - since > HUNG_AFTER);
             commands = seating.changes(|disk| self.stored(disk), is_hung);
@@ -240,6 +249,15 @@ impl Answer {
             Self::Removed(name, _) => catalog.awaits_lenders(*name),
             Self::Committed(_, names) => names.iter().any(|&(_, name)| catalog.doubts().withholds(name)),
             Self::Purged => catalog.doubts().early.bound(tenant).is_some(),
+        }
+    }
+
+    /// Those that could bring back a value which it says is gone. The catalog takes no put that has any.
+    fn unaware_disks(&self, catalog: &Catalog, tenant: TenantId) -> Vec<NamespaceId> {
+        match self {
+            Self::Removed(name, _) => catalog.unaware_holders(*name),
+            Self::Committed(..) => Vec::new(),
+            Self::Purged => catalog.unaware_of(tenant),
         }
     }
 

@@ -826,27 +826,93 @@ fn new_nodes_do_not_depend_on_a_dead_one_that_had_no_seat() {
     assert_eq!(stage.hits(1..3), 1);
 }
 
-#[test]
-fn a_backup_with_a_vacant_seat_brings_no_value_back() {
-    let mut stage = Stage::with_nodes(4);
-    put_copies(&mut stage, 0, 4);
-    let (object, spare) = (Some(holder(&stage, 0)), stop(&mut stage, 3));
+/// Keys 0 to 2 are on all four nodes. Node 3 has lost its seat, and the other three have been forgotten.
+fn with_only_a_spare_left(configure: fn(&mut kvkeep_master::Config)) -> (Stage, FakeNode) {
+    let mut stage = Stage::new(4, configure);
+    (0..3).for_each(|key| put_copies(&mut stage, key, 4));
+    let spare = stop(&mut stage, 3);
     stage.pass_ms(LEASE_MS);
     (0..3).for_each(|disk| _ = stop(&mut stage, disk));
     (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
-    let backup = stage.folder.files();
-    stage.add_node(4.into());
-    stage.pass_ms(200);
-    assert_eq!(stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object }), DONE);
+    (stage, spare)
+}
 
-    stop(&mut stage, 4);
+fn remove_hidden(stage: &mut Stage, key: u128) -> Option<Reply> {
+    let id = stage.post(CLIENT, Request::Remove { key: key.into(), object: Some(holder(stage, key)) });
+    stage.pass_ms(200);
+    stage.reply(id)
+}
+
+fn reserved(stage: &mut Stage, key: u128) -> Reserved {
+    let wanted = stage.wanted(key, SMALL);
+    stage.reserve(CLIENT, &wanted)
+}
+
+#[test]
+fn a_restart_with_every_witness_forgotten_keeps_what_a_node_with_no_seat_holds() {
+    for is_a_new_node_first in [false, true] {
+        let (mut stage, spare) = with_only_a_spare_left(|_| ());
+        for _ in 0..2 {
+            stage.restart();
+            stage.pass_ms(2 * LEASE_MS);
+        }
+        if is_a_new_node_first {
+            stage.add_node(4.into());
+            stage.pass_ms(200);
+            stage.put(7);
+        }
+        start(&mut stage, 3, spare);
+        assert_eq!((stage.hits(0..3), removed(&mut stage, 0)), (3, DONE));
+        stage.put(0);
+        stage.restart();
+        stage.pass_ms(LEASE_MS);
+        assert_eq!(stage.hits(0..8), 3 + usize::from(is_a_new_node_first));
+    }
+}
+
+#[test]
+fn a_backup_with_a_blank_panel_brings_no_value_back() {
+    let (mut stage, spare) = with_only_a_spare_left(|_| ());
+    let backup = stage.folder.files();
+    (4..7).for_each(|disk| stage.add_node(disk.into()));
+    stage.pass_ms(200);
+    assert_eq!(remove_hidden(&mut stage, 0), UNWITNESSED, "the backup would not hear the newcomers");
+    assert_eq!([0, 1].map(|key| reserved(&mut stage, key)), [Reserved::Unwitnessed, Reserved::Unwitnessed]);
+    start(&mut stage, 3, spare);
+    assert_eq!(removed(&mut stage, 1), DONE);
+
+    (4..7).for_each(|disk| _ = stop(&mut stage, disk));
     stage.folder = MemoryFolder::with_files(backup);
     stage.restart();
-    start(&mut stage, 3, spare);
     stage.pass_ms(2 * LEASE_MS);
-    assert_eq!((stage.find(0), stage.node(3).refusal, stage.master.catalog().records()), (Found::Miss, None, 0));
-    stage.put(0);
-    assert_eq!(stage.hits(0..1), 1);
+    assert_eq!((stage.hits(0..3), stage.node(3).refusal), (0, Some(MountRefusal::HistoryLost)));
+}
+
+#[test]
+fn an_unaware_disk_holds_up_only_its_own_keys_and_purges_until_an_operator_gives_it_up() {
+    for is_replaced_in_place in [false, true] {
+        let (mut stage, spare) = with_only_a_spare_left(|config| config.retention = Duration::from_secs(60));
+        stage.add_node(4.into());
+        stage.pass_ms(200);
+        stage.put(7);
+        assert_eq!((removed(&mut stage, 7), remove_hidden(&mut stage, 0)), (DONE, UNWITNESSED));
+        stage.restart();
+        stage.pass_ms(120_000);
+        assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(3).to_string()));
+        assert_eq!((removed(&mut stage, 0), reserved(&mut stage, 0)), (UNWITNESSED, Reserved::Unwitnessed));
+        assert!(matches!(stage.admin(AdminRequest::Purge(tenant())), AdminReply::Busy(_)));
+
+        if is_replaced_in_place {
+            stage.add_node(5.into());
+            (stage.node(5).mount.disk, stage.node(5).mount.path) = (spare.mount.disk, spare.mount.path);
+            stage.restart_node(5.into());
+        } else {
+            assert_eq!(stage.admin(AdminRequest::Forget(3.into())), AdminReply::Done);
+        }
+        stage.pass_ms(200);
+        (0..3).for_each(|key| _ = stage.put(key));
+        assert_eq!((stage.hits(0..3), stage.admin(AdminRequest::Purge(tenant()))), (3, AdminReply::Done));
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
-"""0.3.0's master is backed up while one lender of three is in service. That one stops and the other two return. After the upgrade they
-witness a remove. On the backup the first alone ends the roll call, and serves the removed value. In the control all three mount."""
+"""0.3.0's master is backed up while one lender of three is in service. That one stops, and the other two return and witness
+a remove. This release starts on the backup, where the first alone ends the roll call, and serves the removed value.
+In the control all three mount."""
 
 from releases import NEW, OLD, Lender, start
 from rig import *
@@ -15,14 +16,10 @@ def main():
         [it.stop() for it in others], time.sleep(4), a.stop()
         master.freeze(), shutil.copytree(master.data, master.data + ".backup"), master.thaw()
         others = [Lender(c, OLD, name) for name in "bc"]
-        time.sleep(4), master.kill(signal.SIGTERM), [it.stop() for it in others]
-
-        start(master, NEW)
-        others = [Lender(c, NEW, name) for name in "bc"]
         time.sleep(4), need((removed := others[0]("remove('k')")) in ("REMOVED", "MISS"), f"the remove: {removed}")
         master.kill(), [it.stop() for it in others]
 
-        shutil.rmtree(master.data), os.rename(master.data + ".backup", master.data), master.start()
+        shutil.rmtree(master.data), os.rename(master.data + ".backup", master.data), start(master, NEW)
         lenders = [Lender(c, NEW, name) for name in ("abc" if CONTROL else "a")]
         time.sleep(5)
         got, problems = lenders[0]("get_into('k', bytearray(1))"), c.problems()

@@ -1,0 +1,95 @@
+//! Disks whose records some log would serve without hearing any of today's witnesses.
+//!
+//! That is a log of lenders from before version 4, which may have gone on with other lenders altogether, or one whose
+//! nodes' panel is [blank](crate::Panel::blank). It serves a record only once the record's own disk has mounted, and so has
+//! shown its mark. So that disk is the one witness that it is sure to hear.
+//!
+//! Invariant: while a disk has stored no mark that every such log lacks, no key that it has held is given another value,
+//! or said to have none.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{KeyDigest, NamespaceId, TenantId};
+
+use crate::{Catalog, Doubts, Name, Panel};
+
+/// As many as one tenant may have [unwitnessed](crate::Unwitnessed), in about 12 MB.
+const MAX_ENDED: usize = 1 << 18;
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Unaware {
+    /// Each with the position that it must store.
+    disks: BTreeMap<NamespaceId, u64>,
+    /// The copies that have gone from those disks. With no key it stands for all of the tenant's, since the list was full.
+    ended: BTreeSet<(TenantId, Option<KeyDigest>, NamespaceId)>,
+}
+
+impl Unaware {
+    /// Each with the position that it must store.
+    pub fn disks(&self) -> impl Iterator<Item = (NamespaceId, u64)> {
+        self.disks.iter().map(|(&disk, &position)| (disk, position))
+    }
+
+    pub fn contains(&self, disk: NamespaceId) -> bool {
+        self.disks.contains_key(&disk)
+    }
+
+    pub(crate) fn remove(&mut self, disks: &[NamespaceId]) {
+        let before = self.disks.len();
+        disks.iter().for_each(|disk| _ = self.disks.remove(disk));
+        if self.disks.len() < before {
+            self.ended.retain(|(_, _, disk)| self.disks.contains_key(disk));
+        }
+    }
+
+    fn ended_on(&self, tenant: TenantId, key: Option<KeyDigest>) -> impl Iterator<Item = NamespaceId> {
+        self.ended.range((tenant, key, 0.into())..=(tenant, key, u128::MAX.into())).map(|&(_, _, disk)| disk)
+    }
+}
+
+impl Doubts {
+    /// If so, every disk is unaware, and none can cease to be.
+    pub fn has_blank_panel(&self) -> bool {
+        self.seats.get(&None).is_some_and(|seats| seats.panels().any(Panel::is_blank))
+    }
+
+    /// A copy of this key has gone from a disk that is not being forgotten.
+    pub(crate) fn copy_ended(&mut self, name: Name, disk: NamespaceId) {
+        if self.unaware.contains(disk) || self.has_blank_panel() {
+            let Unaware { disks, ended } = &mut self.unaware;
+            disks.entry(disk).or_insert(u64::MAX);
+            ended.insert((name.tenant, (ended.len() < MAX_ENDED).then_some(name.key), disk));
+        }
+    }
+}
+
+impl Catalog {
+    /// Call in the first command that no such log has. It takes in those of the owners' disks that hold anything, or have.
+    pub(crate) fn await_holders(&mut self, is_covered: impl Fn(Option<TenantId>) -> bool) {
+        let unaware = &mut self.doubts.unaware;
+        for namespace in self.namespaces.iter().flatten().filter(|it| is_covered(it.mounted.owner)) {
+            if !namespace.mounted.forgetting && (namespace.usage.records > 0 || unaware.contains(namespace.mounted.id))
+            {
+                unaware.disks.insert(namespace.mounted.id, self.position);
+            }
+        }
+    }
+
+    /// The unaware disks that hold this key, or have held it.
+    pub fn unaware_holders(&self, name: Name) -> Vec<NamespaceId> {
+        let (unaware, is_blank) = (&self.doubts.unaware, self.doubts.has_blank_panel());
+        if unaware.disks.is_empty() && !is_blank {
+            return Vec::new();
+        }
+        let holding = self.copies(name).map(|slot| self.namespace(self.namespace_of(slot)).mounted.id);
+        let ended = [Some(name.key), None].into_iter().flat_map(|key| unaware.ended_on(name.tenant, key));
+        holding.filter(|&disk| is_blank || unaware.contains(disk)).chain(ended).collect()
+    }
+
+    /// The unaware disks that may hold any of this tenant's keys.
+    pub fn unaware_of(&self, tenant: TenantId) -> Vec<NamespaceId> {
+        let may_hold = |&disk: &_| self.kept_disk(disk).is_some_and(|it| it.owner.is_none_or(|owner| owner == tenant));
+        self.doubts.unaware.disks.keys().copied().filter(may_hold).collect()
+    }
+}

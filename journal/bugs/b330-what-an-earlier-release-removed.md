@@ -1,0 +1,15 @@
+# B330: a backup from 0.3.0 can bring back what that release removed
+
+Open. **Found by** the author of [B286](b286-one-lender-vouches-for-an-old-backup.md)'s fix (model-run). It is what that leaves.
+
+**How it shows.** 0.3.0's master is backed up. The lender that was in service stops, and others witness the removal of its value, still under 0.3.0. This release starts on the backup, only the first lender
+mounts, and the value is a hit.
+
+**Why no fix is possible.** Take a second run, in which the master stops at the backup and is upgraded. The folder and the one lender are the same in both, byte for byte, and 0.3.0 can't be changed.
+An upgrade must serve that value, so the restore does. The same holds for nodes.
+
+**With nodes,** a removal by this release can return too, if 0.3.0 had gone on without most of the backup's disks and these have been down ever since. B286's rule would cover that, if it held for every dormant disk.
+But then each worker that had lent a disk and left, in any cluster, would hold up its keys and its tenant's purges after a plain upgrade, until it was forgotten by hand. Such a backup would still be unsafe for the reason above,
+so that was weighed and not done.
+
+**Tests.** `an_old_backup_hears_a_witness_of_what_its_own_release_removed` is expected to fail. `tests/known_bugs/witnesses/old_release_removed_past_its_backup.py` needs 0.3.0's programs, so CI does not run it.
