@@ -169,7 +169,8 @@ impl Oracle {
     }
 
     /// A panel is about to leave. Where too few know of that, the rest must have been forgotten or replaced in place.
-    /// That is a majority, or half of lenders who are not being called. Lenders with no value to answer for just go.
+    /// That is a majority, or half of lenders who are not being called. Lenders with no value to answer for just go,
+    /// and so does a blank panel.
     pub(super) fn check_retirement(&mut self, owner: Option<TenantId>) {
         let now = self.moment();
         let replaced = self.witnesses.terms.iter_mut().filter(|term| term.owner == owner && term.replaced_at.is_some());
@@ -189,6 +190,9 @@ impl Oracle {
             if owner.is_none() || is_called { panel.has_majority(counts) } else { panel.has_half(counts) }
         };
         let knows = |disk| has_stored(disk, point);
+        if panel.is_blank() {
+            return probe::reached("sim: a blank panel left");
+        }
         if self.has_lost_history() || is_enough(&knows) || owner.is_some_and(|tenant| self.is_idle(tenant)) {
             return;
         }
