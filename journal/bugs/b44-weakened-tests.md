@@ -33,10 +33,7 @@ showed none. Those two tests now print the masters' logs. By reading, the heartb
 It came again at load averages of 300 to 400, in `three_join_storms_at_once_cause_no_election` and `a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys`.
 In the first, the primary logged pauses of 50 to 140 ms for ten seconds, then one of 762 ms, and was deposed a second later. It then won again.
 
-The three storms then caused one on a machine with no other load, and the primary logged no pause. It did not repeat in 35 runs. But during those, a thread of high priority on the one CPU that takes the drive's
-interrupts stood still for up to 280 ms, while the nodes formatted their disks. With the disks on tmpfs, that CPU never stood still for 60 ms in 9 runs. A master's heartbeats all pass through one thread, so that
-probably paused it, though the failed run was not traced. That test now keeps the nodes' disks on tmpfs. Its masters' folders, nodes, timings and assertions are as they were, and the single storm still uses the drive.
-A second thread for heartbeats would ride out one stalled CPU, and was not built.
+The three storms then caused one on a machine with no other load: see [the heartbeats' thread](b44-one-thread-carried-the-heartbeats.md).
 
 **Cost.** The wider models take 33 minutes of CPU.
 
