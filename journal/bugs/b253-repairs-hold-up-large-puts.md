@@ -1,15 +1,15 @@
-# Repairs that joined holes held up large puts
+# B253: repairs held up large puts among small holes
 
-**Found by.** An independent test of the fixes of eviction (model-run). **Open, and partly fixed.** It came with [B215](b215-no-repair-among-holes.md)'s fix.
+**Found by** an independent test of the fixes of eviction (model-run). It came with [B215](b215-no-repair-among-holes.md)'s fix.
 
-**How it showed.** After a node died, dozens of repairs queued for the disks' turns at joining holes, and a put of 3 MiB timed out behind them.
+**How it showed.** After a node died, a put of 3 MB timed out. On links of 5 MB a second it took 7 s, against 0.7 s with no repairs.
 
-**Cause, in part.** Turns went by the time waited, though only puts have deadlines.
+**Cause.** Turns at joining holes went by the time waited, though only puts have deadlines. And a node made its moves like any copy: in one queue behind the repairs, and by reading from
+itself through its link, where each small object waited for the repairs' chunks.
 
-**Tried.** A repair that may evict nothing now gives its turn to any put (`a_large_put_does_not_wait_behind_repairs_that_join_holes`), and so waits for as long as large puts
-keep every disk joining holes. The first put still takes 7 s on links of 5 MB a second, against 0.7 s with no repairs. The guess, not checked, is that it and its
-moves queue behind the 32 repairs that are under way already.
+**Fix.** A repair that may evict nothing gives its turn to any put. That alone left the 7 s. Moves now have their own queue, and the node reads them from its disk with no connection.
 
-**Why B215's fix stays.** Without it those objects are not repaired, and a second loss takes them.
+**Tests.** `a_large_put_does_not_wait_behind_repairs_that_join_holes`, `a_move_within_the_disk_waits_for_no_copy_from_another_node`.
 
-**Script.** `tests/known_bugs/disks/repairs_hold_up_a_large_put.py`.
+**Cost.** Such a repair waits for as long as large puts keep every disk joining holes. Moves no longer count toward `--bandwidth` or the node's bytes read and written.
+The put still shares the link with up to eight repairs, and took 3.5 s in one run of that scene.

@@ -1,4 +1,6 @@
-//! Carries out the primary's orders to copy an object from another node.
+//! Carries out the primary's orders to copy an object from another node, or to move one within its disk.
+//!
+//! A put waits for its moves. So they don't use the link, and queue behind no copy that does.
 //!
 //! Copies share connections. A closed one holds its port for a minute, so one for each object would use up the machine's.
 
@@ -12,7 +14,7 @@ use std::{
 use kvkeep_net::Lane;
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
-    Address, Principal, TenantId,
+    Address, NamespaceId, Principal, TenantId,
     data::{Begin, DataRequest, FromNode, Read, Refusal, ToNode, TransferId},
     limits::CHUNK_BYTES,
     objects::CopyAt,
@@ -20,7 +22,8 @@ use kvkeep_protocol::{
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
-    buffer::SPAN, lane_threads::Spawner, shared::Shared, system::random_id, volume::CopyOrders, write::Writing,
+    buffer::SPAN, lane_threads::Spawner, read::Reading, shared::Shared, system::random_id, volume::CopyOrders,
+    write::Writing,
 };
 
 const MAX_COPIERS: usize = 8;
@@ -61,7 +64,8 @@ impl Idle {
 }
 
 pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: CopyOrders, threads: Spawner) {
-    let (copiers, idle) = (Arc::new(Semaphore::new(MAX_COPIERS)), Arc::new(Idle::default()));
+    let [copiers, movers] = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_COPIERS)));
+    let idle = Arc::new(Idle::default());
     loop {
         let (namespace, order) = match timeout(IDLE_LIMIT, orders.recv()).await {
             Ok(Some(next)) => next,
@@ -71,15 +75,32 @@ pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: CopyOrders, th
                 continue;
             }
         };
-        let (shared, idle, permit) = (shared.clone(), idle.clone(), copiers.clone().acquire_owned().await);
-        threads.spawn(async move {
-            let durable = copy(&shared, &idle, &order).await;
-            metrics::counter!("kvkeep_node_copies_total", "outcome" => if durable == Some(true) { "saved" } else { "failed" })
-                .increment(1);
-            if let Ok(volume) = shared.volume(namespace) {
-                volume.step(|node, _| match durable { Some(durable) => node.finish_copy(&order, durable), None => node.give_up_copy(&order) });
-            }
-            drop(permit);
+        let is_move = order.sources.iter().all(|source| is_own(&order, source));
+        let turn = if is_move { &movers } else { &copiers }.clone().acquire_owned();
+        let (shared, idle, threads) = (shared.clone(), idle.clone(), threads.clone());
+        tokio::spawn(async move {
+            let permit = turn.await;
+            threads.spawn(async move {
+                carry_out(&shared, &idle, namespace, &order).await;
+                drop(permit);
+            });
+        });
+    }
+}
+
+fn is_own(order: &CopyOrder, source: &CopyAt) -> bool {
+    let grant = &order.write.grant;
+    source.namespace == grant.namespace && source.address == grant.address
+}
+
+async fn carry_out(shared: &Arc<Shared>, idle: &Idle, namespace: NamespaceId, order: &CopyOrder) {
+    let durable = copy(shared, idle, order).await;
+    metrics::counter!("kvkeep_node_copies_total", "outcome" => if durable == Some(true) { "saved" } else { "failed" })
+        .increment(1);
+    if let Ok(volume) = shared.volume(namespace) {
+        volume.step(|node, _| match durable {
+            Some(durable) => node.finish_copy(order, durable),
+            None => node.give_up_copy(order),
         });
     }
 }
@@ -88,7 +109,10 @@ pub(crate) async fn keep_copying(shared: Arc<Shared>, mut orders: CopyOrders, th
 async fn copy(shared: &Arc<Shared>, idle: &Idle, order: &CopyOrder) -> Option<bool> {
     for source in &order.sources {
         let mut writing = None;
-        let fetched = fetch(shared, idle, order, source, &mut writing).await;
+        let fetched = match is_own(order, source) {
+            true => read_own(shared, order, source, &mut writing).await,
+            false => fetch(shared, idle, order, source, &mut writing).await,
+        };
         match (fetched, writing) {
             (Ok(()), Some(writing)) => return Some(writing.finish().await.is_ok()),
             // A grant is good for one write, so only a source that has sent nothing can be followed by another.
@@ -97,6 +121,25 @@ async fn copy(shared: &Arc<Shared>, idle: &Idle, order: &CopyOrder) -> Option<bo
         }
     }
     None
+}
+
+async fn read_own(
+    shared: &Arc<Shared>,
+    CopyOrder { tenant, write, .. }: &CopyOrder,
+    source: &CopyAt,
+    writing: &mut Option<Writing>,
+) -> Result<(), Failure> {
+    let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
+    let reading = Reading::begin(shared, &Principal::Node, &read)?;
+    for index in 0..reading.chunks() {
+        let chunk = reading.chunk(index).await?;
+        let writing = match writing {
+            Some(writing) => writing,
+            None => writing.insert(Writing::begin(shared, &Principal::Tenant(*tenant), write, SPAN)?),
+        };
+        writing.store_own(index, &chunk).await?;
+    }
+    Ok(())
 }
 
 async fn fetch(

@@ -6,11 +6,11 @@ use kvkeep_net::LaneReceiver;
 use kvkeep_node::{BUFFER_BYTES, Direction, Writer};
 use kvkeep_protocol::{
     Principal, chunk_count,
-    data::{ChunkHeader, Refusal, Write, WriteReply},
+    data::{ChunkHeader, Refusal, TransferId, Write, WriteReply},
 };
 use tokio::sync::oneshot;
 
-use crate::{buffer::Buffer, shared::Shared, volume::Volume};
+use crate::{buffer::Buffer, shared::Shared, source::Chunk, volume::Volume};
 
 /// The I/Os of one write that may wait for the drive, before its lane has to. They hold the smallest blocks whole, so
 /// a slow drive seldom keeps a lane from the others.
@@ -57,23 +57,39 @@ impl Writing {
 
     /// Reads the chunk that `header` announced, whose length the caller has checked.
     pub async fn receive(&mut self, header: ChunkHeader, lane: &mut LaneReceiver) -> io::Result<Received> {
-        let room = self.writer().room(&header);
+        lane.body(self.room(&header).map_err(io::Error::other)?).await?;
+        Ok(Received(header))
+    }
+
+    fn room(&mut self, header: &ChunkHeader) -> Result<&mut [u8], Refusal> {
+        let room = self.writer().room(header);
         // A chunk that is too long for its copy is refused only once it has been taken off the lane.
         let enough = self.writer().access().footprint().max(room.end as u64);
         let Gathered { buffer, length, .. } = match &mut self.gathered {
             Some(gathered) => gathered,
             none => {
-                let buffer = self.shared.buffers.take(self.span, enough).map_err(io::Error::other)?;
+                let buffer = self.shared.buffers.take(self.span, enough)?;
                 none.insert(Gathered { buffer, length: 0, at: None })
             }
         };
-        lane.body(&mut buffer[*length..][room]).await?;
-        Ok(Received(header))
+        Ok(&mut buffer[*length..][room])
+    }
+
+    pub async fn store(&mut self, Received(header): Received) -> WriteReply {
+        self.shared.receiving.pass(header.length as usize).await;
+        self.accept(header).await
+    }
+
+    /// For a chunk that this node has read itself, and that so does not count against its link.
+    pub async fn store_own(&mut self, index: u32, chunk: &Chunk) -> WriteReply {
+        let header =
+            ChunkHeader { transfer: TransferId(0), index, length: chunk.len() as u32, checksum: chunk.checksum() };
+        self.room(&header)?.copy_from_slice(chunk);
+        self.accept(header).await
     }
 
     /// Checks a chunk, and starts writing it unless the next will fit beside it.
-    pub async fn store(&mut self, Received(header): Received) -> WriteReply {
-        self.shared.receiving.pass(header.length as usize).await;
+    async fn accept(&mut self, header: ChunkHeader) -> WriteReply {
         let mut gathered = self.gathered.take().expect("the chunk was received into it");
         let (at, length) = self.writer().accept(&header, &mut gathered.buffer[gathered.length..])?;
         let at = *gathered.at.get_or_insert(at);

@@ -53,6 +53,10 @@ pub fn body(write: &Write) -> Vec<u8> {
     (0..write.identity.size).map(|at| ((at + seed * 7919).wrapping_mul(0x9E37_79B9) >> 13) as u8).collect()
 }
 
+pub fn sealed(identity: &Identity, grant: Grant) -> Grant {
+    Grant { seal: KEY.seal(tenant(), identity, &grant), ..grant }
+}
+
 pub fn ask_for(peer: &mut Peer, Write { identity, grant }: &Write) -> TransferId {
     peer.begin(DataRequest::Read(Read {
         namespace: grant.namespace,
@@ -159,7 +163,7 @@ impl Rig {
         let second = Extent { offset: start, length: whole / 3 / 4096 * 4096 };
         let first = Extent { offset: second.end(), length: whole - second.length };
         let identity = Identity { key: 1.into(), object: u128::from(self.counter).into(), size };
-        let mut grant = Grant {
+        let grant = Grant {
             namespace: self.node.namespaces()[0],
             address: self.node.address().unwrap().clone(),
             mount: MountGeneration(1),
@@ -169,8 +173,7 @@ impl Rig {
             seal: [0; 16],
             priority: 0,
         };
-        grant.seal = KEY.seal(tenant(), &identity, &grant);
-        Write { identity, grant }
+        Write { identity, grant: sealed(&identity, grant) }
     }
 
     pub fn put(&mut self, offset: u64, size: u64) -> Write {

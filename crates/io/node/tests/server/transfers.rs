@@ -155,3 +155,32 @@ fn copies_share_a_connection_and_replace_it_once_it_is_closed() {
         taken[0].shutdown(Shutdown::Both).unwrap();
     }
 }
+
+#[test]
+fn a_move_within_the_disk_waits_for_no_copy_from_another_node() {
+    const STUCK: u64 = 100;
+    for dir in both_kinds() {
+        let mut rig = Rig::open(&dir.path().join("disk"));
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let elsewhere = Address::from(silent.local_addr().unwrap().to_string().as_str());
+        let original = rig.grant(0, 9 * CHUNK + 1);
+        let moved = Write { identity: original.identity, ..rig.grant(12 * CHUNK, 9 * CHUNK + 1) };
+        assert_eq!(rig.connect().write(&original, &body(&original)), Ok(()));
+        let Grant { namespace, generation, ref address, .. } = original.grant;
+        let order = |rig: &Rig, write: Write, address: &Address| {
+            let sources = vec![CopyAt { namespace, address: address.clone(), generation }];
+            let grant = sealed(&write.identity, write.grant);
+            rig.order(NodeOrder::Copy { tenant: tenant(), identity: write.identity, sources, grant });
+        };
+        for number in 0..STUCK {
+            let stuck = rig.grant(24 * CHUNK + number * 4096, 1);
+            order(&rig, stuck, &elsewhere);
+        }
+        order(&rig, moved.clone(), address);
+        let is_moved = |_| matches!(rig.next_message(), NodeMessage::Copied { durable: true, .. });
+        assert!((0..STUCK / 2).any(is_moved));
+        let mut peer = rig.connect();
+        let id = ask_for(&mut peer, &moved);
+        assert_eq!(receive(&mut peer, id, &original), Ok(()));
+    }
+}
