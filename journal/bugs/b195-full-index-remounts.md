@@ -8,6 +8,6 @@
 
 **Fix.** It waits until a superblock has been written, as the other cause of such a mount did already.
 
-**Test.** `an_index_full_of_unreleased_copies_asks_to_report_again`.
+**Test.** `an_index_full_of_unreleased_copies_asks_to_report_again`, with a drive that fails writes and with one that never does. It fails if the disk mounts at once.
 
 **Cost.** One flush.

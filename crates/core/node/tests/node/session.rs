@@ -164,23 +164,27 @@ fn heartbeats_keep_their_period() {
 
 #[test]
 fn an_index_full_of_unreleased_copies_asks_to_report_again() {
-    let mut rig = Rig::open(4 << 20);
-    let refused = (0..).find_map(|block| {
-        let write = rig.grant(block, 1);
-        rig.write(&write).err().map(|refusal| (block, refusal))
-    });
-    assert_eq!(refused, Some((rig.node.geometry().max_extents / 15 * 16, Refusal::Fenced)));
-    // A new mount would close the disk for as long as it could not store the fence.
-    rig.disk.set_failing(true);
-    rig.flush();
-    assert_eq!((rig.sent(), rig.node.is_open()), (Vec::new(), true));
-    rig.disk.set_failing(false);
-    rig.pass(1000);
-    rig.flush();
-    assert_ne!(only_mount(&mut rig).instance, config().instance);
-    let unknown = rig.report();
-    rig.order(NodeOrder::Release(Generations(unknown)));
-    rig.put(900, 1);
+    for fails_writes in [false, true] {
+        let mut rig = Rig::open(4 << 20);
+        let refused = (0..).find_map(|block| {
+            let write = rig.grant(block, 1);
+            rig.write(&write).err().map(|refusal| (block, refusal))
+        });
+        assert_eq!(refused, Some((rig.node.geometry().max_extents / 15 * 16, Refusal::Fenced)));
+        if fails_writes {
+            // A new mount would close the disk for as long as it could not store the fence.
+            rig.disk.set_failing(true);
+            rig.flush();
+            assert_eq!((rig.sent(), rig.node.is_open()), (Vec::new(), true));
+            rig.disk.set_failing(false);
+            rig.pass(1000);
+        }
+        rig.flush();
+        assert_ne!(only_mount(&mut rig).instance, config().instance);
+        let unknown = rig.report();
+        rig.order(NodeOrder::Release(Generations(unknown)));
+        rig.put(900, 1);
+    }
 }
 
 #[test]
