@@ -32,7 +32,11 @@ use self::{
     rescue::Rescues,
 };
 pub(super) use self::{gate::Parts, rescue::Displaced};
-use super::{eviction::Evictions, grants::allocate, loads::DiskLoad};
+use super::{
+    eviction::{Charge, Evictions},
+    grants::allocate,
+    loads::DiskLoad,
+};
 use crate::context::Context;
 
 const CONCURRENT_COPIES: usize = 32;
@@ -160,7 +164,7 @@ impl Copies {
     pub fn removed(
         &mut self,
         catalog: &Catalog,
-        evictions: &Evictions,
+        evictions: &mut Evictions,
         removal @ Removal { record, heir, .. }: &Removal,
     ) {
         if record.copies_asked() > 1 {
@@ -175,6 +179,21 @@ impl Copies {
             } else if removal.bereaves() || heir.is_some_and(is_left_short) {
                 self.check(name);
             }
+            if removal.bereaves() && catalog.copies(name).count() < record.copies_asked() {
+                self.charge_stand_in(evictions, name, Charge::of(catalog, name.tenant, record.footprint(), 1));
+            }
+        }
+    }
+
+    /// A copy under way counted once with one that is now gone for good, so puts must leave it that one's part of the limits.
+    fn charge_stand_in(&mut self, evictions: &mut Evictions, name: Name, charge: Charge) {
+        let ordered = self.ordered.get_mut(&name).map(|ordered| &mut ordered.room);
+        if let Some(room) = ordered.or(self.in_log.get_mut(&name).map(|(_, room)| room))
+            && room.charge == Charge::NONE
+            && !self.moved_keys.contains(&name)
+        {
+            room.charge = charge;
+            evictions.charge(name, charge);
         }
     }
 

@@ -11,6 +11,7 @@ mod crowds;
 mod growing;
 mod limits;
 mod line;
+mod pinned_slots;
 mod shares;
 mod surplus;
 mod windows;
@@ -156,7 +157,7 @@ impl Evictions {
     /// since [`Self::freeing`] does not count what has been ordered.
     fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
         if wanted != Amount::NONE {
-            let pins = self.pin_limit(cx, scope);
+            let pins = self.pin_limit(cx, scope, wanted.extents > 0);
             cx.ranking.order(Order {
                 scopes: Few::from_elem(scope, 1),
                 goal: Goal::Room(wanted),
@@ -216,7 +217,7 @@ impl Evictions {
         if wanted == Amount::NONE {
             return true;
         }
-        let pins = self.pin_limit(cx, scope);
+        let pins = self.pin_limit(cx, scope, wanted.extents > 0);
         let ranker = cx.ranking.at_hand(cx.now);
         ranker.limit_pins(cx.now, scope, pins);
         // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
@@ -236,7 +237,7 @@ impl Evictions {
         missing == Amount::NONE
     }
 
-    fn pin_limit(&mut self, cx: &Context, scope: Scope) -> PinLimit {
+    fn pin_limit(&mut self, cx: &Context, scope: Scope, is_index_short: bool) -> PinLimit {
         let catalog = cx.catalog;
         let disk = match scope {
             Scope::Namespace(number) | Scope::TenantOn(number, _) => &catalog.namespace(number).mounted,
@@ -245,9 +246,10 @@ impl Evictions {
             }
             Scope::Cluster => return PinLimit::None,
         };
+        let (share, records) = (pin_share(disk), is_index_short.then(|| pinned_slots::bound(cx, scope)).flatten());
         match disk.owner {
-            Some(_) => PinLimit::LentDisk(pin_share(disk)),
-            None => PinLimit::NodesDisk { share: pin_share(disk), together: self.nodes_pin_bytes(cx) },
+            Some(_) => PinLimit::LentDisk { share, records },
+            None => PinLimit::NodesDisk { share, together: self.nodes_pin_bytes(cx), records },
         }
     }
 

@@ -116,16 +116,20 @@ pub(crate) enum Effort {
     LastResort,
 }
 
-/// How much of a scope may stay pinned: bytes, but for `Records`. Only this, and time, ever ends a pin.
+/// How much of a scope may stay pinned: bytes, but for `Records` and `records`. Only this, and time, ever ends a pin.
 #[derive(Clone, Copy)]
 pub(crate) enum PinLimit {
     None,
-    LentDisk(u64),
+    LentDisk {
+        share: u64,
+        records: Option<u64>,
+    },
     Quota(u64),
     /// A chain lies on few disks, so one of a node's may hold more than its `share` while they all together do not.
     NodesDisk {
         share: u64,
         together: u64,
+        records: Option<u64>,
     },
     /// It holds only once nothing else is left in the scope.
     IfAllPinned(u64),

@@ -13,23 +13,29 @@ pub(crate) struct Pinned {
 }
 
 impl Pinned {
-    /// Of a disk, a tenant or the cluster.
     pub fn within(&self, scope: Scope) -> Pins {
         self.by_scope.get(&scope).copied().unwrap_or_default()
     }
 
     pub(super) fn set(&mut self, queue: Queue, pair: Pair, pins: Pins) {
         if let Some((pair, before)) = self.by_queue.insert(queue, (pair, pins)) {
-            for scope in scopes(pair).chain([Scope::Cluster]) {
+            for scope in all_scopes(pair) {
                 let total = self.by_scope.entry(scope).or_default();
                 total.bytes -= before.bytes;
                 total.records -= before.records;
+                if total.records == 0 {
+                    self.by_scope.remove(&scope);
+                }
             }
         }
-        for scope in scopes(pair).chain([Scope::Cluster]) {
+        for scope in all_scopes(pair) {
             let total = self.by_scope.entry(scope).or_default();
             total.bytes += pins.bytes;
             total.records += pins.records;
         }
     }
+}
+
+fn all_scopes(pair @ (disk, tenant): Pair) -> impl Iterator<Item = Scope> {
+    scopes(pair).chain([Scope::TenantOn(disk, tenant), Scope::Cluster])
 }

@@ -251,8 +251,8 @@ impl Ranker {
 fn limit_pins(policy: &mut Policy, all: &Queues, now: Time, queues: &[Queue], limit: PinLimit) {
     let pinned = policy.pinned_bytes(queues);
     let most = match limit {
-        PinLimit::LentDisk(bytes) | PinLimit::Quota(bytes) => bytes,
-        PinLimit::NodesDisk { share, together } if pinned > share => {
+        PinLimit::LentDisk { share: bytes, .. } | PinLimit::Quota(bytes) => bytes,
+        PinLimit::NodesDisk { share, together, .. } if pinned > share => {
             let lent: u64 = all.on_lent_disks().map(|queue| policy.pinned_bytes(&[queue])).sum();
             let excess = (policy.all_pinned_bytes() - lent).saturating_sub(together);
             share.max(pinned.saturating_sub(excess))
@@ -261,11 +261,15 @@ fn limit_pins(policy: &mut Policy, all: &Queues, now: Time, queues: &[Queue], li
         _ => u64::MAX,
     };
     let bound = if let PinLimit::Records(most) = limit { PinBound::Records(most) } else { PinBound::Bytes(most) };
-    policy.limit_pins(now, queues, bound, |queue| match limit {
-        PinLimit::LentDisk(_) => queues.contains(&queue),
+    let within_bound = |queue| match limit {
+        PinLimit::LentDisk { .. } => queues.contains(&queue),
         PinLimit::NodesDisk { .. } => !all.is_lent(queue),
         _ => true,
-    });
+    };
+    policy.limit_pins(now, queues, bound, within_bound);
+    if let PinLimit::LentDisk { records: Some(most), .. } | PinLimit::NodesDisk { records: Some(most), .. } = limit {
+        policy.limit_pins(now, queues, PinBound::Records(most), within_bound);
+    }
 }
 
 #[cfg(test)]

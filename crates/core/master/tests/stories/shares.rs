@@ -416,3 +416,97 @@ fn overlapping_and_cancelled_drains_at_a_limit_neither_pass_it_nor_evict() {
         assert_eq!(stage.hits(0..1000), before.0);
     }
 }
+
+fn pin_flood(stage: &mut Stage, own_disk: Option<NamespaceId>, client: ConnectionId) {
+    for key in 1000..2000 {
+        let pinned = Reserve { pin: true, own_disk, ..stage.wanted(key, SMALL) };
+        stage.save(client, &pinned);
+        stage.pass_ms(10);
+    }
+}
+
+#[test]
+fn small_pins_leave_a_quarter_of_an_index_to_others() {
+    for is_lent in [false, true] {
+        let mut stage = Stage::with_nodes(0);
+        let own_disk = is_lent.then_some(0.into());
+        stage.lent.extend(own_disk);
+        stage.add_disk(0.into(), 100_000 * 4096, 400);
+        pin_flood(&mut stage, own_disk, CLIENT);
+        for key in 0..500 {
+            let put = Reserve { own_disk, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &put);
+            stage.pass_ms(10);
+        }
+        assert_eq!(stage.hits(1000..2000), 300);
+        assert!(stage.hits(0..500) >= 80);
+    }
+}
+
+#[test]
+fn a_chain_is_saved_beside_pins_that_have_just_filled_the_index() {
+    let mut stage = one_disk(100_000, 400, |_| {});
+    for key in 1000..1400 {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(BUSY, &pinned);
+    }
+    for key in 0..50u128 {
+        let mut block = stage.wanted(key, SMALL);
+        block.objects[0].link =
+            Some(Link { parent: key.checked_sub(1).map(Into::into), depth: key as _, is_last: key == 49 });
+        stage.save(CLIENT, &block);
+    }
+    assert_eq!(stage.hits(0..50), 50);
+}
+
+#[test]
+fn pins_may_fill_one_index_while_the_nodes_together_have_slots_for_them() {
+    let mut stage = one_disk(100_000, 400, |_| {});
+    for key in 0..380 {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &pinned);
+    }
+    stage.add_disk(1.into(), 100_000 * 4096, 400);
+    flood(&mut stage);
+    assert_eq!(stage.hits(0..380), 380);
+}
+
+#[test]
+fn small_pins_within_a_quota_take_no_other_tenants_slots() {
+    let mut stage = one_disk(100_000, 500, |_| {});
+    give_busy_a_quota(&mut stage, 20_000);
+    (0..300).for_each(|key| put_as(&mut stage, CLIENT, key, 10));
+    pin_flood(&mut stage, None, BUSY);
+    assert_eq!(stage.hits(0..300), 300);
+    assert!((1950..2000).all(|key| matches!(stage.find_as(BUSY, key), Found::Hit(_))));
+}
+
+#[test]
+fn stand_ins_under_way_count_toward_the_quota_once_their_disk_is_forgotten() {
+    let mut stage = Stage::with_nodes(3);
+    stage.master.connected(BUSY, Principal::Tenant(TenantId::of("busy")));
+    give_busy_a_quota(&mut stage, 24);
+    for key in 0..10 {
+        let twice = Reserve { copies: 2, avoid: vec![2.into()], ..stage.wanted(key, SMALL) };
+        stage.save(BUSY, &twice);
+    }
+    stage.end_slow_copies(2);
+    stage.node(0).beating = false;
+    stage.pass_ms(12_000);
+    stage.admin(AdminRequest::Forget(0.into()));
+    for key in 10..24 {
+        let put = stage.wanted(key, SMALL);
+        if let Reserved::Granted(grants) = stage.reserve(BUSY, &put) {
+            stage.commit(BUSY, &put, &grants);
+        }
+    }
+
+    stage.hold_log = true;
+    stage.end_slow_copies(2);
+    stage.store_held_after(|_| {});
+    let used = stage.master.catalog().tenants().iter().map(|tenant| tenant.used).sum::<u64>();
+    assert!((22 * 4096..=24 * 4096).contains(&used), "{used}");
+    (stage.hold_log, stage.node(2).slow_copies) = (false, None);
+    stage.pass_ms(2000);
+    (30..40).for_each(|key| put_as(&mut stage, BUSY, key, 1));
+}

@@ -289,3 +289,26 @@ fn a_writer_that_froze_while_there_was_room_holds_up_no_put_once_there_is_none()
         assert!(hits + 100 >= ROOM * 95 / 100, "{hits}");
     }
 }
+
+#[test]
+fn smaller_puts_do_not_starve_one_that_just_fits_a_quotas_headroom() {
+    let [_, _, mut stage, _] = full_in_each_way();
+    let middling = stage.wanted(9000, ROOM / 33 * SMALL);
+    let (mut keys, mut under_way) = (10_000.., std::collections::VecDeque::new());
+    let mut is_granted = |round| {
+        // The small ones ask first, and fill what may be under way.
+        for key in keys.by_ref().take(ROOM as usize / 10) {
+            let small = stage.wanted(key, SMALL);
+            if let Reserved::Granted(grants) = stage.reserve(CLIENT, &small) {
+                under_way.push_back((small, grants));
+            }
+        }
+        let is_granted = round > 2 && matches!(stage.reserve(CLIENT, &middling), Reserved::Granted(_));
+        for (small, grants) in under_way.drain(..under_way.len().div_ceil(3)) {
+            assert_eq!(stage.commit(CLIENT, &small, &grants), Some(Committed::Saved));
+        }
+        stage.pass_ms(10);
+        is_granted
+    };
+    assert!((0..30).any(&mut is_granted));
+}

@@ -54,7 +54,7 @@ impl Primary {
         if !freed_early {
             self.namespaces.free_record(removal);
         }
-        self.copies.removed(cx.catalog, &self.evictions, removal);
+        self.copies.removed(cx.catalog, &mut self.evictions, removal);
     }
 
     /// The log's verdict on a put or a further copy.

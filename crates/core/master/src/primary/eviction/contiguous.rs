@@ -42,7 +42,7 @@ impl Evictions {
         spares: impl Fn(&Record) -> bool,
     ) -> Cleared {
         let (logged, scope) = (cx.catalog.namespace(home), Scope::Namespace(home));
-        let pins = self.pin_limit(cx, scope);
+        let pins = self.pin_limit(cx, scope, false);
         let ranker = cx.ranking.at_hand(cx.now);
         let data = logged.mounted.disk.geometry.data;
         if bytes + ranker.limit_pins(cx.now, scope, pins) > data.length {

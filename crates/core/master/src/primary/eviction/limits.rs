@@ -71,10 +71,20 @@ pub(super) struct Account {
     claim: Option<(Name, u64, Time)>,
     /// The large puts that wait for the claim.
     line: Line,
+    /// The largest of the small puts that wait. Smaller ones leave it its room, or they would always fit first.
+    largest_waiting: Option<(Name, u64, Time)>,
+}
+
+impl Account {
+    fn end_claim(&mut self, name: Name) {
+        for claim in [&mut self.claim, &mut self.largest_waiting] {
+            claim.take_if(|&mut (holder, ..)| holder == name);
+        }
+    }
 }
 
 /// What the copies of one grant count against until they are records.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(in crate::primary) struct Charge {
     /// If it has a quota.
     tenant: Option<TenantNumber>,
@@ -140,10 +150,12 @@ impl Evictions {
         self.accounts.get(&tenant).map_or(0, |account| account.reserved)
     }
 
-    /// The part of the tenant's quota that is kept for other keys than this.
-    fn claimed(&self, now: Time, tenant: TenantNumber, name: Name) -> u64 {
-        let claim = self.accounts.get(&tenant).and_then(|account| account.claim);
-        claim.filter(|&(holder, _, until)| holder != name && now < until).map_or(0, |(_, bytes, _)| bytes)
+    /// The part of the tenant's quota that this put must leave to others.
+    fn claimed(&self, now: Time, tenant: TenantNumber, name: Name, charge: Charge) -> u64 {
+        let Some(account) = self.accounts.get(&tenant) else { return 0 };
+        let claims = [account.claim, account.largest_waiting.filter(|&(_, bytes, _)| bytes > charge.bytes)];
+        let holds = |&(holder, _, until): &(Name, u64, Time)| holder != name && now < until;
+        claims.into_iter().flatten().filter(holds).map(|(_, bytes, _)| bytes).sum()
     }
 
     fn fits_quota(&self, catalog: &Catalog, charge: Charge, claimed: u64) -> bool {
@@ -158,7 +170,7 @@ impl Evictions {
 
     /// Whether a put can be granted now, as far as the limits go.
     pub fn is_within_limits(&self, cx: &Context, name: Name, charge: Charge) -> bool {
-        let claimed = charge.tenant.map_or(0, |tenant| self.claimed(cx.now, tenant, name));
+        let claimed = charge.tenant.map_or(0, |tenant| self.claimed(cx.now, tenant, name, charge));
         self.fits_quota(cx.catalog, charge, claimed) && self.fits_record_limit(cx, charge)
     }
 
@@ -172,7 +184,8 @@ impl Evictions {
     /// that eviction frees in a full cache, which is for the puts.
     pub fn is_far_from_limits(&self, cx: &Context, name: Name, charge: Charge) -> bool {
         let (catalog, records) = (cx.catalog, cx.catalog.counted_records() + self.reserved_records + charge.records);
-        let margin = |tenant| self.claimed(cx.now, tenant, name) + 2 * (quota(catalog, tenant) / QUOTA_HEADROOM);
+        let margin =
+            |tenant| self.claimed(cx.now, tenant, name, charge) + 2 * (quota(catalog, tenant) / QUOTA_HEADROOM);
         self.fits_quota(catalog, charge, charge.tenant.map_or(0, margin))
             && records + cx.config.max_records / QUOTA_HEADROOM <= record_line(cx)
     }
@@ -200,7 +213,7 @@ impl Evictions {
         if bytes > quota {
             return Err(Reserved::Refused(NoRoom::LargerThanQuota));
         }
-        let claimed = self.claimed(cx.now, number, name);
+        let claimed = self.claimed(cx.now, number, name, charge);
         let account = self.accounts.entry(number).or_default();
         let has_claim = account.claim.is_some_and(|(holder, _, until)| holder == name && cx.now < until);
         let is_behind =
@@ -209,6 +222,12 @@ impl Evictions {
             return Err(Reserved::Later);
         }
         self.tenants_due.insert(number);
+        if !charge.is_large {
+            let largest = &mut self.accounts.entry(number).or_default().largest_waiting;
+            if largest.is_none_or(|(holder, held, until)| holder == name || held < bytes || until <= cx.now) {
+                *largest = Some((name, bytes, cx.now + CLAIM_LIFETIME));
+            }
+        }
         let freeing = self.freeing(scope).bytes;
         let &mut Account { reserved, reserved_large, waiting, .. } = self.accounts.entry(number).or_default();
         // Large puts and small ones each wait only for their like.
@@ -236,7 +255,7 @@ impl Evictions {
         {
             return Err(Reserved::Later);
         }
-        self.accounts.entry(number).or_default().claim.take_if(|&mut (holder, ..)| holder == name);
+        self.accounts.entry(number).or_default().end_claim(name);
         Err(Reserved::Refused(NoRoom::Pinned))
     }
 
@@ -262,7 +281,7 @@ impl Evictions {
             let account = self.accounts.entry(tenant).or_default();
             account.reserved += charge.bytes;
             account.reserved_large += charge.large_bytes();
-            account.claim.take_if(|&mut (holder, ..)| holder == name);
+            account.end_claim(name);
             account.line.leave(name);
         }
     }
@@ -347,7 +366,7 @@ impl Evictions {
                 } else if is_short {
                     PinLimit::IfAllPinned(tenant.used / PINNED_PART)
                 } else {
-                    self.pin_limit(cx, scope)
+                    self.pin_limit(cx, scope, false)
                 };
                 Some((scope, pins))
             }

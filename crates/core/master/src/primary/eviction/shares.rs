@@ -4,6 +4,7 @@
 //! gives up objects when they run short.
 
 use kvkeep_catalog::{Tenant, TenantNumber};
+use kvkeep_protocol::Geometry;
 
 use crate::context::Context;
 
@@ -16,6 +17,8 @@ pub(in crate::primary) struct OverShare {
 
 /// What a byte of quota stands for.
 pub(in crate::primary) struct Shares {
+    /// Of all the nodes' bytes.
+    part: f64,
     slots: f64,
     records: f64,
 }
@@ -29,12 +32,24 @@ impl Shares {
             bytes += geometry.data.length as f64;
             slots += geometry.max_extents as f64;
         }
-        Self { slots: slots / bytes, records: cx.config.max_records as f64 / bytes }
+        Self { part: 1.0 / bytes, slots: slots / bytes, records: cx.config.max_records as f64 / bytes }
     }
 
     pub fn records(&self, tenant: &Tenant) -> u64 {
-        tenant.quota.map_or(u64::MAX, |quota| (self.records * quota as f64) as u64)
+        for_quota(tenant, self.records)
     }
+
+    pub fn slots(&self, tenant: &Tenant) -> u64 {
+        for_quota(tenant, self.slots)
+    }
+
+    pub fn slots_on(&self, tenant: &Tenant, disk: Geometry) -> u64 {
+        for_quota(tenant, self.part * disk.max_extents as f64)
+    }
+}
+
+fn for_quota(tenant: &Tenant, for_each_byte: f64) -> u64 {
+    tenant.quota.map_or(u64::MAX, |quota| (for_each_byte * quota as f64) as u64)
 }
 
 impl OverShare {

@@ -119,7 +119,8 @@ impl Capacity<'_> {
         let records = (records as f64 * pinned as f64 / all.max(1) as f64) as u64;
         // Pins are counted up to an eighth too small.
         let bytes = bytes_of(disk).saturating_sub(pinned + pinned / 8);
-        bytes.min(self.beside_pins(disk.disk.geometry.max_extents, records))
+        let slots = disk.disk.geometry.max_extents;
+        bytes.min(self.beside_pins(slots, records.min(most_pinned_records(slots))))
     }
 
     fn beside_pins(&self, records: u64, pinned: u64) -> u64 {
