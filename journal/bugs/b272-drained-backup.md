@@ -10,6 +10,9 @@ They hit again if the other disk's original returns.
 **Failed.** Reinstating them while any disk lacked a copy. That helped only if the drained disk started last, and it lost the objects if both restores were then undone (B291). It was taken back.
 
 **Considered.** Reinstating every copy of a present object. Its body has not been read, and a power cut can keep an entry without one, so it could displace a good copy.
-A fix needs the node to verify each first, and a rule for surplus copies that keeps the original's.
+A fix needs the node to verify each first, and a rule for surplus copies that keeps the original's. B346's flag gives that rule, but is not enough. The drained disk's backup lacks nothing, so it looks like any disk
+that was killed before its releases came. After an ordinary power cut a torn copy would then count as lasting, and a drain would drop the good one without copying it. That was judged worse, and not built.
+
+Nor would verifying help if the drained disk is restored while the other's original still serves. Its copies are then surplus, and only keeping every surplus copy would save them.
 
 **Script.** `tests/known_bugs/disks/backups_from_before_a_drain.py`

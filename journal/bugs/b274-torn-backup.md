@@ -11,4 +11,4 @@ Now it is reinstated only if its object is short of copies.
 
 **Tests.** `a_torn_backup_costs_the_original_nothing`, and B291's.
 
-**Cost.** On such a disk a corrupt copy keeps its room until it is replaced or evicted. If the backup lacks nothing that is still on record, a corrupt copy is dropped as on any disk.
+**Cost.** On such a disk a corrupt copy keeps its room until it is replaced or evicted. It left B348.

@@ -16,7 +16,7 @@
 while the clone copies from it what it lacks. One that is started again does the same. So what either of them saved hits. The test is
 `an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks`.
 
-Those objects miss while the original is away, as after any restore. That fix brought B270, and left B271 and B197.
+Those objects miss while the original is away, as after any restore. That fix brought B270, and left B271, B197 and B349.
 
 **Considered.** Refusing every older copy at a new address. A pod or a lender, which has a new one at each start, could then never be restored. Nothing tells those from a clone.
 Giving the disk back to the original, which would lose what the clone had saved instead.

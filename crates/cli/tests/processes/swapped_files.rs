@@ -1,6 +1,10 @@
 //! A disk's file is swapped for another with its id. Whatever present object either of them holds is served from it.
 
-use std::{fs, time::Instant};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Instant,
+};
 
 use kvkeep::PutOptions;
 use kvkeep_cluster::{Cluster, PATIENCE};
@@ -81,33 +85,75 @@ fn the_originals_of_full_hosts_that_were_restored_in_turn_still_serve() -> Resul
     rig.finish()
 }
 
-#[test]
-fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks() -> Result<()> {
-    for is_restarted in [false, true] {
-        let mut cluster = Cluster::plan(spec(1))?;
-        // Both have one path, as on two machines. Its link leads to the file of the one that is about to start.
+/// The first node and its clone have one path, as on two machines. That is a link to the file of the one that is about to start.
+struct Twins {
+    path: PathBuf,
+    /// It has not started, and has no file yet.
+    clone: usize,
+}
+
+impl Twins {
+    fn start(spec: Spec) -> Result<(Rig, Self)> {
+        let mut cluster = Cluster::plan(spec)?;
         let (own, path) = (cluster.nodes[0].data.clone(), cluster.dir().join("disk"));
-        let lead_to = |file: &std::path::Path| {
-            _ = fs::remove_file(&path);
-            std::os::unix::fs::symlink(file, &path)
-        };
         *cluster.nodes[0].argv.iter_mut().find(|word| **word == *own).unwrap() = path.clone().into();
         fs::File::create(&own)?;
-        lead_to(&own)?;
+        std::os::unix::fs::symlink(&own, &path)?;
         let mut rig = Rig::start(cluster)?;
-        let early = rig.put("early", 20, &[40 * KB])?;
         let clone = rig.plan_node()?;
         let cloned = rig.nodes[clone].data.clone();
         for word in &mut rig.nodes[clone].argv {
-            *word = if *word == "node-1" {
-                "node-0".into()
+            if *word == "node-1" {
+                *word = "node-0".into();
             } else if *word == *cloned {
-                path.clone().into()
-            } else {
-                word.clone()
-            };
+                *word = path.clone().into();
+            }
         }
-        rig.nodes[0].save_copy(&cloned)?;
+        Ok((rig, Self { path, clone }))
+    }
+
+    fn lead_to(&self, file: &Path) -> Result<()> {
+        fs::remove_file(&self.path)?;
+        Ok(std::os::unix::fs::symlink(file, &self.path)?)
+    }
+}
+
+#[test]
+fn a_clone_joins_holes_for_a_large_object_that_the_original_hands_it() -> Result<()> {
+    let (mut rig, twins) = Twins::start(Spec { disk_size: 16 << 20, ..spec(1) })?;
+    let (clone, count) = (twins.clone, rig.disk_of(0)?.capacity as usize * 90 / 100 / 8192);
+    let small = rig.put("small", count, &[8000])?;
+    small.numbered((1..count).step_by(2)).remove(&rig.client)?;
+    let kept = small.numbered((0..count).step_by(2));
+    rig.nodes[0].save_copy(&rig.nodes[clone].data)?;
+    let large = rig.put("large", 1, &[4 * MB])?;
+    assert!(rig.status()?.totals.copied > 0, "objects were moved for it");
+
+    rig.nodes[0].kill();
+    twins.lead_to(&rig.nodes[clone].data)?;
+    rig.nodes[clone].start()?;
+    rig.disk_of(clone)?;
+    rig.all_miss(&large)?;
+    twins.lead_to(&rig.nodes[0].data)?;
+    rig.nodes[0].start()?;
+    assert_eq!(rig.nodes[0].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
+    [&kept, &large].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+
+    rig.nodes[clone].kill();
+    rig.nodes[0].start()?;
+    rig.disk_of(0)?;
+    [&kept, &large].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+    assert_eq!(rig.status()?.totals.evicted, 0);
+    rig.finish()
+}
+
+#[test]
+fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks() -> Result<()> {
+    for is_restarted in [false, true] {
+        let (mut rig, twins) = Twins::start(spec(1))?;
+        let clone = twins.clone;
+        let early = rig.put("early", 20, &[40 * KB])?;
+        rig.nodes[0].save_copy(&rig.nodes[clone].data)?;
         let (late, removed) = (rig.put("late", 300, &[KB, 100 * KB])?, rig.put("removed", 20, &[KB])?);
         removed.remove(&rig.client)?;
 
@@ -116,12 +162,12 @@ fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks(
         } else {
             rig.nodes[0].freeze()
         }
-        lead_to(&cloned)?;
+        twins.lead_to(&rig.nodes[clone].data)?;
         rig.nodes[clone].start()?;
         rig.disk_of(clone)?;
         rig.all_miss(&late)?;
         let meanwhile = rig.put("meanwhile", 20, &[40 * KB])?;
-        lead_to(&own)?;
+        twins.lead_to(&rig.nodes[0].data)?;
         if is_restarted {
             rig.nodes[0].start()?
         } else {

@@ -189,7 +189,7 @@ impl Catalog {
                 }
             }
             Command::YieldRoom { namespace, mount, copy } => {
-                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)).filter(|(_, it)| !it.reported) {
+                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
                     self.yield_room(number, copy, changes);
                 }
             }
@@ -442,17 +442,17 @@ impl Catalog {
         is_move: bool,
         changes: &mut Vec<Change>,
     ) -> Option<()> {
-        let mut record = *self.live_holder(name).filter(|record| record.object == object)?;
+        let mut record = self.live_holder(name).filter(|record| record.object == object)?.with_reinstated(false);
         // The new copy would pass for a record from after the doubt.
         if self.copies(name).any(|slot| self.is_in_doubt(slot)) {
             return None;
         }
         let home = self.admit(name.tenant, record.identity(), place)?;
         // A disk holds one copy of an object. The new one may take the place of one that can't be read, or is being
-        // moved. One that the file lacks stays beside it, for the file that has it.
+        // moved. One that the file lacks stays beside it, for the file that has it, unless it has no room.
         let is_here = |&slot: &Slot| self.namespace_of(slot) == home && self.absence(slot) != Some(Absence::Lacking);
-        let earlier = self.copies(name).find(is_here);
-        if place.footprint() != record.footprint()
+        let earlier = self.copies(name).find(|slot| is_here(slot) || self.record(*slot).has_no_room());
+        if place.footprint() != record.footprint() && !record.has_no_room()
             || earlier.is_some_and(|slot| self.absence(slot).is_none()) != is_move
         {
             return None;
@@ -463,7 +463,7 @@ impl Catalog {
         if let Some(earlier) = earlier {
             self.remove(earlier, Cause::Surplus, Some(slot), changes);
         }
-        self.count_extra(&record);
+        self.count_extra(&{ *self.record(slot) });
         Some(())
     }
 

@@ -198,7 +198,7 @@ pub enum Command {
         tenant: TenantId,
         below: ExtentGeneration,
     },
-    /// A copy that this mount lacks gives up its range. Void once the mount has reported.
+    /// A copy that this mount lacks gives up its range.
     YieldRoom {
         namespace: NamespaceId,
         mount: MountGeneration,

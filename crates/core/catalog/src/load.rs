@@ -28,7 +28,7 @@ use crate::{
     increment::DiskChanges,
     index::{Index, IndexPart},
     pages::{FilledPage, PageFiller},
-    record::BEREFT,
+    record::{BEREFT, REINSTATED},
     rows::PAGE_RECORDS,
     section::{Row, Section},
 };
@@ -370,7 +370,8 @@ impl Decoder {
                 let Row { tenant, identity, generation, mut terms, rank, extents } = row;
                 terms.pinned |= pinned.is_some_and(|pinned| pinned.contains(&generation));
                 if removed.and_then(|removed| removed.get(&generation)).is_none_or(|&removed_in| removed_in <= layer) {
-                    let record = Record::new(TenantNumber(tenant), identity, generation, terms);
+                    let record = Record::new(TenantNumber(tenant), identity, generation, terms)
+                        .with_reinstated(terms.copies & REINSTATED != 0);
                     let is_bereft =
                         bereft.and_then(|it| it.get(&generation)).copied().unwrap_or(terms.copies & BEREFT != 0);
                     let record = filler.push(if is_bereft { record.bereft() } else { record.not_bereft() }, &extents);

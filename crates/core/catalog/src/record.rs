@@ -36,7 +36,9 @@ const _: () = assert!(size_of::<Record>() == 64);
 const PINNED: u8 = 0x80;
 /// A snapshot holds this one in the count of copies too, since version 5.
 pub(crate) const BEREFT: u8 = 0x40;
-const COPIES: u8 = BEREFT - 1;
+/// And this one, since version 6.
+pub(crate) const REINSTATED: u8 = 0x20;
+const COPIES: u8 = REINSTATED - 1;
 
 impl Record {
     pub(crate) fn new(
@@ -114,6 +116,16 @@ impl Record {
 
     pub(crate) fn not_bereft(self) -> Self {
         Self { copies_and_flags: self.copies_and_flags & !BEREFT, ..self }
+    }
+
+    /// Whether this copy was found in a swapped file and put back on record unread. It may be torn, or leave again with its file.
+    pub fn is_reinstated(&self) -> bool {
+        self.copies_and_flags & REINSTATED != 0
+    }
+
+    pub(crate) fn with_reinstated(self, is_reinstated: bool) -> Self {
+        let flag = if is_reinstated { REINSTATED } else { 0 };
+        Self { copies_and_flags: self.copies_and_flags & !REINSTATED | flag, ..self }
     }
 
     pub(crate) fn has_flags_of(&self, other: &Self) -> bool {

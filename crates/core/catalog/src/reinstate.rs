@@ -50,7 +50,7 @@ impl Catalog {
             && !earlier.iter().any(is_present)
             && !held.extents.iter().any(|&extent| self.namespace(home).occupied.overlaps(extent))
         {
-            let record = *self.holder(name).expect("it is worth reinstating");
+            let record = self.holder(name).expect("it is worth reinstating").with_reinstated(true);
             self.replace(home, record, held.generation, &held.extents, &earlier, changes);
         }
     }

@@ -252,14 +252,14 @@ impl Node {
         match order {
             NodeOrder::Linger => self.session.may_linger = true,
             NodeOrder::Dismiss => self.session.lingering.into_iter().for_each(|why| self.stop(why)),
+            NodeOrder::Describe(copies) => {
+                let held = copies.0.into_iter().filter_map(|copy| self.copies.describe(copy));
+                self.send(NodeMessage::Described(held.collect()));
+            }
             _ if self.is_lingering() => {}
             NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
             NodeOrder::SendReport { mount, from, page } => {
                 self.report(mount, from, (page as usize).clamp(1, REPORT_PAGE))
-            }
-            NodeOrder::Describe(copies) => {
-                let held = copies.0.into_iter().filter_map(|copy| self.copies.describe(copy));
-                self.send(NodeMessage::Described(held.collect()));
             }
             NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {

@@ -20,6 +20,9 @@ use crate::{
     problem::Problem,
 };
 
+/// The answer takes at most 1.1 KB for each.
+pub const COPIES_PER_DESCRIBE: usize = 256;
+
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum NodeMessage {
     Mount(Mount),
@@ -167,10 +170,10 @@ pub enum NodeOrder {
     ClearUnread {
         mount: MountGeneration,
     },
-    /// Say what these reported copies are. They have no record, but may be of objects that have.
+    /// Say what these copies are. They have no record but may be of objects that have, or the file that displaced this one lacks them.
     Describe(Generations),
     /// Comes before a refusal. The file that holds the mount may lack copies that this one has. So if the refusal is final, write
-    /// nothing more, and serve only the holder's copying until `Dismiss`.
+    /// nothing more, and serve only `Describe` and the holder's copying until `Dismiss`.
     Linger,
     Dismiss,
 }

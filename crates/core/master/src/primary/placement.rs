@@ -67,7 +67,7 @@ pub(super) struct Need<'a> {
 
 #[derive(Clone, Copy)]
 pub(super) enum Prefer<'a> {
-    /// The disk that the writer lends, which evicts for it whatever room the others have.
+    /// The disk that the writer lends, which evicts for it whatever room the others have. Or the one that lacks this copy.
     OwnDisk(NamespaceNumber),
     /// The node that is next in its prefix's stripe.
     Node(NodeNumber),
@@ -259,11 +259,15 @@ impl Placement {
         let claim = self.take_claim(need.name, need.beside.len());
         let search = Search::new(cx, namespaces, &self.pools, &self.reachability, need);
         let claim = claim.filter(|claim| claim.bytes == need.bytes && search.open(claim.home).is_some());
+        let claim = claim.filter(|claim| !matches!(need.prefer, Prefer::OwnDisk(own) if own != claim.home));
         if let Some(claim) = claim.filter(|claim| search.has_room_beside(claim.home, 0)) {
             return Ok(Some(claim.home));
         }
         let suits = |&disk: &_| search.has_bytes_to_spare(disk) && self.pools[disk].is_within_budget(cx.now, need);
-        let first = claim.map(|claim| claim.home).or_else(|| self.pools.in_turn(need.name.tenant).find(suits));
+        let first = match need.prefer {
+            Prefer::OwnDisk(own) => search.open(own).map(|_| own),
+            _ => claim.map(|claim| claim.home).or_else(|| self.pools.in_turn(need.name.tenant).find(suits)),
+        };
         let Some(turn) = first.and_then(|first| self.clearings.take_turn(cx, &search, first, true)) else {
             return Ok(None);
         };
@@ -281,6 +285,11 @@ impl Placement {
     /// For a copy that [`Self::place_in_free_room`] could not place: whether a disk has room that it may get by waiting.
     pub fn is_room_out_of_reach(&self, cx: &Context, namespaces: &Namespaces, need: &Need) -> bool {
         Search::new(cx, namespaces, &self.pools, &self.reachability, need).is_room_out_of_reach(cx.unix_s)
+    }
+
+    /// Whether the disk may now take the copies that matter most.
+    pub fn has_write_budget(&self, now: Time, home: NamespaceNumber) -> bool {
+        self.pools[home].budget.as_ref().is_none_or(|budget| budget.admits(now, 0.0))
     }
 
     /// Charges the disk's write budget, if it has one.

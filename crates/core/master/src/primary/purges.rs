@@ -10,7 +10,7 @@ use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{
     Extent, ExtentGeneration, MountGeneration, Time,
     admin::Problem,
-    limits::{LEASE, MAX_EXTENTS},
+    limits::MAX_EXTENTS,
     mount::{Health, NodeOrder},
 };
 
@@ -24,8 +24,8 @@ const MAX_SPARED: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct Purges {
-    /// The latest purge that this primary has begun to sweep for, and when.
-    begun: (ExtentGeneration, Time),
+    /// The latest purge that this primary has begun to sweep for.
+    begun: ExtentGeneration,
     /// The latest whose records are all gone.
     swept: ExtentGeneration,
     next_orders: Time,
@@ -59,11 +59,11 @@ impl Purges {
     pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces, sweeps: &mut Sweeps) {
         let catalog = cx.catalog;
         let Some(latest) = unerased(catalog).map(|(_, mounted)| catalog.last_purge(mounted)).max() else { return };
-        if latest > self.begun.0 {
-            self.begun = (latest, cx.now);
+        if latest > self.begun {
+            self.begun = latest;
             unerased(catalog).for_each(|(_, mounted)| sweeps.remove_dead(mounted.id));
         } else if sweeps.is_idle() {
-            self.swept = self.begun.0;
+            self.swept = self.begun;
         }
         if self.swept < latest || cx.now < self.next_orders {
             return;
@@ -100,13 +100,11 @@ impl Purges {
         let mut behind = unerased(catalog).filter(|(_, it)| it.erased_below < below && catalog.last_purge(it) >= below);
         behind.all(|(number, _)| self.swept >= below && cannot_erase(&namespaces[number]))
     }
+}
 
-    pub fn problems(&self, now: Time, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
-        for (number, Mounted { id, disk, .. }) in unerased(catalog) {
-            if cannot_erase(&namespaces[number]) || now - self.begun.1.max(namespaces[number].since) > LEASE {
-                let message = format!("Disk {id} at {} has not yet erased a purged tenant's bytes.", disk.address);
-                problems.push(Problem::new("purge_unfinished", id, message));
-            }
-        }
+pub(super) fn problems(catalog: &Catalog, problems: &mut Vec<Problem>) {
+    for (_, Mounted { id, disk, .. }) in unerased(catalog) {
+        let message = format!("Disk {id} at {} has not yet erased a purged tenant's bytes.", disk.address);
+        problems.push(Problem::new("purge_unfinished", id, message));
     }
 }

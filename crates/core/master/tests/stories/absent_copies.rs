@@ -246,26 +246,25 @@ fn a_primary_that_has_granted_nothing_yet_fetches_from_a_displaced_file() {
     let mut stage = Stage::with_nodes(1);
     let mut pin = |key| {
         let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &pinned)[0].generation
+        save_and_describe(&mut stage, &pinned)
     };
-    let newest = (0..5).map(&mut pin).max().unwrap();
+    let original = Vec::from_iter((0..5).map(&mut pin));
     swap(&mut stage, vec![(0, Vec::new())]);
     stage.restart();
-    let original = ConnectionId(900);
-    stage.master.connected(original, Principal::Node);
-    for _ in 0..10 {
-        stage.send(original, ToMaster::Node(0.into(), NodeMessage::Lingering { address: "original:1".into(), newest }));
-        stage.pass_ms(200);
-    }
+    assert!(stage.linger(0, &original, 2000));
     assert_eq!(stage.namespace(0).objects, 5);
     (100..1000).for_each(|key| _ = (stage.put(key), stage.pass_ms(10)));
     assert_eq!(stage.hits(0..5), 5, "they keep their pins");
 }
 
-/// Saves the key, and gives its index entry.
 fn put_and_describe(stage: &mut Stage, key: u128) -> HeldCopy {
     let reserve = stage.wanted(key, SMALL);
-    let grant = stage.save(CLIENT, &reserve).remove(0);
+    save_and_describe(stage, &reserve)
+}
+
+/// Gives the first copy's index entry.
+fn save_and_describe(stage: &mut Stage, reserve: &Reserve) -> HeldCopy {
+    let grant = stage.save(CLIENT, reserve).remove(0);
     let identity = reserve.objects[0].identity;
     HeldCopy { tenant: tenant(), identity, generation: grant.generation, extents: grant.extents.to_vec() }
 }
@@ -339,5 +338,144 @@ fn a_drained_disks_backup_displaces_no_copy_of_the_other_disks_original() {
             stage.pass_ms(3000);
         }
         assert_eq!(stage.hits(0..1), 1, "{is_other_restored} {lacks_a_later_put}");
+    }
+}
+
+#[test]
+fn a_clone_fetches_an_object_whose_record_has_no_room_unless_that_passes_its_quota() {
+    for quota_blocks in [2, 1] {
+        let mut stage = Stage::with_nodes(1);
+        let [before, moved, later] = moved_and_displaced(&mut stage);
+        start_with(&mut stage, 0, &[&before]);
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(quota_blocks * 4096) });
+        let original = [moved, later];
+        assert!(stage.linger(0, &original, 2000));
+        stage.restart();
+        stage.pass_ms(1000);
+        assert_eq!((stage.hits(1..3) as u64, stage.namespace(0).objects), (quota_blocks, quota_blocks));
+        assert_eq!(stage.master.status().totals.evicted, 0);
+
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: None });
+        start_with(&mut stage, 0, &original.each_ref());
+        assert_eq!(stage.hits(1..3), 2);
+    }
+}
+
+#[test]
+fn a_full_clone_fetches_objects_into_their_own_ranges() {
+    let mut stage = Stage::with_nodes(1);
+    let mut save = |key| {
+        let large = stage.wanted(key, BLOCKS * 2 / 7 * SMALL);
+        save_and_describe(&mut stage, &large)
+    };
+    let original = [0, 1, 2].map(&mut save);
+    start_with(&mut stage, 0, &[]);
+    assert!(stage.linger(0, &original, 5000));
+    assert_eq!((stage.hits(0..3), stage.namespace(0).objects), (3, 3));
+    start_with(&mut stage, 0, &original.each_ref());
+    assert_eq!((stage.hits(0..3), stage.master.status().totals.evicted), (3, 0));
+}
+
+#[test]
+fn a_file_that_describes_its_copies_falsely_is_dismissed_and_changes_nothing() {
+    let mut stage = Stage::with_nodes(1);
+    let [before, _, later] = moved_and_displaced(&mut stage);
+    start_with(&mut stage, 0, &[&before]);
+    let of_length = |length| HeldCopy { extents: vec![Extent { offset: 4096, length }], ..later.clone() };
+    let of_another = HeldCopy { identity: before.identity, ..later.clone() };
+    for false_entry in [0, 1, 8192, u64::MAX].map(of_length).into_iter().chain([of_another]) {
+        assert!(stage.linger(0, &[false_entry], 2000));
+        assert_eq!((stage.hits(1..3), stage.namespace(0).used), (1, 4096));
+    }
+}
+
+#[test]
+fn a_fetch_from_a_displaced_file_waits_for_the_write_budget() {
+    let mut stage = Stage::with_nodes(1);
+    let original = Vec::from_iter((0..20).map(|key| put_and_describe(&mut stage, key)));
+    // A block every 30 s, and four at once.
+    stage.node(0).mount.disk.write_budget = Some(4096 * 2 * 60 * 24);
+    start_with(&mut stage, 0, &[]);
+    assert!(!stage.linger(0, &original, 10_000));
+    assert_eq!(stage.hits(0..20), 5);
+    assert!(stage.linger(0, &original, 500_000));
+    assert_eq!(stage.hits(0..20), 20);
+}
+
+#[test]
+fn a_disk_is_named_until_it_has_erased_also_just_after_its_return_or_a_failover() {
+    let mut stage = Stage::with_nodes(2);
+    stage.master.closed(stage.nodes[&0.into()].link);
+    let mut away = stage.nodes.remove(&0.into()).unwrap();
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Purge(tenant())));
+    stage.pass_ms(2000);
+    away.erases = false;
+    stage.nodes.insert(0.into(), away);
+    for event in [|stage| stage.restart_node(0.into()), Stage::restart] as [fn(&mut Stage); 2] {
+        event(&mut stage);
+        for _ in 0..100 {
+            assert!(is_named(&stage, "purge_unfinished"));
+            stage.pass_ms(10);
+        }
+    }
+    stage.node(0).erases = true;
+    stage.pass_ms(1000);
+    assert!(!is_named(&stage, "purge_unfinished"));
+}
+
+#[test]
+fn a_torn_backup_that_lacks_nothing_else_costs_the_original_nothing() {
+    let snapshots_often = |config: &mut kvkeep_master::Config| config.consensus.snapshot_after_bytes = 1;
+    for configure in [|_: &mut _| {}, snapshots_often] as [fn(&mut _); 2] {
+        let mut stage = Stage::new(1, configure);
+        let [before, moved, _] = moved_and_displaced(&mut stage);
+        remove(&mut stage, 2, Removed::Done);
+        start_with(&mut stage, 0, &[&before]);
+        stage.restart();
+        start_with(&mut stage, 0, &[&before]);
+        let copy = stage.node(0).copies[0];
+        tell(&mut stage, 0, |mount| NodeMessage::Lost {
+            mount,
+            tenant: tenant(),
+            key: 1.into(),
+            copy,
+            is_corrupt: true,
+        });
+        assert_eq!(stage.find(1), Found::Miss);
+        start_with(&mut stage, 0, &[&moved]);
+        assert_eq!(stage.hits(1..2), 1);
+    }
+}
+
+#[test]
+fn drained_disks_backups_displace_neither_of_two_copies_on_the_originals() {
+    for order in [[2, 3, 0, 1], [2, 0, 3, 1], [0, 2, 1, 3], [0, 1, 2, 3]] {
+        let mut stage = Stage::with_nodes(2);
+        let reserve = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
+        let drained = save_and_describe(&mut stage, &reserve);
+        let backups =
+            [0, 1].map(|node| HeldCopy { generation: stage.node(node).copies[0].generation, ..drained.clone() });
+        (2..4u128).for_each(|node| stage.add_node(node.into()));
+        for on in [true, false] {
+            (0..2u128).for_each(|node| _ = stage.admin(AdminRequest::Drain { namespace: node.into(), on }));
+            stage.pass_ms(3000);
+        }
+        // The backups lack a put, and the fuller disks' copies would be the surplus ones.
+        for key in 1..8 {
+            let avoid = Vec::from(if key == 1 { [2u128, 3] } else { [0, 1] }.map(Into::into));
+            let later = Reserve { copies: 2, avoid, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &later);
+        }
+        let originals = [0, 1, 2, 3].map(|node| stage.node(node).copies.clone());
+        // Nothing is repaired onto a backup.
+        (0..4).for_each(|node| stage.node(node).refuses_copies = true);
+        (2..4).for_each(|node| start_with(&mut stage, node, &[]));
+        (0..2).for_each(|node| start_with(&mut stage, node, &[&backups[node as usize]]));
+        assert_eq!(stage.hits(0..1), 1);
+        for node in order {
+            stage.node(node).described.clear();
+            swap(&mut stage, vec![(node, originals[node as usize].clone())]);
+        }
+        assert_eq!(readable_copies(&mut stage, 0), 2, "{order:?}");
     }
 }

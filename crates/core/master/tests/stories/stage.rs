@@ -38,6 +38,7 @@ pub struct FakeNode {
     pub most_read: Vec<(u128, u16)>,
     pub reports: bool,
     pub witnesses: bool,
+    pub erases: bool,
     /// While set, releases and pings are lost on their way to it.
     pub is_deaf: bool,
     /// While `Some`, orders to copy wait here.
@@ -56,7 +57,7 @@ pub struct Stage {
     /// While set, jobs pile up in `held`.
     pub hold_jobs: bool,
     pub held: Vec<Job>,
-    /// Orders for disks that are not among `nodes`.
+    /// Orders for disks that are not among `nodes`, or on another link than theirs.
     pub unobeyed: Vec<(NamespaceId, NodeOrder)>,
     /// The clients that reach every disk that they are asked to try.
     pub reaching: Vec<ConnectionId>,
@@ -188,6 +189,7 @@ impl Stage {
                 most_read: Vec::new(),
                 reports: true,
                 witnesses: true,
+                erases: true,
                 is_deaf: false,
                 slow_copies: None,
                 refuses_copies: false,
@@ -218,6 +220,27 @@ impl Stage {
         let wall = Duration::from_secs(1 + u64::from(self.nodes_wall_skew_s)) + self.now;
         self.send(link, ToMaster::Node(id, NodeMessage::WallClock(wall.as_millis() as i64)));
         self.send(link, ToMaster::Node(id, NodeMessage::Mount(mount)));
+    }
+
+    /// Plays a displaced file of this disk. Says whether it was dismissed in time.
+    pub fn linger(&mut self, id: u128, file: &[HeldCopy], ms: u64) -> bool {
+        let (link, newest) = (ConnectionId(self.fresh()), file.iter().map(|copy| copy.generation).max().unwrap());
+        self.master.connected(link, Principal::Node);
+        for _ in 0..ms / 200 {
+            self.send(link, ToMaster::Node(id.into(), NodeMessage::Lingering { address: "original:1".into(), newest }));
+            for (_, order) in std::mem::take(&mut self.unobeyed) {
+                match order {
+                    NodeOrder::Describe(asked) => {
+                        let held = file.iter().filter(|copy| asked.0.contains(&copy.generation)).cloned();
+                        self.send(link, ToMaster::Node(id.into(), NodeMessage::Described(held.collect())));
+                    }
+                    NodeOrder::Dismiss => return true,
+                    _ => {}
+                }
+            }
+            self.pass_ms(200);
+        }
+        false
     }
 
     pub fn send(&mut self, connection: ConnectionId, message: ToMaster) {
@@ -324,10 +347,9 @@ impl Stage {
     }
 
     fn obey(&mut self, link: ConnectionId, id: NamespaceId, order: NodeOrder) {
-        let Some(node) = self.nodes.get_mut(&id) else { return self.unobeyed.push((id, order)) };
-        if node.link != link {
-            return;
-        }
+        let Some(node) = self.nodes.get_mut(&id).filter(|node| node.link == link) else {
+            return self.unobeyed.push((id, order));
+        };
         if let (&NodeOrder::SendReport { mount, .. }, true) = (&order, node.has_unread_index) {
             self.master.receive(Time(self.now), link, ToMaster::Node(id, NodeMessage::IndexUnreadable { mount }));
         }
@@ -365,7 +387,7 @@ impl Stage {
             }
             NodeOrder::Release(_) | NodeOrder::Ping(_) if node.is_deaf => return,
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
-            NodeOrder::Erase { below, .. } => {
+            NodeOrder::Erase { below, .. } if node.erases => {
                 node.mount.erased_below = below;
                 NodeMessage::Erased(below)
             }

@@ -90,6 +90,7 @@ impl Found {
     }
 
     /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or unreadable.
+    /// A reinstated copy takes the place of no readable one, which may be all that is left once a restore is undone.
     pub fn drop_surplus(&self, cx: &mut Context, evictions: &mut Evictions, reach: &Reachability, required: usize) {
         let catalog = cx.catalog;
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
@@ -97,13 +98,17 @@ impl Found {
         others.sort_by_key(|&slot| {
             let (home, disk) = (catalog.namespace_of(slot), disk_of(catalog, slot));
             let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
-            (disk.owner.is_some(), reach.is_in_doubt(cx.now, home), fullness)
+            (disk.owner.is_some(), catalog.record(slot).is_reinstated(), reach.is_in_doubt(cx.now, home), fullness)
         });
-        let (mut kept, mut surplus) = (Vec::new(), [&self.draining[..], &self.unreadable].concat());
+        let (mut kept, mut surplus) = (Vec::new(), Vec::new());
         for slot in others {
             let has_same_host = |&other: &_| disk_of(catalog, other).disk.host == disk_of(catalog, slot).disk.host;
             if kept.len() < required && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }
         }
+        if kept.iter().any(|&slot| catalog.record(slot).is_reinstated()) {
+            surplus.clear();
+        }
+        let surplus = [&self.draining[..], &self.unreadable, &surplus].concat();
         surplus.into_iter().for_each(|slot| _ = evictions.drop_surplus(cx, slot, |other| kept.contains(&other)));
     }
 }

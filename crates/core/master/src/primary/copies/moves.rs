@@ -53,6 +53,14 @@ struct Round {
     has_moved: bool,
 }
 
+/// For a copy that its disk lacks, and another file holds.
+pub(super) struct Fetch<'a> {
+    pub from: &'a Address,
+    pub bytes: u64,
+    /// For what its record does not count yet.
+    pub charge: Charge,
+}
+
 impl Copies {
     /// Unless it `may_order`, it only ends what is over.
     pub fn advance_moves(&mut self, cx: &mut Context, parts: &mut Parts, may_order: bool) {
@@ -151,27 +159,23 @@ impl Copies {
         }
     }
 
-    /// Says whether the disk has room for it outside the windows. One that it lacks is fetched from `elsewhere`.
-    pub(super) fn order_move(
-        &mut self,
-        cx: &mut Context,
-        parts: &mut Parts,
-        slot: Slot,
-        elsewhere: Option<&Address>,
-    ) -> bool {
+    /// Says whether the disk has room for it outside the windows.
+    pub(super) fn order_move(&mut self, cx: &mut Context, parts: &mut Parts, slot: Slot, fetch: Option<Fetch>) -> bool {
         let catalog = cx.catalog;
         let (record, name, home) = (catalog.record(slot), catalog.name_of(slot), catalog.namespace_of(slot));
-        let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
+        let (tenant, identity) = (name.tenant, record.identity());
+        let (bytes, charge) = fetch.as_ref().map_or((record.footprint(), Charge::NONE), |it| (it.bytes, it.charge));
         let link = parts.namespaces[home].link.expect("it is writable");
         let serving = parts.namespaces.serving(home).expect("it is writable");
         let Some((hold, grant)) = serving.allocate(catalog, tenant, &identity, bytes) else { return false };
         probe::reached("master: moved an object within its disk");
         let here = serving.locate(record);
-        let sources = vec![CopyAt { address: elsewhere.unwrap_or(&here.address).clone(), ..here }];
-        let lacking = elsewhere.map(|_| CopyName { name, copy: record.copy_id() });
+        let sources = vec![CopyAt { address: fetch.as_ref().map_or(&here.address, |it| it.from).clone(), ..here }];
+        let lacking = fetch.map(|_| CopyName { name, copy: record.copy_id() });
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, home, bytes);
-        let room = Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None };
+        parts.evictions.charge(name, charge);
+        let room = Admitted { home, charge, debt: None, stands_in_for: None };
         self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now, lacking });
         self.moved_keys.insert(name);
         true

@@ -2,14 +2,29 @@
 //!
 //! Nothing tells a restore from a clone whose original is away, so the older copy takes over. If the original then returns, it
 //! lingers while the disk copies from it. Each of its messages drives that on, so a new primary needs to know nothing of it.
+//!
+//! Nothing is evicted for it. A copy that fits in no holes takes its own record's range, or else has holes joined as a repair does.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Absence, Catalog, CopyName, NamespaceNumber, Slot};
-use kvkeep_protocol::{Address, ConnectionId, ExtentGeneration, Time, mount::Health, probe};
+use kvkeep_catalog::{Absence, Catalog, Command, CopyName, Mounted, NamespaceNumber, Slot};
+use kvkeep_protocol::{
+    Address, ConnectionId, ExtentGeneration, Generations, Time,
+    mount::{COPIES_PER_DESCRIBE, Health, HeldCopy, NodeOrder},
+    probe,
+};
 
-use super::{Copies, Parts, moves::writable_link};
-use crate::context::Context;
+use super::{
+    Copies, Parts,
+    moves::{Fetch, writable_link},
+};
+use crate::{
+    context::Context,
+    primary::{
+        eviction::Charge,
+        placement::{Need, Prefer},
+    },
+};
 
 /// Half of what a node queues.
 const CONCURRENT_RESCUES: usize = 128;
@@ -28,12 +43,23 @@ pub(in crate::primary) struct Displaced {
 pub(super) struct Rescues(BTreeMap<(NamespaceNumber, ConnectionId), Rescue>);
 
 /// It goes over the lacking copies until a pass gains none.
+#[derive(Default)]
 struct Rescue {
-    unordered: Vec<CopyName>,
+    undescribed: Vec<CopyName>,
+    /// Those that the file has been asked about, since a record with no room does not say how much it takes.
+    asked: BTreeMap<ExtentGeneration, CopyName>,
+    /// With their footprints.
+    unordered: Vec<(CopyName, u64)>,
     ordered: Vec<CopyName>,
     needs_pass: bool,
     /// When the disk could last copy, and on which connection it was told to.
     last_able: (Time, Option<ConnectionId>),
+}
+
+impl Rescue {
+    fn is_between_passes(&self) -> bool {
+        self.undescribed.is_empty() && self.asked.is_empty() && self.unordered.is_empty() && self.ordered.is_empty()
+    }
 }
 
 impl Rescues {
@@ -43,10 +69,22 @@ impl Rescues {
 }
 
 impl Copies {
+    /// A displaced file has said which of the copies that it was asked about it holds.
+    pub fn described(&mut self, catalog: &Catalog, home: NamespaceNumber, link: ConnectionId, held: &[HeldCopy]) {
+        let Some(rescue) = self.rescues.0.get_mut(&(home, link)) else { return };
+        let mut asked = mem::take(&mut rescue.asked);
+        for copy in held.iter().filter(|copy| catalog.is_worth_reinstating(home, copy)) {
+            let named = asked
+                .remove(&copy.generation)
+                .filter(|named| named.copy.object == copy.identity.object && named.name.key == copy.identity.key);
+            rescue.unordered.extend(named.map(|named| (named, copy.extents.iter().map(|extent| extent.length).sum())));
+        }
+    }
+
     /// Says whether the file is still needed.
     pub fn rescue(&mut self, cx: &mut Context, parts: &mut Parts, file: &Displaced, may_order: bool) -> bool {
         let (catalog, home) = (cx.catalog, file.home);
-        let new = Rescue { unordered: Vec::new(), ordered: Vec::new(), needs_pass: true, last_able: (cx.now, None) };
+        let new = Rescue { needs_pass: true, last_able: (cx.now, None), ..Rescue::default() };
         let mut rescue = self.rescues.0.remove(&(home, file.link)).unwrap_or(new);
         let link = writable_link(catalog, parts, home).filter(|_| may_order);
         let is_needed = if link.is_some() {
@@ -73,27 +111,63 @@ impl Copies {
         for ended in rescue.ordered.extract_if(.., |copy| !self.is_being_copied(copy.name)) {
             rescue.needs_pass |= wanted(ended).is_none();
         }
-        if rescue.unordered.is_empty() && rescue.ordered.is_empty() && mem::take(&mut rescue.needs_pass) {
+        if rescue.is_between_passes() && mem::take(&mut rescue.needs_pass) {
             let frozen = catalog.freeze(file.home);
             let held = frozen.records().filter(|&(slot, it)| it.generation <= file.newest && is_wanted(catalog, slot));
-            rescue.unordered.extend(held.map(|(_, record)| frozen.name_of(record)));
+            rescue.undescribed.extend(held.map(|(_, record)| frozen.name_of(record)));
         }
         while rescue.ordered.len() < CONCURRENT_RESCUES
             && !cx.out.is_backed_up()
-            && let Some(copy) = rescue.unordered.pop()
+            && parts.placement.has_write_budget(cx.now, file.home)
+            && let Some((copy, bytes)) = rescue.unordered.pop()
         {
             let Some(slot) = wanted(copy).filter(|_| !self.is_being_copied(copy.name)) else { continue };
-            if self.order_move(cx, parts, slot, Some(&file.address)) {
+            let has_no_room = catalog.record(slot).has_no_room();
+            let charge = if has_no_room { Charge::of(catalog, copy.name.tenant, bytes, 1) } else { Charge::NONE };
+            let is_within_limits = !has_no_room || parts.evictions.is_within_limits(cx, copy.name, charge);
+            if is_within_limits && self.order_move(cx, parts, slot, Some(Fetch { from: &file.address, bytes, charge }))
+            {
                 probe::reached("master: fetched a copy from a displaced file");
+                parts.placement.release_claim(copy.name, 0);
                 rescue.ordered.push(copy);
-            } else if !rescue.ordered.is_empty() {
-                // Each of those frees as much as it has taken.
-                rescue.unordered.push(copy);
+            } else if !rescue.ordered.is_empty() || is_within_limits && make_room(cx, parts, slot, bytes) {
+                // Those under way may free as much as they have taken.
+                rescue.unordered.push((copy, bytes));
                 break;
             }
         }
-        !rescue.ordered.is_empty() || !rescue.unordered.is_empty() || rescue.needs_pass
+        if rescue.asked.is_empty() && rescue.unordered.len() < CONCURRENT_RESCUES && !rescue.undescribed.is_empty() {
+            let page = rescue.undescribed.drain(rescue.undescribed.len().saturating_sub(COPIES_PER_DESCRIBE)..);
+            rescue.asked.extend(page.map(|named| (named.copy.generation, named)));
+            let describe = NodeOrder::Describe(Generations(rescue.asked.keys().copied().collect()));
+            cx.out.order(file.link, catalog.namespace(file.home).mounted.id, describe);
+        }
+        !rescue.is_between_passes() || rescue.needs_pass
     }
+}
+
+/// Says whether room is coming for a lacking copy that fits in no holes.
+fn make_room(cx: &mut Context, parts: &mut Parts, slot: Slot, bytes: u64) -> bool {
+    let (catalog, record) = (cx.catalog, cx.catalog.record(slot));
+    let (name, home) = (catalog.name_of(slot), catalog.namespace_of(slot));
+    // Only an object's last record outlives its range.
+    if !record.has_no_room() && catalog.copies(name).count() == 1 {
+        let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
+        cx.out.propose(&Command::YieldRoom { namespace, mount, copy: CopyName { name, copy: record.copy_id() } });
+        return true;
+    }
+    let need = Need {
+        name,
+        bytes,
+        writer: None,
+        beside: &[],
+        avoid: &[],
+        prefer: Prefer::OwnDisk(home),
+        standing: 0.0,
+        nodes_only: false,
+        needs_reach: false,
+    };
+    parts.placement.place_in_joined_holes(cx, parts.namespaces, &need).is_err()
 }
 
 /// Whether the disk lacks this copy, and no disk in service has another.
@@ -103,7 +177,6 @@ fn is_wanted(catalog: &Catalog, slot: Slot) -> bool {
         catalog.absence(other).is_none() && !catalog.namespace(catalog.namespace_of(other)).mounted.is_dormant()
     };
     catalog.absence(slot) == Some(Absence::Lacking)
-        && !record.has_no_room()
         && catalog.is_live(slot)
         && !catalog.is_in_doubt(slot)
         && !catalog.copies_in(record.tenant, record.key).any(is_served)

@@ -78,6 +78,12 @@ impl Primary {
                 self.openings.page(cx, link, number, (from, copies), next);
             }
             (NodeMessage::Described(copies), Some(number)) => self.openings.described(cx, namespaces, number, copies),
+            (NodeMessage::Described(held), None) => {
+                catalog
+                    .namespace_number(id)
+                    .into_iter()
+                    .for_each(|home| self.copies.described(catalog, home, link, &held));
+            }
             (NodeMessage::Lost { mount, tenant, key, copy, is_corrupt }, Some(number)) if Some(mount) == current => {
                 drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy }, is_corrupt);
             }
@@ -140,14 +146,15 @@ fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName, is_corrupt
     let catalog = cx.catalog;
     // Most come from readers that held a location across an eviction, and name no record.
     // Nor is it news that a node does not have an absent copy.
-    if catalog.find_copy(home, lost).is_some_and(|slot| is_corrupt || catalog.absence(slot).is_none()) {
+    if let Some(slot) = catalog.find_copy(home, lost).filter(|&slot| is_corrupt || catalog.absence(slot).is_none()) {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
         tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
         probe::reached("master: a node declared a copy lost");
-        // A file that lacks other copies is an older one, and the original may have this whole.
-        cx.out.propose(&match catalog.count_absent(namespace, Absence::Lacking) {
-            0 => Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] },
-            _ => Command::SetAbsence { namespace, mount, absence: Some(Absence::Lacking), copies: vec![lost] },
+        // The file that this one was swapped for may have the object whole.
+        let is_swapped = catalog.record(slot).is_reinstated() || catalog.count_absent(namespace, Absence::Lacking) > 0;
+        cx.out.propose(&match is_swapped {
+            false => Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] },
+            true => Command::SetAbsence { namespace, mount, absence: Some(Absence::Lacking), copies: vec![lost] },
         });
     }
 }

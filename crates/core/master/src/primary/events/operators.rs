@@ -9,7 +9,7 @@ use kvkeep_protocol::{
 
 use crate::context::{Caller, Context};
 use crate::departures::departed;
-use crate::primary::{Primary, clashes, handover::Handover, reads::Read, seating::Seating};
+use crate::primary::{Primary, clashes, handover::Handover, purges, reads::Read, seating::Seating};
 
 impl Primary {
     pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
@@ -97,6 +97,6 @@ impl Primary {
         self.copies.problems(catalog, &self.namespaces, problems);
         problems.extend(self.placement.reachability.problems(catalog));
         self.openings.problems(self.last_round, &self.namespaces, problems);
-        self.purges.problems(self.last_round, catalog, &self.namespaces, problems);
+        purges::problems(catalog, problems);
     }
 }

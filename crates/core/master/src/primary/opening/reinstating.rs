@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_catalog::{Catalog, Command, CopyName, Mounted, Name, NamespaceNumber};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{ExtentGeneration, Generations, mount::HeldCopy};
+use kvkeep_protocol::{
+    ExtentGeneration, Generations,
+    limits::MAX_COPIES,
+    mount::{COPIES_PER_DESCRIBE, HeldCopy},
+};
 use kvkeep_space::Occupied;
-
-/// At most 1.1 KB each.
-const COPIES_PER_PAGE: usize = 256;
 
 /// A merged report that both lacks records and has copies with none.
 pub(super) struct Describing {
@@ -28,7 +29,7 @@ impl Describing {
     }
 
     pub fn next_page(&mut self) -> Option<Generations> {
-        let page = self.unknown[self.asked..].chunks(COPIES_PER_PAGE).next()?;
+        let page = self.unknown[self.asked..].chunks(COPIES_PER_DESCRIBE).next()?;
         self.asked += page.len();
         self.awaited = page.iter().copied().collect();
         Some(Generations(page.to_vec()))
@@ -63,7 +64,9 @@ impl Describing {
             // rival another disk's only one.
             let keeps_several = elsewhere.iter().any(|&slot| catalog.record(slot).copies_asked() > 1);
             let needed = here.first().map_or(usize::from(keeps_several), |&slot| catalog.record(slot).copies_asked());
-            elsewhere.iter().filter(|&&slot| catalog.is_held(slot)).count() < needed
+            let held = || elsewhere.iter().filter(|&&slot| catalog.is_held(slot));
+            held().filter(|&&slot| !catalog.record(slot).is_reinstated()).count() < needed
+                && held().count() < MAX_COPIES
                 // Nor may the disk come to have two present copies of one object, or two records of one generation.
                 && here.iter().all(|&slot| missing.contains_key(&catalog.record(slot).generation))
                 && missing.get(&copy.generation).is_none_or(|&other| other == name)
