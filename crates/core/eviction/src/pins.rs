@@ -60,8 +60,12 @@ pub struct PinClock {
 }
 
 impl PinClock {
+    pub fn is_due(&self, now: Time) -> bool {
+        now >= self.next_mark
+    }
+
     pub fn advance(&mut self, now: Time, tick: u32) {
-        if now >= self.next_mark {
+        if self.is_due(now) {
             self.mark(now, tick);
         }
     }

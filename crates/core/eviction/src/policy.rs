@@ -225,7 +225,11 @@ impl Policy {
     }
 
     /// Pins a block that is already stored, for a whole [`PIN_LIFETIME`](crate::PIN_LIFETIME).
-    pub fn pin(&mut self, slot: Slot) {
+    pub fn pin(&mut self, now: Time, slot: Slot) {
+        // After a quiet spell the last tick is old, and a pin that bore it would lapse early.
+        if self.pin_clock.is_due(now) {
+            self.advance(now);
+        }
         self.pin_from(slot, self.tick);
     }
 

@@ -255,6 +255,21 @@ fn a_pin_that_lapses_ends_none_that_is_still_read() {
 }
 
 #[test]
+fn a_pin_that_follows_a_quiet_spell_has_its_whole_lifetime() {
+    let minute = Duration::from_secs(60);
+    for quiet in [minute * 20, minute * 40] {
+        let (mut policy, hint) = (Policy::new(0), Hint { key: key(0), rank: Rank(0).with_pin(true), parent: None });
+        policy.insert(Time::default(), Slot(0), QUEUE, BYTES, &hint);
+        policy.pin(Time(quiet), Slot(0));
+        let mut has_pin_after = |time| {
+            policy.touch_chain(Time(quiet + time), &[]);
+            policy.has_pin(Slot(0))
+        };
+        assert_eq!([PIN_LIFETIME - minute, PIN_LIFETIME + 2 * minute].map(&mut has_pin_after), [true, false]);
+    }
+}
+
+#[test]
 fn pins_cannot_take_the_whole_cache() {
     let mut cache = Cache::new(200);
     (0..100).for_each(|chain| cache.request(chain * 5..chain * 5 + 5, true));
@@ -345,7 +360,7 @@ proptest! {
                     policy.restore(slot);
                     model.entry(slot).and_modify(|state| state.1 = false);
                 }
-                9 => policy.pin(slot),
+                9 => policy.pin(now, slot),
                 _ => {
                     if call == 7 { policy.remove(slot, &key(first)) } else { policy.evicted(slot, &key(first)) }
                     model.remove(&slot);

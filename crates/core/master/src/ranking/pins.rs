@@ -7,6 +7,7 @@
 
 use kvkeep_catalog::{Catalog, Record, Slot};
 use kvkeep_eviction::Policy;
+use kvkeep_protocol::Time;
 
 /// The lesser is the fitter to hold a pin.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,7 +47,7 @@ impl PinHolders {
     }
 
     /// Puts the pin on just the copies that it should cover. Unless it `is_new`, one of them must have it.
-    pub fn settle(&self, policy: &mut Policy, is_new: bool) {
+    pub fn settle(&self, now: Time, policy: &mut Policy, is_new: bool) {
         let holder = self.slots().find(|&slot| policy.has_pin(slot));
         if holder.is_none() && !is_new {
             return;
@@ -56,7 +57,7 @@ impl PinHolders {
         for slot in covered {
             match holder.filter(|_| !is_new) {
                 Some(holder) => policy.pass_pin(holder, slot),
-                None => policy.pin(slot),
+                None => policy.pin(now, slot),
             }
         }
         others.into_iter().for_each(|slot| policy.unpin(slot));

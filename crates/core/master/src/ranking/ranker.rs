@@ -148,8 +148,8 @@ impl Ranker {
                 }
                 self.move_ends(slot, None);
             }
-            Note::Pinned(slot) => self.policy.pin(slot),
-            Note::PinMoved { ref holders, is_new } => holders.settle(&mut self.policy, is_new),
+            Note::Pinned(slot) => self.policy.pin(now, slot),
+            Note::PinMoved { ref holders, is_new } => holders.settle(now, &mut self.policy, is_new),
             Note::Moved(moved) => {
                 self.policy.rename(moved.from, moved.to);
                 self.move_ends(moved.from, Some(moved.to));
