@@ -5,7 +5,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     ptr::null_mut,
-    thread::sleep,
+    thread::{self, sleep},
     time::Duration,
 };
 
@@ -120,5 +120,29 @@ fn stick_and_see_it_replaced(thread: &str) -> Result<()> {
     rig.all_hit(&objects)?;
     drop(held);
     rig.wait_ready()?;
+    rig.finish()
+}
+
+#[test]
+fn a_drain_beside_slow_logs_cuts_no_prefix_short_at_a_standby() -> Result<()> {
+    let rig = Rig::with(crowded(spec(4)))?;
+    let objects = rig.put("drained", 100, &[KB])?;
+    let (disk, keys, client) = (rig.disk_of(0)?, objects.keys(), rig.client.with_timeout(kvkeep_cluster::PATIENCE));
+    rig.split(&objects, disk.id)?;
+    thread::scope(|scope| {
+        let drain = scope.spawn(|| rig.run(&["drain", &disk.id.to_string()]).succeeds());
+        while !drain.is_finished() {
+            let held = rig.masters.iter().map(|master| Held::of(master, "log")).collect::<Result<Vec<_>>>()?;
+            for _ in 0..10 {
+                sleep(Duration::from_millis(10));
+                assert_eq!(client.match_prefix(&keys)?, keys.len());
+            }
+            drop(held);
+            // Long enough for one sync, and seldom for the next.
+            sleep(Duration::from_micros(200));
+        }
+        anyhow::Ok(())
+    })?;
+    rig.all_hit(&objects)?;
     rig.finish()
 }

@@ -1,18 +1,29 @@
 //! Which answers the entries that a master holds but has not applied could change.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_protocol::{NamespaceId, TenantId};
+use kvkeep_protocol::{
+    NamespaceId, ObjectId, TenantId,
+    objects::{CopyAt, Found, Stored},
+};
 use rustc_hash::FxHashSet;
 
-use crate::{CallOutcome, Catalog, Command, Name, Slot};
+use crate::{Allocation, CallOutcome, Catalog, Cause, Command, Name, Slot};
+
+/// What may become of the copies of an object.
+enum Shift {
+    /// This copy is durable, and waits only for its record.
+    Written(ObjectId, Allocation),
+    /// Void unless the object can do without the one on this disk.
+    Dropped(NamespaceId),
+}
 
 #[derive(Default)]
 pub struct Unapplied {
     /// Not hashed, since clients choose the keys.
     names: BTreeSet<Name>,
-    /// The keys whose object may gain a copy, and lose none by that.
-    copied: BTreeSet<Name>,
+    /// The keys whose copies may change, while their object stays.
+    shifts: BTreeMap<Name, Vec<Shift>>,
     purged: FxHashSet<TenantId>,
     clock_unix_s: u32,
     /// The namespaces that go into quarantine. A promotion does that to all.
@@ -34,8 +45,12 @@ impl Unapplied {
             | Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => self.forgets = true,
             Command::Promote { .. } => self.promotes = true,
             Command::Mount { namespace, .. } => self.mounted.push(namespace),
-            Command::AddCopy { name, .. } => _ = self.copied.insert(name),
-            Command::MoveCopy { name, .. } => _ = self.names.insert(name),
+            Command::AddCopy { name, object, ref place } | Command::MoveCopy { name, object, ref place } => {
+                self.shift(name, Shift::Written(object, place.clone()))
+            }
+            Command::Drop { namespace, cause: Cause::Surplus | Cause::MovedTo(_), .. } => {
+                command.names(|name| self.shift(name, Shift::Dropped(namespace)))
+            }
             Command::Reinstate { ref copy, .. } => {
                 _ = self.names.insert(Name { tenant: copy.tenant, key: copy.identity.key })
             }
@@ -43,11 +58,42 @@ impl Unapplied {
         }
     }
 
-    pub fn may_add_copy(&self, name: Name) -> bool {
-        self.copied.contains(&name)
+    fn shift(&mut self, name: Name, shift: Shift) {
+        self.shifts.entry(name).or_default().push(shift);
     }
 
-    /// Whether the key, which now has these copies, may come to hold another object, lose a copy, or go into quarantine.
+    /// What to say of a key that none of these entries [may change](Self::may_change). Hot prefixes, drains and the joining
+    /// of holes shift copies all the time. A hit stays true if it names one that is there whether or not they have committed.
+    pub fn allow_for<'a>(
+        entries: impl Iterator<Item = &'a Self>,
+        name: Name,
+        found: Found,
+        locate: impl Fn(&Allocation) -> Option<CopyAt>,
+    ) -> Found {
+        let shifts = Vec::from_iter(entries.filter_map(|entry| entry.shifts.get(&name)).flatten());
+        if shifts.is_empty() {
+            return found;
+        }
+        let Found::Hit(mut stored) = found else { return Found::Later };
+        let mut leaving = Vec::new();
+        for shift in shifts {
+            let disk = match shift {
+                Shift::Written(_, place) => place.namespace,
+                Shift::Dropped(disk) => *disk,
+            };
+            // A new copy takes the place of any other on its disk.
+            leaving.extend(stored.copies.iter().filter(|copy| copy.namespace == disk).cloned());
+            if let Shift::Written(object, place) = shift {
+                stored.copies.extend(locate(place).filter(|_| *object == stored.object));
+            }
+        }
+        if stored.copies.iter().all(|copy| leaving.contains(copy)) {
+            return Found::Later;
+        }
+        Found::Hit(Stored { has_hidden_copies: true, ..stored })
+    }
+
+    /// Whether the key, which now has these copies, may come to hold another object, lose a copy that it needs, or go into quarantine.
     pub fn may_change(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> bool {
         let affects = |&slot: &Slot| {
             let home = || catalog.namespace(catalog.namespace_of(slot)).mounted.id;

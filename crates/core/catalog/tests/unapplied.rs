@@ -1,22 +1,80 @@
 //! Which entries keep a master that has not applied them from answering for a key.
 
 use kvkeep_catalog::*;
-use kvkeep_protocol::*;
+use kvkeep_protocol::{
+    mount::CopyId,
+    objects::{CopyAt, Found, Stored},
+    *,
+};
+
+/// A disk that is not open.
+const CLOSED: u128 = 9;
+
+fn name() -> Name {
+    Name { tenant: TenantId::of("acme"), key: 1.into() }
+}
+
+fn generation(number: u8) -> ExtentGeneration {
+    ExtentGeneration::new(Epoch(1), number.into())
+}
+
+fn place(disk: u128, number: u8) -> Allocation {
+    Allocation {
+        namespace: disk.into(),
+        mount: MountGeneration(1),
+        generation: generation(number),
+        extents: [Extent { offset: 4096, length: 4096 }].into_iter().collect(),
+    }
+}
+
+fn drop_from(disk: u128, cause: Cause) -> Command {
+    let copy = CopyId { generation: generation(disk as u8), object: 1.into() };
+    Command::Drop { namespace: disk.into(), cause, copies: vec![CopyName { name: name(), copy }] }
+}
+
+fn copy_at(namespace: NamespaceId, generation: ExtentGeneration) -> CopyAt {
+    CopyAt { namespace, address: "node:1".parse().unwrap(), generation }
+}
+
+fn hit(copies: &[(u128, u8)], has_hidden_copies: bool) -> Found {
+    let copy = |&(disk, number): &(u128, u8)| copy_at(disk.into(), generation(number));
+    Found::Hit(Stored { object: 1.into(), size: 1, copies: copies.iter().map(copy).collect(), has_hidden_copies })
+}
+
+/// What a standby says if it has found that, and holds an entry for each command.
+fn answer(found: Found, commands: &[Command]) -> Found {
+    let mut entries = Vec::from_iter(commands.iter().map(|_| Unapplied::default()));
+    entries.iter_mut().zip(commands).for_each(|(entry, command)| entry.add(command));
+    if entries.iter().any(|entry| entry.may_change(&Catalog::new(1), name(), &[])) {
+        return Found::Later;
+    }
+    let locate =
+        |place: &Allocation| (place.namespace != CLOSED.into()).then(|| copy_at(place.namespace, place.generation));
+    Unapplied::allow_for(entries.iter(), name(), found, locate)
+}
 
 #[test]
-fn a_further_copy_changes_no_hit_and_a_move_or_a_remove_may() {
-    let name = |key: u128| Name { tenant: TenantId::of("acme"), key: key.into() };
-    let place = || Allocation {
-        namespace: 1.into(),
-        mount: MountGeneration(1),
-        generation: ExtentGeneration::new(Epoch(1), 1),
-        extents: [Extent { offset: 4096, length: 4096 }].into_iter().collect(),
-    };
-    let mut unapplied = Unapplied::default();
-    unapplied.add(&Command::AddCopy { name: name(1), object: 1.into(), place: place() });
-    unapplied.add(&Command::MoveCopy { name: name(2), object: 2.into(), place: place() });
-    unapplied.add(&Command::Remove { name: name(3), object: 3.into() });
-    let catalog = Catalog::new(1);
-    assert_eq!([1, 2, 3, 4].map(|key| unapplied.may_change(&catalog, name(key), &[])), [false, true, true, false]);
-    assert_eq!([1, 4].map(|key| unapplied.may_add_copy(name(key))), [true, false]);
+fn copies_that_shift_leave_a_hit_that_names_one_which_is_there_either_way() {
+    let add = |disk| Command::AddCopy { name: name(), object: 1.into(), place: place(disk, 3) };
+    let drained = |to: u128| drop_from(1, Cause::MovedTo(to.into()));
+    let moved = Command::MoveCopy { name: name(), object: 1.into(), place: place(1, 3) };
+    let after = |commands: &[Command]| answer(hit(&[(1, 1)], false), commands);
+
+    assert_eq!(after(&[]), hit(&[(1, 1)], false));
+    assert_eq!(after(&[add(CLOSED)]), hit(&[(1, 1)], true));
+    assert_eq!(after(&[add(2), drained(2)]), hit(&[(1, 1), (2, 3)], true));
+    assert_eq!(after(&[moved]), hit(&[(1, 1), (1, 3)], true));
+    let both = [(1, 1), (2, 2)];
+    assert_eq!(answer(hit(&both, false), &[drop_from(2, Cause::Surplus)]), hit(&both, true));
+
+    assert_eq!(after(&[add(CLOSED), drained(CLOSED)]), Found::Later);
+    assert_eq!(answer(Found::Hidden, &[add(2)]), Found::Later);
+}
+
+#[test]
+fn a_remove_an_eviction_or_a_loss_may_end_a_hit() {
+    let remove = Command::Remove { name: name(), object: 1.into() };
+    for command in [remove, drop_from(1, Cause::Evicted), drop_from(1, Cause::Lost(MountGeneration(1)))] {
+        assert_eq!(answer(hit(&[(1, 1), (2, 2)], false), &[command]), Found::Later);
+    }
 }

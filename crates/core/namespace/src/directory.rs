@@ -1,7 +1,7 @@
 //! What a lookup may know of the namespaces, as a value that other threads can read.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_catalog::{Catalog, NamespaceNumber, Slot, Trust};
+use kvkeep_catalog::{Allocation, Catalog, NamespaceNumber, Slot, Trust};
 use kvkeep_protocol::{
     Address, MountGeneration, NamespaceId,
     mount::Health,
@@ -121,19 +121,29 @@ impl DirectoryCopy {
 
     /// A standby's answer for a key with these copies.
     pub fn look_up(&self, catalog: &Catalog, copies: &[Slot]) -> Found {
+        answer(catalog, copies, |home| self.access(catalog, home))
+    }
+
+    /// Where to read a copy that is not yet on record, if the mount that took it is open.
+    pub fn locate(&self, catalog: &Catalog, place: &Allocation) -> Option<CopyAt> {
+        let home = catalog.namespace_number(place.namespace)?;
+        let (namespace, address) = self.access(catalog, home).ok()?;
+        let is_same_mount = catalog.namespace(home).mounted.mount == place.mount;
+        is_same_mount.then(|| CopyAt { namespace, address: address.clone(), generation: place.generation })
+    }
+
+    fn access<'a>(&self, catalog: &'a Catalog, home: NamespaceNumber) -> Access<'a> {
         let is_current = self.nonce == catalog.mark().nonce;
-        answer(catalog, copies, |home| {
-            let mounted = &catalog.namespace(home).mounted;
-            let site = (mounted.id, &mounted.disk.address);
-            match self.mounts.get(&mounted.mount).filter(|_| is_current) {
-                Some(Sight::Unmounted) => Err(Found::Unmounted(mounted.id)),
-                Some(Sight::Hidden) => Err(Found::Hidden),
-                _ if mounted.is_dormant() => Err(Found::Hidden),
-                Some(Sight::Open) if mounted.is_confirmed() => Ok(site),
-                _ if probe::broken(Guard::StandbyQuarantine) => Ok(site),
-                Some(Sight::Open | Sight::Soon) | None => Err(Found::Later),
-            }
-        })
+        let mounted = &catalog.namespace(home).mounted;
+        let site = (mounted.id, &mounted.disk.address);
+        match self.mounts.get(&mounted.mount).filter(|_| is_current) {
+            Some(Sight::Unmounted) => Err(Found::Unmounted(mounted.id)),
+            Some(Sight::Hidden) => Err(Found::Hidden),
+            _ if mounted.is_dormant() => Err(Found::Hidden),
+            Some(Sight::Open) if mounted.is_confirmed() => Ok(site),
+            _ if probe::broken(Guard::StandbyQuarantine) => Ok(site),
+            Some(Sight::Open | Sight::Soon) | None => Err(Found::Later),
+        }
     }
 }
 

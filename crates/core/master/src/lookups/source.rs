@@ -8,7 +8,7 @@ use kvkeep_eviction::Used;
 use kvkeep_namespace::Directory;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
-    objects::{Found, Lookup, Stored},
+    objects::{Found, Lookup},
     probe::{self, Guard},
 };
 
@@ -121,12 +121,11 @@ impl Standby {
         if self.may_have(|entry| entry.may_change(catalog, name, copies)) {
             return Found::Later;
         }
-        match self.briefed.directory.look_up(catalog, copies) {
-            found if !self.may_have(|entry| entry.may_add_copy(name)) => found,
-            // A further copy leaves a hit true, and a hot prefix gains them all the time.
-            Found::Hit(stored) => Found::Hit(Stored { has_hidden_copies: true, ..stored }),
-            _ => Found::Later,
-        }
+        let entries = self.backlog.iter().filter_map(|entry| entry.decoded());
+        let directory = &self.briefed.directory;
+        Unapplied::allow_for(entries, name, directory.look_up(catalog, copies), |place| {
+            directory.locate(catalog, place)
+        })
     }
 
     /// Whether such an entry may have committed.
