@@ -235,10 +235,10 @@ def test_a_whole_rotation_locks_no_engine_out(stack, checkout):
         assert put(step) is Status.SAVED
 
 
-def add_running_pod(api, name, volume, containers):
+def add_running_pod(api, name, volume, containers, **status):
     pod = {"metadata": {"name": name}, "spec": {**containers, "volumes": [{"name": "own", **volume}]}}
     run("kubectl", "create", "--filename=-", input=json.dumps({"apiVersion": "v1", "kind": "Pod", **pod}))
-    api.call(f"/api/v1/namespaces/kvkeep/pods/{name}/status", "PATCH", {"status": {"phase": "Running"}})
+    api.call(f"/api/v1/namespaces/kvkeep/pods/{name}/status", "PATCH", {"status": {"phase": "Running"} | status})
 
 
 def test_update_secrets_fails_in_the_end_if_a_pod_never_gets_its_file(api):
@@ -257,14 +257,22 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
     secret, file = "kvkeep-tenant-acme", "tenant-acme.pem"
     plain, other = {"secret": {"secretName": secret}}, {"name": "other", "image": "engine"}
     renamed = {"secret": {"secretName": secret, "items": [{"key": file, "path": "renamed.pem"}]}}
+    sidecar = {"containers": [other], "initContainers": [READER | {"restartPolicy": "Always"}]}
+    pending = {
+        name: {"phase": "Pending", "initContainerStatuses": [{"name": "reader", "state": {state: {}}}]}
+        for name, state in [("early", "running"), ("pulling", "waiting")]
+    } | {"unplaced": {"phase": "Pending"}}
     for name, volume, containers in [
         ("plain", plain, {"containers": [READER]}),
         ("renamed", renamed, {"containers": [READER]}),
         ("projected", {"projected": {"sources": [{"secret": {"name": secret}}]}}, {"containers": [READER]}),
-        ("sidecar", plain, {"containers": [other], "initContainers": [READER | {"restartPolicy": "Always"}]}),
+        ("sidecar", plain, sidecar),
+        ("early", plain, sidecar),
+        ("pulling", plain, sidecar),
+        ("unplaced", plain, {"containers": [READER]}),
         ("finished", plain, {"containers": [other], "initContainers": [READER]}),
     ]:
-        add_running_pod(api, name, volume, containers)
+        add_running_pod(api, name, volume, containers, **pending.get(name, {}))
         # It has the new file only when it is asked for the second time.
         Path(f"exec-{name}").write_text(
             f'echo "{name} $4" >>asked; [ -e seen-{name} ] && kvkeep credentials fingerprint credentials/{file}\n'
@@ -272,5 +280,5 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
         )
     updated = attempt("kvkeep credentials renew; deploy/update-secrets kvkeep credentials")
     assert updated.returncode == 0, updated.stderr
-    paths = [f"plain /own/{file}", "renamed /own/renamed.pem", f"projected /own/{file}", f"sidecar /own/{file}"]
+    paths = ["renamed /own/renamed.pem", *(f"{pod} /own/{file}" for pod in ["plain", "projected", "sidecar", "early"])]
     assert sorted(Path("asked").read_text().splitlines()) == sorted(paths * 2)
