@@ -1,7 +1,7 @@
 //! The manual's remedies for lost history end the alarm for good.
 
 use kvkeep::{Client, Config, Disk};
-use kvkeep_cluster::{Cluster, PATIENCE};
+use kvkeep_cluster::{Cluster, PATIENCE, Process};
 use kvkeep_net::Admin;
 use kvkeep_protocol::{
     TenantId,
@@ -286,6 +286,54 @@ fn a_second_recovery_of_one_part_does_not_hide_that_another_replaced_its_values(
     (2..5).try_for_each(|master| rig.masters[master].start())?;
     rig.wait_for("the alarm", is_alarmed)?;
     rig.start_all()?;
+    rig.all_miss(&objects)?;
+    rig.recover();
+    rig.wait_ready()?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.finish()
+}
+
+#[test]
+fn a_put_just_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
+    thaw_and_serve(|objects, client| objects.numbered([1]).version(1).put(client))
+}
+
+#[test]
+fn a_remove_just_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
+    thaw_and_serve(|objects, client| objects.numbered([0]).remove(client))
+}
+
+/// Most masters and nodes are frozen during a recovery. They thaw, serve one call, and are stopped.
+fn thaw_and_serve(call: impl Fn(&Objects, &Client) -> Result<()>) -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let [primary, standby, lone] = rig.roles()?;
+    let client_of = |master: &Process| Client::new(Config::new([master.address.clone()], TENANT));
+    let (near, far) = (client_of(&rig.masters[lone])?, client_of(&rig.masters[primary])?);
+    let objects = Objects::new("twice", 2, &[KB]);
+    objects.numbered([0]).version(1).put(&far)?;
+    rig.masters[lone].kill();
+    rig.nodes[0].kill();
+    rig.wait_for("the demotion", |status| status.masters.iter().filter(|master| master.voter).count() == 2)?;
+    let to_far_part = |rig: &mut Rig, act: fn(&mut Process)| {
+        rig.nodes[1..].iter_mut().for_each(act);
+        [standby, primary].into_iter().for_each(|master| act(&mut rig.masters[master]));
+    };
+    to_far_part(&mut rig, Process::freeze);
+    rig.masters[lone].start()?;
+    rig.nodes[0].start()?;
+    recover_without_nodes(&rig)?;
+    objects.put(&near.with_timeout(PATIENCE))?;
+    drop(near);
+    rig.masters[lone].kill();
+    rig.nodes[0].kill();
+
+    to_far_part(&mut rig, Process::wake);
+    call(&objects, &far.with_timeout(PATIENCE))?;
+    // It is answered after whatever the call put in the log.
+    rig.run(&["quota", TENANT, "1GiB"]).succeeds();
+    to_far_part(&mut rig, Process::kill);
+    rig.start_all()?;
+    rig.wait_for("the alarm", is_alarmed)?;
     rig.all_miss(&objects)?;
     rig.recover();
     rig.wait_ready()?;

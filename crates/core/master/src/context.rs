@@ -53,6 +53,8 @@ pub(crate) struct Outbox {
     pub rng: SmallRng,
     /// Operators who are owed an image of the catalog, as it is now or later.
     pub dumps_due: VecDeque<Caller>,
+    /// Of the puts and removals that disks have lately carried out, when the newest was asked of them.
+    pub served_since: Option<Time>,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
     /// The log keeps an entry of the exact size, and this room is used again.
@@ -71,6 +73,7 @@ impl Outbox {
             totals: Totals::default(),
             rng,
             dumps_due: VecDeque::new(),
+            served_since: None,
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
             proposed: VecDeque::new(),
@@ -93,6 +96,10 @@ impl Outbox {
 
     pub fn order(&mut self, connection: ConnectionId, namespace: NamespaceId, order: NodeOrder) {
         self.send(connection, FromMaster::Node(namespace, order));
+    }
+
+    pub fn note_service(&mut self, asked: Time) {
+        self.served_since = self.served_since.max(Some(asked));
     }
 
     pub fn count_drop(&mut self, cause: Cause) {

@@ -16,6 +16,9 @@ const BYTES_PER_LOCK: usize = 256 << 10;
 impl Master {
     /// Returns whether the log was given anything.
     pub(crate) fn feed_consensus(&mut self, now: Time) -> bool {
+        if let Some(asked) = self.out.served_since.take() {
+            self.consensus.served_since(asked);
+        }
         let proposed = self.out.propose_entries(now, &mut self.consensus);
         let Role::Primary(primary) = &mut self.role else { return proposed };
         primary.reads.request_confirmation(&mut self.consensus) | proposed

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_protocol::{Address, probe};
+use kvkeep_protocol::{Address, Time, probe};
 use rand::Rng;
 
 use super::{Consensus, election::FORCED_TERM_LEAP};
@@ -95,6 +95,15 @@ impl Consensus {
         }
     }
 
+    /// Call with when a disk was asked for something that it has now done for a client. Unlike a heartbeat, which may have
+    /// waited in a socket, that shows service at once after a stall.
+    pub fn served_since(&mut self, asked: Time) {
+        if let Some(lead) = self.lead.as_mut().filter(|lead| !lead.has_served && asked >= lead.stalled_until) {
+            lead.has_served = true;
+            self.me.leads_a_majority = self.leads_a_majority();
+        }
+    }
+
     /// Call whenever it can't. What it has confirmed until now is judged by when that was.
     pub fn ceased_to_serve(&mut self) {
         if let Some(lead) = &mut self.lead {
@@ -103,9 +112,11 @@ impl Consensus {
     }
 
     /// A recovery may have been forced during a stall. What waited in the sockets meanwhile says nothing of the time since.
-    pub(super) fn notice_a_stall(&mut self, length: Duration) {
+    pub(super) fn notice_a_stall(&mut self, now: Time) {
+        let length = now - self.last_now;
         if let Some(lead) = self.lead.as_mut().filter(|_| length > self.config.timings.election) {
             (lead.has_served, lead.hears_old_news_until) = (false, self.clock + STILL_LEADING);
+            lead.stalled_until = now;
             self.me.leads_a_majority = false;
         }
     }

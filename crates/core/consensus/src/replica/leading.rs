@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{Address, probe};
+use kvkeep_protocol::{Address, Time, probe};
 use raft::eraftpb::{Message, MessageType};
 
 use super::{Consensus, library::message, transfer::Outgoing};
@@ -32,6 +32,7 @@ pub(super) struct Leading {
     /// Since its last stall.
     pub has_served: bool,
     pub hears_old_news_until: Duration,
+    pub stalled_until: Time,
     /// The commit index at the last heartbeat. A follower that has stored this much has caught up.
     pub recent_commit: LogIndex,
     /// The last of the entries with which this term began.

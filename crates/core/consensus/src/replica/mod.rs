@@ -281,7 +281,7 @@ impl Consensus {
 
     fn advance(&mut self, now: Time) {
         self.clock += (now - self.last_now).min(2 * self.config.timings.heartbeat);
-        self.notice_a_stall(now - self.last_now);
+        self.notice_a_stall(now);
         self.last_now = self.last_now.max(now);
         self.apply_budget = APPLY_BYTES;
     }

@@ -511,6 +511,26 @@ fn masters_that_thaw_together_are_no_rival_until_they_serve_again() {
 }
 
 #[test]
+fn a_primary_that_has_just_thawed_is_a_rival_by_what_it_has_granted_since() {
+    for is_granted_since in [true, false] {
+        let (mut world, [primary, standby, lone]) = with_one_cut_off(1);
+        world.consensus(primary).began_to_serve();
+        let before = world.now();
+        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = true);
+        world.run(3000);
+        world.consensus(lone).force_recovery().unwrap();
+        world.run(5000);
+        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = false);
+        world.run(100);
+        let granted = if is_granted_since { world.now() } else { before };
+        world.consensus(primary).served_since(granted);
+        world.cut.clear();
+        world.run(2000);
+        assert_eq!(world.consensus(lone).has_met_a_rival(), is_granted_since);
+    }
+}
+
+#[test]
 fn the_master_of_an_earlier_recovery_gives_way_to_a_later_one() {
     for seed in 0..12 {
         let mut world = World::new(3, seed);

@@ -95,6 +95,7 @@ impl Reservation {
             self.save.places.push(place);
         }
         self.save.append_to(cx.out.open_entry());
+        cx.out.note_service(self.granted);
     }
 
     /// Gives back what it holds, since it will never be committed.

@@ -39,6 +39,7 @@ struct Held {
     answer: Answer,
     /// How far the log had been applied.
     position: u64,
+    since: Time,
 }
 
 /// One disk's positions in this epoch.
@@ -76,7 +77,8 @@ impl Witnesses {
         if self.held >= MAX_HELD {
             return answer.give_unwitnessed(cx, caller);
         }
-        self.queues.entry(tenant).or_default().push_back(Held { caller, answer, position: cx.catalog.mark().position });
+        let held = Held { caller, answer, position: cx.catalog.mark().position, since: cx.now };
+        self.queues.entry(tenant).or_default().push_back(held);
         self.held += 1;
         self.changed = true;
     }
@@ -183,6 +185,10 @@ impl Witnesses {
             if held.answer.awaits_lenders(catalog, tenant) || !held.answer.unaware_disks(catalog, tenant).is_empty() {
                 held.answer.give_unwitnessed(cx, held.caller);
             } else {
+                // A miss may have needed no new mark.
+                if matches!(held.answer, Answer::Removed(_, Removed::Done) | Answer::Purged) {
+                    cx.out.note_service(held.since);
+                }
                 held.answer.give(cx, held.caller);
             }
         }
