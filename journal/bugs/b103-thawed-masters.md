@@ -10,4 +10,4 @@
 
 **Test.** `masters_that_thaw_together_are_no_rival_until_they_serve_again`, which also shows that masters which do serve again are still noticed. The tester's script and its control pass.
 
-**Cost.** Those 2 s are unwatched, which matters only after `--nodes-lost`.
+**Cost.** Those 2 s were unwatched, which was [B315](b315-service-just-after-a-thaw.md).

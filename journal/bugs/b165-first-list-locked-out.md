@@ -16,5 +16,8 @@
 **Why no rule can close it.** A client lists A, B and C. A and B are silent, and C's cluster once removed them. Either that cluster is the client's, or the client's now runs at A and B and is down.
 It hears the same in both cases, so it waits. A current `--masters` ends the outage.
 
+The same holds for just half. A client lists A and B. A is silent, and B's cluster moved there from A. Either that is the client's, or the client's has moved from B to A and is down.
+That takes two clusters which have swapped addresses, so it is rarer. But the rule that 0.3.0 had would give the other's bytes there, and an outage is the lesser harm.
+
 **A changed fault test.** `every_master_is_replaced_whether_alive_or_dead` required a new client that lists three old and three new masters to work. B1's fix gave that up, so the test now
 requires `UNAVAILABLE` there. A review (model-run) judged that weaker. It was kept, since accepting such a list gives wrong bytes.

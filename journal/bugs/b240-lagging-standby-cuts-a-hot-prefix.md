@@ -10,10 +10,10 @@ A prefix waits for such a block for only 50 ms from the start of its call.
 **Fix.** A further copy leaves a hit true, so the standby gives the hit. It says that there may be other copies, so that the loss of those named is no miss.
 
 **Tests.** On two cores of a loaded machine, the test above failed so in 3 of 36 runs without the fix, and in none of 72 with it. Also
-`a_further_copy_changes_no_hit_and_a_move_or_a_remove_may`.
+`copies_that_shift_leave_a_hit_that_names_one_which_is_there_either_way`.
 
 **Cost.** If every copy that such a standby names fails, a get is `UNAVAILABLE`, where it used to wait for the new copy.
 
-**Left as it is.** An entry that drops or moves a copy still makes it say "later", since the copy that it would name may be gone.
+**Left.** An entry that dropped or moved a copy still made it say "later". That was [B316](b316-drain-cuts-prefixes-at-a-standby.md), whose fix also ends the cost above.
 
 **Guessed wrongly.** That this test failed because a node got no CPU. It was given an excuse for that, which did not cover this cause.

@@ -32,12 +32,13 @@ The simulator's seed 111 showed a false alarm in the first try, which was wrongl
 said that it had served since. The frame now also says in which history.
 
 [B200](b200-two-clusters-without-the-flag.md) and [B232](b232-recover-on-an-empty-master.md) were two ways to a second cluster without the flag, which the argument below did not cover.
+[B281](b281-second-recovery-hides-a-split.md) and [B315](b315-service-just-after-a-thaw.md) were two ways to meet with no alarm.
 
 **What is left, and why no rule can close it.**
 
 - Told that the absent nodes are lost, a lone master sees the same whether they are dead or cut off, and must go on in the first case. The majority sees only one master and some nodes gone, and must go on too.
   So two clusters run until they meet. The same holds if the majority finds a disk that the lone master's log does not have in service.
 - Only the masters' meeting raises the alarm. If the other part's masters are lost for good, its disks' marks are from before the recovery's epoch, like any that the recovery gave up.
-- A primary that thaws counts as a rival only after 2 s, since [what waited in its sockets proves nothing](b103-thawed-masters.md). If the two meet sooner, what it confirmed in that time gives way with no alarm.
+  This one is not proved: disks that stored when they last served could tell, by the clocks. That takes a new disk format, and has not been tried.
 - A history that ended just before the recovery and one that ended just after it have the same entries, and no message passed between the sides. Only clocks can order them. So a wall clock that
   is set while its master is down can hide the overlap, or, set back by less than the time that it was down, feign one. Raising the alarm for every master that returns would stop the cluster after nearly every recovery.
