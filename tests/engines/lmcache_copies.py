@@ -1,20 +1,22 @@
 """Shows whether LMCache's copies out of the KV cache have been waited for since the last step.
 
-On a CPU those copies are never left running, so only the order of the calls can be seen.
+On a CPU those copies are seldom left running, so only the order of the calls can be seen.
 """
 
-from lmcache.integration.vllm.vllm_multi_process_adapter import LMCacheMPWorkerAdapter
+from kvkeep.adapter.intercept import intercept
+from kvkeep.lmcache.worker_copies import WorkerAdapter
 
 flushes = []
-handle_preemptions = LMCacheMPWorkerAdapter.handle_preemptions
 
 
-def noting(adapter, need_flush_before_forward):
-    flushes.append(need_flush_before_forward)
-    handle_preemptions(adapter, need_flush_before_forward)
+def noting(wait, adapter, *args, **kwargs):
+    flushes.append(all([*args, *kwargs.values()]))
+    wait(adapter, *args, **kwargs)
 
 
-LMCacheMPWorkerAdapter.handle_preemptions = noting
+# The first waits only if it is passed True.
+for method in "handle_preemptions", "finish_copies":
+    intercept(WorkerAdapter, method, noting)
 
 
 class Extension:

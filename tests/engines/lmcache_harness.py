@@ -17,25 +17,26 @@ LMCACHE = Path(sys.executable).with_name("lmcache")
 QUIET = os.environ | {"LMCACHE_TRACK_USAGE": "false", "DO_NOT_TRACK": "1"}
 
 
-def adapter(options):
-    plugin = {"type": "native_plugin", "module_path": "kvkeep.lmcache", "class_name": "Connector"}
+def adapter(options, module="kvkeep.lmcache"):
+    plugin = {"type": "native_plugin", "module_path": module, "class_name": "Connector"}
     return ["--l2-adapter", json.dumps(plugin | {"adapter_params": options | {"model_id": "m@1"}})]
 
 
 @contextlib.contextmanager
-def serving(folder, options, store_policy="skip_l1", flags=()):
+def serving(folder, options, store_policy="skip_l1", flags=(), module="kvkeep.lmcache", port=None):
     """The server's port, and the address of its metrics. By default it keeps nothing in its own memory."""
-    port, http = free_port(), free_port()
+    port, http = port or free_port(), free_port()
     command = [LMCACHE, "server", "--host", "127.0.0.1", "--port", str(port), "--l1-size-gb", "1"]
     command += ["--http-host", "127.0.0.1", "--http-port", str(http)]
     command += ["--eviction-policy", "LRU", "--supported-transfer-mode", "auto"]
-    command += ["--l2-store-policy", store_policy, *adapter(options), *flags]
+    command += ["--l2-store-policy", store_policy, *adapter(options, module), *flags]
 
     def listening():
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) == 0
 
-    process = launch(command, path := folder / "lmcache.log", QUIET)
+    paths = os.pathsep.join([str(Path(__file__).parent), os.environ.get("PYTHONPATH", "")])
+    process = launch(command, path := folder / "lmcache.log", QUIET | {"PYTHONPATH": paths})
     try:
         wait_for(listening, "LMCache", 300)
         yield port, f"http://127.0.0.1:{http}/metrics"

@@ -81,6 +81,10 @@ class Connector:
         except BaseException:
             self._store.close()
             raise
+        if self._hosted and find_caller("MPCacheServerContext"):
+            from .server_copies import guard_copies
+
+            guard_copies()
         self._hints = PrefillHints(self._store.costs, self._hosted)
         self._salts = PrefetchSalts(self._store, self._keyspace, self._hosted)
         self._loading: dict[object, Sizes] = {}

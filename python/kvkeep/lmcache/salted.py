@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import os
 import secrets
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -23,7 +22,7 @@ from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
 from ..vllm.calls import OWN_PREFIX
-from ..vllm.engine import has_draft, layer_specs, wants_every_token
+from ..vllm.engine import has_draft, layer_specs, recompute_failed_loads, wants_every_token
 from ..vllm.identity import require_causal
 from ..vllm.inspector import Inspector
 from ..vllm.messages import Report
@@ -31,16 +30,17 @@ from ..vllm.parking import release_parked
 from ..vllm.prefill_clock import PrefillClock
 from ..vllm.tracked import Tracked
 from ..vllm.tracker import Tracker
+from ..vllm.uncached import Uncached
 from .dropped import trim_store
 from .messages import Step, WorkerReport
 from .prefill import PREFILL_HINT
 from .salts import KEYSPACE_HINT, marked_name, salt_for
+from .worker_copies import WorkerAdapter
 
 #: The names under which vLLM's worker has `_finish_copies`, and tells the model's name in LMCache.
 _FINISH_METHOD = f"{OWN_PREFIX}finish_lmcache_copies"
 _NAME_METHOD = f"{OWN_PREFIX}lmcache_model_name"
 _LAZY_OFFLOAD = "lmcache.mp.lazy_offload"
-_HEALTH_POLL_S = 0.5
 
 
 def require_one_server(options: dict[str, Any]) -> None:
@@ -63,6 +63,13 @@ class _Naming:
 
 
 class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
+    def __new__(cls, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> Any:
+        """LMCache stores whatever a recurrent layer's block holds, which need not be the state at its chunk's end."""
+        if not kv_cache_config.has_mamba_layers:
+            return super().__new__(cls)
+        log.error("kvkeep: RUNNING WITHOUT THE CACHE, as the model has recurrent layers, which LMCache stores wrongly")
+        return Uncached(vllm_config, role, kv_cache_config)
+
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         options = vllm_config.kv_transfer_config.kv_connector_extra_config
         require_causal(vllm_config, kv_cache_config)
@@ -83,9 +90,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             self._inspector = Inspector(vllm_config, model_id, _FINISH_METHOD, self._finish_copies)
             return
         self.scheduler_adapter.model_name = find_caller("EngineCore").model_executor.collective_rpc(_NAME_METHOD)[0]
-        # LMCache stores whatever a recurrent layer's block holds, which need not be the state at its chunk's end.
-        obstacle = "recurrent layers, which LMCache stores wrongly" if kv_cache_config.has_mamba_layers else None
-        self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, lambda tracked: None, obstacle)
+        recompute_failed_loads(self)
+        self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, lambda tracked: None)
         self._has_siblings = find_caller("MultiConnector") is not None
         self._tokens_per_second = Ratio()
         self._clock = PrefillClock(self._tokens_per_second.add)
@@ -241,7 +247,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         # Stages hold different layers, and all need one name.
         name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(marked_name(model_name, layout)))
         setattr(find_caller("WorkerBase"), _NAME_METHOD, lambda: name)
-        return super().create_lmcache_mp_worker_adapter(model_name=name, **options)
+        return WorkerAdapter(model_name=name, **options)
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
         self._inspector.register(self._kv_cache_config, kv_caches)
@@ -250,7 +256,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
         if self._drops_blocks and self._has_just_stored:
             self._has_just_stored = False
-            self._finish_copies()
+            self.worker_adapter.handle_preemptions(need_flush_before_forward=True)
         super().bind_connector_metadata(connector_metadata)
         step: Step = connector_metadata.kvkeep
         self._never_ran |= step.never_ran
@@ -282,10 +288,4 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         return WorkerReport(**(vars(theirs) if theirs else {"completed_store_requests": {}}), kvkeep=ours)
 
     def _finish_copies(self, last_step: int | None = None) -> None:
-        """Returns once LMCache has ended the copies that earlier steps began, or has been given up for dead."""
-        adapter = self.worker_adapter
-        adapter.handle_preemptions(need_flush_before_forward=True)
-        deadline = time.monotonic() + adapter._mq_timeout
-        for copy in *adapter.store_futures.values(), *(copy for copy, _ in adapter.retrieve_futures.values()):
-            while adapter.is_healthy and time.monotonic() < deadline and not copy.wait(_HEALTH_POLL_S):
-                pass
+        self.worker_adapter.finish_copies()

@@ -14,9 +14,9 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import (
 )
 
 from ..adapter.counters import counters
-from ..adapter.errors import log
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
+from .engine import recompute_failed_loads
 from .identity import require_supported
 from .messages import Plan, Report
 from .metrics import Metrics, Stats
@@ -36,16 +36,9 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         if role == KVConnectorRole.WORKER:
             self._worker = Worker(vllm_config, kv_cache_config, settings)
             return
-        parent = find_caller("MultiConnector")
-        # The scheduler reads the outermost connector's policy just after it makes this one.
-        transfer = (parent or self)._kv_transfer_config
-        if transfer.kv_load_failure_policy != "recompute":
-            log.warning(
-                "kvkeep: kv_load_failure_policy=%r would turn a cache miss into a failed request, so it is 'recompute'",
-                transfer.kv_load_failure_policy,
-            )
-            transfer.kv_load_failure_policy = "recompute"
-        self._scheduler = Scheduler(vllm_config, kv_cache_config, settings, has_siblings=parent is not None)
+        recompute_failed_loads(self)
+        has_siblings = find_caller("MultiConnector") is not None
+        self._scheduler = Scheduler(vllm_config, kv_cache_config, settings, has_siblings=has_siblings)
 
     def shutdown(self) -> None:
         (self._worker if self.role == KVConnectorRole.WORKER else self._scheduler).close()

@@ -6,6 +6,8 @@ from typing import Any
 
 import vllm
 
+from ..adapter.errors import log
+from ..adapter.intercept import find_caller
 from ..adapter.releases import Release
 
 RELEASE = Release("vLLM", vllm.__version__, oldest="0.32", newest="0.36")
@@ -26,6 +28,17 @@ def wants_every_token(request: Any) -> bool:
     if hasattr(request, "skip_reading_external_kv"):
         return bool(request.skip_reading_external_kv)
     return bool(request.skip_reading_prefix_cache)
+
+
+def recompute_failed_loads(connector: Any) -> None:
+    """Call it while the connector is made. The scheduler reads the outermost connector's policy just afterwards."""
+    transfer = (find_caller("MultiConnector") or connector)._kv_transfer_config
+    if transfer.kv_load_failure_policy != "recompute":
+        log.warning(
+            "kvkeep: kv_load_failure_policy=%r would turn a cache miss into a failed request, so it is 'recompute'",
+            transfer.kv_load_failure_policy,
+        )
+        transfer.kv_load_failure_policy = "recompute"
 
 
 def has_draft(config: Any) -> bool:

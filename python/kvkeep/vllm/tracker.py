@@ -33,14 +33,8 @@ _UNSETTLED = Keyspace().narrow(weights="not yet inspected")
 
 class Tracker:
     def __init__(
-        self,
-        config: Any,
-        model_id: str | None,
-        finish_method: str,
-        on_forget: Callable[[Tracked], None],
-        obstacle: str | None = None,
+        self, config: Any, model_id: str | None, finish_method: str, on_forget: Callable[[Tracked], None]
     ) -> None:
-        """`obstacle` is something that the model has, and that keeps this connector from caching it."""
         engine = find_caller("EngineCore")
         executor = engine and engine.model_executor
         self.barrier: Barrier | None = executor and Barrier(executor, finish_method)
@@ -54,7 +48,7 @@ class Tracker:
         self._provenance = Provenance()
         self._admitted: list[Tracked] = []
         self._is_asked = False
-        if reason := obstacle or why_not_cached(config):
+        if reason := why_not_cached(config):
             log.error("kvkeep: RUNNING WITHOUT THE CACHE, as the model has %s", reason)
         self._is_cached = reason is None
         #: Whether the workers have computed since their last inspection began, and done nothing else.

@@ -5,23 +5,19 @@ from __future__ import annotations
 import importlib
 from typing import Any, ClassVar
 
-from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, KVConnectorMetadata, SupportsHMA
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 
 from ..adapter.releases import OPTION, Release
+from .uncached import Uncached
 
 
-class _NoPlan(KVConnectorMetadata):  # type: ignore[misc]
-    pass
-
-
-class StandIn(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
-    """It finds and saves nothing. If the user asks to try the releases, vLLM gets the real connector instead."""
+class StandIn(Uncached):
+    """If the user asks to try the releases, vLLM gets the real connector instead."""
 
     releases: ClassVar[tuple[Release, ...]]
     #: The module whose class of the same name is the real connector. It is imported only if it is wanted.
     real_module: ClassVar[str]
     option: ClassVar[str] = OPTION
-    requires_kv_delivery = False
 
     def __new__(cls, vllm_config: Any, role: Any, kv_cache_config: Any) -> Any:
         options = vllm_config.kv_transfer_config.kv_connector_extra_config
@@ -42,20 +38,6 @@ class StandIn(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         """`config` is vLLM's whole configuration, or its part for KV transfers."""
         options = getattr(getattr(config, "kv_transfer_config", config), "kv_connector_extra_config", {})
         return all(release.is_allowed(options, cls.option) for release in cls.releases)
-
-    def get_num_new_matched_tokens(self, *args: Any, **kwargs: Any) -> tuple[int, bool]:
-        return 0, False
-
-    def build_connector_meta(self, *args: Any, **kwargs: Any) -> _NoPlan:
-        return _NoPlan()
-
-    def request_finished_all_groups(self, *args: Any, **kwargs: Any) -> tuple[bool, None]:
-        return False, None
-
-    def _do_nothing(self, *args: Any, **kwargs: Any) -> None:
-        pass
-
-    update_state_after_alloc = start_load_kv = wait_for_layer_load = save_kv_layer = wait_for_save = _do_nothing
 
 
 def _forward_if_tried(name: str) -> Any:

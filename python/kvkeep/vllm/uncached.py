@@ -1,0 +1,29 @@
+"""A connector that finds and saves nothing. It uses only vLLM's connector interface."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, KVConnectorMetadata, SupportsHMA
+
+
+class _NoPlan(KVConnectorMetadata):  # type: ignore[misc]
+    pass
+
+
+class Uncached(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
+    requires_kv_delivery = False
+
+    def get_num_new_matched_tokens(self, *args: Any, **kwargs: Any) -> tuple[int, bool]:
+        return 0, False
+
+    def build_connector_meta(self, *args: Any, **kwargs: Any) -> _NoPlan:
+        return _NoPlan()
+
+    def request_finished_all_groups(self, *args: Any, **kwargs: Any) -> tuple[bool, None]:
+        return False, None
+
+    def _do_nothing(self, *args: Any, **kwargs: Any) -> None:
+        pass
+
+    update_state_after_alloc = start_load_kv = wait_for_layer_load = save_kv_layer = wait_for_save = _do_nothing
