@@ -6,4 +6,4 @@
 
 **Fix.** The option is refused at the start, as other bad values are.
 
-**Test.** A case of `test_core.py`'s bad options.
+**Test.** A case of `test_core.py`'s bad options. With the bound taken out, it fails.

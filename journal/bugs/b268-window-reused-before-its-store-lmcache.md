@@ -11,6 +11,7 @@ preemption, and at calls to the workers.
 
 **Test.** `test_a_windows_blocks_are_copied_before_the_next_step_can_reuse_them` in `test_lmcache.py`. The tester's fuzzer, with no stall, had 7 of 534 answers off before the fix, and 0 of 356 after it.
 
-**Cost.** For such models, copies no longer overlap the next step, and a stalled LMCache server stalls the engine, even after it has been given up for dead ([B293](b293-killed-server-holds-up-a-window-lmcache.md)).
+**Cost.** For such models, copies no longer overlap the next step, and a stalled LMCache server stalls the engine until it has been given up.
 
-**Left open.** A server that was given up for dead, and then runs on, still copies blocks that have been reused, with any model: [B292](b292-store-after-being-given-up-lmcache.md).
+**What it missed.** That wait went on after the server had been given up ([B293](b293-killed-server-holds-up-a-window-lmcache.md)), and such a server still copied reused blocks
+([B292](b292-store-after-being-given-up-lmcache.md)).

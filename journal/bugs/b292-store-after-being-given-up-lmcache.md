@@ -1,30 +1,31 @@
-# B292: an LMCache server that was given up for dead stores reused blocks
+# B292: an LMCache server that was given up for dead stored reused blocks
 
-**Found by** an independent test of the last fixes (model-run). **Open.** It is what remains of [B268](b268-window-reused-before-its-store-lmcache.md).
+**Found by** an independent test of the last fixes (model-run). It is what remained of [B268](b268-window-reused-before-its-store-lmcache.md), and also shows at 70c00c5.
 
 **How it showed.** Llama, the `lmcache_driven` mode, and default timeouts. LMCache's server was stopped for 16 s during a prefill. vLLM gave it up and served other prompts.
 The server then ran on, and six of seven later hits on the first prompt gave wrong tokens.
 
-**Cause, by reading.** The server reads vLLM's blocks when it comes to a store, however late that is. Once a heartbeat has failed, LMCache's `get_finished` reports every pending store
-as done. `salted.py` passes that on, so vLLM frees the blocks. `_finish_copies` also stops waiting then. Nothing withdraws the stores.
+**Cause.** The server copies from and to vLLM's blocks when it comes to a request, however late that is. Once a heartbeat had failed, LMCache reported every pending store and load as
+done, so vLLM reused the blocks. Nothing withdrew the copies.
 
-It also shows at 70c00c5, so B268's fix did not cause it.
+**Fix.** Each copy has a permit, an empty file in `/dev/shm`, which the worker removes before it reports the copy as ended. The plug-in, which runs in the server, lets a store count only if the permit is still there
+when the blocks have been read. A load writes only under a lock on its permit, and the worker keeps the request parked until it has had that lock too. The kernel ends a lock with its process, so no guess about
+a server's death is needed, and a lost or late message is harmless. A worker makes no copies with a server that does not announce permits in the same folder.
 
-**Also open, by reading only.** Pending loads are dropped in the same way, so a late one could write into blocks that another request now holds. `_finish_copies` also gives up after
-`lmcache.mp.mq_timeout`, though the server may be healthy.
+In the `engine_driven` mode on a GPU, LMCache reads the blocks on a thread that first waits for the server, which by reading has the same fault. The worker now copies within the step, as it does on a CPU.
 
-**No fix has been tried. The next to try** is to let no other process touch vLLM's blocks: `LMCacheConnector.__init__` sets `lmcache.mp.mp_transfer_mode` to `engine_driven`, as it turns off
-`lazy_offload`. That one rule covers stores, loads, preemption and sliding windows.
+**Tests.** In `test_lmcache_stalls.py`, the four about a store or a load that starts or ends late. If the plug-in ignores permits, three give wrong tokens, one of them through a late load.
+The first script passed too, with seven right hits of seven, and gave way to them.
 
-- The script was run once in that mode. The prompt waited for the server, which was resumed by hand after 182 s, and none of seven hits was wrong. So the wait needs a bound too.
-- Raise the engine keys' version, since wrong state may have been saved.
-- A server with LMCache's default `--supported-transfer-mode` does not offer that mode. That needs a clear error, and it breaks set-ups that follow today's docs.
-- Check that a late commit in that mode can't publish a staging buffer that has been reused, and measure the cost on a GPU.
-- Make the script a regular test that counts hits, and add a stall during a load. Four tests in `test_lmcache.py` ask for `lmcache_driven`, and need replacing.
+**Cost.** None of it could be measured on a GPU.
 
-**If that mode must stay,** keep every copy's future, since LMCache keeps only a request's last and clears them all when it gives up. Leave a request out of `get_finished` until its copies have been
-answered, and let `_finish_copies` wait with no deadline. A killed server never answers, so this needs proof that its process has ended, and a stalled one can stall the engine.
+- The server's thread waits for each copy to end on the device, so workers that share that thread no longer overlap their copies.
+- In the `engine_driven` mode on a GPU, stores no longer overlap the next step.
+- Containers that share no `/dev/shm`, as `--isolated-ipc` allows, get no caching in the `lmcache_driven` mode.
+- A server that stalls within a load's write holds up that request, and any call that may take the KV cache back. Nothing else is safe while it can still write.
 
-**Weighed, and not enough.** A new salt after the stall protects only this engine: others still find the wrong chunks. A check in the plug-in misses LMCache's own memory. Neither stops a late load.
+**Weighed, and not done.**
 
-**Script.** `tests/known_bugs/engines/lmcache_stores_after_it_was_given_up.py`.
+- Forcing the `engine_driven` mode is simpler. But a default server does not offer it, it sends routers no events, and by reading it puts a whole hit into one message, which can't pass 4 GiB.
+- Keeping blocks until the server answers needs proof that a silent server has ended. A closed connection is none, since a proxy may close it.
+- A new salt after the stall protects only this engine, and stops no late load.

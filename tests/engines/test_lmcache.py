@@ -266,11 +266,14 @@ def test_a_windows_blocks_are_copied_before_the_next_step_can_reuse_them(options
         wait_for(lambda: count(page, "saved_objects") == 4, "the saves")
 
 
-@pytest.mark.parametrize("make", [models.lfm2, models.qwen3_next])
-def test_a_model_with_recurrent_layers_runs_without_the_cache(options, tmp_path, make):
+@pytest.mark.parametrize(("name", "dtype"), [("lfm2", "float32"), ("qwen3_next", "bfloat16")])
+def test_a_model_with_recurrent_layers_runs_without_the_cache(options, tmp_path, name, dtype):
     """LMCache's own connector would refuse the second's layout."""
-    model, prompt = make(tmp_path / "model"), tokens(0, 1027)
-    with serving(tmp_path, options) as (port, page), in_mode("lmcache_driven", tmp_path, port, model) as server:
+    model, prompt = getattr(models, name)(tmp_path / "model"), tokens(0, 1027)
+    with (
+        serving(tmp_path, options) as (port, page),
+        in_mode("lmcache_driven", tmp_path, port, model, "--dtype", dtype) as server,
+    ):
         server.complete(prompt)
         server.post("/reset_prefix_cache")
         assert (server.ask(prompt[:771])[1], count(page, "saved_objects")) == (0, 0)

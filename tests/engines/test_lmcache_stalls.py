@@ -40,7 +40,7 @@ class Scene(contextlib.ExitStack):
         transfer["kv_connector_extra_config"] |= {"lmcache.mp.mp_transfer_mode": self.mode}
         transfer["kv_connector_extra_config"] |= {"lmcache.mp.heartbeat_interval": 3}
         flags = ["--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32", "--max-model-len", "1100"]
-        # Room for two prompts and little more, so that blocks are soon reused.
+        # Five prompts reuse every block.
         flags += "--max-num-seqs", "8", "--max-num-batched-tokens", "256", "--num-gpu-blocks-override", "140"
         flags += "--kv-transfer-config", json.dumps(transfer)
         self.vllm = self._engine.enter_context(Vllm(self.folder / "vllm.log", {}, *flags, model=self._model, threads=1))
@@ -76,7 +76,7 @@ class Scene(contextlib.ExitStack):
 
     def fill_blocks(self):
         """Other prompts with their answers. The last ones stay in vLLM's own cache."""
-        return [(prompt := tokens(next(SEEDS), LENGTH), self.answer(prompt)) for _ in range(4)]
+        return [(prompt := tokens(next(SEEDS), LENGTH), self.answer(prompt)) for _ in range(5)]
 
     def empty_blocks(self):
         self.vllm.settle()
