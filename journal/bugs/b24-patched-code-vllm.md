@@ -58,16 +58,36 @@ the runner leads to, but for sampling, drafts and connectors. The test is `test_
 An independent test of that fix (model-run) found three forms that it missed (B266): a `Mock` around the user's function, a method with `kwargs` in its name, which passed for a
 setting, and an object of the user's that is no subclass of the engine's. All count now. The test is `test_the_users_code_in_the_runner_counts_in_any_form` in `test_vllm_config.py`.
 
+## A layer's kernel (vLLM)
+
+**How it showed.** A call gave a layer another of torch's functions as its kernel, which left none of the user's code behind. An untouched server answered wrongly from that state.
+
+**Fix.** vLLM picks some kernels only as it runs, so they could not be in the keys. They now follow the rule for tables: a change counts unless only steps can have made it. That covers all
+that a module, its attention backend or its quantiser holds and that can be called, by name and plain arguments. The test is `test_another_kernel_for_a_layer_changes_the_keys` in `test_vllm_weights.py`.
+
+**Cost.** 1 to 2 ms at each look, for models of a few layers. No step changed any kernel in six families of models, and on 0.32 neither did a reload or a sleep in those that were tried.
+
 ## What is left
 
-A change that leaves none of the user's code behind, in a place that the engine itself fills as it runs: another of torch's functions as a layer's kernel, say, or a value in a table.
-A script in tests/known_bugs shows it. No list can be complete, and a fixed prompt would miss a patch that spares that prompt.
+A change that leaves none of the user's code behind, in a place that the engine itself fills as it runs: a value in the model runner, say, or in SGLang a layer's kernel.
+A script in tests/known_bugs shows it.
 
-Such a prompt would still be a net, so a prototype ran one on vLLM, through a second scheduler with no connector. On 0.32 its result repeated, and showed a patch. It was not kept:
+**No check can end this.** No list is complete, and a server that is checked on some prompts can be patched to differ only on others. Its state for such a prompt could be told from the right one only by
+computing it on an untouched server, which is a miss.
 
-- It is safe only before the first request. Run later, it wrote over blocks in vLLM's own cache, and the next answer was wrong. So it can't see a patch that a call makes, as the script's is.
-  A request through the real scheduler could, but would take the user's blocks, count in the metrics, and make a reset of the prefix cache fail while it runs.
-- Each step needs metadata for every connector in the workers, which only those connectors can make, and they are still being built at that time.
-- A step that fails ends the engine. The prototype already broke on 0.36, whose outputs differ, and GPUs, pipeline stages and data parallelism could not be tried.
+A fixed prompt would still be a net under the lists. Two prototypes ran one on vLLM, and neither was kept. None was tried on SGLang.
 
-A probe at the start alone remains possible, and none was tried on SGLang.
+**Through a second scheduler with no connector.** On 0.32 its result repeated, and showed a patch. But run after the first request, it wrote over blocks in vLLM's own cache, and the next answer was wrong.
+Each step also needs metadata that only the workers' connectors can make, and it broke on 0.36. A request through the real scheduler would take the user's blocks, and make a reset of the prefix cache fail while it runs.
+
+**Through the worker's own dummy step,** which needs no blocks. It fed 16 fixed tokens, and took each attention layer's inputs and the model's output. That took 10 ms and repeated to the last bit
+after other requests, with Llama on both releases, and gpt-oss, Qwen3-Next and DeepSeek on 0.32. Later answers were unchanged. Three patches each changed Llama's answer to a prompt of 700 tokens:
+
+| Patch | How far the probe's state moved | The lists |
+|---|---|---|
+| Another kernel for an activation | By 1.4 times its size | See it, since the fix above |
+| A narrower window of attention | Not at all: a dummy step runs no attention | See it |
+| Positions capped at 255 | Not at all | See it, unless it is a value in the runner, as the script's is |
+
+So it showed nothing that the lists miss, and it never reached DeepSeek's attention. By reading it also has costs: with data parallelism a dummy step waits for the other engines' steps, which
+an idle one never takes, and the LMCache connector has no client with which to read the note. A step that fails on a GPU ends the engine, and none could be tried there.

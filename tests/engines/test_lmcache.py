@@ -266,6 +266,24 @@ def test_a_windows_blocks_are_copied_before_the_next_step_can_reuse_them(options
         wait_for(lambda: count(page, "saved_objects") == 4, "the saves")
 
 
+def test_requests_that_are_parked_for_loads_leave_each_other_room(options, tmp_path):
+    """vLLM would load two of these at once, into 56 blocks. Neither could then get the 27 that it needs to go on."""
+    model, heads = models.gemma3(tmp_path / "model", window=64), [tokens(seed, 768) for seed in range(6)]
+    flags = ["--max-num-batched-tokens", "300", "--max-num-seqs", "8"]
+    flags += ["--max-model-len", "1200", "--num-gpu-blocks-override", "80"]
+    with (
+        serving(tmp_path, options, "default") as (port, _),
+        in_mode("engine_driven", tmp_path, port, model, *flags) as server,
+    ):
+        for head in heads:
+            server.complete([*head, 0], max_tokens=1)
+            server.settle()
+        server.post("/reset_prefix_cache")
+        answer, loaded = server.ask(batch := [head + tokens(9, 280) for head in heads])
+        assert loaded >= 6 * 768
+        assert answer["token_ids"] == server.complete(batch[0], cache_salt="new")["token_ids"]
+
+
 @pytest.mark.parametrize(("name", "dtype"), [("lfm2", "float32"), ("qwen3_next", "bfloat16")])
 def test_a_model_with_recurrent_layers_runs_without_the_cache(options, tmp_path, name, dtype):
     """LMCache's own connector would refuse the second's layout."""

@@ -3,7 +3,7 @@
 import json
 
 import vllm_models as models
-from harness import Vllm, assert_same, together, tokens
+from harness import Vllm, assert_same, together, tokens, wait_for
 from vllm_pair import FLAGS, PROMPT, assert_shares, settle, two_servers
 
 
@@ -41,6 +41,27 @@ def test_eagle(tmp_path, options):
         # The head's state for a token depends on the next one.
         second.post("/reset_prefix_cache")
         assert second.ask(PROMPT[:1024] + tokens(1, 50))[1] == 1024 - 128
+
+
+def test_a_hit_that_leaves_no_room_for_a_draft_is_computed(tmp_path, options):
+    """vLLM wants two blocks beside a load's, and has 29 in all."""
+    flags = (*FLAGS, "--block-size", "32", "--max-model-len", "928", "--num-gpu-blocks-override", "30")
+    draft = json.dumps({"method": "ngram", "num_speculative_tokens": 32, "prompt_lookup_max": 3})
+    flags += ("--max-num-batched-tokens", "128", "--max-num-seqs", "4", "--speculative-config", draft)
+    with Vllm(tmp_path / "vllm.log", options, *flags, model=models.llama(tmp_path / "model"), threads=1) as server:
+        expected = server.complete(prompt := tokens(0, 916), max_tokens=2)
+        # Saves may be put off while blocks are short.
+        wait_for(
+            lambda: server.complete(prompt, max_tokens=1) and server.metric("kvkeep_saved_objects_total") >= 7, "saves"
+        )
+        for length, hit in (916, 0), (800, 768):
+            server.settle()
+            server.post("/reset_prefix_cache")
+            answer, loaded = server.ask(prompt[:length], max_tokens=2)
+            assert loaded == hit
+            assert_same(
+                answer, expected if length == 916 else server.complete(prompt[:length], max_tokens=2, cache_salt="new")
+            )
 
 
 def test_multi_token_prediction(tmp_path, options):

@@ -1,5 +1,6 @@
 """Weights and LoRA adapters that change in a running vLLM server. Keys follow what the workers really hold."""
 
+import functools
 import itertools
 import shutil
 import signal
@@ -61,6 +62,12 @@ class WorkerExtension:
         """A second call restores it."""
         impl = self.get_model().model.layers[0].self_attn.attn.impl
         impl.sliding_window, self.spare_window = vars(self).get("spare_window", 16), impl.sliding_window
+
+    def choose_kernel(self, limit):
+        """One of torch's, so that it leaves no code of its own behind. With no limit, vLLM's is put back."""
+        norm = self.get_model().model.layers[0].input_layernorm
+        first = vars(self).setdefault("first_kernel", norm._forward_method)
+        norm._forward_method = functools.partial(torch.clamp, max=float(limit)) if limit else first
 
     def patch_runner(self):
         """A method of one object, which only the runner leads to. A second call takes it back."""
@@ -254,6 +261,20 @@ def test_a_buffer_written_in_place_changes_the_keys(servers, prompt, change):
         call(first, change)
     other = tokens(next(SEEDS), 600)
     assert (hit(first, other), hit(second, other)) == (0, CACHED)
+
+
+def test_another_kernel_for_a_layer_changes_the_keys(servers, prompt):
+    first, second = servers
+    assert hit(second, prompt) == 0
+    try:
+        for limit in "0.1", "0.2":
+            for server in servers:
+                call(server, "choose_kernel", limit)
+            assert (hit(first, prompt), hit(second, prompt)) == (0, CACHED)
+    finally:
+        for server in servers:
+            call(server, "choose_kernel", "")
+    assert hit(first, prompt) == CACHED
 
 
 def test_a_patch_within_the_model_runner_changes_the_keys(servers, prompt):

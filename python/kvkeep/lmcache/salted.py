@@ -23,11 +23,13 @@ from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
 from ..vllm.calls import OWN_PREFIX
 from ..vllm.engine import has_draft, layer_specs, recompute_failed_loads, wants_every_token
+from ..vllm.groups import describe_groups
 from ..vllm.identity import require_causal
 from ..vllm.inspector import Inspector
 from ..vllm.messages import Report
 from ..vllm.parking import release_parked
 from ..vllm.prefill_clock import PrefillClock
+from ..vllm.room import Room
 from ..vllm.tracked import Tracked
 from ..vllm.tracker import Tracker
 from ..vllm.uncached import Uncached
@@ -91,7 +93,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             return
         self.scheduler_adapter.model_name = find_caller("EngineCore").model_executor.collective_rpc(_NAME_METHOD)[0]
         recompute_failed_loads(self)
-        self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, lambda tracked: None)
+        self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, self._forget)
         self._has_siblings = find_caller("MultiConnector") is not None
         self._tokens_per_second = Ratio()
         self._clock = PrefillClock(self._tokens_per_second.add)
@@ -102,6 +104,13 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         super().bind_kv_cache_manager(kv_cache_manager)
         self._tracker.bind(kv_cache_manager, self.scheduler_adapter.lmcache_tokens_per_chunk)
         self._groups = kv_cache_manager.coordinator.single_type_managers
+        try:
+            known_groups = describe_groups(self._kv_cache_config, self._groups)
+        except Unsupported:
+            # LMCache takes kinds of KV cache whose needs only vLLM can count.
+            known_groups = []
+        blocks = kv_cache_manager.block_pool.num_gpu_blocks - 1
+        self._room = Room(blocks, known_groups, self._vllm_config.num_speculative_tokens)
         intercept(kv_cache_manager, "reset_prefix_cache", self._reset_prefix_cache)
 
     def on_new_request(self, request: Any) -> None:
@@ -115,19 +124,26 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         naming = self._get_or_create_request_tracker(request).kvkeep
         if not self._tracker.weights.settled:
             return None, False
-        if not naming.may_load:
+        self._room.leave(request.request_id)
+        if not (naming.may_load and naming.tracked.may_load):
             return 0, False
         tokens, is_async = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        if tokens and not self._room.fits(num_computed_tokens + tokens, request.num_tokens):
+            return None, False
         return tokens, is_async
 
     def update_state_after_alloc(self, request: Any, blocks: Any, num_external_tokens: int) -> None:
         self._tracker.admit(request, num_external_tokens)
+        if num_external_tokens:
+            resumed = self._tracker.requests[request.request_id].local_tokens + num_external_tokens
+            self._room.park(request.request_id, resumed, request.num_tokens)
         super().update_state_after_alloc(request, blocks, num_external_tokens)
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:
         scheduled, barrier = scheduler_output.num_scheduled_tokens, self._tracker.barrier
         self._clock.step(scheduled)
         self._tracker.note_step(scheduled)
+        self._room.end_step(scheduled)
         for request_id, tokens in scheduled.items():
             self._limit_stores(self.request_trackers[request_id], tokens)
         plan = super().build_connector_meta(scheduler_output)
@@ -190,6 +206,9 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             hints = {PREFILL_HINT: self._tokens_per_second.get(), KEYSPACE_HINT: tracked.keyspace.digest.hex()}
             tracker.request_configs = (tracker.request_configs or {}) | hints
         return tracker
+
+    def _forget(self, tracked: Tracked) -> None:
+        self._room.leave(tracked.request.request_id)
 
     def _drop_lookup(self, tracker: Any) -> bool:
         """Returns whether the request had one that it has not used."""

@@ -1,7 +1,8 @@
 """The tensors besides parameters from which a model computes, such as RoPE's table and MLA's derived matrices.
 
 Nothing tells them from scratch space but who writes to them. So a change counts unless only steps can have made it. In
-a program's own process that is never known, and only the scratch space that is listed here is left out.
+a program's own process that is never known, and only the scratch space that is listed here is left out. The same goes
+for the kernels that a layer holds, some of which vLLM picks only as it runs.
 
 What a step wrote may be derived from the model as it was then. So once the model has changed, the keys also cover that
 earlier model, until the tensor is written again.
@@ -11,8 +12,9 @@ from __future__ import annotations
 
 import enum
 import fnmatch
+import functools
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import torch
@@ -27,6 +29,8 @@ _SCRATCH = (
     *("mrope_positions", "per_layer_embeddings", "per_layer_inputs", "deepstack_input_embeds"),
     *SLOTS,
 )
+#: The objects to which a layer leaves its work.
+_HELPERS = ("impl", "quant_method")
 
 
 class Tables:
@@ -41,6 +45,8 @@ class Tables:
         #: Digests of the whole model: at the first inspection, at the last, and when a step last wrote each tensor.
         self._first_model = self._model = ""
         self._origins: dict[str, str] = {}
+        #: Equal servers may start with different ones, as when one finds the compiler's cache.
+        self._first_kernels: set[str] = set()
 
     def tensors(self) -> dict[str, torch.Tensor]:
         return {
@@ -67,17 +73,30 @@ class Tables:
             name: tensor.to(self._worker.model_config.dtype) if name.endswith(".cos_sin_cache") else tensor
             for name, tensor in self.tensors().items()
         }
-        return tensors | {
+        settings = {
             f"{path}.impl.{name}": value if self._is_table(name, value) else _as_tensor(value)
             for prefix, model in models_of(self._worker).items()
             for path, module in model.named_modules(prefix=prefix)
             for name, value in getattr(vars(module).get("impl"), "__dict__", {}).items()
             if self._is_table(name, value) or _is_setting(value)
         }
+        changed_kernels = sorted(self._first_kernels.symmetric_difference(self._kernels()))
+        return tensors | settings | {"kernels": _as_tensor(_digest(changed_kernels))}
+
+    def _kernels(self) -> Iterator[str]:
+        """All that can be called, of what each module and its helpers hold."""
+        for prefix, model in models_of(self._worker).items():
+            for path, module in model.named_modules(prefix=prefix):
+                helpers = {f"{path}.{name}": vars(module)[name] for name in _HELPERS if name in vars(module)}
+                for place, owner in {path: module, **helpers}.items():
+                    fields = {"__class__": type(owner), **getattr(owner, "__dict__", {})}
+                    yield from (f"{place}.{name} {_kernel_name(it)}" for name, it in fields.items() if callable(it))
 
     @never_raises(None)
     def accept_changes(self, is_start: bool) -> None:
         """Only the engine's start or its steps have run since these were last seen."""
+        if is_start:
+            self._first_kernels = set(self._kernels())
         # Steps don't write to what a checkpoint holds, and a thread that receives weights may.
         models = {} if is_start else models_of(self._worker)
         saved = {name for prefix, model in models.items() for name in model.state_dict(prefix=f"{prefix}.")}
@@ -119,6 +138,15 @@ def _is_setting(value: object) -> bool:
     if isinstance(value, (list, tuple)):
         return all(map(_is_setting, value))
     return value is None or isinstance(value, (int, float, str, enum.Enum, torch.dtype))
+
+
+def _kernel_name(kernel: object) -> object:
+    """The same in every process."""
+    if isinstance(kernel, functools.partial):
+        arguments = (*enumerate(kernel.args), *kernel.keywords.items())
+        return _kernel_name(kernel.func), [(name, value) for name, value in arguments if _is_setting(value)]
+    names = (getattr(kernel, field, None) for field in ("__module__", "__qualname__", "__name__"))
+    return type(kernel).__qualname__, [name for name in names if isinstance(name, str)]
 
 
 def _as_tensor(setting: object) -> torch.Tensor:

@@ -24,7 +24,7 @@ from .messages import Report
 from .names import Names
 from .preemption import evict_uncomputed_at_preemption
 from .provenance import Provenance
-from .reservations import release_stale_reservations
+from .reservations import release_stale_reservations, watch_for_hopeless_loads
 from .tracked import Tracked
 from .weights import ServerWeights
 
@@ -65,6 +65,7 @@ class Tracker:
         self._chunk_tokens = chunk_tokens
         self.engines_scheduler = find_caller("SchedulerInterface")
         evict_uncomputed_at_preemption(self.engines_scheduler, manager)
+        watch_for_hopeless_loads(manager, self._forgo_load)
 
     def arrive(self) -> None:
         if self._is_embedded and not self.requests:
@@ -159,6 +160,10 @@ class Tracker:
         if is_reset := reset():
             self._provenance.prefix_cache_cleared()
         return is_reset
+
+    def _forgo_load(self, request: Any) -> None:
+        if tracked := self.requests.get(request.request_id):
+            tracked.may_load = False
 
     def _suspect(self) -> None:
         if self._has_only_stepped:

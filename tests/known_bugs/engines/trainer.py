@@ -1,14 +1,10 @@
 """What a program that holds vLLM's workers may add to them, as `--worker-extension-cls trainer.Extension`."""
 
-import functools
 import os
-
-import torch
 
 
 class Extension:
-    def choose_kernel(self):
-        """It leaves none of its own code behind, in a place that vLLM itself fills."""
-        if os.environ.get("OTHER_KERNEL"):
-            activation = self.get_model().model.layers[0].mlp.act_fn
-            activation._forward_method = functools.partial(torch.narrow_copy, dim=-1, start=0, length=256)
+    def cap_positions(self):
+        """It leaves none of its own code behind, and a step of up to 256 tokens is computed as before."""
+        if os.environ.get("CAP_POSITIONS"):
+            self.model_runner.arange_np[256:] = 256
