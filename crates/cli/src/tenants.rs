@@ -72,7 +72,7 @@ pub fn purge(args: PurgeArgs) -> anyhow::Result<()> {
     // The purge has taken effect, whether or not this can be asked.
     let problems = operator.status().map(|status| status.problems).unwrap_or_default();
     for unfinished in problems.iter().filter(|problem| problem.kind == "purge_unfinished") {
-        eprintln!("{} It does so when it is back in service.", unfinished.message);
+        eprintln!("{} It does so when it is back in service, and its index can be read.", unfinished.message);
     }
     Ok(())
 }

@@ -209,7 +209,11 @@ impl Node {
                 Suspect::IndexBlock(first) => {
                     // They are served at once, since the report must wait for as long as the drive takes no writes.
                     for generation in self.copies.adopt(&self.superblock, first, &bytes) {
-                        self.copy_recovered(generation, range);
+                        if self.holds_purged(generation) {
+                            self.release(generation);
+                        } else {
+                            self.copy_recovered(generation, range);
+                        }
                     }
                     if !trial.clears_index {
                         self.owe_report();

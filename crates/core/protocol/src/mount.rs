@@ -97,6 +97,8 @@ pub enum NodeMessage {
         address: Address,
         newest: ExtentGeneration,
     },
+    /// In place of `Erased`, if ranges were spared for index entries that can't be read. They may hold purged bytes.
+    ErasedInPart(ExtentGeneration),
 }
 
 /// An entry of a disk's index.

@@ -3,7 +3,11 @@
 //! A purge takes effect with its one log entry, which kills the tenant's records. What is left is to sweep those records
 //! away, and then to have each disk erase its free space. The catalog says which disks have, so any primary carries on.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use kvkeep_catalog::{Absence, Catalog, Command, Mounted, NamespaceNumber};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
@@ -31,6 +35,8 @@ pub(super) struct Purges {
     next_orders: Time,
     /// For each erasure under way, what [`unreadable_ranges`] gave.
     spared: BTreeMap<(MountGeneration, ExtentGeneration), Option<Vec<Extent>>>,
+    /// Those of them that have only such ranges left.
+    in_part: BTreeSet<(MountGeneration, ExtentGeneration)>,
 }
 
 /// The namespaces that have yet to erase some purged tenant's bytes.
@@ -74,8 +80,9 @@ impl Purges {
             let (namespace, below) = (&namespaces[number], catalog.last_purge(mounted));
             if let Some(link) = namespace.link.filter(|_| namespace.serving().is_some()) {
                 let erasure = (mounted.mount, below);
-                let is_few = catalog.count_absent(mounted.id, Absence::Unreadable) <= (MAX_SPARED / MAX_EXTENTS) as u64;
-                let known = earlier.remove(&erasure).filter(|ranges| ranges.is_some() || !is_few);
+                let unreadable = catalog.count_absent(mounted.id, Absence::Unreadable);
+                let is_few = unreadable <= (MAX_SPARED / MAX_EXTENTS) as u64;
+                let known = earlier.remove(&erasure).filter(|ranges| unreadable > 0 && (ranges.is_some() || !is_few));
                 let spared =
                     self.spared.entry(erasure).or_insert(known.unwrap_or_else(|| unreadable_ranges(catalog, number)));
                 let Some(spared) = spared.clone() else { continue };
@@ -86,6 +93,7 @@ impl Purges {
                 cx.out.order(link, mounted.id, NodeOrder::Erase { below, purges, spared });
             }
         }
+        self.in_part.retain(|erasure| self.spared.contains_key(erasure));
     }
 
     pub fn erased(&self, cx: &mut Context, number: NamespaceNumber, below: ExtentGeneration) {
@@ -95,10 +103,17 @@ impl Purges {
         }
     }
 
-    /// Whether the purge with this bound is complete, but for disks that are out of service or take no writes.
+    pub fn erased_in_part(&mut self, catalog: &Catalog, number: NamespaceNumber, below: ExtentGeneration) {
+        let erasure = (catalog.namespace(number).mounted.mount, below);
+        self.in_part.extend(self.spared.contains_key(&erasure).then_some(erasure));
+    }
+
+    /// Whether the purge with this bound is complete, but for disks that are out of service, take no writes, or have
+    /// done what they can.
     pub fn is_done(&self, catalog: &Catalog, namespaces: &Namespaces, below: ExtentGeneration) -> bool {
         let mut behind = unerased(catalog).filter(|(_, it)| it.erased_below < below && catalog.last_purge(it) >= below);
-        behind.all(|(number, _)| self.swept >= below && cannot_erase(&namespaces[number]))
+        let is_in_part = |disk: &Mounted| self.in_part.contains(&(disk.mount, catalog.last_purge(disk)));
+        behind.all(|(number, disk)| self.swept >= below && (cannot_erase(&namespaces[number]) || is_in_part(disk)))
     }
 }
 

@@ -116,6 +116,21 @@ fn a_purge_of_another_tenant_spares_the_ranges_of_unreadable_copies() {
 }
 
 #[test]
+fn a_purge_that_spared_ranges_returns_and_is_unfinished_until_they_are_erased_too() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    let copy = stage.node(0).copies[0];
+    tried(&mut stage, 0, 0, copy, false);
+    stage.node(0).has_unread_index = true;
+    assert_eq!(stage.admin(AdminRequest::Purge(TenantId::of("other"))), AdminReply::Done);
+    stage.pass_ms(1000);
+    assert!(is_named(&stage, "purge_unfinished"));
+    remove(&mut stage, 0, Removed::Done);
+    stage.pass_ms(1000);
+    assert!(!is_named(&stage, "purge_unfinished"));
+}
+
+#[test]
 fn an_absent_copy_of_two_is_made_again_even_if_only_its_own_disk_can_take_it() {
     for (nodes, is_lacking) in [(2, false), (2, true), (3, false), (3, true)] {
         let mut stage = Stage::with_nodes(nodes);

@@ -387,6 +387,9 @@ impl Stage {
             }
             NodeOrder::Release(_) | NodeOrder::Ping(_) if node.is_deaf => return,
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
+            NodeOrder::Erase { below, ref spared, .. } if node.has_unread_index && !spared.is_empty() => {
+                NodeMessage::ErasedInPart(below)
+            }
             NodeOrder::Erase { below, .. } if node.erases => {
                 node.mount.erased_below = below;
                 NodeMessage::Erased(below)

@@ -4,6 +4,9 @@
 //! purged copy that it meets, and hands the gaps between the others to the flushes. A write in its way may be given up
 //! half done, so it comes back to that range later. Purged tenants' earlier grants are refused from the start, since a
 //! write under one would put purged bytes back behind the cursor.
+//!
+//! While part of the index can't be read, the ranges of the records that it may list are spared. But if the file is an
+//! older copy, those hold anyone's bytes. So that erasure is only in part, and is done again once nothing need be spared.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -18,11 +21,14 @@ const COPIES_PER_STEP: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Eraser {
     walk: Option<Walk>,
+    /// The last that was done in part.
+    in_part: Option<ExtentGeneration>,
 }
 
 struct Walk {
     below: ExtentGeneration,
     purges: BTreeMap<TenantId, ExtentGeneration>,
+    spares: bool,
     /// What is still to do, apart from the gaps of the step under way.
     left: VecDeque<Extent>,
 }
@@ -64,13 +70,23 @@ impl Node {
                 self.release(generation);
             }
         }
+        let spared = if self.copies.unread_blocks().next().is_some() { spared } else { &[] };
+        let spares = !spared.is_empty();
         if below == self.superblock.erased_below {
             self.send(NodeMessage::Erased(below));
+        } else if spares && self.eraser.in_part == Some(below) {
+            self.send(NodeMessage::ErasedInPart(below));
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
-            self.eraser.walk = Some(Walk { below, purges, left: around(self.geometry().data, spared) });
+            self.eraser.walk = Some(Walk { below, purges, spares, left: around(self.geometry().data, spared) });
         } else if !self.can_erase() {
             self.stop_writes_in_the_way();
         }
+    }
+
+    /// Whether this primary has said that the copy is purged.
+    pub(crate) fn holds_purged(&self, generation: ExtentGeneration) -> bool {
+        let copy = self.fence.as_ref().zip(self.copies.get(generation));
+        copy.is_some_and(|(fence, held)| is_purged(&fence.purged_below, &held.entry))
     }
 
     /// The primary has asked again, and only writes under way keep the erasure from ending. A frozen writer, or one
@@ -147,6 +163,9 @@ impl Node {
         let Some(walk) = self.eraser.walk.as_mut().filter(|walk| walk.below == step.below) else { return };
         if !succeeded {
             walk.left.extend(step.gaps);
+        } else if walk.left.is_empty() && walk.spares {
+            self.eraser = Eraser { walk: None, in_part: Some(step.below) };
+            self.send(NodeMessage::ErasedInPart(step.below));
         } else if walk.left.is_empty() {
             probe::reached("node: erased its free space");
             (self.eraser.walk, self.superblock.erased_below) = (None, step.below);

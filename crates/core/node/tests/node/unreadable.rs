@@ -275,7 +275,7 @@ fn entries_that_a_start_cannot_read_are_left_alone_and_return() {
         rig.disk.write_at(free, b"purged").unwrap();
         rig.order(NodeOrder::Erase { below, purges: vec![(TenantId([2; 16]), below)], spared });
         wait(&mut rig, 600);
-        assert!(rig.sent().contains(&NodeMessage::Erased(below)));
+        assert!(rig.sent().contains(&NodeMessage::ErasedInPart(below)));
         assert_eq!(rig.disk.image()[free as usize..][..6], [0; 6]);
         assert!(!asks_to_report(&mut rig));
 
@@ -288,6 +288,35 @@ fn entries_that_a_start_cannot_read_are_left_alone_and_return() {
         }
         assert_eq!(rig.report().len(), saved.len());
         assert!(saved.iter().all(|write| rig.get(write).is_ok()));
+    }
+}
+
+#[test]
+fn a_purge_that_spared_unlisted_copies_of_its_tenant_serves_none_and_is_done_again() {
+    for is_mended in [true, false] {
+        let (mut rig, saved) = filled(3);
+        rig.disk.set_unreadable_range(INDEX..INDEX + 4096);
+        rig.restart();
+        // The file is an older copy, and the primary has other records in these ranges.
+        let ranges = Vec::from_iter(saved.iter().map(|write| write.grant.extents[0]));
+        let is_zero = |rig: &Rig| ranges.iter().all(|it| rig.disk.image()[it.offset as usize..][..100] == [0; 100]);
+        let below = ExtentGeneration::new(rig.epoch, 1000);
+        let erase = |rig: &mut Rig, spared| {
+            rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared });
+            wait(rig, 2);
+            let sent = rig.sent();
+            [NodeMessage::ErasedInPart(below), NodeMessage::Erased(below)].map(|it| sent.contains(&it))
+        };
+        for _ in 0..2 {
+            assert_eq!((erase(&mut rig, ranges.clone()), is_zero(&rig)), ([true, false], false));
+        }
+        if is_mended {
+            rig.disk.set_unreadable(false);
+            wait(&mut rig, 2);
+            assert!(saved.iter().all(|write| rig.get(write) == Err(Refusal::Absent)));
+        }
+        let spared = if is_mended { ranges.clone() } else { Vec::new() };
+        assert_eq!((erase(&mut rig, spared), is_zero(&rig)), ([false, true], true));
     }
 }
 

@@ -125,6 +125,7 @@ impl Primary {
             }
             (NodeMessage::Witnessed(mark), Some(_)) => self.witnesses.witnessed(catalog, id, mark),
             (NodeMessage::Erased(below), Some(number)) => self.purges.erased(cx, number, below),
+            (NodeMessage::ErasedInPart(below), Some(number)) => self.purges.erased_in_part(cx.catalog, number, below),
             _ => probe::reached("master: ignored an earlier instance's message"),
         }
     }
