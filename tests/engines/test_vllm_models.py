@@ -1,6 +1,8 @@
 """Latent attention, drafts and images on real vLLM servers."""
 
 import json
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import vllm_models as models
 from harness import Vllm, assert_same, together, tokens, wait_for
@@ -62,6 +64,27 @@ def test_a_hit_that_leaves_no_room_for_a_draft_is_computed(tmp_path, options):
             assert_same(
                 answer, expected if length == 916 else server.complete(prompt[:length], max_tokens=2, cache_salt="new")
             )
+
+
+def test_a_forced_reset_while_pipeline_stages_have_steps_under_way(tmp_path, options):
+    flags = (*FLAGS, "-pp", "2", "--worker-cls", "vllm_pipeline.Worker")
+    flags += ("--max-num-batched-tokens", "128", "--max-num-seqs", "8")
+    prompts = [tokens(seed, 2500) for seed in range(4)]
+    with Vllm(tmp_path / "vllm.log", options, *flags, model=models.llama(tmp_path / "model"), threads=1) as server:
+        with ThreadPoolExecutor(1) as thread:
+            answers = thread.submit(server.complete_all, prompts, max_tokens=3)
+            wait_for(lambda: server.metric("num_requests_running") or answers.done(), "the prefill")
+            for _ in range(5):
+                server.post("/reset_prefix_cache?reset_running_requests=true")
+                time.sleep(0.2)
+        server.settle()
+        server.post("/reset_prefix_cache")
+        for prompt, first in zip(prompts, answers.result(), strict=True):
+            answer, loaded = server.ask(prompt, max_tokens=3)
+            assert loaded == 2432
+            expected = server.complete(prompt, max_tokens=3, cache_salt="new")
+            assert_same(first, expected)
+            assert_same(answer, expected)
 
 
 def test_multi_token_prediction(tmp_path, options):

@@ -27,7 +27,7 @@ from ..vllm.groups import describe_groups
 from ..vllm.identity import require_causal
 from ..vllm.inspector import Inspector
 from ..vllm.messages import Report
-from ..vllm.parking import release_parked
+from ..vllm.parking import deferred_blocks_freed, release_parked
 from ..vllm.prefill_clock import PrefillClock
 from ..vllm.room import Room
 from ..vllm.tracked import Tracked
@@ -246,9 +246,10 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         tracker.max_offload_tokens = most_tokens if naming.may_save else 0
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
-        # Beside another connector, a request that has ended may be keeping its blocks for that one.
-        release_parked(self._tracker, () if self._has_siblings else self._tracker.engines_scheduler.requests)
-        return self._tracker.reset_prefix_cache(reset)
+        with deferred_blocks_freed(scheduler := self._tracker.engines_scheduler):
+            # Beside another connector, a request that has ended may be keeping its blocks for that one.
+            release_parked(self._tracker, () if self._has_siblings else scheduler.requests)
+            return self._tracker.reset_prefix_cache(reset)
 
     # Worker side.
 

@@ -1,4 +1,4 @@
-"""Lets vLLM reset its prefix cache while requests are parked for loads.
+"""Lets vLLM reset its prefix cache while requests are parked for loads, or blocks are kept from loads.
 
 vLLM can't preempt such a request, so a pause, a sleep or a forced reset would fail. Here it gives its blocks back, and
 starts again from nothing, as after a load that failed.
@@ -6,11 +6,37 @@ starts again from nothing, as after a load that failed.
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+import contextlib
+from collections import deque
+from collections.abc import Iterable, Iterator
+from typing import Any
 
 from vllm.v1.request import RequestStatus
 
 from .tracker import Tracker
+
+
+@contextlib.contextmanager
+def deferred_blocks_freed(scheduler: Any) -> Iterator[None]:
+    """With a connector, vLLM keeps blocks that a step under way may still write, lest a load be given them.
+
+    They would make a reset fail. It allocates nothing, so they can be free for its length.
+    """
+    pool, deferred = scheduler.kv_cache_manager.block_pool, scheduler.deferred_frees
+    # A connector beside this one must not free them again.
+    scheduler.deferred_frees = deque()
+    blocks = [
+        block
+        for _, batch in deferred
+        for block in batch
+        if not block.is_null and block.block_id < len(pool.blocks) and pool.blocks[block.block_id] is block
+    ]
+    pool.free_blocks(blocks)
+    try:
+        yield
+    finally:
+        pool.touch(blocks)
+        scheduler.deferred_frees = deferred + scheduler.deferred_frees
 
 
 def release_parked(tracker: Tracker, held_for_transfers: Iterable[str]) -> None:

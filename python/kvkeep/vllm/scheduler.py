@@ -32,7 +32,7 @@ from .holds import Holds
 from .lookup import Found, Lookup, Lookups
 from .messages import Load, Plan, Report, Save, Transfer
 from .names import Names
-from .parking import release_parked
+from .parking import deferred_blocks_freed, release_parked
 from .prefill_clock import PrefillClock
 from .room import Room
 from .tracked import Tracked
@@ -299,11 +299,13 @@ class Scheduler:
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
         """vLLM resets its cache only if no block is in use."""
-        release_parked(self._tracker, self._loading)
-        if self._barrier is not None and self._holds.are_all_that_is_in_use():
-            self._barrier.wait()
-            self._holds.release_all()
-        if (is_reset := self._tracker.reset_prefix_cache(reset)) and self._events is not None:
+        with deferred_blocks_freed(self._tracker.engines_scheduler):
+            release_parked(self._tracker, self._loading)
+            if self._barrier is not None and self._holds.are_all_that_is_in_use():
+                self._barrier.wait()
+                self._holds.release_all()
+            is_reset = self._tracker.reset_prefix_cache(reset)
+        if is_reset and self._events is not None:
             self._events.withdraw_all()
         return is_reset
 
