@@ -86,6 +86,14 @@ impl Oracle {
     }
 
     pub(super) fn note_seats(&mut self, owner: Option<TenantId>, panel: &Panel) {
+        // A blank panel excuses much, so every disk of the one before it must have been forgotten.
+        let Witnesses { terms, forgotten, .. } = &self.witnesses;
+        let has_left = |disk: &NamespaceId| forgotten.contains(disk) || Panel::is_vacant(*disk);
+        let is_deserted =
+            terms.iter().rfind(|term| term.owner == owner).is_some_and(|it| it.panel.0.iter().all(has_left));
+        let has_cause = !panel.is_blank() || owner.is_none() && is_deserted;
+        self.require(has_cause, Promise::OneHistory, || "a blank panel took the seats of witnesses".into());
+
         let (seated, seated_at, terms) = (self.moment(), self.point(), &mut self.witnesses.terms);
         terms
             .iter_mut()
@@ -362,6 +370,20 @@ mod tests {
         let mut entry = Vec::new();
         command.append_to(&mut entry);
         oracle.applied(100 + oracle.log.len() as u64, &entry);
+    }
+
+    #[test]
+    fn a_blank_panel_may_follow_only_one_that_has_been_forgotten() {
+        for (forgotten, may_sit) in [(1..=2, false), (1..=3, true)] {
+            let mut oracle = upgraded();
+            for number in forgotten {
+                let namespace = u128::from(number).into();
+                oracle.may_forget(namespace);
+                apply(&mut oracle, Command::Forget { namespace, mount: MountGeneration(number) });
+            }
+            apply(&mut oracle, Command::Seat { owner: None, panel: Panel::blank() });
+            assert_eq!(oracle.violation.is_none(), may_sit);
+        }
     }
 
     #[test]
