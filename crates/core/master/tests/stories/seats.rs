@@ -892,6 +892,7 @@ fn a_backup_with_a_blank_panel_brings_no_value_back() {
 fn an_unaware_disk_holds_up_only_its_own_keys_and_purges_until_an_operator_gives_it_up() {
     for is_replaced_in_place in [false, true] {
         let (mut stage, spare) = with_only_a_spare_left(|config| config.retention = Duration::from_secs(60));
+        stage.pass_ms(120_000);
         stage.add_node(4.into());
         stage.pass_ms(200);
         stage.put(7);
