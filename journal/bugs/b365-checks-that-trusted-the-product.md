@@ -26,3 +26,5 @@
 The fuzzer's operator still forgets a liar in about one script of a hundred, since puts rightly wait for a panel that is mostly liars.
 
 **Guessed wrongly.** Two seeds of `--emptied` first failed because a put waited for ever for a lent disk that had stopped. The real client gives such a disk up, and the simulated one now does too.
+Seeds 812 and 860 failed by the new check itself, which gave a disk to a cluster as soon as a fence was sent. In one the fence never arrived, and in the other the disk went back to a copy from before it.
+A disk now belongs to a cluster once it has answered a fence, and to none after such a copy.

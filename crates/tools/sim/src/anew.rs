@@ -15,12 +15,27 @@ const MEETING: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Clusters {
-    /// Of the first master to fence each disk.
+    /// Of the last master to send each disk a fence.
+    offered: BTreeMap<NamespaceId, ClusterId>,
+    /// Of the first fence that each disk has answered.
     of_disks: BTreeMap<NamespaceId, ClusterId>,
     /// Of the first primary.
     first: Option<ClusterId>,
     is_first_given_up: bool,
     has_second_led: bool,
+}
+
+impl Clusters {
+    pub fn fenced(&mut self, disk: NamespaceId) {
+        if let Some(&cluster) = self.offered.get(&disk) {
+            self.of_disks.entry(disk).or_insert(cluster);
+        }
+    }
+
+    /// This disk is back at a copy from before its first fence, which any cluster may take.
+    pub fn unbound(&mut self, disk: NamespaceId) {
+        self.of_disks.remove(&disk);
+    }
 }
 
 impl World {
@@ -52,7 +67,8 @@ impl World {
     /// This master has told a disk to take its fence.
     pub fn check_cluster(&mut self, host: HostId, disk: NamespaceId) {
         let Some(cluster) = self.cluster_of(host) else { return };
-        if *self.clusters.of_disks.entry(disk).or_insert(cluster) != cluster {
+        self.clusters.offered.insert(disk, cluster);
+        if self.clusters.of_disks.get(&disk).is_some_and(|joined| *joined != cluster) {
             self.oracle.violate(Promise::OneHistory, format!("master {host} took {disk} from another cluster"));
         }
     }
@@ -80,7 +96,7 @@ impl World {
         }
         for state in self.nodes.values_mut() {
             let held = kvkeep_node::inspect(&*state.disk).ok().flatten();
-            if held.is_some_and(|held| self.clusters.of_disks.get(&held.namespace) == self.clusters.first.as_ref()) {
+            if held.is_some_and(|held| held.cluster == self.clusters.first) {
                 state.disk = Rc::default();
             }
         }

@@ -231,6 +231,9 @@ impl World {
                 // The copy may be of a namespace that this host had before it was emptied.
                 if let Ok(Some(copy)) = kvkeep_node::inspect(&*self.disk(host)) {
                     self.oracle.damaged(copy.namespace);
+                    if copy.cluster.is_none() {
+                        self.clusters.unbound(copy.namespace);
+                    }
                 }
             }
             Fault::AbsentDisk => {

@@ -225,7 +225,8 @@ impl World {
                     if let ToMaster::Node(namespace, NodeMessage::Report { mount, copies, .. }) = &message {
                         self.oracle.reported(*namespace, *mount, copies);
                     }
-                    if let ToMaster::Node(_, NodeMessage::Fenced { epoch, mount }) = message {
+                    if let ToMaster::Node(namespace, NodeMessage::Fenced { epoch, mount }) = message {
+                        self.clusters.fenced(namespace);
                         self.nodes.entry(host).or_default().fenced = (epoch, mount);
                     }
                     // A sync that hangs for a second takes a disk out of placement, as a failed one does.
