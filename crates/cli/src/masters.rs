@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, slice, thread, time::Instant};
 
 use anyhow::{Context, bail};
-use kvkeep_net::Admin;
+use kvkeep_net::{Admin, AdminError};
 use kvkeep_protocol::{
     Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
@@ -100,9 +100,7 @@ pub fn change(change: Change) -> anyhow::Result<()> {
             // While a dead one is still a member, a live one may be refused leave.
             leaving.sort_by_key(|address| votes(&status, address));
             for address in &leaving {
-                if entry(&status, address).is_some() {
-                    status = remove(&mut operator, address)?;
-                }
+                status = see_off(&mut operator, address)?;
             }
             status
         }
@@ -123,14 +121,33 @@ fn votes(status: &ClusterStatus, address: &Address) -> bool {
 fn rule_out_service(args: &OperatorArgs, leaving: &[Address]) -> anyhow::Result<()> {
     for address in leaving {
         let mut admin = Admin::connect(&args.connect.security.security(), slice::from_ref(address))?;
-        if admin.status(args.timeout / 4).is_ok_and(|status| status.primary.is_some() && votes(&status, address)) {
-            bail!(
+        match admin.status(args.timeout / 4) {
+            Ok(status) if status.primary.is_some() && votes(&status, address) => bail!(
                 "{address} is serving, but the masters that would stay lead to no primary, so deleting it would stop the \
                  cluster. Nothing was changed: try again once they are back"
-            );
+            ),
+            Err(error @ (AdminError::Rejected(..) | AdminError::Refused(_))) => {
+                bail!("{address} is running and may be serving, but can't be asked. Nothing was changed: {error}")
+            }
+            _ => {}
         }
     }
     Ok(())
+}
+
+/// Removes it if it is a member. Just after another has left, or under load, a refusal or a lost answer may pass.
+fn see_off(operator: &mut Operator, address: &Address) -> anyhow::Result<ClusterStatus> {
+    let mut first_failure = None;
+    loop {
+        let outcome = operator.status().and_then(|status| match entry(&status, address) {
+            Some(_) => remove(operator, address),
+            None => Ok(status),
+        });
+        if outcome.is_ok() || first_failure.get_or_insert_with(Instant::now).elapsed() >= operator.timeout {
+            return outcome;
+        }
+        thread::sleep(HEARTBEAT);
+    }
 }
 
 fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterStatus> {

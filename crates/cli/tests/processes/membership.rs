@@ -14,7 +14,7 @@ use kvkeep_cluster::{
     Cluster,
     relay::{before_masters, interpose, pump},
 };
-use kvkeep_protocol::admin::{AdminRequest, ClusterStatus};
+use kvkeep_protocol::admin::{AdminRequest, ClusterStatus, Role};
 
 use crate::support::*;
 
@@ -112,6 +112,39 @@ fn a_trim_takes_out_a_dead_master_before_a_live_one() -> Result<()> {
     let _retired = rig.masters.split_off(1);
     assert_eq!(rig.wait_for("a primary", |_| true)?.masters.len(), 1);
     rig.all_hit(&objects)
+}
+
+#[test]
+fn a_trim_waits_for_a_master_that_is_only_slow() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let [_, slow, leaving] = rig.roles()?;
+    rig.masters[slow].freeze();
+    rig.wait_for("its silence", |status| status.masters.iter().any(|master| master.role == Role::Unreachable))?;
+    let (masters, leaving) = (rig.masters_flag(), rig.masters[leaving].address.to_string());
+    rig.run(&["masters", "remove", &leaving]).fails(1, "too few of the other masters");
+    let trim = thread::spawn(move || kvkeep(["masters", "trim", &leaving, "--masters", &masters, "--timeout", "60s"]));
+    thread::sleep(Duration::from_secs(2));
+    rig.masters[slow].wake();
+    trim.join().unwrap().succeeds();
+    assert_eq!(rig.wait_for("a primary", |_| true)?.masters.len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_trim_that_the_masters_turn_away_fails_if_one_that_would_leave_is_running() -> Result<()> {
+    let mut cluster = Cluster::plan(Spec { tenants: vec![TENANT.into()], ..spec(1) })?;
+    cluster.start_all()?;
+    cluster.wait_ready()?;
+    let (foreign, absent) = (tempfile::tempdir()?, kvkeep_cluster::Port::free()?);
+    let foreign = foreign.path().join("credentials").display().to_string();
+    kvkeep(["credentials", "create", "--dir", &foreign]).succeeds();
+    let staying = cluster.masters[0].address.as_str();
+    let trim = |leaving: &str| {
+        kvkeep(["masters", "trim", leaving, "--masters", staying, "--credentials", &foreign, "--timeout", "12s"])
+    };
+    trim(cluster.masters[1].address.as_str()).fails(1, "can't be asked");
+    assert!(trim(absent.address().as_str()).succeeds().contains("no master was removed"));
+    Ok(())
 }
 
 #[test]

@@ -231,7 +231,7 @@ pub enum Cause {
     Node(Refusal),
     #[error(transparent)]
     NoRoom(NoRoom),
-    #[error("the primary changed during the commit")]
+    #[error("the answer to the commit was lost, as when the primary or the way to it changes")]
     CommitLost,
     #[error("too few nodes are up to witness that the key's earlier value is gone")]
     NoWitness,
