@@ -186,3 +186,25 @@ fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks(
     }
     Ok(())
 }
+
+#[test]
+fn an_original_that_starts_beside_a_silent_restored_copy_hands_it_what_it_lacks() -> Result<()> {
+    // The copy's lease outlasts its pause, however slow the machine.
+    let mut rig = Rig::with(Spec { master_args: ["--lease", "60s"].map(Into::into).into(), ..spec(1) })?;
+    back_up(&rig, 0)?;
+    let late = rig.put("late", 50, &[8 * KB])?;
+    swap(&mut rig, 0)?;
+    rig.revive()?;
+    rig.all_miss(&late)?;
+    let meanwhile = rig.put("meanwhile", 5, &[8 * KB])?;
+
+    let original = rig.plan_node()?;
+    fs::rename(rig.path("aside-0"), &rig.nodes[original].data)?;
+    rig.nodes[0].freeze();
+    rig.nodes[original].start()?;
+    eventually("its refusal", || Ok(rig.nodes[original].log_tail(20).contains("has taken its place")))?;
+    rig.nodes[0].wake();
+    assert_eq!(rig.nodes[original].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
+    [&late, &meanwhile].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+    rig.finish()
+}

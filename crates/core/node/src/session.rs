@@ -369,7 +369,7 @@ impl Node {
             (MountRefusal::Held { current }, Some(fence)) if current > fence.mount => {
                 self.give_way(Stopped::Superseded)
             }
-            (MountRefusal::InUse, _) => self.give_way(Stopped::Refused(refusal)),
+            (MountRefusal::InUse | MountRefusal::OlderCopy, _) => self.give_way(Stopped::Refused(refusal)),
             // A later primary knows nothing of our mount if a recovery gave that up. Then we contend as a new instance does.
             (MountRefusal::Held { current }, Some(_)) if self.primary_epoch() > self.fence_epoch() => {
                 self.session.replaces = Some(current);
@@ -389,7 +389,6 @@ impl Node {
                 MountRefusal::NotAllowed
                 | MountRefusal::Invalid
                 | MountRefusal::TooManyDisks
-                | MountRefusal::OlderCopy
                 | MountRefusal::SmallerCopy,
                 _,
             ) => self.stop(Stopped::Refused(refusal)),

@@ -34,9 +34,10 @@ impl Leave {
     pub fn ordered(&mut self, from: ConnectionId, order: &NodeOrder) {
         *self = match (order, *self) {
             (NodeOrder::Linger, Self::None) => Self::Offered,
-            (NodeOrder::Refused(MountRefusal::Held { .. } | MountRefusal::InUse), Self::Offered) => {
-                Self::Given { obeys: None }
-            }
+            (
+                NodeOrder::Refused(MountRefusal::Held { .. } | MountRefusal::InUse | MountRefusal::OlderCopy),
+                Self::Offered,
+            ) => Self::Given { obeys: None },
             (NodeOrder::Dismiss, Self::Given { obeys }) if obeys == Some(from) => Self::None,
             (_, same) => same,
         };

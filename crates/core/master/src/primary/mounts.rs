@@ -186,7 +186,7 @@ impl Mounts {
     fn refuse(&mut self, cx: &mut Context, request: &MountRequest, refusal: MountRefusal) {
         self.undecided.remove(&(request.connection, request.namespace));
         let may_lack = |holder: &Mounted| !holder.reported || cx.catalog.count_absent(holder.id, Absence::Lacking) > 0;
-        if matches!(refusal, MountRefusal::Held { .. } | MountRefusal::InUse)
+        if matches!(refusal, MountRefusal::Held { .. } | MountRefusal::InUse | MountRefusal::OlderCopy)
             && cx.catalog.kept_disk(request.namespace).is_some_and(may_lack)
         {
             cx.out.order(request.connection, request.namespace, NodeOrder::Linger);
