@@ -10,8 +10,8 @@ The connector took it that LMCache skips those, but it does so only if all of an
 **Fix.** A model with recurrent layers runs without the cache there, and the log says so. Storing only the states that vLLM offers would not do: by default one object holds all of a chunk's
 layers, so the attention of the chunks before a state could not be stored. kvkeep's own connector caches these models.
 
-The rule is wider than what was proved. With `--separate-object-groups` or the other transfer mode, that prompt missed. But some hits of LFM2 differed there too, perhaps by vLLM's own CPU
-kernels, and the engine does not know the server's flag. Qwen3-Next, engine-driven, answered rightly but for one of 505 answers under faults, which did not repeat.
+The rule is wider than what was proved. With `--separate-object-groups` or the other transfer mode, that prompt missed. But some hits of LFM2 differed there too, by vLLM's own CPU
+kernel for RoPE ([B307](b307-cpu-rope-kernel-vllm.md)), and the engine does not know the server's flag. Qwen3-Next, engine-driven, answered rightly but for one of 505 answers under faults, which did not repeat.
 
 **Test.** `test_a_model_with_recurrent_layers_runs_without_the_cache` in `test_lmcache.py`.
 

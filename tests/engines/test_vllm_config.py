@@ -648,3 +648,20 @@ def test_a_lookup_finds_a_prefill_servers_saves_whenever_they_end(options, monke
     assert lookup.found.result(120).chunks == 1
     lookups.close()
     store.close()
+
+
+@pytest.mark.parametrize(("guesses", "stages", "saved"), [(2, 2, [128]), (0, 2, [128, 256]), (2, 1, [128, 256])])
+def test_no_recurrent_state_is_saved_that_an_early_stage_may_not_have_written(guesses, stages, saved):
+    from vllm.v1.core.kv_cache_utils import make_block_hash_with_group_id
+
+    from kvkeep.vllm.scheduler import Scheduler
+
+    hashes, scheduler = [b"prompt", b"output"], mock.Mock(_chunk_tokens=128)
+    scheduler._config.num_speculative_tokens, scheduler._config.parallel_config.pipeline_parallel_size = guesses, stages
+    blocks = [mock.Mock(block_hash=make_block_hash_with_group_id(name, 0)) for name in hashes]
+    scheduler._pool = mock.Mock(hash_block_size=128, blocks=blocks)
+    tracked = mock.Mock(request=mock.Mock(num_prompt_tokens=200, num_tokens=260, block_hashes=hashes))
+    tracked.names.count = lambda tokens: tokens // 128
+    assert [
+        end for block, end in enumerate([128, 256]) if Scheduler._is_state_of(scheduler, tracked, block, end)
+    ] == saved

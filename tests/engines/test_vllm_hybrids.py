@@ -85,6 +85,17 @@ def test_a_window_shorter_than_a_chunk_under_preemption(tmp_path, options):
         assert_same(answer, plain.complete(batch[0]))
 
 
+def test_a_model_that_the_cpus_rope_kernel_gets_wrong_is_not_saved(tmp_path, options):
+    """Its state depends on where a step begins, so a hit would differ from a miss."""
+    with Vllm(tmp_path / "vllm.log", options, *FLAGS, model=models.lfm2(tmp_path / "model"), threads=1) as server:
+        for _ in range(2):
+            assert server.ask(PROMPT)[1] == 0
+            server.settle()
+            server.post("/reset_prefix_cache")
+        assert server.metric("kvkeep_saved_objects_total") == 0
+        assert server.log().count("RUNNING WITHOUT THE CACHE, as vLLM's CPU kernel for RoPE") == 1
+
+
 def test_mamba_hybrid(tmp_path, options):
     model = models.qwen3_next(tmp_path / "model")
     flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--worker-extension-cls", "vllm_kernels.Extension")

@@ -12,6 +12,8 @@ from vllm_pair import FLAGS, PROMPT, assert_shares, settle, two_servers
 def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, options):
     model, before = models.deepseek(tmp_path / "model"), cluster.objects()
     flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--tensor-parallel-size", "2")
+    # The CPU's own kernel for RoPE gets this model wrong.
+    flags += ("--compilation-config", json.dumps({"custom_ops": ["all", "-rotary_embedding"]}))
     # There is room for the eight objects, of 288 KiB, but not for two of each.
     local = options | {"local_cache": str(tmp_path / "local"), "local_cache_size": "3MiB"}
     servers = (Vllm(tmp_path / f"{n}.log", o, *flags, model=model, threads=1) for n, o in enumerate([options, local]))

@@ -16,6 +16,7 @@ from ..adapter.tensors import checksum_tensors
 from .barrier import before_cache_loss
 from .calls import OWN_PREFIX, accept_method, idle_method
 from .canary import Canary
+from .cpu_rope import watch_cpu_rope
 from .identity import shard_keyspace
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
@@ -50,6 +51,7 @@ class Inspector:
         self._weights = WorkerWeights(self._worker, self._model_id, tensors.values())
         self._tensors = tensors
         self._canary = Canary(tensors.values())
+        self._rope = watch_cpu_rope() if next(iter(tensors.values())).is_cpu else None
 
     def inspect(self, block_bytes: dict[int, int]) -> None:
         """Call it before the step."""
@@ -67,6 +69,8 @@ class Inspector:
 
     def may_save(self, adapter: Adapter | None) -> bool:
         """Call it once the step has been queued, as that is when the worker reads an adapter that it lacks."""
+        if self._rope is not None and self._rope.has_gone_wrong:
+            return False
         return not self._has_lost_cache and not (adapter and self._adapters.differs(*adapter))
 
     def is_cache_intact(self) -> bool:

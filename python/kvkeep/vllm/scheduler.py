@@ -290,8 +290,11 @@ class Scheduler:
     def _is_state_of(self, tracked: Tracked, block: int, tokens: int) -> bool:
         """vLLM may have given the block to another request since it offered it."""
         request, held = tracked.request, self._pool.blocks[block].block_hash
+        # With a draft, a state within the output is written once the guesses are judged. Early stages hear that late.
+        is_late = self._config.num_speculative_tokens and self._config.parallel_config.pipeline_parallel_size > 1
         return (
             tokens % self._chunk_tokens == 0
+            and not (is_late and tokens > request.num_prompt_tokens)
             and tokens // self._chunk_tokens <= tracked.names.count(request.num_tokens)
             and held is not None
             and get_block_hash(held) == request.block_hashes[tokens // self._pool.hash_block_size - 1]

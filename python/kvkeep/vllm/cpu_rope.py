@@ -1,0 +1,36 @@
+"""vLLM's RoPE kernel for CPUs takes a tensor's last dimension but one for its tokens.
+
+Some models, such as LFM2 and DeepSeek, pass it their heads apart. It then turns the wrong values, by angles that
+depend on where the step began, so a prefix has no one state. No configuration shows that, but the first step does.
+"""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from vllm import _custom_ops
+
+from ..adapter.errors import log
+from ..adapter.intercept import intercept
+
+
+class CpuRope:
+    def __init__(self) -> None:
+        self.has_gone_wrong = False
+        intercept(_custom_ops, "rotary_embedding", self._rotate)
+
+    def _rotate(self, rotate: Callable[..., None], positions: Any, query: Any, *args: Any, **kwargs: Any) -> None:
+        if not torch.compiler.is_compiling() and query.dim() > 2 and not self.has_gone_wrong:
+            self.has_gone_wrong = True
+            log.error(
+                "kvkeep: RUNNING WITHOUT THE CACHE, as vLLM's CPU kernel for RoPE computes this model wrongly. "
+                """Turn it off with --compilation-config '{"custom_ops": ["all", "-rotary_embedding"]}'"""
+            )
+        rotate(positions, query, *args, **kwargs)
+
+
+#: One for the process, as the kernel is.
+watch_cpu_rope = functools.cache(CpuRope)
