@@ -11,5 +11,6 @@
 **Tests.** `a_lender_that_left_before_an_upgrade_holds_up_no_put`, and the model's search with a `backup_panel` and a `second_panel`.
 
 **Cost.** B286's: the departed lender's own keys wait until it is forgotten. Puts still wait for a majority of the lenders that were in service, or if none was, of those that left last, as after any restart.
+Puts that this bug refused can now be undone by restoring a backup from 0.3.0 and then the newer folder: see [B330](b330-what-an-earlier-release-removed.md).
 
 **Guessed wrongly.** The best lead had seemed to be the time at which the old log ended. The log does not have it, since its clock moves only while objects expire.

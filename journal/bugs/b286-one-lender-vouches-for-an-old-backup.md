@@ -18,4 +18,4 @@ a mark of this release. Until then no key that it holds or has held is given ano
 
 **Not taken.** A call that needs a majority of all the expected lenders would hide every object at a plain upgrade beside a departed lender, and would miss lenders that the backup never knew.
 
-What 0.3.0 itself removed can still return: [B330](b330-what-an-earlier-release-removed.md).
+That covers only an upgrade straight from 0.3.0 with no node, and not what 0.3.0 itself removed. The rest is [B330](b330-what-an-earlier-release-removed.md).

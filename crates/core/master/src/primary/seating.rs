@@ -220,8 +220,9 @@ impl<'a> Seating<'a> {
             // Any newcomer could take a vacant seat unknown to disks that are away, so a restart would cost their records.
             // Nodes that are away are not seated, since all that later nodes hold would depend on them.
             let is_deserted = panel.0.is_empty() && sitting.is_deserted();
-            // They need not witness the end of what the forgotten disks held, so that goes first.
-            let is_ready = || !self.catalog.doubts().is_in_doubt(owner) && self.disks().all(|(it, _)| !it.forgetting);
+            // They need not witness the end of what the forgotten disks held or a roll call drops, so that goes first.
+            let is_called = || self.catalog.doubts().calls.iter().any(|call| call.owner == owner);
+            let is_ready = || !is_called() && self.disks().all(|(it, _)| !it.forgetting);
             if is_deserted && self.catalog.needs_panel(owner) && is_ready() {
                 panel = owner.map_or_else(Panel::blank, |tenant| self.catalog.heirs(tenant));
             }

@@ -871,6 +871,29 @@ fn a_restart_with_every_witness_forgotten_keeps_what_a_node_with_no_seat_holds()
 }
 
 #[test]
+fn what_an_operator_vouched_for_outlasts_another_restart_with_every_witness_forgotten() {
+    for (is_lent, witnesses) in [(true, 1), (false, 3)] {
+        let mut stage = Stage::with_nodes(0);
+        stage.lent.extend((0..4).map(NamespaceId::from).filter(|_| is_lent));
+        (0..=witnesses).for_each(|disk| stage.add_node(disk.into()));
+        stage.pass_ms(200);
+        put_copies(&mut stage, 0, witnesses as u8 + 1);
+        let spare = stop(&mut stage, witnesses);
+        stage.pass_ms(LEASE_MS);
+        (0..witnesses).for_each(|disk| _ = stop(&mut stage, disk));
+        stage.restart();
+        stage.pass_ms(LEASE_MS);
+        for disk in 0..witnesses {
+            assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(disk.into())), AdminReply::Done);
+        }
+        stage.restart();
+        stage.pass_ms(2 * LEASE_MS);
+        start(&mut stage, witnesses, spare);
+        assert_eq!((stage.hits(0..1), removed(&mut stage, 0)), (1, DONE), "{is_lent}");
+    }
+}
+
+#[test]
 fn a_backup_with_a_blank_panel_brings_no_value_back() {
     let (mut stage, spare) = with_only_a_spare_left(|_| ());
     let backup = stage.folder.files();
