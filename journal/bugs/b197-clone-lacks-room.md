@@ -12,4 +12,4 @@
 `a_full_clone_fetches_objects_into_their_own_ranges`, `a_file_that_describes_its_copies_falsely_is_dismissed_and_changes_nothing`.
 
 **Cost.** The original lingers a heartbeat longer, and one more for each object that needs its own range. Nothing is evicted for a fetch, so an object that the clone's disk or its tenant's quota has no room for
-stays only in the original.
+stays only in the original. It left [B354](b354-two-copies-not-handed-over.md).

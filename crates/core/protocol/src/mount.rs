@@ -245,7 +245,7 @@ pub enum MountRefusal {
     #[error("the cluster has as many disks as it allows; `kvkeep forget` those that have departed")]
     TooManyDisks,
     /// Stop for good.
-    #[error("it is a copy of a disk that another process is serving; delete it, or stop that process first")]
+    #[error("it is a copy of a disk that another process is serving; to use this file, stop that process first")]
     InUse,
     /// Look for another master.
     #[error("this disk belongs to another cluster")]
