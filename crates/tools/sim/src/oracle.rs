@@ -344,7 +344,12 @@ impl Oracle {
         });
         self.witnessed(namespace, (copy.generation.epoch(), self.grant_marks[&(namespace, copy.generation)]));
         let (object, from) = (copy.object, self.moment());
-        self.copies.entry(object).or_default().insert((namespace, copy), true);
+        // A record that gives up its room takes the place of its own. If it had expired, it may still not be read.
+        if self.copies.entry(object).or_default().insert((namespace, copy), true) == Some(true)
+            && self.catalog.extents(slot).next().is_none()
+        {
+            return;
+        }
         let tenures = self.tenures.entry(name).or_default();
         let held = tenures.last().filter(|tenure| tenure.until.is_none()).map(|tenure| tenure.object);
         if held != Some(object) {

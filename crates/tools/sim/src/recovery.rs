@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kvkeep_catalog::Name;
+use kvkeep_catalog::{Doubts, Name, Panel, Seats};
 use kvkeep_client_core::{Call, PutOptions, Status};
 use kvkeep_protocol::{NamespaceId, admin::AdminRequest, probe};
 
@@ -17,6 +17,12 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than any fault or stall lasts.
 pub const AFTERMATH: Duration = Duration::from_secs(3);
 
+/// Most of the nodes' witnesses are gone for good, so puts wait until those turn dormant and the operator forgets them.
+fn is_a_panel_destroyed(doubts: &Doubts, live: &[(HostId, NamespaceId)]) -> bool {
+    let living = |panel: &Panel| live.iter().filter(|(_, disk)| panel.0.contains(disk)).count();
+    doubts.seats.get(&None).into_iter().flat_map(Seats::panels).any(|panel| 2 * living(panel) < panel.0.len())
+}
+
 impl World {
     pub fn recover_and_audit(&mut self) {
         self.stormy = false;
@@ -30,12 +36,13 @@ impl World {
     /// `None` once anything has been violated.
     fn audit(&mut self) -> Option<()> {
         self.forget_missing_witnesses();
-        self.wait_until("every master has caught up and every disk is open", |world| {
+        self.wait_until("every master has caught up, every disk is open and no panel is destroyed", |world| {
             let disks = world.live_disks();
             world.master_hosts().all(|host| world.has_caught_up(host))
                 && world.clients.values().all(|client| client.is_idle())
                 && world.primary().is_some_and(|(_, master)| {
                     master.catalog().doubts().calls.is_empty()
+                        && (disks.is_empty() || !is_a_panel_destroyed(master.catalog().doubts(), &disks))
                         && disks.iter().all(|&(host, id)| is_open(master, id) && world.is_serving(host))
                 })
         })?;
