@@ -57,7 +57,7 @@ pub struct Stage {
     /// While set, jobs pile up in `held`.
     pub hold_jobs: bool,
     pub held: Vec<Job>,
-    /// Orders for disks that are not among `nodes`, or on another link than theirs.
+    /// Orders for disks that are not among `nodes`.
     pub unobeyed: Vec<(NamespaceId, NodeOrder)>,
     /// The clients that reach every disk that they are asked to try.
     pub reaching: Vec<ConnectionId>,
@@ -76,6 +76,8 @@ pub struct Stage {
     /// What the master is told at its next start.
     pub boot: Option<kvkeep_master::Boot>,
     unstored: Vec<kvkeep_consensus::StoreBatch>,
+    /// Orders for disks among `nodes`, on other links than theirs.
+    on_other_links: Vec<(ConnectionId, NodeOrder)>,
     log: LogStore,
     snapshots: SnapshotStore,
     replies: BTreeMap<RequestId, FromMaster>,
@@ -121,6 +123,7 @@ impl Stage {
             nodes_wall_skew_s: 0,
             boot: None,
             unstored,
+            on_other_links: Vec::new(),
             log,
             snapshots,
             replies,
@@ -228,7 +231,7 @@ impl Stage {
         self.master.connected(link, Principal::Node);
         for _ in 0..ms / 200 {
             self.send(link, ToMaster::Node(id.into(), NodeMessage::Lingering { address: "original:1".into(), newest }));
-            for (_, order) in std::mem::take(&mut self.unobeyed) {
+            for (_, order) in std::mem::take(&mut self.on_other_links).into_iter().filter(|&(to, _)| to == link) {
                 match order {
                     NodeOrder::Describe(asked) => {
                         let held = file.iter().filter(|copy| asked.0.contains(&copy.generation)).cloned();
@@ -347,9 +350,10 @@ impl Stage {
     }
 
     fn obey(&mut self, link: ConnectionId, id: NamespaceId, order: NodeOrder) {
-        let Some(node) = self.nodes.get_mut(&id).filter(|node| node.link == link) else {
-            return self.unobeyed.push((id, order));
-        };
+        let Some(node) = self.nodes.get_mut(&id) else { return self.unobeyed.push((id, order)) };
+        if node.link != link {
+            return self.on_other_links.push((link, order));
+        }
         if let (&NodeOrder::SendReport { mount, .. }, true) = (&order, node.has_unread_index) {
             self.master.receive(Time(self.now), link, ToMaster::Node(id, NodeMessage::IndexUnreadable { mount }));
         }
