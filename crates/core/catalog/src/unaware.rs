@@ -10,19 +10,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{KeyDigest, NamespaceId, TenantId};
+use kvkeep_protocol::{NamespaceId, TenantId};
 
 use crate::{Catalog, Doubts, Name, Panel};
-
-/// As many as one tenant may have [unwitnessed](crate::Unwitnessed), in about 12 MB.
-const MAX_ENDED: usize = 1 << 18;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Unaware {
     /// Each with the position that it must store.
     disks: BTreeMap<NamespaceId, u64>,
-    /// The copies that have gone from those disks. With no key it stands for all of the tenant's, since the list was full.
-    ended: BTreeSet<(TenantId, Option<KeyDigest>, NamespaceId)>,
+    /// The copies that have gone from those disks. Each takes the place of a record, and is smaller. Under a blank panel more
+    /// can be saved and go, but only until too many are [unwitnessed](crate::Unwitnessed).
+    ended: BTreeSet<(Name, NamespaceId)>,
 }
 
 impl Unaware {
@@ -39,12 +37,12 @@ impl Unaware {
         let before = self.disks.len();
         disks.iter().for_each(|disk| _ = self.disks.remove(disk));
         if self.disks.len() < before {
-            self.ended.retain(|(_, _, disk)| self.disks.contains_key(disk));
+            self.ended.retain(|(_, disk)| self.disks.contains_key(disk));
         }
     }
 
-    fn ended_on(&self, tenant: TenantId, key: Option<KeyDigest>) -> impl Iterator<Item = NamespaceId> {
-        self.ended.range((tenant, key, 0.into())..=(tenant, key, u128::MAX.into())).map(|&(_, _, disk)| disk)
+    fn ended_on(&self, name: Name) -> impl Iterator<Item = NamespaceId> {
+        self.ended.range((name, 0.into())..=(name, u128::MAX.into())).map(|&(_, disk)| disk)
     }
 }
 
@@ -59,7 +57,7 @@ impl Doubts {
         if self.unaware.contains(disk) || self.has_blank_panel() {
             let Unaware { disks, ended } = &mut self.unaware;
             disks.entry(disk).or_insert(u64::MAX);
-            ended.insert((name.tenant, (ended.len() < MAX_ENDED).then_some(name.key), disk));
+            ended.insert((name, disk));
         }
     }
 }
@@ -83,8 +81,7 @@ impl Catalog {
             return Vec::new();
         }
         let holding = self.copies(name).map(|slot| self.namespace(self.namespace_of(slot)).mounted.id);
-        let ended = [Some(name.key), None].into_iter().flat_map(|key| unaware.ended_on(name.tenant, key));
-        holding.filter(|&disk| is_blank || unaware.contains(disk)).chain(ended).collect()
+        holding.filter(|&disk| is_blank || unaware.contains(disk)).chain(unaware.ended_on(name)).collect()
     }
 
     /// The unaware disks that may hold any of this tenant's keys.

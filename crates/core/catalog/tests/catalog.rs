@@ -582,6 +582,30 @@ fn a_value_from_before_an_upgrade_ends_only_with_its_own_lender_as_a_witness() {
 }
 
 #[test]
+fn however_many_copies_go_from_an_unaware_disk_only_their_keys_wait() {
+    // Key 1 is in block 5, and the disk has room for 262,144.
+    const KEYS: u64 = 200_000;
+    let owner = Some(TenantId::of("acme"));
+    let keys = |disk: u64| (10..KEYS).map(move |block| (u128::from(disk * KEYS + block), block));
+    let mut later = vec![Command::Reported { namespace: 2.into(), mount: MountGeneration(2) }];
+    for disk in 1..=2 {
+        later.extend(keys(disk).map(|(key, block)| {
+            let mut save = save(key, &[block]);
+            (save.places[0].namespace, save.places[0].mount) = (u128::from(disk).into(), MountGeneration(disk));
+            Command::Save(save)
+        }));
+    }
+    let mut catalog = upgraded_after(owner, &[("b", None)], later);
+    assert!(catalog.objects() > 1 << 18);
+    for (key, _) in keys(1).chain(keys(2)) {
+        catalog.apply(1 << 20, &Command::Remove { name: name(key), object: (key + 1000).into() }, &mut Vec::new());
+    }
+    let catalog = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
+    assert_eq!((catalog.objects(), catalog.unaware_holders(name(2))), (1, Vec::new()));
+    assert!(keys(2).all(|(key, _)| catalog.unaware_holders(name(key)) == [2.into()]));
+}
+
+#[test]
 #[should_panic(expected = "B330")]
 fn an_old_backup_hears_a_witness_of_what_its_own_release_removed() {
     let (backup, went_on) = upgraded_with_other_lenders(&[Command::Remove { name: name(1), object: 1001.into() }]);
