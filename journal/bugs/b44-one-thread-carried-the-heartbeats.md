@@ -13,6 +13,9 @@ the core thread waits for it, and logs that. So a pause of either is the same pa
 **Tests.** `a_long_pause_of_the_thread_of_the_links_causes_no_election` stops that thread for 1.5 s, on the primary and then on both standbys. It failed without the fix. Another stops it together with the core thread and
 one `pulse` thread, and a third checks that the two share no CPU. `a_primary_whose_links_are_stuck_is_replaced` shows the bound. No test stalls a CPU itself.
 
+**Guessed wrongly.** That it was enough to bound each pause. An independent test of the fix (model-run) let the `peer` thread run for 5 ms between pauses of 2.5 s, and that primary was never replaced.
+Its pauses now add up, and time without one takes from the sum (`a_primary_whose_links_run_only_for_moments_is_replaced`). The core thread's are still bounded one at a time, as they always were.
+
 **Cost.** Two threads that wake every 30 ms. A primary whose `peer` thread is stuck for good is replaced after 3 s, and not 0.45 s.
 
 **What is left.** Nothing covers a master whose every thread stands still, which can't be told from a frozen one. That may be what happened at [load averages of 300](b44-weakened-tests.md).

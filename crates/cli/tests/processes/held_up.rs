@@ -111,6 +111,22 @@ fn a_primary_whose_links_are_stuck_is_replaced() -> Result<()> {
     stick_and_see_it_replaced("peer")
 }
 
+#[test]
+fn a_primary_whose_links_run_only_for_moments_is_replaced() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let (objects, primary, epoch) = (rig.put("old", 4, &[KB])?, rig.primary()?, rig.status()?.epoch);
+    for _ in 0..5 {
+        let held = Held::of(&rig.masters[primary], "peer")?;
+        sleep(LONG_PAUSE);
+        drop(held);
+        sleep(Duration::from_millis(5));
+    }
+    rig.wait_ready()?;
+    assert!(rig.status()?.epoch > epoch);
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
 fn stick_and_see_it_replaced(thread: &str) -> Result<()> {
     let mut rig = Rig::new(1)?;
     let primary = rig.primary()?;

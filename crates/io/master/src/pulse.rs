@@ -54,30 +54,52 @@ pub fn start(threads: &Threads, period: Duration, repeat: impl Fn() + Clone + Se
 #[derive(Clone)]
 pub struct Progress {
     ticked: Arc<Mutex<Instant>>,
-    links_ran: Arc<Mutex<Instant>>,
+    links: Arc<Mutex<Links>>,
     timings: Timings,
+}
+
+#[derive(Clone, Copy)]
+struct Links {
+    ran: Instant,
+    /// How long it has been held up, less the time since for which it has not. Otherwise a thread that ran for a moment
+    /// between stalls would be covered for ever.
+    behind: Duration,
 }
 
 impl Progress {
     pub fn new(timings: Timings) -> Self {
-        let [ticked, links_ran] = [(); 2].map(|()| Arc::new(Mutex::new(Instant::now())));
-        Self { ticked, links_ran, timings }
+        let links = Links { ran: Instant::now(), behind: Duration::ZERO };
+        Self { ticked: Arc::new(Mutex::new(links.ran)), links: Arc::new(Mutex::new(links)), timings }
+    }
+
+    fn is_late(&self, silence: Duration) -> bool {
+        silence >= 3 * self.timings.heartbeat
+    }
+
+    fn stuck_after(&self) -> Duration {
+        STUCK_AFTER * self.timings.election
     }
 
     /// To be run on the links' thread.
     pub async fn watch_links(self) -> Infallible {
         raise_priority();
         loop {
-            *self.links_ran.lock() = Instant::now();
+            let Links { ran, behind } = *self.links.lock();
+            let silence = ran.elapsed();
+            let behind = if self.is_late(silence) { behind + silence } else { behind.saturating_sub(silence) };
+            *self.links.lock() = Links { ran: ran + silence, behind: behind.min(self.stuck_after()) };
             tokio::time::sleep(self.timings.heartbeat).await;
         }
     }
 
     /// For the core thread. Gives how long it waited.
     pub fn wait_for_links(&self) -> Duration {
-        let (Timings { heartbeat, election, .. }, began) = (self.timings, Instant::now());
-        let silence = || self.links_ran.lock().elapsed();
-        while (3 * heartbeat..STUCK_AFTER * election).contains(&silence()) {
+        let began = Instant::now();
+        let is_covered = || {
+            let Links { ran, behind } = *self.links.lock();
+            self.is_late(ran.elapsed()) && behind + ran.elapsed() < self.stuck_after()
+        };
+        while is_covered() {
             thread::sleep(Duration::from_millis(1));
         }
         began.elapsed()
@@ -94,7 +116,7 @@ impl Progress {
         let held_up_for = now.saturating_duration_since(ticked);
         // An older one was the last on purpose, as when a primary steps down.
         let was_still_sending = ticked.saturating_duration_since(sent) < election;
-        was_still_sending && (heartbeat..STUCK_AFTER * election).contains(&held_up_for)
+        was_still_sending && (heartbeat..self.stuck_after()).contains(&held_up_for)
     }
 }
 
