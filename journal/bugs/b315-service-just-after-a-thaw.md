@@ -12,6 +12,9 @@ When all met, the first value was served. With 3 s between the thaw and the put,
 **Tests.** `a_put_just_after_a_thaw_shows_that_two_clusters_have_run` and its twin for a remove, on real processes. Both failed without the fix.
 `a_primary_that_has_just_thawed_is_a_rival_by_what_it_has_granted_since` shows that an earlier grant raises no alarm.
 
-**Cost.** One comparison of times for each commit.
+**Guessed wrongly.** That a remove which finds nothing confirms nothing. An independent test of the fix (model-run) showed that the other part's value then outlived it. In those 2 s such a remove now takes
+an empty entry and a new mark (`a_remove_that_misses_just_after_a_thaw_shows_that_two_clusters_have_run`).
+
+**Cost.** One comparison of times for each commit, and that entry.
 
 **What is left.** A put's own entry notes the service, on the primary. For a removal the log's next write does, at most 0.3 s later. So masters that thaw, confirm only removals, and die before that write leave no trace.

@@ -303,6 +303,11 @@ fn a_remove_just_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
     thaw_and_serve(|objects, client| objects.numbered([0]).remove(client))
 }
 
+#[test]
+fn a_remove_that_misses_just_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
+    thaw_and_serve(|objects, client| objects.numbered([1]).remove(client))
+}
+
 /// Most masters and nodes are frozen during a recovery. They thaw, serve one call, and are stopped.
 fn thaw_and_serve(call: impl Fn(&Objects, &Client) -> Result<()>) -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 3))?;

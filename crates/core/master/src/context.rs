@@ -55,6 +55,8 @@ pub(crate) struct Outbox {
     pub dumps_due: VecDeque<Caller>,
     /// Of the puts and removals that disks have lately carried out, when the newest was asked of them.
     pub served_since: Option<Time>,
+    /// See [`Consensus::is_thawing`].
+    pub is_thawing: bool,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
     /// The log keeps an entry of the exact size, and this room is used again.
@@ -74,6 +76,7 @@ impl Outbox {
             rng,
             dumps_due: VecDeque::new(),
             served_since: None,
+            is_thawing: false,
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
             proposed: VecDeque::new(),

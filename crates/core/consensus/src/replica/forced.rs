@@ -104,6 +104,11 @@ impl Consensus {
         }
     }
 
+    /// Whether only [`Self::served_since`] can show that this leader serves.
+    pub fn is_thawing(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| !lead.has_served && self.clock < lead.hears_old_news_until)
+    }
+
     /// Call whenever it can't. What it has confirmed until now is judged by when that was.
     pub fn ceased_to_serve(&mut self) {
         if let Some(lead) = &mut self.lead {

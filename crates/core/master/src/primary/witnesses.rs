@@ -37,9 +37,10 @@ pub(super) enum Answer {
 struct Held {
     caller: Caller,
     answer: Answer,
-    /// How far the log had been applied.
+    /// How far the log must be witnessed.
     position: u64,
-    since: Time,
+    /// When it was held, if no mark from before then can release it.
+    since: Option<Time>,
 }
 
 /// One disk's positions in this epoch.
@@ -77,7 +78,14 @@ impl Witnesses {
         if self.held >= MAX_HELD {
             return answer.give_unwitnessed(cx, caller);
         }
-        let held = Held { caller, answer, position: cx.catalog.mark().position, since: cx.now };
+        let (mut position, mut is_new) =
+            (cx.catalog.mark().position, matches!(answer, Answer::Removed(_, Removed::Done) | Answer::Purged));
+        // A miss is service too, and after a stall only a new mark shows that the disks have not gone to a recovered master.
+        if cx.out.is_thawing && matches!(answer, Answer::Removed(_, Removed::Miss)) {
+            cx.out.propose(&Command::Clock(0));
+            (position, is_new) = (position + 1, true);
+        }
+        let held = Held { caller, answer, position, since: is_new.then_some(cx.now) };
         self.queues.entry(tenant).or_default().push_back(held);
         self.held += 1;
         self.changed = true;
@@ -185,9 +193,8 @@ impl Witnesses {
             if held.answer.awaits_lenders(catalog, tenant) || !held.answer.unaware_disks(catalog, tenant).is_empty() {
                 held.answer.give_unwitnessed(cx, held.caller);
             } else {
-                // A miss may have needed no new mark.
-                if matches!(held.answer, Answer::Removed(_, Removed::Done) | Answer::Purged) {
-                    cx.out.note_service(held.since);
+                if let Some(since) = held.since {
+                    cx.out.note_service(since);
                 }
                 held.answer.give(cx, held.caller);
             }
