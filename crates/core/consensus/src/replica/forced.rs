@@ -190,7 +190,8 @@ impl Consensus {
         let has_leapt = |ours: u64| term >= ours + FORCED_TERM_LEAP / 2;
         // A master that missed this side's recovery leaps from before it, so its term tells nothing. It has no vote here.
         let is_outsider = self.me.forced.count > 0 && !self.members.is_voter(from);
-        let is_later_outsider = is_outsider && sender.forced > self.me.forced;
+        // A cut-off primary may hold a recovery that never committed.
+        let is_later_outsider = is_outsider && sender.forced.min(sender.prevailing) > self.me.forced;
         let was_forced_since = |ours| has_leapt(ours) || is_later_outsider && term != ours;
         let runs_beside = was_forced_since(self.raft.term) && self.is_in_a_serving_majority();
         let ran_beside = was_forced_since(self.log().last().term) && self.served_after_recovery_of(message);

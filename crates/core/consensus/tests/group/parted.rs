@@ -312,6 +312,28 @@ fn a_master_that_joined_after_a_recovery_can_tell_who_served_beside_it() {
 }
 
 #[test]
+fn a_recovery_that_a_cut_off_primary_could_not_commit_is_no_rival() {
+    for seed in 0..4 {
+        let (mut world, [old, one, other]) = serving(seed);
+        world.load = 0.02;
+        world.isolate(old);
+        // So that its recovery passes for the later one.
+        let now = world.now();
+        world.consensus(old).set_wall_clock(now, now.0 + Duration::from_secs(900));
+        world.consensus(old).accept_loss().unwrap();
+        world.run(3000);
+        let new = if leads(&mut world, one) { one } else { other };
+        world.consensus(new).accept_loss().unwrap();
+        serve(&mut world, new);
+        // Long enough for a demotion.
+        world.run(35_000);
+        world.cut.clear();
+        world.wait_until_healthy();
+        assert!(!world.consensus(new).has_met_a_rival(), "seed {seed}");
+    }
+}
+
+#[test]
 fn however_masters_were_recovered_they_agree_on_one_history_once_all_meet() {
     for seed in 0..std::env::var("KVKEEP_SEEDS").map_or(40, |seeds| seeds.parse().unwrap()) {
         let count = [3, 3, 5][seed as usize % 3];
