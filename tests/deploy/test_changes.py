@@ -262,6 +262,7 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
         name: {"phase": "Pending", "initContainerStatuses": [{"name": "reader", "state": {state: {}}}]}
         for name, state in [("early", "running"), ("pulling", "waiting")]
     } | {"unplaced": {"phase": "Pending"}}
+    pending["failed"] = pending["early"] | {"phase": "Failed"}
     for name, volume, containers in [
         ("plain", plain, {"containers": [READER]}),
         ("renamed", renamed, {"containers": [READER]}),
@@ -269,6 +270,7 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
         ("sidecar", plain, sidecar),
         ("early", plain, sidecar),
         ("pulling", plain, sidecar),
+        ("failed", plain, sidecar),
         ("unplaced", plain, {"containers": [READER]}),
         ("finished", plain, {"containers": [other], "initContainers": [READER]}),
     ]:

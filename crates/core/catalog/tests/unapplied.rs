@@ -78,3 +78,15 @@ fn a_remove_an_eviction_or_a_loss_may_end_a_hit() {
         assert_eq!(answer(hit(&[(1, 1), (2, 2)], false), &[command]), Found::Later);
     }
 }
+
+#[test]
+fn another_key_is_not_affected() {
+    let (other, mut entry) = (Name { key: 2.into(), ..name() }, Unapplied::default());
+    entry.add(&Command::AddCopy { name: name(), object: 1.into(), place: place(2, 3) });
+    entry.add(&drop_from(1, Cause::Surplus));
+    entry.add(&Command::Remove { name: name(), object: 1.into() });
+    assert!(!entry.may_change(&Catalog::new(1), other, &[]));
+    for found in [hit(&[(1, 1)], false), Found::Miss] {
+        assert_eq!(Unapplied::allow_for([&entry].into_iter(), other, found.clone(), |_| None), found);
+    }
+}
