@@ -23,7 +23,7 @@ Seating those too caused [B245](b245-dead-spare-inherits.md), which was worse, a
 unaware as in [B286](b286-one-lender-vouches-for-an-old-backup.md), until it has stored a mark from after that panel left.
 
 **Tests.** `a_restart_with_every_witness_forgotten_keeps_what_a_node_with_no_seat_holds`, which takes the script's place, and `an_unaware_disk_holds_up_only_its_own_keys_and_purges_until_an_operator_gives_it_up`.
-`a_backup_with_a_vacant_seat_brings_no_value_back` had a newcomer alone remove the absent node's object, and the backup drop everything. It gave way to `a_backup_with_a_blank_panel_brings_no_value_back`.
+`a_backup_with_a_vacant_seat_brings_no_value_back` now takes its backup while the last `forget` is under way, and `a_backup_with_a_blank_panel_brings_no_value_back` takes it afterwards.
 The model fails with `FenceMakesAware` and `BlankPanelForgetsEnds`. It also held with two values, in a search of 40 million states that is too large to keep.
 
 **Cost.** The keys of disks that stay away can't be removed or replaced, and purges wait, until those return or are forgotten.

@@ -19,4 +19,5 @@ An independent test of that fix (model-run) showed three more ways, none of whic
 - A key is first put after the upgrade. The backup then runs with its own lender and takes another value, and the newer folder is put back without that lender. That is [B163](b163-newer-folder-put-back.md)'s argument:
   the backup names no disk that knows. With two lenders [B285](b285-departed-lender-at-an-upgrade.md)'s outage used to prevent it, by refusing the first put.
 
-**Tests.** `an_old_backup_hears_a_witness_of_what_its_own_release_removed` is expected to fail. `tests/known_bugs/witnesses/old_release_removed_past_its_backup.py` needs 0.3.0's programs, so CI does not run it.
+**Tests.** `an_old_backup_hears_a_witness_of_what_its_own_release_removed` is expected to fail. `old_release_removed_past_its_backup.py` and `old_backup_knows_other_disks.py` in `tests/known_bugs/witnesses` need 0.3.0's programs, so CI does not run them.
+The way through 70c00c5 has no script there.

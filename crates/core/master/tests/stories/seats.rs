@@ -894,6 +894,35 @@ fn what_an_operator_vouched_for_outlasts_another_restart_with_every_witness_forg
 }
 
 #[test]
+fn a_backup_with_a_vacant_seat_brings_no_value_back() {
+    let mut stage = Stage::with_nodes(4);
+    put_copies(&mut stage, 0, 4);
+    let spare = stop(&mut stage, 3);
+    stage.pass_ms(LEASE_MS);
+    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
+    (0..2).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
+    // No blank panel sits until the last one's records have been swept.
+    stage.hold_jobs = true;
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Forget(2.into())));
+    stage.pass_ms(200);
+    let backup = stage.folder.files();
+    stage.add_node(4.into());
+    stage.pass_ms(200);
+    stage.release_jobs();
+    stage.pass_ms(200);
+    assert_eq!(remove_hidden(&mut stage, 0), DONE);
+
+    stop(&mut stage, 4);
+    stage.folder = MemoryFolder::with_files(backup);
+    stage.restart();
+    start(&mut stage, 3, spare);
+    stage.pass_ms(2 * LEASE_MS);
+    assert_eq!((stage.find(0), stage.node(3).refusal, stage.master.catalog().records()), (Found::Miss, None, 0));
+    stage.put(0);
+    assert_eq!(stage.hits(0..1), 1);
+}
+
+#[test]
 fn a_backup_with_a_blank_panel_brings_no_value_back() {
     let (mut stage, spare) = with_only_a_spare_left(|_| ());
     let backup = stage.folder.files();
