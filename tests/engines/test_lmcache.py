@@ -284,6 +284,23 @@ def test_requests_that_are_parked_for_loads_leave_each_other_room(options, tmp_p
         assert answer["token_ids"] == server.complete(batch[0], cache_salt="new")["token_ids"]
 
 
+def test_a_hit_leaves_two_tokens_if_there_is_a_draft(options, tmp_path):
+    """vLLM would pad a lone token with empty guesses, which it gets wrong beside other requests."""
+    model, prompt = models.llama(tmp_path / "model"), tokens(0, 514)
+    draft = "--speculative-config", json.dumps({"method": "ngram", "num_speculative_tokens": 3})
+    with (
+        serving(tmp_path, options, "default") as (port, _),
+        in_mode("engine_driven", tmp_path, port, model, *draft) as server,
+    ):
+        server.complete(prompt)
+        for length in 512, 513, 514:
+            server.settle()
+            server.post("/reset_prefix_cache")
+            answer, loaded = server.ask(prompt[:length])
+            assert loaded == length - 2
+            assert answer["token_ids"] == server.complete(prompt[:length], cache_salt="new")["token_ids"]
+
+
 @pytest.mark.parametrize(("name", "dtype"), [("lfm2", "float32"), ("qwen3_next", "bfloat16")])
 def test_a_model_with_recurrent_layers_runs_without_the_cache(options, tmp_path, name, dtype):
     """LMCache's own connector would refuse the second's layout."""

@@ -53,19 +53,19 @@ def test_a_hit_that_leaves_no_room_for_a_draft_is_computed(tmp_path, options):
     draft = json.dumps({"method": "ngram", "num_speculative_tokens": 32, "prompt_lookup_max": 3})
     flags += ("--max-num-batched-tokens", "128", "--max-num-seqs", "4", "--speculative-config", draft)
     with Vllm(tmp_path / "vllm.log", options, *flags, model=models.llama(tmp_path / "model"), threads=1) as server:
-        expected = server.complete(prompt := tokens(0, 916), max_tokens=2)
-        # Saves may be put off while blocks are short.
-        wait_for(
-            lambda: server.complete(prompt, max_tokens=1) and server.metric("kvkeep_saved_objects_total") >= 7, "saves"
-        )
-        for length, hit in (916, 0), (800, 768):
+        prompt = tokens(0, 916)
+        # A chunk at a time, as saves may hold only half of the blocks.
+        for end in range(128, 916, 128):
+            server.complete(prompt[: end + 2], max_tokens=1)
+            server.settle()
+        wait_for(lambda: server.metric("kvkeep_saved_objects_total") == 7, "the saves")
+        # vLLM would pad the last one's lone token with empty guesses, which it gets wrong beside other requests.
+        for length, hit in (916, 0), (770, 768), (769, 640):
             server.settle()
             server.post("/reset_prefix_cache")
             answer, loaded = server.ask(prompt[:length], max_tokens=2)
             assert loaded == hit
-            assert_same(
-                answer, expected if length == 916 else server.complete(prompt[:length], max_tokens=2, cache_salt="new")
-            )
+            assert_same(answer, server.complete(prompt[:length], max_tokens=2, cache_salt="new"))
 
 
 def test_a_forced_reset_while_pipeline_stages_have_steps_under_way(tmp_path, options):

@@ -22,7 +22,7 @@ from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
 from ..vllm.calls import OWN_PREFIX
-from ..vllm.engine import has_draft, layer_specs, recompute_failed_loads, wants_every_token
+from ..vllm.engine import fewest_computed_tokens, has_draft, layer_specs, recompute_failed_loads, wants_every_token
 from ..vllm.groups import describe_groups
 from ..vllm.identity import require_causal
 from ..vllm.inspector import Inspector
@@ -128,6 +128,11 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         if not (naming.may_load and naming.tracked.may_load):
             return 0, False
         tokens, is_async = super().get_num_new_matched_tokens(request, num_computed_tokens)
+        if tokens:
+            # LMCache still loads the whole last chunk.
+            left = request.num_tokens - num_computed_tokens
+            tokens = max(0, min(tokens, left - fewest_computed_tokens(self._vllm_config)))
+            is_async = tokens > 0
         if tokens and not self._room.fits(num_computed_tokens + tokens, request.num_tokens):
             return None, False
         return tokens, is_async

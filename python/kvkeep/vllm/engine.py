@@ -41,6 +41,14 @@ def recompute_failed_loads(connector: Any) -> None:
         transfer.kv_load_failure_policy = "recompute"
 
 
+def fewest_computed_tokens(config: Any) -> int:
+    """What a hit must leave of a prompt. The last token is needed for its logits.
+
+    With a draft, vLLM pads a lone token with empty guesses, and then often samples a wrong token.
+    """
+    return 2 if config.num_speculative_tokens else 1
+
+
 def has_draft(config: Any) -> bool:
     """Whether a draft model's layers share the KV cache."""
     return config.speculative_config is not None and config.speculative_config.method not in _STATELESS_DRAFTERS

@@ -24,7 +24,7 @@ from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store, hits_of, sizes_of
 from .barrier import finish_method
-from .engine import wants_every_token
+from .engine import fewest_computed_tokens, wants_every_token
 from .events import Events
 from .groups import describe_groups
 from .hints import prompts_to_prefetch
@@ -183,8 +183,7 @@ class Scheduler:
 
     def _lookup_of(self, names: Names, tokens: int) -> Lookup:
         chain = names.first(names.count(tokens))
-        # The last token is always computed, for its logits.
-        most = min(len(chain), (tokens - 1) // self._chunk_tokens)
+        most = min(len(chain), max(0, tokens - fewest_computed_tokens(self._config)) // self._chunk_tokens)
         shards = [self._weights.shards(group.number) for group in self._groups]
         return Lookup(self._weights.keyspace, shards, chain, most)
 
