@@ -284,9 +284,11 @@ def test_requests_that_are_parked_for_loads_leave_each_other_room(options, tmp_p
         assert answer["token_ids"] == server.complete(batch[0], cache_salt="new")["token_ids"]
 
 
-def test_a_hit_leaves_two_tokens_if_there_is_a_draft(options, tmp_path):
+@pytest.mark.parametrize("window", [None, 64])
+def test_a_hit_leaves_two_tokens_if_there_is_a_draft(options, tmp_path, window):
     """vLLM would pad a lone token with empty guesses, which it gets wrong beside other requests."""
-    model, prompt = models.llama(tmp_path / "model"), tokens(0, 514)
+    model = models.gemma3(tmp_path / "model", window=window) if window else models.llama(tmp_path / "model")
+    prompt = tokens(0, 514)
     draft = "--speculative-config", json.dumps({"method": "ngram", "num_speculative_tokens": 3})
     with (
         serving(tmp_path, options, "default") as (port, _),
@@ -297,8 +299,9 @@ def test_a_hit_leaves_two_tokens_if_there_is_a_draft(options, tmp_path):
             server.settle()
             server.post("/reset_prefix_cache")
             answer, loaded = server.ask(prompt[:length])
-            assert loaded == length - 2
             assert answer["token_ids"] == server.complete(prompt[:length], cache_salt="new")["token_ids"]
+            # Token 510 would need more of the last chunk's window than is loaded.
+            assert loaded == (256 if window and length == 512 else length - 2)
 
 
 @pytest.mark.parametrize(("name", "dtype"), [("lfm2", "float32"), ("qwen3_next", "bfloat16")])

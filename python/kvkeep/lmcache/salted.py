@@ -87,6 +87,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         specs = (spec for group in kv_cache_config.kv_cache_groups for spec in layer_specs(group).values())
         #: Whether vLLM may give a running request's blocks to another in the next step, though a store is reading them.
         self._drops_blocks = any("FullAttentionSpec" not in (kind.__name__ for kind in type(s).__mro__) for s in specs)
+        # LMCache loads the window of a hit's last token, so no token before that one may be computed again.
+        self._reserve_last_token_for_lookup = self._drops_blocks and fewest_computed_tokens(vllm_config) > 1
         self._has_just_stored = False
         if role != KVConnectorRole.SCHEDULER:
             self._inspector = Inspector(vllm_config, model_id, _FINISH_METHOD, self._finish_copies)

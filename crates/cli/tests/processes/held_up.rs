@@ -101,6 +101,33 @@ fn pause_and_see_no_election(threads: &[&str]) -> Result<()> {
     rig.finish()
 }
 
+/// For 2 s after a pause a remove that misses waits for a new entry, and after them it does not.
+#[test]
+fn removes_that_miss_on_either_side_of_the_end_of_a_thaw_are_both_answered() -> Result<()> {
+    let rig = Rig::new(1)?;
+    rig.put("old", 1, &[KB])?;
+    let client = rig.new_client()?;
+    let remove = || client.remove("absent");
+    assert_eq!(remove()?.status, kvkeep::Status::Miss);
+    let paused = Held::of(&rig.masters[rig.primary()?], "core")?;
+    sleep(Duration::from_millis(600));
+    drop(paused);
+    sleep(Duration::from_millis(1600));
+    let logs = rig.masters.iter().map(|master| Held::of(master, "log")).collect::<Result<Vec<_>>>()?;
+    thread::scope(|scope| -> Result<()> {
+        let first = scope.spawn(remove);
+        sleep(Duration::from_millis(550));
+        let second = scope.spawn(remove);
+        sleep(Duration::from_millis(100));
+        drop(logs);
+        for call in [first, second] {
+            assert_eq!(call.join().unwrap()?.status, kvkeep::Status::Miss);
+        }
+        Ok(())
+    })?;
+    rig.finish()
+}
+
 #[test]
 fn a_primary_whose_core_thread_is_stuck_is_replaced() -> Result<()> {
     stick_and_see_it_replaced("core")

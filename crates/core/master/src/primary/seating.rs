@@ -115,7 +115,7 @@ impl<'a> Seating<'a> {
         let holders = || self.catalog.namespaces().filter(|(_, it)| it.usage.records > 0).map(|(_, it)| &it.mounted);
         let mut panels = doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
         doubts.unaware.contains(id)
-            || doubts.has_blank_panel()
+            || doubts.has_blank_panel() && holders().any(|disk| disk.id == id)
             || doubts
                 .calls
                 .iter()

@@ -85,8 +85,10 @@ impl Witnesses {
             cx.out.propose(&Command::Clock(0));
             (position, is_new) = (position + 1, true);
         }
-        let held = Held { caller, answer, position, since: is_new.then_some(cx.now) };
-        self.queues.entry(tenant).or_default().push_back(held);
+        let queue = self.queues.entry(tenant).or_default();
+        // The witnesses are asked only for the newest answer's position.
+        let position = queue.back().map_or(position, |earlier| earlier.position.max(position));
+        queue.push_back(Held { caller, answer, position, since: is_new.then_some(cx.now) });
         self.held += 1;
         self.changed = true;
     }
@@ -218,7 +220,8 @@ impl Witnesses {
         // One that has yet to mount on this primary is asked in a later round.
         let Some(link) = seating.namespace(disk).and_then(|namespace| namespace.link) else { return };
         let (progress, mark) = (self.disks.entry(disk).or_default(), cx.catalog.mark());
-        if progress.stored.max(progress.asked) < Some(position) {
+        // So is one that has stored all that the log has applied.
+        if progress.stored.max(progress.asked) < Some(position.min(mark.position)) {
             progress.asked = Some(mark.position);
             progress.owes_since.get_or_insert(cx.now);
             cx.out.order(link, disk, NodeOrder::Witness(mark));

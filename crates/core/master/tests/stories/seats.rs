@@ -894,6 +894,20 @@ fn what_an_operator_vouched_for_outlasts_another_restart_with_every_witness_forg
 }
 
 #[test]
+fn the_retention_forgets_an_empty_disk_beside_a_blank_panel() {
+    let mut stage = Stage::new(4, |config| config.retention = Duration::from_secs(60));
+    stop(&mut stage, 3);
+    stage.pass_ms(LEASE_MS);
+    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
+    (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
+    stage.pass_ms(LEASE_MS);
+    assert!(stage.master.catalog().doubts().has_blank_panel());
+    stage.pass_ms(120_000);
+    assert_eq!(stage.master.catalog().namespaces().count(), 0);
+    assert!(!stage.master.catalog().doubts().has_blank_panel());
+}
+
+#[test]
 fn a_backup_with_a_vacant_seat_brings_no_value_back() {
     let mut stage = Stage::with_nodes(4);
     put_copies(&mut stage, 0, 4);
