@@ -6,7 +6,7 @@
 and 99 of 427 through LMCache. A lone client got right answers.
 
 **Cause.** The fault is vLLM's: it also showed with no connector, after hits in its own cache. By reading, vLLM pads a new request that has one token left with empty guesses, to the size of a decoding step.
-Why that goes wrong beside other requests was not found, and GPUs and 0.36 were not tried.
+It went wrong only beside a request with a temperature above 0, and state that was saved after such steps was right. Why was not found, and GPUs and 0.36 were not tried.
 
 **Fix.** With a draft, both connectors leave at least two tokens to compute. The same runs then had no wrong answer in 659 and 490.
 

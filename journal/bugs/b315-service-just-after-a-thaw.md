@@ -17,4 +17,6 @@ an empty entry and a new mark (`a_remove_that_misses_just_after_a_thaw_shows_tha
 
 **Cost.** One comparison of times for each commit, and that entry.
 
-**What is left.** A put's own entry notes the service, on the primary. For a removal the log's next write does, at most 0.3 s later. So masters that thaw, confirm only removals, and die before that write leave no trace.
+**Still open.** A put's own entry notes the service, on the primary. For a remove only the log's next write does. A remove that misses more than 2 s after the thaw writes nothing, and nor does an idle primary,
+so masters that confirm only such removes leave no trace (`tests/known_bugs/cluster/remove_long_after_a_thaw.py`). Not tried: forcing one write when a primary first counts as serving.
+Masters that die between a remove and that write would still leave none.

@@ -6,7 +6,7 @@ use std::{
     time::Instant,
 };
 
-use kvkeep::PutOptions;
+use kvkeep::{Client, Config, Disk, PutOptions};
 use kvkeep_cluster::{Cluster, PATIENCE};
 
 use crate::support::*;
@@ -206,5 +206,29 @@ fn an_original_that_starts_beside_a_silent_restored_copy_hands_it_what_it_lacks(
     rig.nodes[0].wake();
     assert_eq!(rig.nodes[original].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
     [&late, &meanwhile].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+    rig.finish()
+}
+
+#[test]
+fn a_lender_whose_file_lingers_puts_on_a_node() -> Result<()> {
+    // The holder's lease outlasts a put's timeout.
+    let rig = Rig::with(Spec { master_args: ["--lease", "15s"].map(Into::into).into(), ..spec(1) })?;
+    let [file, backup, original] = ["lent.disk", "backup", "original"].map(|name| rig.path(name));
+    let lend = |path: &Path| {
+        let disk = Some(Disk::new(path, (16 << 20) + (8 << 10)));
+        Client::new(Config { disk, ..Config::new(rig.addresses(), TENANT) })
+    };
+    let [early, late, new] = ["early", "late", "new"].map(|name| Objects::new(name, 5, &[KB]));
+    early.put(&lend(&file)?)?;
+    fs::copy(&file, &backup)?;
+    late.put(&lend(&file)?)?;
+    fs::rename(&file, &original)?;
+    fs::rename(&backup, &file)?;
+    rig.lender("lent", 1)?.0.kill();
+    eventually("its silence", || Ok(rig.status()?.namespaces.iter().any(|disk| disk.silent)))?;
+
+    let answers = new.try_put(&lend(&original)?)?;
+    assert!(answers.iter().all(|answer| answer.status == kvkeep::Status::Saved), "{answers:?}");
+    rig.all_hit(&new)?;
     rig.finish()
 }

@@ -22,7 +22,7 @@ pub enum DiskState {
     Open,
     /// Its I/O fails, or it does not answer. It recovers unaided.
     Failing,
-    /// The masters' addresses now lead to another cluster. It waits for its own.
+    /// The masters' addresses now lead to another cluster, and it waits for its own. Or another file has taken its place.
     Displaced,
     Stopped(Stopped),
 }
@@ -36,7 +36,7 @@ pub(crate) fn status(volume: &Volume) -> DiskStatus {
     volume.step(|node, now| {
         let state = match node.stopped() {
             Some(why) => DiskState::Stopped(why),
-            None if node.is_displaced() => DiskState::Displaced,
+            None if node.is_displaced() || node.is_lingering() => DiskState::Displaced,
             None if !matches!(node.health(now), Health::Good | Health::Behind) => DiskState::Failing,
             None if node.is_open() => DiskState::Open,
             None => DiskState::Mounting,
