@@ -306,6 +306,8 @@ impl Consensus {
             Body::Appended { last } => {
                 self.step(Message { index: last.index, ..reply(MessageType::MsgAppendResponse) })
             }
+            // An acknowledgement has overtaken it. The library would go back past that, and wait for it again.
+            Body::AppendRefused { after, .. } if after <= self.matched(from) => {}
             Body::AppendRefused { after, hint } => {
                 let refusal = Message { reject: true, index: after, ..reply(MessageType::MsgAppendResponse) };
                 self.step(Message { reject_hint: hint.index, log_term: hint.term, ..refusal });

@@ -715,6 +715,35 @@ fn the_log_stays_bounded_and_a_standby_catches_up_over_a_lossy_link() {
 }
 
 #[test]
+fn a_refusal_that_arrives_after_the_snapshot_does_not_strand_the_standby() {
+    let mut world = World::healthy(3);
+    let (primary, standby) = (world.primary().unwrap(), world.standby());
+    world.load = 0.0;
+    world.run(100);
+    world.isolate(standby);
+    for _ in 0..10 {
+        world.consensus(primary).propose(vec![1]).unwrap();
+        world.run(20);
+        world.consensus(primary).snapshot_now();
+        world.run(100);
+    }
+    world.cut.clear();
+    let mut refusals = Vec::new();
+    world.wait_until("the snapshot", |world| {
+        let sent = world.in_flight().map(|(.., bytes)| borsh::from_slice::<PeerMessage>(bytes).unwrap());
+        refusals.extend(sent.filter(|message| format!("{message:?}").contains("AppendRefused")));
+        world.process(standby).state.0 == world.committed()
+    });
+    assert!(!refusals.is_empty() && probe::take_reached().contains_key("consensus: snapshot installed"));
+    world.run(20);
+    let now = world.now();
+    refusals.into_iter().for_each(|refusal| world.consensus(primary).receive(now, &address(standby), refusal));
+    // A busy primary would replace its snapshot, and so free the standby.
+    world.consensus(primary).propose(vec![2]).unwrap();
+    world.wait_until_healthy();
+}
+
+#[test]
 fn a_primary_replaces_files_that_rotted_under_it() {
     let mut world = World::healthy(3);
     let (primary, standby) = (world.primary().unwrap(), world.standby());
