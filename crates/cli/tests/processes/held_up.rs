@@ -101,7 +101,7 @@ fn pause_and_see_no_election(threads: &[&str]) -> Result<()> {
     rig.finish()
 }
 
-/// For 2 s after a pause a remove that misses waits for a new entry, and after them it does not.
+/// For 2 s after a pause a remove that misses may wait for two entries, and after them for one.
 #[test]
 fn removes_that_miss_on_either_side_of_the_end_of_a_thaw_are_both_answered() -> Result<()> {
     let rig = Rig::new(1)?;

@@ -308,7 +308,15 @@ fn a_remove_that_misses_just_after_a_thaw_shows_that_two_clusters_have_run() -> 
     thaw_and_serve(|objects, client| objects.numbered([1]).remove(client))
 }
 
-/// Most masters and nodes are frozen during a recovery. They thaw, serve one call, and are stopped.
+#[test]
+fn a_remove_that_misses_long_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
+    thaw_and_serve(|objects, client| {
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        objects.numbered([1]).remove(client)
+    })
+}
+
+/// Most masters and nodes are frozen during a recovery. They thaw, serve one call, and are killed at once.
 fn thaw_and_serve(call: impl Fn(&Objects, &Client) -> Result<()>) -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let [primary, standby, lone] = rig.roles()?;
@@ -334,8 +342,8 @@ fn thaw_and_serve(call: impl Fn(&Objects, &Client) -> Result<()>) -> Result<()> 
 
     to_far_part(&mut rig, Process::wake);
     call(&objects, &far.with_timeout(PATIENCE))?;
-    // It is answered after whatever the call put in the log.
-    rig.run(&["quota", TENANT, "1GiB"]).succeeds();
+    // The primary goes first, before it can write anything more.
+    rig.masters[primary].kill();
     to_far_part(&mut rig, Process::kill);
     rig.start_all()?;
     rig.wait_for("the alarm", is_alarmed)?;

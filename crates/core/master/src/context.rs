@@ -1,6 +1,6 @@
 //! What the primary can see and do while it handles one event.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Command};
 use kvkeep_consensus::{Consensus, LogIndex, Refused};
@@ -55,8 +55,8 @@ pub(crate) struct Outbox {
     pub dumps_due: VecDeque<Caller>,
     /// Of the puts and removals that disks have lately carried out, when the newest was asked of them.
     pub served_since: Option<Time>,
-    /// See [`Consensus::is_thawing`].
-    pub is_thawing: bool,
+    /// See [`Consensus::traced_entries`].
+    pub traced: Range<LogIndex>,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
     /// The log keeps an entry of the exact size, and this room is used again.
@@ -76,7 +76,7 @@ impl Outbox {
             rng,
             dumps_due: VecDeque::new(),
             served_since: None,
-            is_thawing: false,
+            traced: 0..0,
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
             proposed: VecDeque::new(),

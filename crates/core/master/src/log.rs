@@ -65,6 +65,7 @@ impl Master {
         if entries.is_empty() {
             return Ok(());
         }
+        self.out.traced = self.consensus.traced_entries();
         let lookups = self.lookups.clone();
         let catalog = &mut *lookups.write();
         let applied = entries.iter().try_for_each(|(position, entry)| self.apply_entry(now, catalog, *position, entry));

@@ -116,7 +116,6 @@ impl Master {
         } else {
             self.consensus.ceased_to_serve();
         }
-        self.out.is_thawing = self.consensus.is_thawing();
         if self.consensus.has_met_a_rival() && !self.catalog().doubts().lost.contains_key(&None) {
             self.out.propose(&Command::HistoryLost { owner: None, witness: RIVAL });
         }

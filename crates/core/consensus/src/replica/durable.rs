@@ -134,10 +134,10 @@ impl Consensus {
         if !(urgent || (idle && hard != durable.written)) {
             return;
         }
-        if self.is_in_a_serving_majority() && self.log().lineage_at(commit) == self.me.forced {
-            self.memo.served = Some((self.unix_ms(), self.me.forced));
-            hard.memo = self.memo;
-        }
+        let last = self.log().last().index;
+        let after = self.durable.changed_after.take().unwrap_or(last);
+        self.trace_service(after + 1..last + 1);
+        hard.memo = self.memo;
         let (log, durable) = (self.raft.store(), &mut self.durable);
         durable.last_batch += 1;
         if (term, vote) != (durable.written.term, durable.written.vote) {
@@ -147,7 +147,6 @@ impl Consensus {
             durable.disk_batch = durable.last_batch;
         }
         (durable.written, durable.written_at) = (hard, self.clock);
-        let after = durable.changed_after.take().unwrap_or(log.last().index);
         let record = Record {
             hard,
             after: log.position(after).expect("only stored entries are compacted"),

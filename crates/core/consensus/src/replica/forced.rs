@@ -1,6 +1,6 @@
 //! Histories that have parted. One gives way to another only on an operator's order, and never unnoticed.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use kvkeep_protocol::{Address, Time, probe};
 use rand::Rng;
@@ -98,15 +98,27 @@ impl Consensus {
     /// Call with when a disk was asked for something that it has now done for a client. Unlike a heartbeat, which may have
     /// waited in a socket, that shows service at once after a stall.
     pub fn served_since(&mut self, asked: Time) {
-        if let Some(lead) = self.lead.as_mut().filter(|lead| !lead.has_served && asked >= lead.stalled_until) {
+        if let Some(lead) = self.lead.as_mut().filter(|lead| asked >= lead.stalled_until) {
             lead.has_served = true;
             self.me.leads_a_majority = self.leads_a_majority();
         }
     }
 
-    /// Whether only [`Self::served_since`] can show that this leader serves.
-    pub fn is_thawing(&self) -> bool {
-        self.lead.as_ref().is_some_and(|lead| !lead.has_served && self.clock < lead.hears_old_news_until)
+    /// The latest run of entries that this leader wrote while it served, and told its followers so. Once one has committed,
+    /// their files show that service however they stop.
+    pub fn traced_entries(&self) -> Range<LogIndex> {
+        self.lead.as_ref().map(|lead| lead.traced.clone()).unwrap_or_default()
+    }
+
+    /// Call before each write to the log, with the entries that it holds.
+    pub(super) fn trace_service(&mut self, entries: Range<LogIndex>) {
+        if !self.is_in_a_serving_majority() || self.log().lineage_at(self.committed()) != self.me.forced {
+            return;
+        }
+        self.memo.served = Some((self.unix_ms(), self.me.forced));
+        if let Some(lead) = self.lead.as_mut().filter(|_| self.me.leads_a_majority && !entries.is_empty()) {
+            lead.traced = if lead.traced.end == entries.start { lead.traced.start..entries.end } else { entries };
+        }
     }
 
     /// Call whenever it can't. What it has confirmed until now is judged by when that was.

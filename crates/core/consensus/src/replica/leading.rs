@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -33,6 +34,8 @@ pub(super) struct Leading {
     pub has_served: bool,
     pub hears_old_news_until: Duration,
     pub stalled_until: Time,
+    /// See [`Consensus::traced_entries`].
+    pub traced: Range<LogIndex>,
     /// The commit index at the last heartbeat. A follower that has stored this much has caught up.
     pub recent_commit: LogIndex,
     /// The last of the entries with which this term began.

@@ -43,6 +43,6 @@ impl Removals {
 pub(super) fn tell_holder(cx: &mut Context, witnesses: &mut Witnesses, caller: Caller, name: Name) {
     match cx.catalog.live_holder(name) {
         Some(record) => cx.out.reply(caller, Reply::Removed(Removed::Holds(record.object))),
-        None => witnesses.hold(cx, name.tenant, caller, Answer::Removed(name, Removed::Miss)),
+        None => witnesses.hold_after_new_entry(cx, name.tenant, caller, Answer::Removed(name, Removed::Miss)),
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! If the masters later lose that history, the witnesses tell them so: see `roll_call`. Evictions and expiries are
 //! witnessed too, once a round, and only a put of such a key waits for that.
+//!
+//! A recovered master may be serving the same keys elsewhere. So a remove or a purge is confirmed only once the masters'
+//! files show that they served after it came, which raises the alarm when the two histories meet.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -39,8 +42,9 @@ struct Held {
     answer: Answer,
     /// How far the log must be witnessed.
     position: u64,
-    /// When it was held, if no mark from before then can release it.
-    since: Option<Time>,
+    since: Time,
+    /// Whether the entry at that position shows that this master served.
+    is_traced: bool,
 }
 
 /// One disk's positions in this epoch.
@@ -60,6 +64,8 @@ pub(super) struct Witnesses {
     /// Oldest first.
     queues: BTreeMap<TenantId, VecDeque<Held>>,
     held: usize,
+    /// Answers that are held once their own entry has been applied.
+    awaiting_entry: Barriers<(TenantId, Caller, Answer)>,
     /// What the log has been told that each tenant's witnesses have stored.
     logged: BTreeMap<TenantId, u64>,
     /// News for the log waits until the last has been applied.
@@ -78,19 +84,20 @@ impl Witnesses {
         if self.held >= MAX_HELD {
             return answer.give_unwitnessed(cx, caller);
         }
-        let (mut position, mut is_new) =
-            (cx.catalog.mark().position, matches!(answer, Answer::Removed(_, Removed::Done) | Answer::Purged));
-        // A miss is service too, and after a stall only a new mark shows that the disks have not gone to a recovered master.
-        if cx.out.is_thawing && matches!(answer, Answer::Removed(_, Removed::Miss)) {
-            cx.out.propose(&Command::Clock(0));
-            (position, is_new) = (position + 1, true);
-        }
-        let queue = self.queues.entry(tenant).or_default();
-        // The witnesses are asked only for the newest answer's position.
-        let position = queue.back().map_or(position, |earlier| earlier.position.max(position));
-        queue.push_back(Held { caller, answer, position, since: is_new.then_some(cx.now) });
+        let position = cx.catalog.mark().position;
+        let held = Held { caller, answer, position, since: cx.now, is_traced: cx.out.traced.contains(&position) };
+        self.queues.entry(tenant).or_default().push_back(held);
         self.held += 1;
         self.changed = true;
+    }
+
+    /// For an answer that has left no trace in the log. The entry also takes a new mark, and only that shows that the disks
+    /// have not gone to a recovered master.
+    pub fn hold_after_new_entry(&mut self, cx: &mut Context, tenant: TenantId, caller: Caller, answer: Answer) {
+        if self.awaiting_entry.len() >= MAX_HELD {
+            return answer.give_unwitnessed(cx, caller);
+        }
+        self.awaiting_entry.push(cx, (tenant, caller, answer));
     }
 
     pub fn witnessed(&mut self, catalog: &Catalog, disk: NamespaceId, mark: Mark) {
@@ -118,8 +125,11 @@ impl Witnesses {
         self.may_reseat = true;
     }
 
-    pub fn passed(&mut self, token: u64) {
+    pub fn passed(&mut self, cx: &mut Context, token: u64) {
         self.changed |= self.in_log.passed(token).is_some();
+        if let Some((tenant, caller, answer)) = self.awaiting_entry.passed(token) {
+            self.hold(cx, tenant, caller, answer);
+        }
     }
 
     /// Call once a round.
@@ -157,7 +167,9 @@ impl Witnesses {
     }
 
     pub fn operators(&self) -> impl Iterator<Item = Caller> {
-        self.queues.values().flatten().filter(|held| matches!(held.answer, Answer::Purged)).map(|held| held.caller)
+        let held = self.queues.values().flatten().map(|held| (held.caller, &held.answer));
+        let awaiting = self.awaiting_entry.iter().map(|(_, caller, answer)| (*caller, answer));
+        held.chain(awaiting).filter(|(_, answer)| matches!(answer, Answer::Purged)).map(|(caller, _)| caller)
     }
 
     /// Lenders that can't hand over to the nodes are left only the values that they must witness.
@@ -194,11 +206,16 @@ impl Witnesses {
         while let Some(held) = queue.pop_front_if(is_due) {
             if held.answer.awaits_lenders(catalog, tenant) || !held.answer.unaware_disks(catalog, tenant).is_empty() {
                 held.answer.give_unwitnessed(cx, held.caller);
-            } else {
-                if let Some(since) = held.since {
-                    cx.out.note_service(since);
-                }
+            } else if let Answer::Committed(..) = held.answer {
                 held.answer.give(cx, held.caller);
+            } else {
+                cx.out.note_service(held.since);
+                if held.is_traced {
+                    held.answer.give(cx, held.caller);
+                } else {
+                    // As after a stall. The witnesses have now shown that this master serves, so the next entry says so.
+                    self.hold_after_new_entry(cx, tenant, held.caller, held.answer);
+                }
             }
         }
         let Some(newest) = queue.back() else { return };

@@ -89,7 +89,7 @@ impl Primary {
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
         self.openings.passed(token);
-        self.witnesses.passed(token);
+        self.witnesses.passed(cx, token);
         self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));
         self.removals.passed(cx, &mut self.witnesses, token);
         if self.admin.passed(cx, token) {
