@@ -39,6 +39,9 @@ said that it had served since. The frame now also says in which history.
 - Told that the absent nodes are lost, a lone master sees the same whether they are dead or cut off, and must go on in the first case. The majority sees only one master and some nodes gone, and must go on too.
   So two clusters run until they meet. The same holds if the majority finds a disk that the lone master's log does not have in service.
 - Only the masters' meeting raises the alarm. If the other part's masters are lost for good, its disks' marks are from before the recovery's epoch, like any that the recovery gave up.
-  This one is not proved: disks that stored when they last served could tell, by the clocks. That takes a new disk format, and has not been tried.
+  `other_masters_never_return.py` shows a removed key that hits with no alarm. No rule on today's disks can tell: a mark has no time, and the other part may commit the same entries before the recovery as after it.
+  On real processes, a remove before the recovery left marks of epoch 1 and position 17, and one after it of epoch 1 and position 18. The recovered log lacks both, and the first run is an ordinary recovery.
+  Going by when a disk was last written fails too. With the masters killed first, two frozen nodes that thawed after an ordinary recovery both wrote to their disks then.
+  A rule that may work, and was not built: each order and grant echoes the node's clock, the disk stores the latest echo, and a mount reports it. That takes a new disk format and a new wire protocol, and a node's clock could then empty the cache.
 - A history that ended just before the recovery and one that ended just after it have the same entries, and no message passed between the sides. Only clocks can order them. So a wall clock that
   is set while its master is down can hide the overlap, or, set back by less than the time that it was down, feign one. Raising the alarm for every master that returns would stop the cluster after nearly every recovery.

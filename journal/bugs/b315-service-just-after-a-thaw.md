@@ -12,11 +12,15 @@ When all met, the first value was served. With 3 s between the thaw and the put,
 **Tests.** `a_put_just_after_a_thaw_shows_that_two_clusters_have_run` and its twin for a remove, on real processes. Both failed without the fix.
 `a_primary_that_has_just_thawed_is_a_rival_by_what_it_has_granted_since` shows that an earlier grant raises no alarm.
 
-**Guessed wrongly.** That a remove which finds nothing confirms nothing. An independent test of the fix (model-run) showed that the other part's value then outlived it. In those 2 s such a remove now takes
-an empty entry and a new mark (`a_remove_that_misses_just_after_a_thaw_shows_that_two_clusters_have_run`).
+**The second fix.** Service is stored only with a write to the log. A put has its own entry. But a remove that missed wrote nothing, and a remove's entry could be written before the witnesses had shown that
+its primary served. So masters that confirmed only removes left no trace, and a miss needed no thaw for that. Now every remove and purge has an entry and a new mark, and is confirmed only if that
+entry was written while the primary served and told its standbys so. Otherwise it takes another entry, which comes after the witnesses' answer (`primary/witnesses.rs`).
 
-**Cost.** One comparison of times for each commit, and that entry.
+`a_remove_that_misses_just_after_a_thaw_shows_that_two_clusters_have_run` and `a_remove_that_misses_long_after_a_thaw_shows_that_two_clusters_have_run` kill the masters as soon as the call returns. Both failed without it.
 
-**Still open.** A put's own entry notes the service, on the primary. For a remove only the log's next write does. A remove that misses more than 2 s after the thaw writes nothing, and nor does an idle primary,
-so masters that confirm only such removes leave no trace (`tests/known_bugs/cluster/remove_long_after_a_thaw.py`). Not tried: forcing one write when a primary first counts as serving.
-Masters that die between a remove and that write would still leave none.
+**Guessed wrongly.** That a remove which finds nothing confirms nothing. An independent test of the fix (model-run) showed that the other part's value then outlived it. And then that only the first 2 s
+after a thaw needed an entry. The test of that passed only because it set a quota after the remove, which wrote to the log.
+The first try at the second fix took entry after entry until the next tick, since only that updated what a primary tells its standbys. The fuzzer of the primary found it.
+
+**Cost.** One comparison of times for each commit. A remove that misses now waits for the log and the witnesses like any other, so it is slower, and `UNAVAILABLE` at once with too few witnesses up.
+Like any entry, it also puts a master that is cut off behind, so that a `recover` of that one empties the cache.

@@ -1,6 +1,6 @@
-"""Masters that thaw and confirm only a remove that misses leave no trace, so a recovered part's value outlives it.
+"""Masters remove a key beside a recovery and are then lost for good. Their disks join the recovered master with no alarm.
 
-Two masters and two of three nodes are frozen during `recover --nodes-lost`. --control puts another key after the remove.
+Two masters and two of three nodes are frozen during `recover --nodes-lost`. --control has those masters return too.
 """
 
 from rig import *
@@ -13,12 +13,10 @@ def run(control):
         primary, standby, lone = c.roles()
         near, far = [lone, c.nodes[0]], [*c.nodes[1:], standby, primary]
         with kvkeep.Client([primary.address], timeout=20) as client:
-            fill(client, ["other"], 1)
+            fill(client, ["k"], 1)
             for p in near:
                 p.kill()
             c.wait(lambda s: sum(m["voter"] for m in s["masters"]) == 2)
-            c.wait(lambda s: c.disks(c.nodes[0], s)[0]["state"] == "dormant", 40)
-            time.sleep(1)
             for p in far:
                 p.sig(signal.SIGSTOP)
             for p in near:
@@ -28,27 +26,22 @@ def run(control):
             assert recovery.returncode == 0, recovery.stderr
             with kvkeep.Client([lone.address], timeout=20) as recovered:
                 fill(recovered, ["k"], 1)
-            time.sleep(1)
             for p in near:
                 p.kill()
             for p in far:
                 p.sig(signal.SIGCONT)
-            time.sleep(3)
-            assert client.remove("k") is kvkeep.Status.MISS
-            if control:
-                fill(client, ["another"], 1)
-            time.sleep(10)
+            assert client.remove("k") is kvkeep.Status.REMOVED
             for p in reversed(far):
                 p.kill()
         for p in near:
             p.start()
         lone.await_ready()
-        for p in far:
+        for p in far if control else c.nodes[1:]:
             p.start()
         time.sleep(8)
         if "history_lost" in [problem["kind"] for problem in c.wait(lambda s: True)["problems"]]:
             return False, "history_lost was raised"
-        with kvkeep.Client(c.addrs, timeout=20) as client:
+        with kvkeep.Client([lone.address], timeout=20) as client:
             counts = audit(client, ["k"], 1)
         return "HIT" in counts, f"with no alarm, a get of the removed key gives {counts}"
 
