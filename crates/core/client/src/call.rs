@@ -219,7 +219,7 @@ pub enum Cause {
     Disputed,
     #[error("it was found in another cluster than the one that is now at the masters' addresses")]
     OtherCluster,
-    #[error("no disk for it was open, or had room, before the deadline")]
+    #[error("no disk for it was open, or had room, for as long as the call could wait")]
     NotReady,
     #[error("it is held only on disks that are offline")]
     Offline,

@@ -161,6 +161,7 @@ fn the_head_of_a_prefix_loads_while_its_tail_is_quarantined() {
     }
     assert!(stage.now.0.as_millis() < 100);
     assert_eq!(stage.answers(call), [Answer::hit(100), Cause::NotReady.into(), Cause::NotReady.into()]);
+    assert!(!Cause::NotReady.to_string().contains("deadline"), "the call's deadline is still far off");
 }
 
 #[test]
