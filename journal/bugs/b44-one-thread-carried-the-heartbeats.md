@@ -14,7 +14,7 @@ the core thread waits for it, and logs that. So a pause of either is the same pa
 one `pulse` thread, and a third checks that the two share no CPU. `a_primary_whose_links_are_stuck_is_replaced` shows the bound. No test stalls a CPU itself.
 
 **Guessed wrongly.** That it was enough to bound each pause. An independent test of the fix (model-run) let the `peer` thread run for 5 ms between pauses of 2.5 s, and that primary was never replaced.
-Its pauses now add up, and time without one takes from the sum (`a_primary_whose_links_run_only_for_moments_is_replaced`). The core thread's are still bounded one at a time, as they always were.
+Its pauses now add up, and time without one takes from the sum (`a_primary_whose_links_run_only_for_moments_is_replaced`). The core thread had the same fault: [B370](b370-core-thread-runs-for-moments.md).
 
 **Cost.** Two threads that wake every 30 ms. A primary whose `peer` thread is stuck for good is replaced after 3 s, and not 0.45 s.
 

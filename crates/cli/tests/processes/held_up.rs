@@ -140,11 +140,20 @@ fn a_primary_whose_links_are_stuck_is_replaced() -> Result<()> {
 
 #[test]
 fn a_primary_whose_links_run_only_for_moments_is_replaced() -> Result<()> {
+    stutter_and_see_it_replaced("peer", LONG_PAUSE)
+}
+
+#[test]
+fn a_primary_whose_core_thread_runs_only_for_moments_is_replaced() -> Result<()> {
+    stutter_and_see_it_replaced("core", Duration::from_millis(2500))
+}
+
+fn stutter_and_see_it_replaced(thread: &str, pause: Duration) -> Result<()> {
     let mut rig = Rig::new(1)?;
     let (objects, primary, epoch) = (rig.put("old", 4, &[KB])?, rig.primary()?, rig.status()?.epoch);
     for _ in 0..5 {
-        let held = Held::of(&rig.masters[primary], "peer")?;
-        sleep(LONG_PAUSE);
+        let held = Held::of(&rig.masters[primary], thread)?;
+        sleep(pause);
         drop(held);
         sleep(Duration::from_millis(5));
     }

@@ -23,6 +23,9 @@ use crate::threads::Threads;
 
 /// A thread counts as stuck after this many election timeouts without progress: 3 s by default.
 const STUCK_AFTER: u32 = 10;
+/// The core thread's pauses add up only if they last this many. An overloaded master has shorter ones, one after another, and
+/// an election would only add to its load.
+const CORE_STALLED_AFTER: u32 = 3;
 const NICENESS: i32 = -15;
 
 /// So that heartbeats go first on a crowded machine. Without the right to that, this thread runs like any other.
@@ -53,27 +56,39 @@ pub fn start(threads: &Threads, period: Duration, repeat: impl Fn() + Clone + Se
 /// When the core thread last finished a tick, and when the links' thread last ran.
 #[derive(Clone)]
 pub struct Progress {
-    ticked: Arc<Mutex<Instant>>,
-    links: Arc<Mutex<Links>>,
+    core: Arc<Mutex<Runs>>,
+    links: Arc<Mutex<Runs>>,
     timings: Timings,
 }
 
 #[derive(Clone, Copy)]
-struct Links {
+struct Runs {
     ran: Instant,
     /// How long it has been held up, less the time since for which it has not. Otherwise a thread that ran for a moment
     /// between stalls would be covered for ever.
     behind: Duration,
 }
 
+impl Runs {
+    fn note(&mut self, now: Instant, stalled_after: Duration, most: Duration) {
+        let silence = now.saturating_duration_since(self.ran);
+        let behind = if silence >= stalled_after { self.behind + silence } else { self.behind.saturating_sub(silence) };
+        *self = Self { ran: now, behind: behind.min(most) };
+    }
+}
+
 impl Progress {
     pub fn new(timings: Timings) -> Self {
-        let links = Links { ran: Instant::now(), behind: Duration::ZERO };
-        Self { ticked: Arc::new(Mutex::new(links.ran)), links: Arc::new(Mutex::new(links)), timings }
+        let runs = Runs { ran: Instant::now(), behind: Duration::ZERO };
+        Self { core: Arc::new(Mutex::new(runs)), links: Arc::new(Mutex::new(runs)), timings }
     }
 
-    fn is_late(&self, silence: Duration) -> bool {
-        silence >= 3 * self.timings.heartbeat
+    fn links_stalled_after(&self) -> Duration {
+        3 * self.timings.heartbeat
+    }
+
+    fn core_stalled_after(&self) -> Duration {
+        CORE_STALLED_AFTER * self.timings.election
     }
 
     fn stuck_after(&self) -> Duration {
@@ -84,10 +99,7 @@ impl Progress {
     pub async fn watch_links(self) -> Infallible {
         raise_priority();
         loop {
-            let Links { ran, behind } = *self.links.lock();
-            let silence = ran.elapsed();
-            let behind = if self.is_late(silence) { behind + silence } else { behind.saturating_sub(silence) };
-            *self.links.lock() = Links { ran: ran + silence, behind: behind.min(self.stuck_after()) };
+            self.links.lock().note(Instant::now(), self.links_stalled_after(), self.stuck_after());
             tokio::time::sleep(self.timings.heartbeat).await;
         }
     }
@@ -96,8 +108,8 @@ impl Progress {
     pub fn wait_for_links(&self) -> Duration {
         let began = Instant::now();
         let is_covered = || {
-            let Links { ran, behind } = *self.links.lock();
-            self.is_late(ran.elapsed()) && behind + ran.elapsed() < self.stuck_after()
+            let Runs { ran, behind } = *self.links.lock();
+            ran.elapsed() >= self.links_stalled_after() && behind + ran.elapsed() < self.stuck_after()
         };
         while is_covered() {
             thread::sleep(Duration::from_millis(1));
@@ -106,17 +118,18 @@ impl Progress {
     }
 
     pub fn note_tick(&self, now: Instant) {
-        *self.ticked.lock() = now;
+        self.core.lock().note(now, self.core_stalled_after(), self.stuck_after());
     }
 
     /// Whether a heartbeat that was sent then should be repeated now.
     fn needs_repeat(&self, sent: Instant, now: Instant) -> bool {
         let Timings { heartbeat, election, .. } = self.timings;
-        let ticked = *self.ticked.lock();
+        let Runs { ran: ticked, behind } = *self.core.lock();
         let held_up_for = now.saturating_duration_since(ticked);
         // An older one was the last on purpose, as when a primary steps down.
         let was_still_sending = ticked.saturating_duration_since(sent) < election;
-        was_still_sending && (heartbeat..self.stuck_after()).contains(&held_up_for)
+        let covered_for = self.stuck_after().saturating_sub(behind).max(self.core_stalled_after());
+        was_still_sending && (heartbeat..covered_for).contains(&held_up_for)
     }
 }
 
@@ -152,12 +165,29 @@ mod tests {
         let progress = Progress::new(Timings::default());
         let start = Instant::now();
         let at = |ms| start + Duration::from_millis(ms);
-        progress.note_tick(at(1000));
+        [500, 1000].into_iter().for_each(|ms| progress.note_tick(at(ms)));
 
         assert!(!progress.needs_repeat(at(990), at(1010)), "it is on time");
         assert!(progress.needs_repeat(at(990), at(1040)));
         assert!(progress.needs_repeat(at(990), at(3900)));
         assert!(!progress.needs_repeat(at(990), at(4100)), "it is stuck");
         assert!(!progress.needs_repeat(at(0), at(1040)), "it had stopped sending them");
+    }
+
+    #[test]
+    fn only_long_pauses_of_the_core_thread_add_up() {
+        let is_covered = |earlier_pauses: &[u64], pause| {
+            let progress = Progress::new(Timings::default());
+            let mut now = progress.core.lock().ran;
+            for &ms in earlier_pauses {
+                now += Duration::from_millis(ms);
+                progress.note_tick(now);
+            }
+            progress.needs_repeat(now, now + Duration::from_millis(pause))
+        };
+        assert!(!is_covered(&[2500, 5], 1000));
+        assert!(is_covered(&[2900], 800), "the backlog of a pause takes time too");
+        assert!(is_covered(&[800; 50], 2900), "it is only overloaded");
+        assert!(is_covered(&[2000, 500, 500, 500, 500], 2900), "it has made up for the first");
     }
 }
