@@ -129,7 +129,8 @@ impl Consensus {
     fn stays_dead(&self, who: &Address) -> bool {
         let timings = &self.config.timings;
         let hung_up = self.peers.get(who).is_some_and(|peer| peer.hung_up);
-        let patience = if hung_up { timings.demote_closed } else { timings.demote_silent };
+        // A master that is well can go that much longer between two replies.
+        let patience = if hung_up { timings.demote_closed } else { timings.demote_silent + timings.election };
         let Some(follower) = self.follower(who) else { return false };
         let stuck_for = follower.stuck_since.map(|since| self.clock - since + timings.stuck);
         self.clock - follower.heard >= patience || stuck_for >= Some(timings.demote_silent)

@@ -205,6 +205,18 @@ fn a_silent_master_keeps_its_vote_for_30_seconds_even_if_its_link_times_out() {
     }
 }
 
+#[test]
+fn a_late_heartbeat_takes_nothing_from_those_30_seconds() {
+    let mut world = World::healthy(3);
+    let (primary, silent) = (world.primary().unwrap(), world.standby());
+    world.cut.insert((primary, silent));
+    world.run(100);
+    world.masters[silent].frozen = true;
+    world.run(30_000);
+    assert_eq!(voters(&mut world).len(), 3);
+    world.wait_until("demotion", |world| voters(world).len() == 2);
+}
+
 /// One master dies and is demoted. Another is cut off, and the first returns. Gives those two, and a third voter.
 fn after_a_demotion_and_a_partition(masters: usize, seed: u64) -> (World, [usize; 3]) {
     let mut world = World::new(masters, seed);
