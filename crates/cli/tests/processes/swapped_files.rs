@@ -205,7 +205,30 @@ fn an_original_that_starts_beside_a_silent_restored_copy_hands_it_what_it_lacks(
     eventually("its refusal", || Ok(rig.nodes[original].log_tail(20).contains("has taken its place")))?;
     rig.nodes[0].wake();
     assert_eq!(rig.nodes[original].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
+    let advice = rig.nodes[original].log_tail(20);
+    assert!(!advice.contains("forget") || advice.contains("which drops all its objects"), "{advice}");
     [&late, &meanwhile].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+    rig.finish()
+}
+
+#[test]
+fn a_lender_that_was_restored_in_place_puts_on_a_node_while_it_waits_out_the_lease() -> Result<()> {
+    // The lease outlasts a put's timeout.
+    let rig = Rig::with(Spec { master_args: ["--lease", "60s"].map(Into::into).into(), ..spec(1) })?;
+    let [file, backup] = ["lent.disk", "backup"].map(|name| rig.path(name));
+    let lend = || {
+        let disk = Some(Disk::new(&file, (16 << 20) + (8 << 10)));
+        Client::new(Config { disk, ..Config::new(rig.addresses(), TENANT) })
+    };
+    let [early, late, new] = ["early", "late", "new"].map(|name| Objects::new(name, 5, &[KB]));
+    early.put(&lend()?)?;
+    fs::copy(&file, &backup)?;
+    late.put(&lend()?)?;
+    fs::rename(&backup, &file)?;
+
+    let answers = new.try_put(&lend()?)?;
+    assert!(answers.iter().all(|answer| answer.status == kvkeep::Status::Saved), "{answers:?}");
+    rig.all_hit(&new)?;
     rig.finish()
 }
 
@@ -224,6 +247,10 @@ fn a_lender_whose_file_lingers_puts_on_a_node() -> Result<()> {
     late.put(&lend(&file)?)?;
     fs::rename(&file, &original)?;
     fs::rename(&backup, &file)?;
+    let restored = lend(&file)?;
+    // They are unavailable until the restored copy has mounted.
+    rig.all_miss(&late)?;
+    drop(restored);
     rig.lender("lent", 1)?.0.kill();
     eventually("its silence", || Ok(rig.status()?.namespaces.iter().any(|disk| disk.silent)))?;
 

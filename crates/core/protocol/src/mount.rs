@@ -252,14 +252,14 @@ pub enum MountRefusal {
     OtherCluster,
     /// Stop for good.
     #[error(
-        "it is an older copy of a disk that has saved objects since; start the original, or if that is gone, put this copy \
-         in its place, or `kvkeep forget` the disk"
+        "it is an older copy: another file of this disk has saved objects since, so use that one; only if that is gone for \
+         good, put this copy in its place, or `kvkeep forget` the disk, which drops all its objects"
     )]
     OlderCopy,
     /// Stop for good.
     #[error(
         "it is a copy from before the disk grew, and has no room for the objects saved since; start the original, or give \
-         this copy the original's size so that it grows too, or `kvkeep forget` the disk"
+         this copy the original's size so that it grows too, or `kvkeep forget` the disk, which drops all its objects"
     )]
     SmallerCopy,
 }

@@ -276,6 +276,11 @@ impl Mounts {
         self.ahead.contains_key(&id)
     }
 
+    /// Whether a restored copy of the disk waits for the original's lease to run out.
+    pub fn awaits_lease(&self, id: NamespaceId) -> bool {
+        self.contenders.iter().any(|it| it.request.namespace == id && it.is_older == Some(true))
+    }
+
     pub fn ahead(&self) -> impl Iterator<Item = &MountRequest> {
         self.ahead.values()
     }

@@ -131,7 +131,7 @@ impl Primary {
         }
     }
 
-    /// A put waits for the disk that its client lends, unless that has failed.
+    /// A put waits for the disk that its client lends, unless that has failed or may take a whole lease.
     fn own_disk(
         &self,
         catalog: &Catalog,
@@ -147,7 +147,13 @@ impl Primary {
         }
         let namespace = &self.namespaces[number];
         let is_mounting = (namespace.silent || namespace.serving().is_none()) && namespace.health == Health::Good;
-        if is_mounting { Err(Reserved::Later) } else { Ok(Some(number)) }
+        if !is_mounting {
+            Ok(Some(number))
+        } else if self.mounts.awaits_lease(id) {
+            Ok(None)
+        } else {
+            Err(Reserved::Later)
+        }
     }
 
     /// The policy has ended a turn on another thread.
