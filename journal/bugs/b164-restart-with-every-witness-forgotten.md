@@ -13,7 +13,7 @@ lenders' objects were dropped.
 `a_backup_from_while_every_witness_was_forgotten_brings_no_value_back` now requires that a newcomer alone can't remove the object.
 
 **Cost.** Removes of those objects wait until the absent disks return or are forgotten, and so do all puts if the masters restart before a node has come. Starting the new node before the `forget` avoids that.
-If no node comes, those lenders are the last to have stopped, as in [B162](b162-last-lender-to-stop.md).
+If no node comes, those lenders are the last to have stopped, as in [B162](b162-last-lender-to-stop.md). [B336](b336-departed-heirs-stop-puts.md)'s fix has since given lenders the blank panel below instead.
 
 ## Nodes that had no seat
 

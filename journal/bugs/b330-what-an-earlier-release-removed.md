@@ -1,23 +1,34 @@
-# B330: a backup from 0.3.0 can bring back what that release removed
+# B330: a backup from 0.3.0 can bring a value back
 
-Open. **Found by** the author of [B286](b286-one-lender-vouches-for-an-old-backup.md)'s fix (model-run). It is what that leaves.
+Open in part. **Found by** the author of [B286](b286-one-lender-vouches-for-an-old-backup.md)'s fix (model-run), and widened by an independent test of it (model-run).
 
-**How it shows.** 0.3.0's master is backed up. The lender that was in service stops, and others witness the removal of its value, still under 0.3.0. This release starts on the backup, only the first lender
-mounts, and the value is a hit.
+**How it shows.** 0.3.0's master is backed up, and goes on with other disks. A value on one of the first disks is removed or replaced. This release starts on the backup, only those disks mount, and the value is a hit.
 
-**Why no fix is possible for that.** Take a second run, in which the master stops at the backup and is upgraded. The folder and the one lender are the same in both, byte for byte, and 0.3.0 can't be changed.
-An upgrade must serve that value, so the restore does. The same holds for nodes.
+**Cause.** 0.3.0 changed its disks with no witness. Take a second run, in which the master stops at the backup and is upgraded. The folder and the disks in reach are the same in both, byte for byte. An upgrade must
+serve the value, so the restore does. So a rule can only refuse to end the value while its own disk is away.
 
-**With nodes,** a removal by this release can return too, if 0.3.0 had gone on without most of the backup's disks and these have been down ever since. B286's rule would cover that, if it held for every dormant disk.
-But then each worker that had lent a disk and left, in any cluster, would hold up its keys and its tenant's purges after a plain upgrade, until it was forgotten by hand. Such a backup would still be unsafe for the reason above,
-so that was weighed and not done.
+## Fixed: this release removes it, after an upgrade from 0.3.0 or 70c00c5
 
-An independent test of that fix (model-run) showed three more ways, none of which had a fix tried:
+B286's rule held only for an upgrade straight from 0.3.0 with no node. The value returned if the backup knew other nodes, if the first node came after the backup, or if 70c00c5 had run in between.
 
-- The cluster had no node at the backup, and got its first under 0.3.0. That is the case above.
-- It ran 70c00c5 before this release. That one names witnesses, so no disk becomes unaware. Covering it would put B286's cost on those upgrades too.
-- A key is first put after the upgrade. The backup then runs with its own lender and takes another value, and the newer folder is put back without that lender. That is [B163](b163-newer-folder-put-back.md)'s argument:
-  the backup names no disk that knows. With two lenders [B285](b285-departed-lender-at-an-upgrade.md)'s outage used to prevent it, by refusing the first put.
+**Fix.** The first primary on a log from before version 6 logs `Upgraded`, which makes every disk that holds anything unaware.
 
-**Tests.** `an_old_backup_hears_a_witness_of_what_its_own_release_removed` is expected to fail. `old_release_removed_past_its_backup.py` and `old_backup_knows_other_disks.py` in `tests/known_bugs/witnesses` need 0.3.0's programs, so CI does not run them.
-The way through 70c00c5 has no script there.
+**Tests.** `a_value_from_before_an_upgrade_ends_only_once_its_own_disk_knows_of_that`, which fails without the fix. Scripts of the three ways, with the earlier releases' own programs, now have their removes refused.
+`a_backup_from_before_the_upgrade_brings_no_removed_value_back` now expects that of its removes too.
+
+**Cost.** After such an upgrade, the keys on a node or lender that stays away can't be removed or replaced, and purges wait, until it is forgotten or replaced in place. `status` names it, and the retention does not forget it.
+Other keys go on, and no object is lost. The engines' keys change with these upgrades, so they don't meet it. Log entries and snapshot contents are version 7.
+
+**Not taken.** Changing what a doubt does. A replay of f423c88's log would then refuse puts that it had confirmed.
+
+## Open
+
+| Way | Tried | Result |
+|---|---|---|
+| The earlier release removed it | | No rule can cover it. The removal has happened, and the restore is an upgrade |
+| f423c88 has run in between, with a node | `Upgraded` on a version 6 log too | It refused the remove. But such a log does not say whether it ever ran 0.3.0, so every upgrade pays, and the engines' keys need not change. After a plain one, a prefix that a departed worker had held could not be saved again. And a rolling upgrade found no primary, since the old masters can't read that entry. Undone |
+| A key is first put after the upgrade. The backup runs with its own lender and takes another value, and the newer folder is put back without that lender | No put while a disk is unaware, which is [B285](b285-departed-lender-at-an-upgrade.md)'s outage again | After a plain upgrade with one departed lender, every put was `UNAVAILABLE`. Once that lender was forgotten, as `status` advises, the old value was served as before. Undone |
+
+No other rule can cover the last. Its three steps are two plain upgrades and a plain restart, each beside disks that have seen nothing of the other history. Refusing any of them stops a cluster that has only lost a worker.
+
+**Script.** `tests/known_bugs/witnesses/old_backup.py`, for each of the three. It runs on files that 0.3.0 and f423c88 wrote (`store_old_backup.py`), and takes the place of an expected failure in the catalog's tests.

@@ -9,4 +9,4 @@ The same happened with lenders.
 
 **Fix.** They wait only for the roll call. Test: `what_an_operator_vouched_for_outlasts_another_restart_with_every_witness_forgotten`.
 
-**Cost.** B164's now applies here too: with no node, new lenders' puts wait until the heirs return or are forgotten.
+**Cost.** With no node, new lenders' puts waited for the heirs, until [B336](b336-departed-heirs-stop-puts.md)'s fix.

@@ -132,10 +132,39 @@ fn a_backup_from_before_the_upgrade_brings_no_removed_value_back() {
     };
     let keys = Vec::from_iter((1..18).step_by(2).map(|n| format!("filler {n}")));
     start_with(&mut site, 1);
-    keys.iter().for_each(|key| assert_eq!(site.client("acme").remove(key).unwrap().status, Status::Removed));
+    // They take effect, but are not confirmed while their own disk is away.
+    keys.iter().for_each(|key| assert_eq!(site.client("acme").remove(key).unwrap().status, Status::Unavailable));
+    keys.iter().for_each(|key| assert_eq!(site.client("acme").get(key).unwrap(), None));
     start_with(&mut site, 0);
     let client = site.client("acme");
     keys.iter().for_each(|key| assert!(!matches!(client.get(key), Ok(Some(_))), "{key} came back"));
+}
+
+/// A backup from before version 4 may expect no disk that is up now, so it is sure to hear only the one that it serves from.
+#[test]
+fn a_value_from_before_an_upgrade_ends_only_once_its_own_disk_knows_of_that() {
+    for (version, removed) in
+        [("version-3", Status::Unavailable), ("version-5", Status::Unavailable), ("version-6", Status::Removed)]
+    {
+        let mut site = plan_stored(version);
+        site.cluster.masters[0].start().unwrap();
+        site.cluster.nodes[1].start().unwrap();
+        let has_state = |status: &ClusterStatus, state| status.namespaces.iter().any(|disk| disk.state == state);
+        site.cluster
+            .wait_for("a lease", |it| has_state(it, Open) && has_state(it, Dormant) && !it.withholding)
+            .unwrap();
+        // The fillers are on node 0.
+        let client = site.client("acme");
+        assert_eq!(client.remove("filler 1").unwrap().status, removed, "{version}");
+        save(&client, "new");
+        assert!(holds(&client, "new"));
+        assert_eq!(client.remove("new").unwrap().status, Status::Removed);
+
+        site.cluster.start_all().unwrap();
+        site.cluster.wait_ready().unwrap();
+        assert_holds(&site, "acme", "filler 3", 200_000);
+        assert_eq!(client.remove("filler 3").unwrap().status, Status::Removed, "{version}");
+    }
 }
 
 #[test]

@@ -248,9 +248,17 @@ impl Catalog {
             Command::Doubt | Command::DoubtV5 => {
                 // Like `Forced`, it may stand where a lost command of the last epoch stood.
                 self.position = previous;
+                self.doubts.awaits_upgrade |= *command == Command::DoubtV5;
                 if *command == Command::Doubt { self.doubt() } else { self.doubt_records() }
             }
-            Command::Told { owner } => _ = self.doubts.untold.remove(&owner),
+            Command::Told { owner } => {
+                self.doubts.untold.remove(&owner);
+                self.doubts.awaits_upgrade = false;
+            }
+            Command::Upgraded => {
+                self.await_holders(|_| true);
+                self.doubts.awaits_upgrade = false;
+            }
             Command::Aware(ref disks) => self.doubts.unaware.remove(disks),
             Command::Narrow { tenant, below } => self.doubts.narrow(tenant, below, position),
             Command::MarksShown { owner } => self.doubts.calls.retain(|call| call.owner != owner),
@@ -540,7 +548,7 @@ impl Catalog {
         }
         let name = Name { tenant: self.tenants[usize::from(record.tenant.0)].id, key: record.key };
         if !namespace.mounted.forgetting {
-            self.doubts.copy_ended(name, namespace.mounted.id);
+            self.doubts.copy_ended(name, &namespace.mounted);
         }
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;

@@ -16,8 +16,11 @@ use crate::{Absence, CallOutcome, Panel};
 /// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
 /// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
 /// Version 3 has fewer commands. Version 4 has no absent copies, and keeps no trace of how copies went.
-/// Version 5 does not say which witnesses have yet to learn of a doubt.
-pub const FORMAT_VERSION: u8 = 6;
+/// Version 5 does not say which witnesses have yet to learn of a doubt. Version 6 has no [`Command::Upgraded`], and gives
+/// lenders no blank panel.
+pub const FORMAT_VERSION: u8 = 7;
+/// An entry that needs nothing later says that it is of this version, so that masters can be upgraded one at a time.
+const PLAIN_ENTRY_VERSION: u8 = 6;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -212,6 +215,9 @@ pub enum Command {
     },
     /// These disks are [unaware](crate::Unaware) no longer.
     Aware(Vec<NamespaceId>),
+    /// Makes each disk that holds anything [unaware](crate::Unaware). A primary whose log
+    /// [awaits](crate::Doubts::awaits_upgrade) it proposes it before any disk mounts.
+    Upgraded,
 }
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.
@@ -333,6 +339,10 @@ impl Command {
     /// Appends this command to a log entry: a version byte, then commands back to back.
     pub fn append_to(&self, entry: &mut Vec<u8>) {
         append(self, entry);
+        let seats_blank_lenders = matches!(self, Self::Seat { owner: Some(_), panel } if panel.is_blank());
+        if seats_blank_lenders || matches!(self, Self::Upgraded) {
+            entry[0] = FORMAT_VERSION;
+        }
     }
 
     /// An entry's commands, one at a time. Stop at an error.
@@ -372,7 +382,7 @@ pub(crate) fn total_length(extents: &[Extent]) -> u64 {
 
 fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {
     if entry.is_empty() {
-        entry.push(FORMAT_VERSION);
+        entry.push(PLAIN_ENTRY_VERSION);
     }
     command.serialize(entry).expect("writing to memory cannot fail");
 }

@@ -40,6 +40,10 @@ pub struct Doubts {
     pub untold: BTreeSet<Option<TenantId>>,
     pub early: Early,
     pub unaware: Unaware,
+    /// The log may go back to before version 4, and has had no primary of version 6 or later that took puts. Masters may
+    /// differ in this, since an earlier snapshot does not tell. So no command's effect may depend on it.
+    #[borsh(skip)]
+    pub awaits_upgrade: bool,
 }
 
 /// A roll call that has yet to end.
@@ -297,10 +301,10 @@ impl Catalog {
 
     /// Records that this leaves with no panel get one of a single vacant seat.
     pub(crate) fn retire(&mut self, owner: Option<TenantId>) {
-        let was_blank = self.doubts.has_blank_panel();
+        let was_blank = self.doubts.is_blank_for(owner);
         self.doubts.retire(owner);
-        if was_blank && !self.doubts.has_blank_panel() {
-            self.await_holders(|_| true);
+        if was_blank && !self.doubts.is_blank_for(owner) {
+            self.await_holders(|disk_owner| owner.is_none() || disk_owner == owner);
         }
         if self.doubts.seats.contains_key(&owner) {
             return;
@@ -318,6 +322,7 @@ impl Catalog {
 
     pub(crate) fn doubt(&mut self) {
         let has_no_witness = self.doubts.seats.is_empty();
+        self.doubts.awaits_upgrade = (self.doubts.awaits_upgrade || has_no_witness) && self.records > 0;
         self.doubt_records();
         let through = self.epoch();
         for call in self.doubts.calls.iter_mut().filter(|call| call.through == through) {

@@ -1,5 +1,4 @@
-//! Who sits for records that have no witnesses: those of a log from before version 4, and those on lent disks whose
-//! last witness has been forgotten.
+//! Who sits for the records of a log from before version 4, which names no witnesses.
 //!
 //! Invariant: the choice depends on the log alone. So an upgrade and a restore of the same folder name the same disks.
 
@@ -36,13 +35,6 @@ impl Catalog {
         disks
     }
 
-    /// The panel for a tenant's records that would otherwise have none. It is empty if the tenant has no lender left.
-    pub fn heirs(&self, tenant: TenantId) -> Panel {
-        let expected = self.expected(Some(tenant));
-        let are_all_dormant = expected.iter().all(|disk| disk.is_dormant());
-        panel(expected.into_iter().filter(|disk| are_all_dormant || !disk.is_dormant()))
-    }
-
     /// Gives a log that names no witnesses its own disks as such.
     ///
     /// The log does not say whether its dormant disks were stopped just before the masters, or have left for good. So those
@@ -72,6 +64,7 @@ impl Catalog {
             let leaving = wider.filter(|_| owner.is_none()).map(|all| (all, Seats::FROM_THE_START));
             self.doubts.seats.insert(owner, Seats { sitting, leaving });
         }
+        // A version 6 log has no `Upgraded`, and counts on this.
         if !self.doubts.seats.contains_key(&None) {
             self.await_holders(|owner| owner.is_some());
         }

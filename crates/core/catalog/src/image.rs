@@ -2,8 +2,8 @@
 //!
 //! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`], the count
 //! of evictions and the [`ClockLeads`] since version 2, the [`Absences`] and what each namespace has
-//! [given up](crate::Namespace::given_up_bytes) since version 4, and for each namespace its
-//! [`Mounted`] and then its records in [sections](crate::section), ended by a count of zero.
+//! [given up](crate::Namespace::given_up_bytes) since version 4, [`Doubts::awaits_upgrade`] since version 6,
+//! and for each namespace its [`Mounted`] and then its records in [sections](crate::section), ended by a count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
 use std::{
@@ -150,7 +150,7 @@ impl Image {
     /// All that comes before the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
-        (&self.absences.0, &self.given_up).serialize(out)
+        (&self.absences.0, &self.given_up, self.doubts.awaits_upgrade).serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).

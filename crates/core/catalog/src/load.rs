@@ -124,7 +124,7 @@ impl Preamble {
         check_version(version, "the snapshot")?;
         let header = Header::deserialize_reader(input)?;
         let additions = if version >= 2 { Additions::deserialize_reader(input)? } else { Additions::default() };
-        let doubts = match version {
+        let mut doubts = match version {
             ..=2 => Doubts::default(),
             3 => Doubts::read_version_3(input)?,
             4 | 5 => Doubts::read_version_5(input)?,
@@ -139,6 +139,7 @@ impl Preamble {
         let absences =
             Absences(if version >= 5 { BTreeMap::deserialize_reader(input)?.into() } else { Arc::default() });
         let given_up = if version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
+        doubts.awaits_upgrade = if version >= 7 { bool::deserialize_reader(input)? } else { version < 6 };
         Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences, given_up })
     }
 

@@ -30,7 +30,7 @@ impl Panel {
     /// It is vacant, but never agrees to a new panel. So it counts as heard.
     pub const BLANK: NamespaceId = NamespaceId(*b"the blank seat..");
 
-    /// What the nodes have while all their witnesses are forgotten and the other nodes away. It witnesses nothing, a
+    /// What an owner has while all its witnesses are forgotten and its other disks away. It witnesses nothing, a
     /// roll call hears nobody for it, and it leaves unasked. [`Unaware`](crate::Unaware) covers the records instead.
     pub fn blank() -> Self {
         Self([Self::BLANK].into())

@@ -1,7 +1,7 @@
 //! Disks whose records some log would serve without hearing any of today's witnesses.
 //!
-//! That is a log of lenders from before version 4, which may have gone on with other lenders altogether, or one whose
-//! nodes' panel is [blank](crate::Panel::blank). It serves a record only once the record's own disk has mounted, and so has
+//! That is a log from before version 4, which may have gone on with other disks altogether, or one with
+//! a [blank](crate::Panel::blank) panel. It serves a record only once the record's own disk has mounted, and so has
 //! shown its mark. So that disk is the one witness that it is sure to hear.
 //!
 //! Invariant: while a disk has stored no mark that every such log lacks, no key that it has held is given another value,
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{NamespaceId, TenantId};
 
-use crate::{Catalog, Doubts, Name, Panel};
+use crate::{Catalog, Doubts, Mounted, Name, Panel};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Unaware {
@@ -47,14 +47,19 @@ impl Unaware {
 }
 
 impl Doubts {
-    /// If so, every disk is unaware, and none can cease to be.
     pub fn has_blank_panel(&self) -> bool {
-        self.seats.get(&None).is_some_and(|seats| seats.panels().any(Panel::is_blank))
+        self.is_blank_for(None)
+    }
+
+    /// Whether the nodes' panel is blank, or this owner's. If so, each of its disks is unaware, and none can cease to be.
+    pub fn is_blank_for(&self, owner: Option<TenantId>) -> bool {
+        let is_blank = |owner| self.seats.get(&owner).is_some_and(|seats| seats.panels().any(Panel::is_blank));
+        is_blank(None) || owner.is_some() && is_blank(owner)
     }
 
     /// A copy of this key has gone from a disk that is not being forgotten.
-    pub(crate) fn copy_ended(&mut self, name: Name, disk: NamespaceId) {
-        if self.unaware.contains(disk) || self.has_blank_panel() {
+    pub(crate) fn copy_ended(&mut self, name: Name, &Mounted { id: disk, owner, .. }: &Mounted) {
+        if self.unaware.contains(disk) || self.is_blank_for(owner) {
             let Unaware { disks, ended } = &mut self.unaware;
             disks.entry(disk).or_insert(u64::MAX);
             ended.insert((name, disk));
@@ -76,12 +81,19 @@ impl Catalog {
 
     /// The unaware disks that hold this key, or have held it.
     pub fn unaware_holders(&self, name: Name) -> Vec<NamespaceId> {
-        let (unaware, is_blank) = (&self.doubts.unaware, self.doubts.has_blank_panel());
-        if unaware.disks.is_empty() && !is_blank {
+        let doubts @ Doubts { unaware, .. } = &self.doubts;
+        if unaware.disks.is_empty() && !doubts.is_blank_for(Some(name.tenant)) {
             return Vec::new();
         }
-        let holding = self.copies(name).map(|slot| self.namespace(self.namespace_of(slot)).mounted.id);
-        holding.filter(|&disk| is_blank || unaware.contains(disk)).chain(unaware.ended_on(name)).collect()
+        let holding = self.copies(name).map(|slot| &self.namespace(self.namespace_of(slot)).mounted);
+        let holding = holding.filter(|disk| unaware.contains(disk.id) || doubts.is_blank_for(disk.owner));
+        holding.map(|disk| disk.id).chain(unaware.ended_on(name)).collect()
+    }
+
+    /// The unaware disks that a mark would make aware, each with the position that it must store.
+    pub fn awaited_disks(&self) -> impl Iterator<Item = (NamespaceId, u64)> {
+        let is_awaited = |disk| self.kept_disk(disk).is_some_and(|it| !self.doubts.is_blank_for(it.owner));
+        self.doubts.unaware.disks().filter(move |&(disk, _)| is_awaited(disk))
     }
 
     /// The unaware disks that may hold any of this tenant's keys.

@@ -606,12 +606,25 @@ fn however_many_copies_go_from_an_unaware_disk_only_their_keys_wait() {
 }
 
 #[test]
-#[should_panic(expected = "B330")]
-fn an_old_backup_hears_a_witness_of_what_its_own_release_removed() {
-    let (backup, went_on) = upgraded_with_other_lenders(&[Command::Remove { name: name(1), object: 1001.into() }]);
-    assert_eq!((backup.objects(), went_on.objects()), (1, 0));
-    let ends_call = backup.doubts().calls[0].has_majorities(|disk| disk == 1.into());
-    assert!(!ends_call, "B330: the one lender that did not witness the remove ends the call");
+fn a_log_awaits_its_upgrade_across_snapshots_until_that_is_logged_or_a_version_6_primary_went_on() {
+    for (command, holders) in [(Command::Upgraded, 1), (Command::Told { owner: None }, 0)] {
+        let mut catalog = upgraded(None, &[]);
+        assert!(catalog.doubts().awaits_upgrade && catalog.unaware_holders(name(1)).is_empty());
+        catalog.apply(100, &command, &mut Vec::new());
+        catalog.apply(101, &Command::Doubt, &mut Vec::new());
+        let catalog = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
+        assert_eq!((catalog.doubts().awaits_upgrade, catalog.unaware_holders(name(1)).len()), (false, holders));
+    }
+}
+
+#[test]
+fn only_an_entry_that_version_6_would_misread_is_of_version_7() {
+    let blank = |owner| Command::Seat { owner, panel: Panel::blank() };
+    for (command, version) in [(blank(None), 6), (blank(Some(TenantId::of("acme"))), 7), (Command::Upgraded, 7)] {
+        let mut entry = Vec::new();
+        [&Command::Doubt, &command, &Command::Barrier(0)].iter().for_each(|it| it.append_to(&mut entry));
+        assert_eq!((entry[0], Command::decode_entry(&entry).unwrap().len()), (version, 3));
+    }
 }
 
 #[test]

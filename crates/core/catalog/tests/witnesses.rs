@@ -259,7 +259,7 @@ impl Applied {
     }
 
     fn has_blank_panel(&self) -> bool {
-        self.of(Nodes).panels().any(|panel| panel == BLANK)
+        self.seats.iter().flat_map(Seats::panels).any(|panel| panel == BLANK)
     }
 
     fn is_holder_doubted(&self) -> bool {
@@ -507,9 +507,7 @@ impl Rules {
                 let is_deserted = seats.sitting != 0 && seats.sitting & !VACANT == 0;
                 let has_left = state.log.contains(&Entry::Seat(owner, 0));
                 entries.extend((is_deserted && !has_left).then_some(Entry::Seat(owner, 0)));
-                entries.extend(
-                    (is_deserted && owner == Nodes && self.bounds.home != 0).then_some(Entry::Seat(owner, BLANK)),
-                );
+                entries.extend((is_deserted && self.bounds.home != 0).then_some(Entry::Seat(owner, BLANK)));
             }
             let can_tell = seats.panels().all(|panel| self.can_witness(applied, owner, state.fenced, panel));
             entries.extend((seats.is_untold && can_tell).then_some(Entry::Told(owner)));
@@ -675,7 +673,7 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 31] = {
+const SEARCHES: [Bounds; 34] = {
     const ONCE: Bounds = Bounds {
         owner: Nodes,
         panel: 0b011,
@@ -708,6 +706,9 @@ const SEARCHES: [Bounds; 31] = {
         Bounds { panel: 0b110, backup_panel: 0b001, home: 0b001, returns: 1, values: 1, ..LENT },
         Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), forgets: 0b001, home: 0b100, values: 1, ..ONCE },
         Bounds { panel: 0b001, next_panel: Some((Nodes, 0b100)), forgets: 0b001, home: 0b100, values: 1, ..ONCE },
+        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), forgets: 0b001, home: 0b100, values: 1, ..LENT },
+        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b100)), forgets: 0b001, home: 0b100, values: 1, ..LENT },
+        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), forgets: 0b001, home: 0b100, values: 1, ..LENT },
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
         Bounds { recoveries: 1, returns: 1, ..ONCE },

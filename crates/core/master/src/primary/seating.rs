@@ -115,7 +115,7 @@ impl<'a> Seating<'a> {
         let holders = || self.catalog.namespaces().filter(|(_, it)| it.usage.records > 0).map(|(_, it)| &it.mounted);
         let mut panels = doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
         doubts.unaware.contains(id)
-            || doubts.has_blank_panel() && holders().any(|disk| disk.id == id)
+            || doubts.is_blank_for(owner) && holders().any(|disk| disk.id == id)
             || doubts
                 .calls
                 .iter()
@@ -140,13 +140,13 @@ impl<'a> Seating<'a> {
 
     /// The unaware disks that have stored what they must, or are gone.
     fn now_aware(&self, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<Command> {
-        let doubts = self.catalog.doubts();
-        doubts.unaware.disks().next().filter(|_| !doubts.has_blank_panel())?;
+        let mut awaited = self.catalog.awaited_disks().peekable();
+        awaited.peek()?;
         // Thousands of lenders may have left, and `is_gone` looks at every disk.
         let taken = BTreeSet::from_iter(self.disks().filter(|(_, it)| !it.silent).map(|(it, _)| place(it)));
         let is_gone =
             |disk| self.catalog.kept_disk(disk).is_some_and(|it| taken.contains(&place(it))) && self.is_gone(disk);
-        let aware = doubts.unaware.disks().filter(|&(disk, position)| stored(disk) >= Some(position) || is_gone(disk));
+        let aware = awaited.filter(|&(disk, position)| stored(disk) >= Some(position) || is_gone(disk));
         let disks = Vec::from_iter(aware.map(|(disk, _)| disk));
         (!disks.is_empty()).then_some(Command::Aware(disks))
     }
@@ -218,13 +218,13 @@ impl<'a> Seating<'a> {
             }
             let mut panel = choose(owner, sitting.0.len(), claims, is_drained);
             // Any newcomer could take a vacant seat unknown to disks that are away, so a restart would cost their records.
-            // Nodes that are away are not seated, since all that later nodes hold would depend on them.
+            // Disks that are away are not seated, since all that later ones hold would depend on them.
             let is_deserted = panel.0.is_empty() && sitting.is_deserted();
             // They need not witness the end of what the forgotten disks held or a roll call drops, so that goes first.
             let is_called = || self.catalog.doubts().calls.iter().any(|call| call.owner == owner);
             let is_ready = || !is_called() && self.disks().all(|(it, _)| !it.forgetting);
             if is_deserted && self.catalog.needs_panel(owner) && is_ready() {
-                panel = owner.map_or_else(Panel::blank, |tenant| self.catalog.heirs(tenant));
+                panel = Panel::blank();
             }
             let is_due = panel != *sitting
                 && !(panel.0.is_empty() && self.catalog.needs_panel(owner))

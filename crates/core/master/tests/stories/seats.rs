@@ -894,6 +894,41 @@ fn what_an_operator_vouched_for_outlasts_another_restart_with_every_witness_forg
 }
 
 #[test]
+fn a_new_lender_does_not_depend_on_those_that_left_before_the_last_witness_was_forgotten() {
+    for (restarts_before, restarts_after) in [(true, false), (true, true), (false, false), (false, true)] {
+        let restart = |stage: &mut Stage| {
+            stage.master.snapshot_now();
+            stage.restart();
+            stage.pass_ms(2 * LEASE_MS);
+        };
+        let mut stage = Stage::with_nodes(0);
+        lend(&mut stage, 0);
+        lend(&mut stage, 9);
+        (0..3).for_each(|key| put_on(&mut stage, 9, key));
+        let departed = stop(&mut stage, 9);
+        stage.pass_ms(LEASE_MS);
+        stop(&mut stage, 0);
+        restarts_before.then(|| restart(&mut stage));
+        assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(0.into())), AdminReply::Done);
+        assert_eq!(remove_hidden(&mut stage, 2), UNWITNESSED);
+        restarts_after.then(|| restart(&mut stage));
+
+        lend(&mut stage, 1);
+        (3..5).for_each(|key| put_on(&mut stage, 1, key));
+        assert_eq!(removed(&mut stage, 3), DONE);
+        restart(&mut stage);
+        put_on(&mut stage, 1, 3);
+        assert_eq!(stage.hits(3..5), 2);
+        assert_eq!([0, 2].map(|key| reserved(&mut stage, key)), [Reserved::Unwitnessed, Reserved::Unwitnessed]);
+        assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(9).to_string()));
+
+        start(&mut stage, 9, departed);
+        put_on(&mut stage, 1, 2);
+        assert_eq!((stage.hits(0..5), removed(&mut stage, 0), stage.master.status().problems), (5, DONE, vec![]));
+    }
+}
+
+#[test]
 fn the_retention_forgets_an_empty_disk_beside_a_blank_panel() {
     let mut stage = Stage::new(4, |config| config.retention = Duration::from_secs(60));
     stop(&mut stage, 3);

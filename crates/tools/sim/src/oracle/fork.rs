@@ -89,9 +89,9 @@ impl Oracle {
         // A blank panel excuses much, so every disk of the one before it must have been forgotten.
         let Witnesses { terms, forgotten, .. } = &self.witnesses;
         let has_left = |disk: &NamespaceId| forgotten.contains(disk) || Panel::is_vacant(*disk);
-        let is_deserted =
-            terms.iter().rfind(|term| term.owner == owner).is_some_and(|it| it.panel.0.iter().all(has_left));
-        let has_cause = !panel.is_blank() || owner.is_none() && is_deserted;
+        let last = |owner| terms.iter().rfind(|term| term.owner == owner);
+        let is_deserted = last(owner).or_else(|| last(None)).is_some_and(|it| it.panel.0.iter().all(has_left));
+        let has_cause = !panel.is_blank() || is_deserted;
         self.require(has_cause, Promise::OneHistory, || "a blank panel took the seats of witnesses".into());
 
         let (seated, seated_at, terms) = (self.moment(), self.point(), &mut self.witnesses.terms);

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use kvkeep_catalog::Catalog;
+use kvkeep_catalog::{Catalog, Command};
 
 use crate::context::Context;
 use crate::primary::{
@@ -51,6 +51,10 @@ impl Primary {
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, cx: &mut Context) {
+        // No mount is confirmed before the first flush, so no disk can have witnessed anything yet.
+        if mem::take(&mut self.owes_upgrade) {
+            cx.out.propose(&Command::Upgraded);
+        }
         if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
             self.witnesses.disks_changed();
             self.copies.audit_soon();

@@ -1,13 +1,10 @@
-"""Masters and lenders of two releases. KVKEEP_0_3_0 must name the folder of 0.3.0's `kvkeep` and `python`."""
+"""A worker that lends a disk, in a process of its own."""
 
-import os
 import subprocess
 import sys
 
 from rig import need
 
-OLD = os.environ.get("KVKEEP_0_3_0", "")
-NEW = os.path.dirname(sys.executable)
 WORKER = """
 import sys, kvkeep
 c = kvkeep.Client(sys.argv[1:2], timeout=3, disk=sys.argv[2], disk_size="4MiB")
@@ -20,8 +17,8 @@ c.close()
 
 
 class Lender:
-    def __init__(self, c, release, name):
-        argv = [f"{release}/python", "-c", WORKER, c.addrs[0], f"{c.dir}/{name}.lent"]
+    def __init__(self, c, name, python=sys.executable):
+        argv = [python, "-c", WORKER, c.addrs[0], f"{c.dir}/{name}.lent"]
         self.child = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         need(self.child.stdout.readline(), "a lender")
 
@@ -31,8 +28,3 @@ class Lender:
 
     def stop(self):
         self.child.stdin.close(), self.child.wait()
-
-
-def start(master, release):
-    master.argv[0] = f"{release}/kvkeep"
-    master.start()
