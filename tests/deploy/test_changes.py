@@ -263,6 +263,13 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
         for name, state in [("early", "running"), ("pulling", "waiting")]
     } | {"unplaced": {"phase": "Pending"}}
     pending["failed"] = pending["early"] | {"phase": "Failed"}
+    for name, state in [("partly", "running"), ("last", "waiting")]:
+        statuses = [{"name": "reader", "state": {state: {}}}, {"name": "other", "state": {"running": {}}}]
+        pending[name] = {
+            "phase": "Pending",
+            "containerStatuses": [*statuses, {"name": "logs", "state": {"waiting": {}}}],
+        }
+    three = {"containers": [READER, other, other | {"name": "logs"}]}
     for name, volume, containers in [
         ("plain", plain, {"containers": [READER]}),
         ("renamed", renamed, {"containers": [READER]}),
@@ -271,6 +278,8 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
         ("early", plain, sidecar),
         ("pulling", plain, sidecar),
         ("failed", plain, sidecar),
+        ("partly", plain, three),
+        ("last", plain, three),
         ("unplaced", plain, {"containers": [READER]}),
         ("finished", plain, {"containers": [other], "initContainers": [READER]}),
     ]:
@@ -282,5 +291,6 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
         )
     updated = attempt("kvkeep credentials renew; deploy/update-secrets kvkeep credentials")
     assert updated.returncode == 0, updated.stderr
-    paths = ["renamed /own/renamed.pem", *(f"{pod} /own/{file}" for pod in ["plain", "projected", "sidecar", "early"])]
+    asked = ["plain", "projected", "sidecar", "early", "partly"]
+    paths = ["renamed /own/renamed.pem", *(f"{pod} /own/{file}" for pod in asked)]
     assert sorted(Path("asked").read_text().splitlines()) == sorted(paths * 2)
