@@ -18,9 +18,15 @@ entry was written while the primary served and told its standbys so. Otherwise i
 
 `a_remove_that_misses_just_after_a_thaw_shows_that_two_clusters_have_run` and `a_remove_that_misses_long_after_a_thaw_shows_that_two_clusters_have_run` kill the masters as soon as the call returns. Both failed without it.
 
+A put had the same gap if the primary thawed before its standby, and wrote the entry before it had heard that one. Such a put is now confirmed after one more entry (`primary/reservations.rs`).
+`a_put_whose_standby_thaws_last_shows_that_two_clusters_have_run` failed without that.
+
 **Guessed wrongly.** That a remove which finds nothing confirms nothing. An independent test of the fix (model-run) showed that the other part's value then outlived it. And then that only the first 2 s
 after a thaw needed an entry. The test of that passed only because it set a quota after the remove, which wrote to the log.
 The first try at the second fix took entry after entry until the next tick, since only that updated what a primary tells its standbys. The fuzzer of the primary found it.
 
 **Cost.** One comparison of times for each commit. A remove that misses now waits for the log and the witnesses like any other, so it is slower, and `UNAVAILABLE` at once with too few witnesses up.
 Like any entry, it also puts a master that is cut off behind, so that a `recover` of that one empties the cache.
+
+**Left, by reading.** A new primary confirms a commit that is sent again without waiting for a disk. If the old one wrote that entry just after a thaw, and the new one stops before it has opened a disk, there is no trace.
+Waiting would slow the puts of every failover. It belongs with what is left of [B28](b28-two-clusters-after-recover.md).

@@ -1,5 +1,7 @@
 //! The manual's remedies for lost history end the alarm for good.
 
+use std::{thread, time::Duration};
+
 use kvkeep::{Client, Config, Disk};
 use kvkeep_cluster::{Cluster, PATIENCE, Process};
 use kvkeep_net::Admin;
@@ -299,6 +301,11 @@ fn a_put_just_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
 }
 
 #[test]
+fn a_put_whose_standby_thaws_last_shows_that_two_clusters_have_run() -> Result<()> {
+    thaw_in_turn_and_serve(Duration::from_millis(100), |objects, client| objects.numbered([1]).version(1).put(client))
+}
+
+#[test]
 fn a_remove_just_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
     thaw_and_serve(|objects, client| objects.numbered([0]).remove(client))
 }
@@ -311,13 +318,17 @@ fn a_remove_that_misses_just_after_a_thaw_shows_that_two_clusters_have_run() -> 
 #[test]
 fn a_remove_that_misses_long_after_a_thaw_shows_that_two_clusters_have_run() -> Result<()> {
     thaw_and_serve(|objects, client| {
-        std::thread::sleep(std::time::Duration::from_secs(3));
+        thread::sleep(Duration::from_secs(3));
         objects.numbered([1]).remove(client)
     })
 }
 
-/// Most masters and nodes are frozen during a recovery. They thaw, serve one call, and are killed at once.
 fn thaw_and_serve(call: impl Fn(&Objects, &Client) -> Result<()>) -> Result<()> {
+    thaw_in_turn_and_serve(Duration::ZERO, call)
+}
+
+/// Most masters and nodes are frozen during a recovery. They thaw, serve one call, and are killed at once.
+fn thaw_in_turn_and_serve(standby_after: Duration, call: impl Fn(&Objects, &Client) -> Result<()>) -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let [primary, standby, lone] = rig.roles()?;
     let client_of = |master: &Process| Client::new(Config::new([master.address.clone()], TENANT));
@@ -340,8 +351,15 @@ fn thaw_and_serve(call: impl Fn(&Objects, &Client) -> Result<()>) -> Result<()> 
     rig.masters[lone].kill();
     rig.nodes[0].kill();
 
-    to_far_part(&mut rig, Process::wake);
-    call(&objects, &far.with_timeout(PATIENCE))?;
+    rig.nodes[1..].iter_mut().for_each(Process::wake);
+    rig.masters[primary].wake();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(standby_after);
+            rig.masters[standby].wake();
+        });
+        call(&objects, &far.with_timeout(PATIENCE))
+    })?;
     // The primary goes first, before it can write anything more.
     rig.masters[primary].kill();
     to_far_part(&mut rig, Process::kill);

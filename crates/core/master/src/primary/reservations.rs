@@ -124,6 +124,10 @@ pub(super) struct Reservations {
     barriers: Barriers<usize>,
     /// How many have no barrier behind them yet.
     unbarred: usize,
+    /// When the newest put whose commit has been proposed was granted.
+    newest_grant: Time,
+    /// Answers that wait for an entry which shows that this master has served.
+    untraced: Barriers<(Caller, Answer)>,
 }
 
 impl Reservations {
@@ -135,6 +139,8 @@ impl Reservations {
             commits: VecDeque::new(),
             barriers: Barriers::default(),
             unbarred: 0,
+            newest_grant: Time::default(),
+            untraced: Barriers::default(),
         }
     }
 
@@ -207,6 +213,7 @@ impl Reservations {
             in_log = true;
             reservation.next.take_if(|next| objects.get(at + 1).is_some_and(|it| it.key == *next));
             if !reservation.is_proposed() {
+                self.newest_grant = self.newest_grant.max(reservation.granted);
                 reservation.propose(cx);
             }
         }
@@ -215,7 +222,9 @@ impl Reservations {
             self.commits.push_back(commit);
             self.unbarred += 1;
         } else {
-            commit.answer(cx, witnesses);
+            // It may have been sent again, while its first answer still waits.
+            let must_wait = self.untraced.len() > 0;
+            commit.answer(cx, witnesses, must_wait.then_some(&mut self.untraced));
         }
     }
 
@@ -227,8 +236,18 @@ impl Reservations {
     }
 
     pub fn passed(&mut self, cx: &mut Context, witnesses: &mut Witnesses, token: u64) {
+        if let Some((caller, answer)) = self.untraced.passed(token) {
+            return answer.give(cx, caller);
+        }
         let Some(count) = self.barriers.passed(token) else { return };
-        self.commits.drain(..count).for_each(|commit| commit.answer(cx, witnesses));
+        // After a stall, the entry may have been written before any standby had answered. By now a majority has.
+        let must_wait = !cx.out.traced.contains(&cx.catalog.mark().position);
+        if must_wait {
+            cx.out.note_service(self.newest_grant);
+        }
+        for commit in self.commits.drain(..count) {
+            commit.answer(cx, witnesses, must_wait.then_some(&mut self.untraced));
+        }
     }
 
     pub fn take_decided(&mut self, verdict: &Verdict) -> Option<Box<Reservation>> {
@@ -262,7 +281,7 @@ impl Reservations {
 
 impl Commit {
     /// What is applied is committed, so even a deposed primary's "saved" is true.
-    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses) {
+    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses, wait_in: Option<&mut Barriers<(Caller, Answer)>>) {
         let verdict = |&Written { key, object, .. }| match cx.catalog.holder(Name { tenant: self.tenant, key }) {
             Some(record) if record.object == object => Committed::Saved,
             _ => Committed::Gone,
@@ -270,10 +289,12 @@ impl Commit {
         let verdicts: Vec<_> = self.objects.iter().map(verdict).collect();
         let names = self.objects.iter().map(|written| Name { tenant: self.tenant, key: written.key });
         let withheld = Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().withholds(name)));
-        if withheld.is_empty() {
-            Answer::Committed(verdicts, withheld).give(cx, self.caller);
-        } else {
-            witnesses.hold(cx, self.tenant, self.caller, Answer::Committed(verdicts, withheld));
+        let is_withheld = !withheld.is_empty();
+        let answer = Answer::Committed(verdicts, withheld);
+        match wait_in {
+            _ if is_withheld => witnesses.hold(cx, self.tenant, self.caller, answer),
+            Some(untraced) => untraced.push(cx, (self.caller, answer)),
+            None => answer.give(cx, self.caller),
         }
     }
 }
