@@ -134,7 +134,8 @@ impl Masters {
     /// The masters in this client's own random order, which no failover changes. Those that are behind come last.
     fn ranked(&self) -> Vec<ConnectionId> {
         let rank = |master: &Address| *blake3::keyed_hash(&self.salt, master.as_str().as_bytes()).as_bytes();
-        let mut masters = Vec::from_iter(self.finder.masters());
+        // An empty master may join another cluster, and answer from that one's records before it has said so.
+        let mut masters = Vec::from_iter(self.finder.masters().filter(|(_, announce)| announce.cluster.is_some()));
         masters.sort_by_key(|&(link, announce)| (self.is_behind(link), rank(&announce.sender)));
         masters.into_iter().map(|(link, _)| link).collect()
     }

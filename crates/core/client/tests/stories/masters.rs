@@ -32,7 +32,7 @@ fn group_with_seed(crowded: bool, seed: u8) -> Stage {
 fn announcement(master: u64, crowded: bool) -> Announce {
     let address = |master| Address::from(format!("master{master}:1").as_str());
     Announce {
-        cluster: None,
+        cluster: Some(1.into()),
         leads: (master == 0).then_some(Epoch(1)),
         sender: address(master),
         masters: (0..3).map(address).collect(),
@@ -114,6 +114,21 @@ fn a_master_that_is_starting_is_not_asked_until_it_has_caught_up() {
         assert_eq!(asked(&stage) != [home], abstains);
         stage.answer(miss());
     }
+}
+
+#[test]
+fn a_master_that_names_no_cluster_is_not_asked_though_no_other_is_left() {
+    let mut stage = group(false);
+    (0..3).for_each(|master| stage.disconnect(master));
+    let call = exists(&mut stage);
+    for cluster in [None, Some(1.into())] {
+        let announce = Announce { cluster, abstains: true, ..announcement(3, false) };
+        stage.machine.received(stage.now, ConnectionId(3), FromMaster::Announce(announce));
+        stage.collect();
+        assert_eq!(asked(&stage), Vec::from_iter(cluster.map(|_| 3)));
+    }
+    stage.answer(miss());
+    assert_eq!(stage.statuses(call), [Miss]);
 }
 
 #[test]

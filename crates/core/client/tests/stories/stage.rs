@@ -112,7 +112,7 @@ impl Stage {
     pub fn announce(&mut self, connection: u64, master: u64, leads: Option<u32>) {
         let sender = format!("master{master}:1").as_str().into();
         let announce = Announce {
-            cluster: None,
+            cluster: Some(1.into()),
             leads: leads.map(Epoch),
             sender,
             masters: Vec::new(),
