@@ -19,4 +19,15 @@ The shares are of an LRU cache's hits, in spans of 10 s. No run had a wrong byte
 
 At 140 the replay itself falls thousands of requests behind, and it sheds none, so the cluster's load had not yet fallen when the run ended.
 
-With blocks of 40 MB, a long prompt needs most of the 3 s on its worker's link alone, and the longer deadline removes nearly all short loads. The cause of the last three is unknown.
+With blocks of 40 MB, a long prompt needs most of the 3 s on its worker's link alone, and the longer deadline removes nearly all short loads.
+
+**The last three.** That run kept no causes, so half of the model was run again with each short load's cause printed (debug builds, 6 requests a second, once each).
+With CPU to spare, 96% were on time and none of 681 loads was short. Kept to three busy cores, 27% were on time and 79 of 698 were short:
+
+| Cause | Loads | Verdict |
+|---|---|---|
+| A node refused the load | 47 | In part a bug, [B431](b431-large-blocks-refuse-loads.md), which needs no overload. Other refusals came with hundreds of MB waiting at the node |
+| A node was silent for 0.9 s | 25 | As [documented](../../docs/under-load.md#a-node-fails-or-is-slow) for a node that gets no CPU |
+| The deadline passed | 7 | Lateness past capacity |
+
+The run with three short loads had only 52 to 79% on time, so its busy host was past its capacity too. Which of these causes those three had can't be told.

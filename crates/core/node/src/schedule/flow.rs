@@ -97,6 +97,8 @@ pub(super) struct Flow {
     pub running_bytes: u64,
     /// How long its transfers have run for lately.
     pub typical: Option<Duration>,
+    /// The mean size of those transfers.
+    typical_bytes: u64,
     admitted_call: Option<u64>,
     /// The last call that was refused, and when.
     refused_call: Option<(u64, Time)>,
@@ -117,6 +119,7 @@ pub(super) struct Flow {
 pub(super) struct Reputation {
     pace: Pace,
     typical: Option<Duration>,
+    typical_bytes: u64,
     demoted_at: Option<Time>,
     admitted_call: Option<u64>,
     refused_call: Option<(u64, Time)>,
@@ -134,6 +137,7 @@ impl Flow {
             waiting_bytes: 0,
             running_bytes: 0,
             typical: None,
+            typical_bytes: 0,
             transfers: BTreeMap::new(),
             waiting: BTreeSet::new(),
             window: MIN_WINDOW,
@@ -143,8 +147,8 @@ impl Flow {
     }
 
     pub fn reputation(&self) -> Reputation {
-        let Self { pace, typical, demoted_at, admitted_call, refused_call, .. } = *self;
-        Reputation { pace, typical, demoted_at, admitted_call, refused_call }
+        let Self { pace, typical, typical_bytes, demoted_at, admitted_call, refused_call, .. } = *self;
+        Reputation { pace, typical, typical_bytes, demoted_at, admitted_call, refused_call }
     }
 
     /// A flow that has transfers keeps its pace, since it is still showing it.
@@ -154,6 +158,7 @@ impl Flow {
         if self.transfers.is_empty() {
             self.pace = reputation.pace;
             self.typical = reputation.typical;
+            self.typical_bytes = reputation.typical_bytes;
             self.demoted_at = reputation.demoted_at;
         }
     }
@@ -192,7 +197,9 @@ impl Flow {
         if !self.first_waiting().is_some_and(|first| first.rank.0 <= priority && first.has_waited(now)) {
             return Duration::ZERO;
         }
-        let windows_ahead = self.waiting_bytes as f64 / self.running_bytes.max(self.window) as f64;
+        // A block that is larger than the window has moved all of its bytes in its time, and not just one window's.
+        let window = self.running_bytes.max(self.window).max(self.typical_bytes);
+        let windows_ahead = self.waiting_bytes as f64 / window as f64;
         self.typical.unwrap_or_default().mul_f64(1.0 + windows_ahead)
     }
 
@@ -295,6 +302,7 @@ impl Flow {
             return None;
         }
         self.turn = self.turn.map(|_| now);
+        self.typical_bytes = self.typical.map_or(transfer.bytes, |_| (self.typical_bytes * 3 + transfer.bytes) / 4);
         self.typical = Some(self.typical.map_or(took, |typical| (typical * 3 + took) / 4));
 
         // As in TCP's slow start, the window doubles or halves with each window of bytes.

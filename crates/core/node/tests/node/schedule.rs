@@ -440,3 +440,22 @@ fn a_load_that_has_waited_out_a_pause_of_its_drive_is_not_cut_short() {
     link.run(1000);
     assert_eq!(link.calls[0].arrived, BLOCKS);
 }
+
+#[test]
+fn after_large_blocks_a_load_is_refused_only_if_the_wait_is_really_too_long() {
+    // Each second, the link carries 100 MB. The small blocks are all behind the large ones.
+    for (small_loads, is_refused) in [(10, false), (70, true)] {
+        let mut link = Link::new(100 * MB);
+        link.load((1, 0), 40 * MB, 60_000);
+        link.run(400);
+        (0..small_loads).for_each(|_| link.load((1, 0), 2 * MB, 60_000));
+        while link.calls[0].arrived < BLOCKS {
+            link.step();
+        }
+        link.run(10);
+        link.load((1, 0), 2 * MB, 5000);
+        link.run(5000);
+        let last = link.calls.last().unwrap();
+        assert_eq!((last.refused_at.is_some(), last.arrived == BLOCKS), (is_refused, !is_refused), "{small_loads}");
+    }
+}
