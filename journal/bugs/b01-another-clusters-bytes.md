@@ -39,5 +39,6 @@ more than half of the addresses (`half_of_the_addresses_are_too_few`). It costs 
 
 Only something that the process brings with it can tell these apart, and credentials from an authority of the cluster's own do.
 
-**In the simulator,** emptied masters make a second cluster at the first one's addresses, and it must take no used disk. Two that answer at once are not simulated. `Binding` is driven only by the dialler, which is
-socket code, so the simulator would be testing its own copy of that. Its oracle also follows only one log.
+**In the simulator,** emptied masters make a second cluster at the first one's addresses, and it must take no used disk. With `--neighbour` a second cluster serves at the same time, with an oracle of its own.
+Each process has the real `Binding`, under a copy of the dialler, which is socket code. `listening_to_any_cluster_is_caught` breaks the binding, and requires both a client that gets the other's bytes and a disk that goes over.
+The first runs found [B430](b430-empty-master-of-another-cluster.md). They also reached the last case above by way of `recover`, which leaves a sole master for a while, so the mode has no forced recoveries.

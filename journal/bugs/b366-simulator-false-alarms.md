@@ -10,5 +10,8 @@
 
 **Fix.** A record with no room that replaces itself leaves its object's tenure as it was, so a hit after the expiry still fails the run.
 The audit waits, within its usual patience, until no panel has lost most of its disks for good. With half or more alive it does not wait.
+A review (model-run) found that this left no check of reads in that time. So before it waits, every value whose put was confirmed must hit. About one run in 500 gets there.
 
 **Test.** Those seeds at 35c81472 failed, and pass with this change alone. It costs nothing in the product.
+
+**Left.** One run of 600 with `--neighbour` failed its last put. A clone had gone for good with the only free room, and puts [wait for such a disk](../../docs/eviction.md) for its lease, which outlasted the put. The check is unchanged.

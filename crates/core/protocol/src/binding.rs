@@ -8,7 +8,11 @@ use std::{
     net::SocketAddr,
 };
 
-use crate::{Address, ClusterId, Epoch, control::Announce};
+use crate::{
+    Address, ClusterId, Epoch,
+    control::Announce,
+    probe::{self, Guard},
+};
 
 const MAX_MEMBERS: usize = 32;
 
@@ -84,6 +88,9 @@ impl Binding {
     /// As [`Self::heard`].
     pub fn announced(&mut self, dialled: &Address, announce: &Announce) {
         self.heard(dialled, announce.cluster.map_or(Word::Nothing, Word::Names));
+        if probe::broken(Guard::OneCluster) && announce.cluster.is_some() {
+            (self.cluster, self.is_firm) = (announce.cluster, true);
+        }
         if self.cluster.is_none() {
             self.hearsay.remove(dialled);
             if announce.cluster.is_none() && (announce.voters.is_empty() || self.is_growing) {

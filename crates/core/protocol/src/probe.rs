@@ -65,6 +65,8 @@ pub enum Guard {
     PeersNeedLookup,
     /// Broken: a peer that lacks an object makes its key a miss.
     PeersAreHints,
+    /// Broken: a process listens to whichever cluster has spoken last.
+    OneCluster,
 }
 
 #[cfg(not(feature = "probes"))]

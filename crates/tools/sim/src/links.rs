@@ -18,16 +18,28 @@ use rand::seq::IteratorRandom;
 
 use crate::{
     masters::Frame,
+    neighbour::next_door,
     world::{HostId, Process, World, address, host_at},
 };
 
-const REDIAL: Duration = Duration::from_millis(100);
+pub const REDIAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
 enum Segment<M> {
     Message(M),
     Lost,
     End,
+}
+
+impl<M> Segment<M> {
+    /// What its receiver learns, if anything: a message, or `None` for the end.
+    fn arriving(self) -> Option<Option<M>> {
+        match self {
+            Self::Message(message) => Some(Some(message)),
+            Self::End => Some(None),
+            Self::Lost => None,
+        }
+    }
 }
 
 struct Link {
@@ -39,6 +51,8 @@ struct Link {
     busy_until: [Duration; 2],
     closed: bool,
     route: Route,
+    /// Its dialler is in another world, and has the tenant of the one with its number here.
+    is_guest: bool,
 }
 
 #[derive(Default)]
@@ -46,14 +60,31 @@ pub struct Links {
     all: BTreeMap<ConnectionId, Link>,
     /// When the link into each master's machine will have carried all that it holds.
     shared_busy_until: BTreeMap<HostId, Duration>,
+    /// For the guests' own world to deliver. `None` is the end of a connection.
+    pub to_guests: Vec<(ConnectionId, Option<FromMaster>)>,
 }
 
 impl World {
     pub fn dial(&mut self, host: HostId, master: HostId) {
+        if self.connect(host, master).is_none() {
+            let delay = self.about(REDIAL);
+            self.step(host, delay, move |world| world.dial(host, master));
+        }
+    }
+
+    /// `None` if the master can't be reached.
+    pub fn connect(&mut self, host: HostId, master: HostId) -> Option<ConnectionId> {
+        self.open_link(host, master, false)
+    }
+
+    pub fn connect_guest(&mut self, host: HostId, master: HostId) -> Option<ConnectionId> {
+        self.open_link(host, master, true)
+    }
+
+    fn open_link(&mut self, host: HostId, master: HostId, is_guest: bool) -> Option<ConnectionId> {
         let reachable = self.hosts[master].up && !self.hosts[master].frozen;
         if !reachable || self.cut.contains(&(host, master)) || self.cut.contains(&(master, host)) {
-            let delay = self.about(REDIAL);
-            return self.step(host, delay, move |world| world.dial(host, master));
+            return None;
         }
         let id = ConnectionId(self.links.all.len() as u64);
         let (up, down, busy_until) = Default::default();
@@ -67,10 +98,12 @@ impl World {
                 busy_until,
                 closed: false,
                 route: Route::default(),
+                is_guest,
             },
         );
         let principal = self.principal(host);
         self.drive_master(master, |master, _| master.connected(id, principal));
+        Some(id)
     }
 
     fn link(&mut self, id: ConnectionId) -> &mut Link {
@@ -78,6 +111,9 @@ impl World {
     }
 
     pub fn send_up(&mut self, id: ConnectionId, message: ToMaster) {
+        if let Some(id) = next_door(id) {
+            return self.send_next_door(id, message);
+        }
         if let Some(wait) = self.queue(id, 0, &message) {
             let master = self.link(id).master.host;
             let busy_until = self.links.shared_busy_until.entry(master).or_default();
@@ -169,36 +205,48 @@ impl World {
 
     fn push_down(&mut self, id: ConnectionId, message: Segment<FromMaster>, extra: Duration) {
         let link = self.link(id);
+        if link.is_guest {
+            return self.links.to_guests.extend(message.arriving().map(|message| (id, message)));
+        }
         link.down.push_back(message);
         let (from, to) = (link.master.host, link.dialler);
         self.send(from, to, extra, move |world| {
             let (host, message) = (to.host, world.link(id).down.pop_front().expect("each event has its segment"));
             tracing::debug!(from, ?message);
-            match (message, world.clients.contains_key(&host)) {
-                (Segment::Lost, _) => {}
-                (Segment::Message(message), true) => {
-                    world.drive_client(host, |client, now| client.received(now, id, message))
-                }
-                (Segment::Message(message), false) => {
-                    if let FromMaster::Node(_, NodeOrder::Refused(MountRefusal::HistoryLost)) = message {
-                        let owner =
-                            if let Principal::Tenant(tenant) = world.principal(host) { Some(tenant) } else { None };
-                        world.oracle.told_of_lost_history(owner);
-                    }
-                    for disk in world.same_process(host) {
-                        world.deliver_to_node(disk, id, Some(message.clone()));
-                    }
-                }
-                (Segment::End, is_client) => {
-                    if is_client {
-                        world.drive_client(host, |client, now| client.closed(now, id));
-                    } else {
-                        world.same_process(host).for_each(|disk| world.deliver_to_node(disk, id, None));
-                    }
-                    world.step(host, Duration::ZERO, move |world| world.dial(host, from));
-                }
+            let Some(message) = message.arriving() else { return };
+            if world.plan.has_neighbour {
+                return world.dialler_hears(host, id, message);
+            }
+            let has_ended = message.is_none();
+            world.hear_master(host, id, message);
+            if has_ended {
+                world.step(host, Duration::ZERO, move |world| world.dial(host, from));
             }
         });
+    }
+
+    /// `None` is the end of the connection.
+    pub fn hear_master(&mut self, host: HostId, id: ConnectionId, message: Option<FromMaster>) {
+        if self.clients.contains_key(&host) {
+            return self.drive_client(host, |client, now| match message {
+                Some(message) => client.received(now, id, message),
+                None => client.closed(now, id),
+            });
+        }
+        if let Some(FromMaster::Node(_, NodeOrder::Refused(MountRefusal::HistoryLost))) = message {
+            let owner = if let Principal::Tenant(tenant) = self.principal(host) { Some(tenant) } else { None };
+            self.oracle.told_of_lost_history(owner);
+        }
+        self.same_process(host).for_each(|disk| self.deliver_to_node(disk, id, message.clone()));
+    }
+
+    /// Does nothing if it is closed already.
+    pub fn break_link(&mut self, id: ConnectionId) {
+        match next_door(id) {
+            Some(id) => self.break_link_next_door(id),
+            None if self.link(id).closed => {}
+            None => self.close(id, Duration::ZERO),
+        }
     }
 
     fn close(&mut self, id: ConnectionId, noticed: Duration) {

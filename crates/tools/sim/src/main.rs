@@ -27,6 +27,9 @@ struct Args {
     /// Begins with a lent disk alone, which is away when the nodes come.
     #[arg(long)]
     lender_first: bool,
+    /// Runs a second cluster too, to which some of the masters' addresses lead now and then.
+    #[arg(long, conflicts_with_all = ["turn_back", "emptied"])]
+    neighbour: bool,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -64,6 +67,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let plan = Plan::from_seed(seed);
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };
+        let plan = if args.neighbour { plan.with_neighbour() } else { plan };
         if args.turn_back { plan.turning_back() } else { plan }
     };
     if let Some(seed) = args.replay {

@@ -65,6 +65,8 @@ pub struct Value {
     name: Name,
     pub bytes: Rc<Vec<u8>>,
     stored: Cell<bool>,
+    /// Its put was answered `SAVED`.
+    confirmed: Cell<bool>,
     /// Its time to live ends within the run. No other's does.
     is_brief: bool,
 }
@@ -77,7 +79,7 @@ impl Value {
         if !rng.next_u32().is_multiple_of(3) {
             bytes.iter_mut().skip(1).step_by(2).for_each(|high| *high = *high & 0x81 | 0x3e);
         }
-        Rc::new(Self { name, bytes: Rc::new(bytes), stored: Cell::new(false), is_brief })
+        Rc::new(Self { name, bytes: Rc::new(bytes), stored: Cell::new(false), confirmed: Cell::new(false), is_brief })
     }
 }
 
@@ -465,6 +467,7 @@ impl Oracle {
     pub fn check_saved(&mut self, value: &Value, began: Moment) {
         let is_recorded = value.stored.get() || self.overlaps_fork(began);
         self.require(is_recorded, Promise::RightBytes, || format!("{:?} was saved with no record", value.name));
+        value.confirmed.set(true);
         self.retire(|name| name == value.name, began);
     }
 
@@ -472,6 +475,12 @@ impl Oracle {
         let kept = self.throughout(name, began);
         self.require(kept.is_none(), Promise::RightBytes, || format!("{name:?} was removed, and still holds {kept:?}"));
         self.retire(|other| other == name, began);
+    }
+
+    /// Whether this key holds a value whose put was confirmed. Any other may still wait for its witnesses.
+    pub fn is_confirmed(&mut self, name: Name) -> bool {
+        let now = self.moment();
+        self.throughout(name, now).is_some_and(|object| self.values[&object].confirmed.get())
     }
 
     /// The keys that must hit now: those with an undamaged copy on one of these namespaces.

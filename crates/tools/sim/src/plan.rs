@@ -71,6 +71,8 @@ pub struct Plan {
     pub nodes_come_after: Option<Duration>,
     /// Whether [`Fault::TurnBack`] loses some masters and empties the rest.
     pub empties_survivors: bool,
+    /// A second cluster serves too, and some of the masters' addresses lead to it now and then.
+    pub has_neighbour: bool,
 }
 
 impl Plan {
@@ -104,6 +106,7 @@ impl Plan {
             writes_for: Duration::MAX,
             nodes_come_after: None,
             empties_survivors: false,
+            has_neighbour: false,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),
             link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),
@@ -157,6 +160,16 @@ impl Plan {
     /// The same, with only emptied masters left once they have gone back in time.
     pub fn emptied(self) -> Self {
         Self { masters: self.masters.max(3), empties_survivors: true, ..self.turning_back() }
+    }
+
+    /// The same, beside a second cluster. One that has most of the voters' addresses looks like a cluster made anew, so the
+    /// group never shrinks that far.
+    pub fn with_neighbour(mut self) -> Self {
+        self.faults.retain(|fault| ![Fault::LoseHistory, Fault::TurnBack].contains(fault));
+        if self.masters > 3 {
+            self.demote_silent = Duration::from_secs(30);
+        }
+        Self { masters: self.masters.max(3), has_neighbour: true, ..self }
     }
 
     /// The same, with [`Fault::TurnBack`] as one fault in five.

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kvkeep_catalog::{Doubts, Name, Panel, Seats};
+use kvkeep_catalog::{Name, Panel, Seats};
 use kvkeep_client_core::{Call, PutOptions, Status};
 use kvkeep_protocol::{NamespaceId, admin::AdminRequest, probe};
 
 use crate::{
     Promise,
     masters::is_open,
+    oracle::Oracle,
     world::{HostId, World},
 };
 
@@ -16,12 +17,6 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than any fault or stall lasts.
 pub const AFTERMATH: Duration = Duration::from_secs(3);
-
-/// Most of the nodes' witnesses are gone for good, so puts wait until those turn dormant and the operator forgets them.
-fn is_a_panel_destroyed(doubts: &Doubts, live: &[(HostId, NamespaceId)]) -> bool {
-    let living = |panel: &Panel| live.iter().filter(|(_, disk)| panel.0.contains(disk)).count();
-    doubts.seats.get(&None).into_iter().flat_map(Seats::panels).any(|panel| 2 * living(panel) < panel.0.len())
-}
 
 impl World {
     pub fn recover_and_audit(&mut self) {
@@ -36,17 +31,13 @@ impl World {
     /// `None` once anything has been violated.
     fn audit(&mut self) -> Option<()> {
         self.forget_missing_witnesses();
-        self.wait_until("every master has caught up, every disk is open and no panel is destroyed", |world| {
-            let disks = world.live_disks();
-            world.master_hosts().all(|host| world.has_caught_up(host))
-                && world.clients.values().all(|client| client.is_idle())
-                && world.primary().is_some_and(|(_, master)| {
-                    master.catalog().doubts().calls.is_empty()
-                        && (disks.is_empty() || !is_a_panel_destroyed(master.catalog().doubts(), &disks))
-                        && disks.iter().all(|&(host, id)| is_open(master, id) && world.is_serving(host))
-                })
-        })?;
+        self.wait_until("every master has caught up and every disk is open", World::is_whole)?;
         let open: BTreeSet<_> = self.live_disks().into_iter().map(|(_, id)| id).collect();
+        if self.is_a_panel_destroyed() {
+            probe::reached("sim: read while a panel was destroyed");
+            self.require_hits(&open, Oracle::is_confirmed)?;
+            self.wait_until("no panel is destroyed", |world| world.is_whole() && !world.is_a_panel_destroyed())?;
+        }
         for &namespace in &open {
             self.ask_primary(AdminRequest::Drain { namespace, on: false });
         }
@@ -56,18 +47,7 @@ impl World {
         if !self.oracle.is_forked() {
             self.oracle.check_upkeep_finished(&open);
         }
-
-        let wanted = self.oracle.readable(&open);
-        let mut missed = self.misses(wanted)?;
-        // The first read may have found a damaged copy. Repair and hot copies may still be evicting.
-        for _ in 0..2 {
-            let still = self.oracle.readable(&open);
-            missed.retain(|name| still.contains(name));
-            missed = self.misses(missed)?;
-        }
-        if !missed.is_empty() {
-            self.oracle.violate(Promise::NoLoss, format!("after the faults, these did not hit: {missed:?}"));
-        }
+        self.require_hits(&open, |_, _| true)?;
 
         let (host, key) = (self.client_hosts().start, u128::MAX.into());
         let put = Call::Put {
@@ -80,6 +60,39 @@ impl World {
         let answers = self.answers()?;
         if !open.is_empty() && answers[0].1 != Status::Saved {
             self.oracle.violate(Promise::Recovery, format!("after the faults, a put was {}", answers[0].1));
+        }
+        Some(())
+    }
+
+    fn is_whole(&self) -> bool {
+        self.master_hosts().all(|host| self.has_caught_up(host))
+            && self.clients.values().all(|client| client.is_idle())
+            && self.primary().is_some_and(|(_, master)| {
+                master.catalog().doubts().calls.is_empty()
+                    && self.live_disks().iter().all(|&(host, id)| is_open(master, id) && self.is_serving(host))
+            })
+    }
+
+    /// Most of the nodes' witnesses are gone for good, so puts wait until those turn dormant and the operator forgets them.
+    fn is_a_panel_destroyed(&self) -> bool {
+        let (live, (_, primary)) = (self.live_disks(), self.primary().expect("the cluster is whole"));
+        let living = |panel: &Panel| live.iter().filter(|(_, disk)| panel.0.contains(disk)).count();
+        let catalog = primary.catalog();
+        let mut panels = catalog.doubts().seats.get(&None).into_iter().flat_map(Seats::panels);
+        !live.is_empty() && panels.any(|panel| 2 * living(panel) < panel.0.len())
+    }
+
+    /// Of the keys that have an undamaged copy on these disks, each that `is_due` must hit.
+    fn require_hits(&mut self, open: &BTreeSet<NamespaceId>, is_due: fn(&mut Oracle, Name) -> bool) -> Option<()> {
+        let mut missed = self.oracle.readable(open);
+        // The first read may have found a damaged copy. Repair and hot copies may still be evicting.
+        for _ in 0..3 {
+            let still = self.oracle.readable(open);
+            missed.retain(|&name| still.contains(&name) && is_due(&mut self.oracle, name));
+            missed = self.misses(missed)?;
+        }
+        if !missed.is_empty() {
+            self.oracle.violate(Promise::NoLoss, format!("after the faults, these did not hit: {missed:?}"));
         }
         Some(())
     }

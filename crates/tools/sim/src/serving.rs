@@ -90,7 +90,7 @@ impl World {
         let (direction, bytes, start): (_, _, Step) = match begin.request.clone() {
             DataRequest::Read(read) => {
                 let may_be_copied = self.nodes[&host].leave.is_given() && principal == Principal::Node;
-                let may_serve = |node: &kvkeep_node::Node| node.is_open() || may_be_copied;
+                let may_serve = |node: &kvkeep_node::Node| node.is_open() || node.is_lingering() && may_be_copied;
                 let reader =
                     match self.drive_node(host, |node, _| (node.begin_read(&principal, &read), may_serve(node))) {
                         (Ok(reader), true) => reader,

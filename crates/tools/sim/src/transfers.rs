@@ -102,6 +102,7 @@ impl World {
     pub fn start_job(&mut self, host: HostId, job: Job, body: Option<Body>) {
         let node = job.node.as_ref().map(host_at).or(self.lent_host()).expect("only a lender reads its own disk");
         let begin = job.begin.clone();
+        self.check_whose_bytes(host, &begin.request);
         let Some(id) = self.open_transfer(host, node, Purpose::Job(job)) else { return };
         if body.is_some() && self.stormy && self.rng.random_bool(self.plan.stalls) {
             let (twin, late) = (self.transfers.next_id(), self.up_to(Duration::from_secs(3)));

@@ -18,8 +18,10 @@ use crate::{
     anew::Clusters,
     bursts::Spells,
     clients::ClientHost,
+    dialler::Dialler,
     links::Links,
     masters::MasterHost,
+    neighbour::Neighbour,
     nodes::NodeHost,
     oracle::{Moment, Oracle},
     transfers::{Body, Transfers},
@@ -74,6 +76,9 @@ pub struct World {
     pub opened_mounts: BTreeSet<(u64, MountGeneration)>,
     pub spells: Spells,
     pub clusters: Clusters,
+    pub neighbour: Option<Box<Neighbour>>,
+    /// Without a neighbour there are none, and a process hears every master.
+    pub diallers: BTreeMap<HostId, Dialler>,
     /// False once the faults have stopped.
     pub stormy: bool,
     /// A master whose disk went bad and which has not caught up since. There is at most one.
@@ -92,7 +97,8 @@ pub fn address(host: HostId) -> Address {
 }
 
 pub fn host_at(address: &Address) -> HostId {
-    address.as_str()["host:".len()..].parse().expect("the simulator made this address")
+    let (_, number) = address.as_str().split_once(':').expect("the simulator made this address");
+    number.parse().expect("the simulator made this address")
 }
 
 impl World {
@@ -115,6 +121,8 @@ impl World {
             opened_mounts: BTreeSet::new(),
             spells: Spells::default(),
             clusters: Clusters::default(),
+            neighbour: None,
+            diallers: BTreeMap::new(),
             stormy: true,
             bad_master: None,
             is_turning_back: false,
@@ -156,6 +164,9 @@ impl World {
             self.hosts[host].wall_skew_s = self.rng.random_range(0..=self.plan.wall_skew_s);
         }
         self.later(Duration::ZERO, World::watch_drains);
+        if self.plan.has_neighbour {
+            self.found_neighbour();
+        }
         let calm = match self.plan.nodes_come_after {
             Some(wait) => self.hold_back_nodes(wait),
             None => Duration::from_millis(500),
@@ -206,6 +217,9 @@ impl World {
         } else {
             hosts.clone().for_each(|host| self.start_node(host))
         }
+        if self.plan.has_neighbour {
+            return self.start_dialler(hosts.start);
+        }
         self.master_hosts().for_each(|master| self.dial(hosts.start, master));
     }
 
@@ -219,6 +233,8 @@ impl World {
         for host in self.same_process(host) {
             (self.hosts[host].up, self.hosts[host].frozen) = (false, false);
             self.close_links_of(host, noticed);
+            self.end_visits_of(host);
+            self.diallers.remove(&host);
             self.break_transfers_of(host, noticed, power_cut);
             if self.master_hosts().contains(&host) {
                 self.stop_master(host, power_cut);

@@ -83,6 +83,36 @@ fn values_from_before_the_nodes_came_keep_every_promise() {
 }
 
 #[test]
+fn beside_a_second_cluster_no_client_or_disk_goes_over_to_it() {
+    let plan = |seed| Plan::from_seed(seed).with_neighbour();
+    let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(plan(seed), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "kvkeep-sim --neighbour --replay {seed}");
+    }
+    for path in [
+        "sim: two clusters answered a process that had none",
+        "sim: hung up on another cluster",
+        "sim: read while an address led to another cluster",
+    ] {
+        assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 30, "{path}");
+    }
+}
+
+#[test]
+fn listening_to_any_cluster_is_caught() {
+    let plan = |seed| aimed(seed, &[Fault::Kill]).with_neighbour();
+    for harm in ["was served another cluster's bytes", "asked another cluster for a mount"] {
+        let is_caught = |&seed: &u64| {
+            let violation = run(plan(seed), &[Guard::OneCluster]).violation;
+            violation.is_some_and(|violation| violation.detail.contains(harm))
+        };
+        let seed = (0..400).into_par_iter().find_first(is_caught).expect(harm);
+        println!("{harm}: seed {seed}");
+        assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let traces: std::collections::BTreeSet<_> = (0..8)
         .map(|seed| {
