@@ -18,4 +18,5 @@ with real processes `hot_reads_near_a_quota_make_spares_and_evict_nothing`.
 **Cost.** A cache or a quota that is full gets no spares, so its hot objects stay on their disks. A new primary drops its
 predecessor's spares. A tenant's use in `status` leaves spares out.
 
-**Left, or guessed wrongly.** Most of the scripts that showed it wait for spares above the line, which are no longer made.
+**Left, or guessed wrongly.** Most of the scripts that showed it wait for spares above the line, which are no longer made. The first and the last of those tests take their place.
+A review (model-run) took the gate out, and every test passed, since the spares were dropped as fast as they were made. The first test now counts them, and fails at 2,081 for 17.

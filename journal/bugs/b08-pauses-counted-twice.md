@@ -14,6 +14,7 @@ Leads are logged in milliseconds, and only when the interval proves a change. A 
 that the time may be.
 
 **Tests.** `master/tests/stories/clocks.rs`, `a_pause_of_every_master_is_counted_once` and `a_jump_of_every_clock_on_a_sole_masters_machine_expires_nothing`.
+`a_group_that_was_shrunk_to_one_awaits_a_disk_for_the_whole_retention_after_an_outage` fails if `--masters` decides. Its script can't set its scene, because of B165.
 The old test of a sole master's downtime moved the wall clocks and nothing else, which is now rightly taken for a jump. It gives the master another boot id too, and so needs root.
 
 **Cost.** 21 bytes more in each message between masters, and three clock reads in each batch. A new command in the log.

@@ -47,6 +47,8 @@ A log of version 3 names no witnesses. So the first roll call after the upgrade 
 - `silence_never_ends_a_roll_call`, `a_replacement_and_a_purge_wait_for_a_witness_and_a_plain_put_does_not`,
   `a_put_of_an_evicted_key_waits_until_that_is_witnessed_across_a_restart_too`, and with real processes
   `a_witness_that_stays_away_keeps_restored_objects_hidden_until_it_is_forgotten`.
+- The script in which a reader saw a new value and then the old one waits for a value that is no longer served. `a_replacement_and_a_purge_wait_for_a_witness_and_a_plain_put_does_not`
+  takes its place, and fails if an unwitnessed value can be read.
 
 ## What it costs
 

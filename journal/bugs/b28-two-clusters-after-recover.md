@@ -9,8 +9,8 @@
 **Fix.** A node with no primary tells every master so. With a minority of the masters, `recover` refuses while a node within reach has not said that, or while a disk in service is out of reach
 (`master/leaderless.rs`). `--nodes-lost` overrides it. A master that hears of a forced election while its own leader has just proved that a majority follows says so, and the new primary raises `history_lost`.
 
-**Tests.** The last two of `cli/tests/processes/recoveries.rs`, and `a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_is_not`. The first script can no longer set its
-scene, since `recover` refuses. `recovery_on_a_master_and_a_node_that_both_missed_a_removal_brings_no_value_back` has one node of two, and now passes the flag.
+**Tests.** `a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary`, `two_clusters_that_an_operator_has_forced_apart_serve_nothing_once_they_meet`, and `a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_is_not`. The first script can no longer set its
+scene, since `recover` refuses. The first of these tests takes its place, and fails if half of the disks are enough. `recovery_on_a_master_and_a_node_that_both_missed_a_removal_brings_no_value_back` has one node of two, and now passes the flag.
 
 **Cost.** Losing any node with most masters takes a second flag.
 

@@ -28,3 +28,7 @@ The fuzzer's operator still forgets a liar in about one script of a hundred, sin
 **Guessed wrongly.** Two seeds of `--emptied` first failed because a put waited for ever for a lent disk that had stopped. The real client gives such a disk up, and the simulated one now does too.
 Seeds 812 and 860 failed by the new check itself, which gave a disk to a cluster as soon as a fence was sent. In one the fence never arrived, and in the other the disk went back to a copy from before it.
 A disk now belongs to a cluster once it has answered a fence, and to none after such a copy.
+
+**A second review** (model-run, by reading) found the changes as strict as before, but for two.
+A read of a disk that had leave to linger passed although the disk did not linger. It needs both again.
+And no test showed that the real client gives up a stopped disk. `a_lender_whose_disk_has_stopped_for_good_puts_on_a_node` does, and fails without that rule.

@@ -9,6 +9,6 @@ day.
 
 **Fix.** Every copy is charged. A spare needs a budget that is three quarters full, and a repair or drain waits for credit.
 
-**Tests.** `spares_and_drains_keep_to_a_write_budget`.
+**Tests.** `spares_and_drains_keep_to_a_write_budget`, which fails if copies are not charged. It takes the place of the drain's script, whose command now waits for the budget.
 
 **Cost.** A drain onto budgeted disks takes as long as their budgets require, and is served before puts.

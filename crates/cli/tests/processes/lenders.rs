@@ -141,6 +141,23 @@ fn an_old_instance_that_was_only_frozen_changes_nothing_when_it_wakes() -> Resul
 }
 
 #[test]
+fn a_lender_whose_disk_has_stopped_for_good_puts_on_a_node() -> Result<()> {
+    let (ours, theirs) = (Rig::with(spec(1))?, Rig::with(Spec { masters: 1, ..spec(1) })?);
+    let lend = |rig: &Rig| {
+        let disk = Some(Disk::new(ours.path("lent.disk"), 16 << 20));
+        Client::new(Config { disk, ..Config::new(rig.addresses(), TENANT) })
+    };
+    let objects = Objects::new("key", 5, &[KB]);
+    objects.version(7).put(&lend(&theirs)?)?;
+
+    objects.put(&lend(&ours)?)?;
+    assert_eq!(ours.status()?.namespaces.len(), 1);
+    ours.all_hit(&objects)?;
+    theirs.finish()?;
+    ours.finish()
+}
+
+#[test]
 fn many_lenders_restart_at_once() -> Result<()> {
     let rig = Rig::new(0)?;
     let mut workers = (0..12).map(|index| rig.lender(&format!("worker{index}"), 500)).collect::<Result<Vec<_>>>()?;

@@ -60,3 +60,30 @@ fn a_disk_that_is_given_up_before_any_clock_is_heard_is_still_awaited() {
     let dead = stage.master.status().namespaces.pop().unwrap();
     assert_eq!((dead.state, dead.departed), (NamespaceState::Dormant, false));
 }
+
+#[test]
+fn a_group_that_was_shrunk_to_one_awaits_a_disk_for_the_whole_retention_after_an_outage() {
+    for was_dormant in [false, true] {
+        let mut stage = Stage::with_nodes(3);
+        (0..30).for_each(|key| _ = stage.put(key));
+        let late = stage.nodes.remove(&2.into()).unwrap();
+        stage.pass_ms(if was_dormant { 12_000 } else { 0 });
+        // Its log names one voter, and its command line still all three.
+        stage.configure = |config| {
+            config.consensus.masters.extend(["master:2".into(), "master:3".into()]);
+            config.retention = Duration::from_secs(140);
+        };
+        let nodes = std::mem::take(&mut stage.nodes);
+        stage.now += Duration::from_secs(7200);
+        stage.restart();
+        stage.pass_ms(12_000);
+        stage.nodes = nodes;
+        (0..2).for_each(|node| stage.restart_node(node.into()));
+        stage.pass_ms(100_000);
+        assert!(stage.hits(0..30) < 30);
+        stage.nodes.insert(2.into(), late);
+        stage.restart_node(2.into());
+        stage.pass_ms(1000);
+        assert_eq!(stage.hits(0..30), 30, "{was_dormant}");
+    }
+}

@@ -88,6 +88,7 @@ fn spares_stop_short_of_a_limit_and_are_the_first_to_go_there() {
         stage.add_disk(1.into(), 1 << 24, 1 << 16);
         read_hard(&mut stage, 0..60);
         assert!((17..=18).contains(&stage.namespace(1).objects), "{}", stage.namespace(1).objects);
+        assert_eq!(stage.master.status().totals.copied, stage.namespace(1).objects, "spares were made and dropped");
         assert_eq!((stage.hits(0..110), evicted(&stage)), (110, 0));
         (110..127).for_each(|key| _ = stage.put(key));
         assert_eq!((stage.hits(0..127), evicted(&stage)), (127, 0));
