@@ -19,3 +19,6 @@ Its pauses now add up, and time without one takes from the sum (`a_primary_whose
 **Cost.** Two threads that wake every 30 ms. A primary whose `peer` thread is stuck for good is replaced after 3 s, and not 0.45 s.
 
 **What is left.** Nothing covers a master whose every thread stands still, which can't be told from a frozen one. That may be what happened at [load averages of 300](b44-weakened-tests.md).
+
+`tests/known_bugs/cluster/starved_primary_is_replaced.py` shows that: the primary's threads get the lowest priority on one core, beside eight busy loops, and it is replaced within a second.
+No fix exists that keeps failovers as quick. Until a starved primary runs again, the standbys hear just what they would from a frozen one, so any timeout that spares the one also waits for the other.
