@@ -14,3 +14,6 @@
 **Guessed wrongly.** That a drain's new copy has committed by the time that the old one is dropped. Both are in one entry, so the first try, which named only copies on record, changed nothing.
 
 **Cost.** A reader may try a copy that has just gone, or that the log goes on to refuse, before the one that stays. A standby searches each unapplied entry once more for each key.
+
+**Later.** `a_standby_gives_no_hit_while_the_only_copy_moves_to_a_disk_that_is_not_open` puts a standby's own catalog and briefing to that case. It found that the new copy was still named if
+its disk's next mount was unapplied too. That now gives "later". It was not shown on real processes.

@@ -93,13 +93,18 @@ impl Unapplied {
         Found::Hit(Stored { has_hidden_copies: true, ..stored })
     }
 
+    /// Whether this disk goes into quarantine with a new mount.
+    pub fn remounts(&self, disk: NamespaceId) -> bool {
+        self.mounted.contains(&disk)
+    }
+
     /// Whether the key, which now has these copies, may come to hold another object, lose a copy that it needs, or go into quarantine.
     pub fn may_change(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> bool {
         let affects = |&slot: &Slot| {
             let home = || catalog.namespace(catalog.namespace_of(slot)).mounted.id;
             self.promotes
                 || catalog.record(slot).terms().expired(self.clock_unix_s)
-                || !self.mounted.is_empty() && self.mounted.contains(&home())
+                || !self.mounted.is_empty() && self.remounts(home())
         };
         self.forgets || self.names.contains(&name) || self.purged.contains(&name.tenant) || copies.iter().any(affects)
     }

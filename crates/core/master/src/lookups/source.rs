@@ -124,7 +124,7 @@ impl Standby {
         let entries = self.backlog.iter().filter_map(|entry| entry.decoded());
         let directory = &self.briefed.directory;
         Unapplied::allow_for(entries, name, directory.look_up(catalog, copies), |place| {
-            directory.locate(catalog, place)
+            directory.locate(catalog, place).filter(|_| !self.may_have(|entry| entry.remounts(place.namespace)))
         })
     }
 
@@ -143,5 +143,92 @@ impl Entry {
             Some(unapplied)
         };
         self.decoded.get_or_init(decode).as_ref()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+    use kvkeep_catalog::{Allocation, Cause, CopyName, PolicyHint, Save, StorageOptions};
+    use kvkeep_protocol::{
+        Epoch, Extent, ExtentGeneration, Geometry, Identity, MountGeneration, NamespaceId,
+        mount::{CopyId, Disk},
+    };
+
+    use super::*;
+    use crate::{briefing::Briefing, saving::SavingLog};
+
+    const NONCE: u64 = 7;
+    /// How a briefing lists a disk.
+    const OPEN: u8 = 0;
+    const OPENING: u8 = 1;
+    const SILENT: u8 = 2;
+
+    fn place(disk: u64) -> Allocation {
+        Allocation {
+            namespace: u128::from(disk).into(),
+            mount: MountGeneration(disk),
+            generation: ExtentGeneration::new(Epoch(1), 1),
+            extents: [Extent { offset: 4096, length: 4096 }].into_iter().collect(),
+        }
+    }
+
+    fn mount(namespace: NamespaceId, instance: u128, replaces: Option<MountGeneration>) -> Command {
+        let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
+        let disk = Disk { address: "node:1".into(), host: namespace.to_string(), geometry, write_budget: None };
+        Command::Mount { namespace, instance: instance.into(), replaces, disk, owner: None }
+    }
+
+    fn standby(listed: &[(u64, u8)], unapplied: &[Command]) -> Standby {
+        let briefing = borsh::to_vec(&(NONCE, 1u64, true, listed, SavingLog::new(0).take_changes())).unwrap();
+        let (mut briefed, mut bytes) = (None, Vec::new());
+        Briefing::try_from_slice(&briefing).unwrap().add_to(&mut briefed);
+        unapplied.iter().for_each(|command| command.append_to(&mut bytes));
+        let entry = Entry { bytes: bytes.into(), decoded: OnceLock::new() };
+        assert!(entry.decoded().is_some());
+        Standby { briefed: briefed.unwrap(), backlog: vec![Arc::new(entry)] }
+    }
+
+    #[test]
+    fn a_standby_gives_no_hit_while_the_only_copy_moves_to_a_disk_that_is_not_open() {
+        let (name, object) = (Name { tenant: TenantId::of("acme"), key: 1.into() }, 2.into());
+        let [from, to] = [1, 2].map(place);
+        let mut applied = vec![Command::Promote { nonce: NONCE, at_least: Epoch(0) }];
+        for it in [&from, &to] {
+            applied.push(mount(it.namespace, 1, None));
+            applied.push(Command::Reported { namespace: it.namespace, mount: it.mount });
+        }
+        applied.push(Command::Save(Save {
+            tenant: name.tenant,
+            identity: Identity { key: name.key, object, size: 100 },
+            replaces: None,
+            places: vec![from.clone()].into(),
+            hint: PolicyHint { rank: 0, parent: None },
+            terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
+        }));
+        let copies = vec![CopyName { name, copy: CopyId { generation: from.generation, object } }];
+        let moves = [
+            Command::AddCopy { name, object, place: to.clone() },
+            Command::Drop { namespace: from.namespace, cause: Cause::MovedTo(to.namespace), copies },
+        ];
+        // The disks that a hit names, or `None` for "later".
+        let named = |applied: &[Command], listed: &[(u64, u8)], unapplied: &[Command]| {
+            let mut catalog = Catalog::new(1);
+            (1..).zip(applied).for_each(|(position, command)| catalog.apply(position, command, &mut Vec::new()));
+            match standby(listed, unapplied).find(&catalog, name, &Vec::from_iter(catalog.copies(name))) {
+                Found::Hit(stored) => Some(Vec::from_iter(stored.copies.iter().map(|copy| copy.namespace))),
+                Found::Later => None,
+                other => panic!("{other:?}"),
+            }
+        };
+        let both_open = [(1, OPEN), (2, OPEN)];
+        assert_eq!(named(&applied, &both_open, &moves), Some(vec![from.namespace, to.namespace]));
+        for listed in [&[(1, OPEN), (2, OPENING)][..], &[(1, OPEN), (2, SILENT)], &[(1, OPEN)]] {
+            assert_eq!(named(&applied, listed, &moves[..1]), Some(vec![from.namespace]));
+            assert_eq!(named(&applied, listed, &moves), None);
+        }
+        // The disk's node restarts behind the move, and the last briefing is from before that.
+        let then_remounts = [&moves[..], &[mount(to.namespace, 2, Some(to.mount))]].concat();
+        assert_eq!(named(&applied, &both_open, &then_remounts), None);
     }
 }
