@@ -18,3 +18,4 @@ extra copies when a disk opens or is hidden.
 
 **Left as it is.** A spare gets the pin only when its original's disk turns dormant. Until then it may be dropped, as at any time before that node died.
 The object keeps every copy that was asked for, and is served again if the node returns.
+On real processes, a flood in that time left 8 of 8 such objects `UNAVAILABLE`, as they would be with no spare, and all hit once the node was back.

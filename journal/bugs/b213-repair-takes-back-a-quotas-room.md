@@ -11,3 +11,6 @@
 **Test.** `no_repair_takes_the_room_that_a_put_has_freed_in_its_quota`.
 
 **Cost.** At a quota, such objects stay a copy short.
+
+**Left as it is.** A lender's puts can still open a sixteenth of the quota, if each is about a 32nd of it. Repairs then fill that, and later puts evict them again. On real processes 104 such puts led to 43 repairs.
+Those ended with the puts, every put was `SAVED`, and 18 objects were kept, against 13 in a run with no repair. With objects a ninth of that size, repairs ended once the quota was full.

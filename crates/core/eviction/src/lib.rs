@@ -28,7 +28,7 @@ pub use history::Rank;
 pub use kvkeep_catalog::Slot;
 pub use pins::{PIN_LIFETIME, PinBound, Pins};
 pub use policy::{End, Policy, Victims};
-pub use table::LoadedQueues;
+pub use table::{Counted, LoadedQueues};
 pub use view::View;
 
 /// The master's dense number for a set of copies that compete for the same space.
@@ -65,11 +65,13 @@ pub struct Used {
     pub key: KeyDigest,
     pub slot: Slot,
     pub size: u32,
+    /// By its record. The pin may have ended since.
+    pub is_pinned: bool,
 }
 
 impl Used {
     pub fn of(catalog: &Catalog, slot: Slot) -> Self {
         let record = catalog.record(slot);
-        Self { key: record.key, slot, size: record.size() as u32 }
+        Self { key: record.key, slot, size: record.size() as u32, is_pinned: record.terms().pinned }
     }
 }

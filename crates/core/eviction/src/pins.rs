@@ -9,7 +9,7 @@ pub const PIN_LIFETIME: Duration = Duration::from_secs(30 * 60);
 const MARK_EVERY: Duration = Duration::from_secs(60);
 
 /// The most that may stay pinned.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum PinBound {
     /// The largest go first, and then the oldest.
     Bytes(u64),

@@ -224,20 +224,32 @@ impl Policy {
         self.table.stored(slot).is_some_and(|entry| self.is_pinned(entry))
     }
 
+    /// Whether the block has a pin that a save asked for, and not only one from a block that follows it.
+    pub fn has_own_pin(&self, slot: Slot) -> bool {
+        self.has_pin(slot) && !self.table.get(slot).has_inherited_pin()
+    }
+
     /// Pins a block that is already stored, for a whole [`PIN_LIFETIME`](crate::PIN_LIFETIME).
     pub fn pin(&mut self, now: Time, slot: Slot) {
         // After a quiet spell the last tick is old, and a pin that bore it would lapse early.
         if self.pin_clock.is_due(now) {
             self.advance(now);
         }
-        self.pin_from(slot, self.tick);
+        self.pin_from(slot, self.tick, false);
     }
 
-    /// Pins a copy for as long as another is, unless it is already.
+    /// Says of a loaded block that no save asked for its pin.
+    pub fn mark_inherited(&mut self, slot: Slot) {
+        self.table.set_inherited(slot, true);
+    }
+
+    /// Pins a copy for as long as another is, unless it has as good a pin already.
     pub fn pass_pin(&mut self, from: Slot, to: Slot) {
         let pinned = |slot| self.table.stored(slot).filter(|&entry| self.is_pinned(entry));
-        if let (Some(entry), None) = (pinned(from), pinned(to)) {
-            self.pin_from(to, entry.used);
+        if let Some(entry) = pinned(from)
+            && pinned(to).is_none_or(|own| own.has_inherited_pin() && !entry.has_inherited_pin())
+        {
+            self.pin_from(to, entry.used, entry.has_inherited_pin());
         }
     }
 
@@ -247,9 +259,10 @@ impl Policy {
         }
     }
 
-    fn pin_from(&mut self, slot: Slot, used: u32) {
+    fn pin_from(&mut self, slot: Slot, used: u32, is_inherited: bool) {
         if let Some(entry) = self.table.stored(slot) {
             self.table.update(slot, History { pinned: true, ..entry.history() }, used);
+            self.table.set_inherited(slot, is_inherited);
             if entry.state() == State::Expendable {
                 self.table.set_state(slot, State::Live);
             }

@@ -5,7 +5,10 @@
 mod entries;
 mod links;
 
-use std::{ops::Deref, sync::atomic::Ordering::Relaxed};
+use std::{
+    ops::{Add, Deref, Sub},
+    sync::atomic::Ordering::Relaxed,
+};
 
 use entries::Cell;
 pub use entries::{Entries, MAX_WALK};
@@ -20,8 +23,11 @@ const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
 const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2();
 const POSITION: u32 = (1 << POSITION_BITS) - 1;
-/// An entry has room for the numbers of the queues below this, some two million. The table keeps any other's apart.
-const FAR_QUEUE: u32 = u32::MAX >> History::BITS;
+/// Between an entry's history and its queue. Set only beside a pin.
+const INHERITED: u32 = 1 << History::BITS;
+const QUEUE_SHIFT: u32 = History::BITS + 1;
+/// An entry has room for the numbers of the queues below this, about a million. The table keeps any other's apart.
+const FAR_QUEUE: u32 = u32::MAX >> QUEUE_SHIFT;
 const STATE_SHIFT: u32 = POSITION_BITS + Size::BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +44,34 @@ pub enum State {
 pub enum List {
     Unpinned,
     Pinned,
+    /// Pinned only because a pinned block follows.
+    Inherited,
     Expendable,
+}
+
+/// Which pins a sum is of.
+#[derive(Clone, Copy)]
+pub enum Counted {
+    All,
+    /// Not the inherited ones.
+    Asked,
+}
+
+/// By [`Counted`].
+#[derive(Clone, Copy, Default)]
+struct PinnedBytes([u64; 2]);
+
+impl PinnedBytes {
+    fn count(&mut self, entry: Entry, step: fn(u64, u64) -> u64) {
+        let sums = if entry.has_inherited_pin() { &mut self.0[..1] } else { &mut self.0[..] };
+        sums.iter_mut().for_each(|sum| *sum = step(*sum, entry.size().bytes()));
+    }
+}
+
+impl List {
+    fn is_pinned(self) -> bool {
+        matches!(self, Self::Pinned | Self::Inherited)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -56,7 +89,7 @@ impl Entry {
         Self { used: 0, queue_and_history: 0, state_size_position: u32::MAX, before: NO_SLOT, child: NO_SLOT };
 
     pub fn live(queue: Queue, size: Size, history: History, used: u32) -> Self {
-        let queue_and_history = queue.0.min(FAR_QUEUE) << History::BITS | history.pack();
+        let queue_and_history = queue.0.min(FAR_QUEUE) << QUEUE_SHIFT | history.pack();
         let state_size_position = (State::Live as u32) << STATE_SHIFT | size.pack() << POSITION_BITS;
         Self { used, queue_and_history, state_size_position, ..Self::VACANT }
     }
@@ -75,11 +108,16 @@ impl Entry {
     }
 
     fn queue_bits(self) -> u32 {
-        self.queue_and_history >> History::BITS
+        self.queue_and_history >> QUEUE_SHIFT
+    }
+
+    pub fn has_inherited_pin(self) -> bool {
+        self.queue_and_history & INHERITED != 0
     }
 
     pub fn list(self) -> Option<List> {
         match self.state() {
+            State::Live if self.has_inherited_pin() => Some(List::Inherited),
             State::Live => Some(if self.history().pinned { List::Pinned } else { List::Unpinned }),
             State::Expendable => Some(List::Expendable),
             State::Victim | State::Vacant => None,
@@ -99,23 +137,23 @@ pub struct Table {
     far_queues: FxHashMap<Slot, Queue>,
     vacant_fork: Option<u32>,
     records: usize,
-    pinned_bytes: u64,
+    pinned_bytes: PinnedBytes,
     /// The queues whose pins may have changed since these were last taken.
     changed_pins: FxHashSet<Queue>,
 }
 
 #[derive(Default)]
 struct Members {
-    lists: [Vec<Slot>; 3],
+    lists: [Vec<Slot>; 4],
     /// Victims too, which are in no list.
     records: usize,
-    pinned_bytes: u64,
+    pinned_bytes: PinnedBytes,
 }
 
 impl Members {
     fn enlist(&mut self, entries: &Entries, slot: Slot, entry: Entry, list: List) {
-        if list == List::Pinned {
-            self.pinned_bytes += entry.size().bytes();
+        if list.is_pinned() {
+            self.pinned_bytes.count(entry, u64::add);
         }
         let slots = &mut self.lists[list as usize];
         if slots.len() == slots.capacity() {
@@ -149,8 +187,8 @@ impl Table {
         self.records
     }
 
-    pub fn pinned_bytes(&self, queue: Queue) -> u64 {
-        self.queues.get(queue.0 as usize).map_or(0, |members| members.pinned_bytes)
+    pub fn pinned_bytes(&self, queue: Queue, counted: Counted) -> u64 {
+        self.queues.get(queue.0 as usize).map_or(0, |members| members.pinned_bytes.0[counted as usize])
     }
 
     /// Of a stored slot.
@@ -173,8 +211,8 @@ impl Table {
         self.queues[queue.0 as usize].records
     }
 
-    pub fn all_pinned_bytes(&self) -> u64 {
-        self.pinned_bytes
+    pub fn all_pinned_bytes(&self, counted: Counted) -> u64 {
+        self.pinned_bytes.0[counted as usize]
     }
 
     pub fn take_changed_pins(&mut self) -> FxHashSet<Queue> {
@@ -237,8 +275,8 @@ impl Table {
                 self.far_queues.extend(members.lists.iter().flatten().map(|&slot| (slot, Queue(queue as u32))));
             }
             self.records += members.records;
-            self.pinned_bytes += members.pinned_bytes;
-            self.changed_pins.extend((members.pinned_bytes > 0).then_some(Queue(queue as u32)));
+            self.pinned_bytes.0.iter_mut().zip(members.pinned_bytes.0).for_each(|(sum, more)| *sum += more);
+            self.changed_pins.extend((members.pinned_bytes.0 != [0; 2]).then_some(Queue(queue as u32)));
             self.queues[queue] = members;
         }
     }
@@ -276,8 +314,16 @@ impl Table {
     /// The slot must be stored, as for all the calls below.
     pub fn update(&mut self, slot: Slot, history: History, used: u32) {
         let old = self.get(slot);
-        let queue_and_history = old.queue_bits() << History::BITS | history.pack();
+        let inherited = if history.pinned { old.queue_and_history & INHERITED } else { 0 };
+        let queue_and_history = old.queue_bits() << QUEUE_SHIFT | inherited | history.pack();
         self.replace(slot, Entry { used, queue_and_history, ..old });
+    }
+
+    /// Says whether the slot's pin, if it has one, is inherited.
+    pub fn set_inherited(&mut self, slot: Slot, is_inherited: bool) {
+        let old = self.get(slot);
+        let inherited = if is_inherited && old.history().pinned { INHERITED } else { 0 };
+        self.replace(slot, Entry { queue_and_history: old.queue_and_history & !INHERITED | inherited, ..old });
     }
 
     pub fn set_state(&mut self, slot: Slot, state: State) {
@@ -297,8 +343,8 @@ impl Table {
     }
 
     fn enlist(&mut self, slot: Slot, entry: Entry, list: List) {
-        if list == List::Pinned {
-            self.pinned_bytes += entry.size().bytes();
+        if list.is_pinned() {
+            self.pinned_bytes.count(entry, u64::add);
             self.changed_pins.insert(self.queue_of(slot, entry));
         }
         let (members, entries) = self.members(slot, entry);
@@ -308,9 +354,9 @@ impl Table {
     fn unlist(&mut self, slot: Slot, entry: Entry, list: List) {
         let queue = self.queue_of(slot, entry);
         let members = &mut self.queues[queue.0 as usize];
-        if list == List::Pinned {
-            members.pinned_bytes -= entry.size().bytes();
-            self.pinned_bytes -= entry.size().bytes();
+        if list.is_pinned() {
+            members.pinned_bytes.count(entry, u64::sub);
+            self.pinned_bytes.count(entry, u64::sub);
             self.changed_pins.insert(queue);
         }
         let slots = &mut members.lists[list as usize];

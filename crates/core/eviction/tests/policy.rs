@@ -14,7 +14,7 @@ fn key(block: u32) -> KeyDigest {
 }
 
 fn used(block: u32, slot: Slot) -> kvkeep_eviction::Used {
-    kvkeep_eviction::Used { key: key(block), slot, size: BYTES as u32 }
+    kvkeep_eviction::Used { key: key(block), slot, size: BYTES as u32, is_pinned: false }
 }
 
 /// As a primary does, with room for 50 pinned blocks.

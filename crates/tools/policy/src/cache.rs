@@ -123,7 +123,9 @@ impl Cache {
         self.requests += 1;
         let hits: Vec<_> = chain
             .iter()
-            .map_while(|&block| Some(Used { key: digest(block), slot: *self.index.get(&block)?, size: 0 }))
+            .map_while(|&block| {
+                Some(Used { key: digest(block), slot: *self.index.get(&block)?, size: 0, is_pinned: false })
+            })
             .collect();
         self.policy.touch_chain(now, &hits);
         self.save(now, chain, &hits, bytes);
@@ -154,7 +156,7 @@ impl Cache {
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
             let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
             if let Some(&slot) = self.index.get(&block) {
-                self.policy.touch_chain(now, &[Used { key, slot, size: 0 }]);
+                self.policy.touch_chain(now, &[Used { key, slot, size: 0, is_pinned: false }]);
                 continue;
             }
             let disk = self.place(&mut stripe, bytes);

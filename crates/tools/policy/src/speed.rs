@@ -70,6 +70,7 @@ fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
             key: KeyDigest(rng.random()),
             slot,
             size: 0,
+            is_pinned: false,
         });
         policy.touch_chain(now, &chain.collect::<Vec<_>>());
     });

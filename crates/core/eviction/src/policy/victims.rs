@@ -10,7 +10,7 @@ use super::{MAX_WALK, Policy};
 use crate::{
     PinBound, Pins, Queue, Slot,
     history::History,
-    table::{Descendant, Entry, List, State},
+    table::{Counted, Descendant, Entry, List, State},
 };
 
 /// Each look is two cache misses. One sample gives several victims, which then come from the worst few percent.
@@ -182,20 +182,28 @@ impl Policy {
     }
 
     /// Roughly, as sizes are rounded.
-    pub fn pinned_bytes(&self, queues: &[Queue]) -> u64 {
-        queues.iter().map(|&queue| self.table.pinned_bytes(queue)).sum()
+    pub fn pinned_bytes(&self, queues: &[Queue], counted: Counted) -> u64 {
+        queues.iter().map(|&queue| self.table.pinned_bytes(queue, counted)).sum()
     }
 
     /// The same for all queues.
-    pub fn all_pinned_bytes(&self) -> u64 {
-        self.table.all_pinned_bytes()
+    pub fn all_pinned_bytes(&self, counted: Counted) -> u64 {
+        self.table.all_pinned_bytes(counted)
+    }
+
+    fn pinned_records(&self, queue: Queue, counted: Counted) -> u64 {
+        let count = |list| self.table.list(queue, list).len() as u64;
+        match counted {
+            Counted::All => count(List::Pinned) + count(List::Inherited),
+            Counted::Asked => count(List::Pinned),
+        }
     }
 
     /// The pins of each queue in which they may have changed since the last call.
     pub fn take_changed_pins(&mut self) -> impl Iterator<Item = (Queue, Pins)> {
         self.table.take_changed_pins().into_iter().map(|queue| {
-            let records = self.table.list(queue, List::Pinned).len() as u64;
-            (queue, Pins { bytes: self.table.pinned_bytes(queue), records })
+            let records = self.pinned_records(queue, Counted::All);
+            (queue, Pins { bytes: self.table.pinned_bytes(queue, Counted::All), records })
         })
     }
 
@@ -206,11 +214,30 @@ impl Policy {
     }
 
     /// Unpins blocks whose pin has lapsed, and then others until the queues keep to the `bound`. It works
-    /// by samples, and does a bounded share of that at each call. No pin is lifted in a queue that is not `within_bound`.
+    /// by samples, and does a bounded share of that at each call. No pin is lifted in a queue that is not `within_bound`,
+    /// and none that was asked for unless those alone pass the bound.
     pub fn limit_pins(&mut self, now: Time, queues: &[Queue], bound: PinBound, within_bound: impl Fn(Queue) -> bool) {
+        self.limit_inherited_pins(now, queues, bound, &within_bound);
+        self.limit_list(queues, List::Pinned, bound, within_bound);
+    }
+
+    /// The same, but it ends no pin that was asked for.
+    pub fn limit_inherited_pins(
+        &mut self,
+        now: Time,
+        queues: &[Queue],
+        bound: PinBound,
+        within_bound: impl Fn(Queue) -> bool,
+    ) {
         self.pin_clock.advance(now, self.tick);
+        self.limit_list(queues, List::Inherited, bound, within_bound);
+    }
+
+    fn limit_list(&mut self, queues: &[Queue], list: List, bound: PinBound, within_bound: impl Fn(Queue) -> bool) {
+        let counted = if list == List::Inherited { Counted::All } else { Counted::Asked };
+        let may_lift = |queue, entry: Entry| within_bound(queue) && (list == List::Pinned || entry.has_inherited_pin());
         for _ in 0..MAX_WALK {
-            let sample = self.sample(queues, List::Pinned).into_iter();
+            let sample = self.sample(queues, list).into_iter();
             let size = |entry: Entry| matches!(bound, PinBound::Bytes(_)).then(|| entry.size().bytes());
             let cost = |entry: Entry| (!self.is_pinned(entry), size(entry), self.age(entry.used));
             let Some((slot, entry)) = sample.max_by_key(|&(_, entry)| cost(entry)) else { return };
@@ -220,8 +247,8 @@ impl Policy {
                         self.unpin(later.slot);
                     }
                 }
-            } else if self.is_past(queues, bound) {
-                self.lift_descendants(slot, &within_bound);
+            } else if self.is_past(queues, bound, counted) {
+                self.lift_descendants(slot, may_lift);
             } else {
                 return;
             }
@@ -229,21 +256,19 @@ impl Policy {
         }
     }
 
-    fn is_past(&self, queues: &[Queue], bound: PinBound) -> bool {
+    fn is_past(&self, queues: &[Queue], bound: PinBound, counted: Counted) -> bool {
         match bound {
-            PinBound::Bytes(most) => self.pinned_bytes(queues) > most,
-            PinBound::Records(most) => {
-                queues.iter().map(|&it| self.table.list(it, List::Pinned).len() as u64).sum::<u64>() > most
-            }
+            PinBound::Bytes(most) => self.pinned_bytes(queues, counted) > most,
+            PinBound::Records(most) => queues.iter().map(|&it| self.pinned_records(it, counted)).sum::<u64>() > most,
         }
     }
 
-    /// A pinned descendant would pin the block again. One whose pin counts against another bound keeps it, and is unlinked instead.
-    fn lift_descendants(&mut self, slot: Slot, within_bound: impl Fn(Queue) -> bool) {
+    /// A pinned descendant would pin the block again. One whose pin may not be lifted keeps it, and is unlinked instead.
+    fn lift_descendants(&mut self, slot: Slot, may_lift: impl Fn(Queue, Entry) -> bool) {
         let mut is_unlinked = Vec::new();
         for Descendant { slot, entry, parent } in self.table.descendants(slot, MAX_WALK) {
             let follows_unlinked = parent.is_some_and(|parent| is_unlinked[parent]);
-            let keeps_pin = self.is_pinned(entry) && !within_bound(self.table.queue_of(slot, entry));
+            let keeps_pin = self.is_pinned(entry) && !may_lift(self.table.queue_of(slot, entry), entry);
             is_unlinked.push(follows_unlinked || keeps_pin);
             match (follows_unlinked, keeps_pin) {
                 (true, _) => {}
@@ -361,7 +386,9 @@ impl Policy {
         let Descendant { entry: best, parent, .. } = descendants[index];
         let between = std::iter::successors(parent, |&index| descendants[index].parent);
         for heir in between.map(|index| descendants[index].slot).chain([slot]) {
+            let has_own_pin = self.has_own_pin(heir);
             self.table.update(heir, History { tip: self.table.get(heir).history().tip, ..best.history() }, best.used);
+            self.table.set_inherited(heir, !has_own_pin);
         }
         Some(level)
     }

@@ -3,18 +3,21 @@
 use std::{mem, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_catalog::{Catalog, Name};
+use kvkeep_catalog::{Catalog, Name, Slot};
 use kvkeep_eviction::Used;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
     admin::Totals,
     objects::{Found, Lookup},
 };
+use rustc_hash::FxHashSet;
 
 use crate::misses::Missed;
 
 /// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
 const MAX_UNNOTED_KEYS: usize = 1 << 13;
+/// A pin lapses if its reads go unheard, so each pinned block's first read past that limit is kept too, up to this one.
+const MAX_UNNOTED_WITH_PINS: usize = 1 << 15;
 
 #[derive(Default)]
 pub(super) struct Usage {
@@ -28,6 +31,8 @@ pub(crate) struct Hits {
     /// With how many of the copies are theirs.
     chains: Vec<(TenantId, usize)>,
     copies: Vec<Used>,
+    /// The pinned copies that were kept past [`MAX_UNNOTED_KEYS`].
+    late_pins: FxHashSet<Slot>,
     /// A sample of the blocks that were not found.
     pub missed: Vec<Missed>,
 }
@@ -130,7 +135,9 @@ impl Uses {
 
 impl Hits {
     fn push(&mut self, tenant: TenantId, chain: &[Used]) {
-        if self.copies.len().max(self.chains.len()) < MAX_UNNOTED_KEYS {
+        let held = self.copies.len().max(self.chains.len());
+        let late_pins = chain.iter().filter(|copy| copy.is_pinned && self.late_pins.insert(copy.slot));
+        if held < MAX_UNNOTED_KEYS || held < MAX_UNNOTED_WITH_PINS && late_pins.count() > 0 {
             self.chains.push((tenant, chain.len()));
             self.copies.extend(chain);
         }

@@ -333,14 +333,14 @@ impl Evictions {
         self.surplus.end_batch(cx);
     }
 
-    pub fn review(&mut self, cx: &Context) {
+    pub fn review(&mut self, cx: &mut Context) {
         self.nodes_pin_bytes = None;
         if self.record_search == RecordSearch::Resting {
             self.record_search = RecordSearch::Drawn;
         }
         self.over_share = OverShare::find(cx);
         self.growing.review(cx.now);
-        self.review_quotas(cx.catalog);
+        self.review_quotas(cx);
     }
 
     /// A record has gone, for any cause. Returns whether it was a victim.

@@ -62,6 +62,8 @@ pub(crate) struct Ranking {
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The uses that should go into the log.
     news: Vec<Command>,
+    /// Whether the policy was last told of any.
+    has_pins_over_quota: bool,
 }
 
 impl Ranking {
@@ -83,6 +85,7 @@ impl Ranking {
             early: KeyedHash::map(seed),
             newest: None,
             news: Vec::new(),
+            has_pins_over_quota: false,
         }
     }
 
@@ -206,6 +209,13 @@ impl Ranking {
     /// version 4, only its rank told that a stored key had been pinned.
     pub fn move_pin(&mut self, catalog: &Catalog, record: &Record, is_hidden: impl Fn(Slot) -> bool) {
         self.note(Note::PinMoved { holders: PinHolders::of(catalog, record, None, is_hidden), is_new: false });
+    }
+
+    /// Names the tenants whose pins have passed their part of a quota, each with that part.
+    pub fn pins_over_quota(&mut self, tenants: Box<[(TenantNumber, u64)]>) {
+        if mem::replace(&mut self.has_pins_over_quota, !tenants.is_empty()) || !tenants.is_empty() {
+            self.note(Note::PinsOverQuota(tenants));
+        }
     }
 
     /// The first copies of a chain's blocks are linked to each other, and so are the second.

@@ -51,6 +51,8 @@ pub(super) enum Note {
         holders: PinHolders,
         is_new: bool,
     },
+    /// The tenants whose pins have passed their part of a quota, each with that part. It replaces the last such list.
+    PinsOverQuota(Box<[(TenantNumber, u64)]>),
     Moved(Move),
     Declined(Hint),
     /// A chain of so many copies was used. The primary may pass that on to the standbys, and then gives the tenant.

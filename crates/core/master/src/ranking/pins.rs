@@ -48,7 +48,7 @@ impl PinHolders {
 
     /// Puts the pin on just the copies that it should cover. Unless it `is_new`, one of them must have it.
     pub fn settle(&self, now: Time, policy: &mut Policy, is_new: bool) {
-        let holder = self.slots().find(|&slot| policy.has_pin(slot));
+        let holder = self.slots().filter(|&slot| policy.has_pin(slot)).min_by_key(|&slot| !policy.has_own_pin(slot));
         if holder.is_none() && !is_new {
             return;
         }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Ranks, Slot};
-use kvkeep_eviction::{End, PinBound, Policy, Queue, Rank, Used};
+use kvkeep_catalog::{Catalog, Ranks, Slot, TenantNumber};
+use kvkeep_eviction::{Counted, End, PinBound, Policy, Queue, Rank, Used};
 use kvkeep_protocol::{
     TenantId, Time,
     tasks::{RunAll, map_all},
@@ -35,6 +35,8 @@ pub(crate) struct Ranker {
     /// Saved since the last advice, and first to go or in a chain. They and their chains are passed over once, or their own
     /// commits would evict them.
     just_saved: FxHashSet<Slot>,
+    /// The tenants whose pins had passed their part of a quota at the primary's last review, each with that part.
+    over_quota: Box<[(TenantNumber, u64)]>,
     next_review: Time,
     pub(super) read_log: ReadLog,
 }
@@ -46,6 +48,7 @@ impl Ranker {
             queues: Queues::default(),
             growing: FxHashMap::default(),
             just_saved: FxHashSet::default(),
+            over_quota: Box::default(),
             next_review: Time::default(),
             read_log: ReadLog::default(),
         }
@@ -60,9 +63,11 @@ impl Ranker {
             let mut queue = |tenant| *known.entry(tenant).or_insert_with(|| queues.lock().of(home, tenant, is_lent));
             let frozen = catalog.freeze(home);
             let records = frozen.records();
-            policy.load_queues(records.map(|(slot, record)| {
-                // Before version 4, only its rank told that a stored key had been pinned.
+            let mut inherited = Vec::new();
+            let loaded = policy.load_queues(records.map(|(slot, record)| {
+                // A pin that only the rank has is inherited, or was put on a stored key before version 4.
                 let rank = Rank(ranks.of(slot));
+                inherited.extend((rank.is_pinned() && !record.terms().pinned).then_some(slot));
                 let is_covered = || {
                     let had_pin = |copy| Rank(ranks.of(copy)).is_pinned();
                     !catalog.has_extra_copies(record)
@@ -70,10 +75,12 @@ impl Ranker {
                 };
                 let rank = if record.terms().pinned { rank.with_pin(is_covered()) } else { rank };
                 (slot, queue(record.tenant), record.footprint(), rank)
-            }))
+            }));
+            (loaded, inherited)
         };
-        for loaded in map_all(run_all, catalog.namespaces().map(|(number, _)| number), load_disk) {
+        for (loaded, inherited) in map_all(run_all, catalog.namespaces().map(|(number, _)| number), load_disk) {
             self.policy.add_queues(loaded);
+            inherited.into_iter().for_each(|slot| self.policy.mark_inherited(slot));
         }
     }
 
@@ -125,9 +132,13 @@ impl Ranker {
             Note::Copied { copy, original } => {
                 // One that is loaded again, to take another's place, may have been passed its pin already.
                 let has_pin = self.policy.rank(copy.slot).is_pinned();
+                let has_own_pin = self.policy.has_own_pin(copy.slot);
                 let rank = original.map(|original| self.policy.rank(original).with_pin(has_pin));
                 let queue = self.queues.of(copy.home, copy.tenant, copy.is_lent);
                 self.policy.load(copy.slot, queue, copy.footprint.into(), rank.unwrap_or_default());
+                if !has_own_pin {
+                    self.policy.mark_inherited(copy.slot);
+                }
             }
             Note::Adopted { parent, child } => {
                 self.policy.adopt(parent, child);
@@ -150,6 +161,7 @@ impl Ranker {
             }
             Note::Pinned(slot) => self.policy.pin(now, slot),
             Note::PinMoved { ref holders, is_new } => holders.settle(now, &mut self.policy, is_new),
+            Note::PinsOverQuota(ref tenants) => self.over_quota.clone_from(tenants),
             Note::Moved(moved) => {
                 self.policy.rename(moved.from, moved.to);
                 self.move_ends(moved.from, Some(moved.to));
@@ -195,7 +207,7 @@ impl Ranker {
             }
             queues.clear();
             queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
-            limit_pins(&mut self.policy, &self.queues, now, &queues, order.pins);
+            limit_pins(&mut self.policy, &self.queues, &self.over_quota, now, &queues, order.pins);
             let is_growing = |end| match end {
                 _ if order.effort != Effort::Usual => false,
                 End::Joint(slot) => self.just_saved.contains(&slot),
@@ -231,8 +243,8 @@ impl Ranker {
     /// Unpins what is over the limit, and gives the bytes that stay pinned.
     pub fn limit_pins(&mut self, now: Time, scope: Scope, limit: PinLimit) -> u64 {
         let queues = self.queues.within(scope);
-        limit_pins(&mut self.policy, &self.queues, now, queues, limit);
-        self.policy.pinned_bytes(queues)
+        limit_pins(&mut self.policy, &self.queues, &self.over_quota, now, queues, limit);
+        self.policy.pinned_bytes(queues, Counted::All)
     }
 
     pub(super) fn refresh_pinned(&mut self, pinned: &mut Pinned) {
@@ -248,25 +260,48 @@ impl Ranker {
     }
 }
 
-fn limit_pins(policy: &mut Policy, all: &Queues, now: Time, queues: &[Queue], limit: PinLimit) {
-    let pinned = policy.pinned_bytes(queues);
-    let most = match limit {
-        PinLimit::LentDisk { share: bytes, .. } | PinLimit::Quota(bytes) => bytes,
-        PinLimit::NodesDisk { share, together, .. } if pinned > share => {
-            let lent: u64 = all.on_lent_disks().map(|queue| policy.pinned_bytes(&[queue])).sum();
-            let excess = (policy.all_pinned_bytes() - lent).saturating_sub(together);
-            share.max(pinned.saturating_sub(excess))
-        }
-        PinLimit::IfAllPinned(bytes) if policy.is_all_pinned(queues) => bytes,
-        _ => u64::MAX,
-    };
-    let bound = if let PinLimit::Records(most) = limit { PinBound::Records(most) } else { PinBound::Bytes(most) };
+fn limit_pins(
+    policy: &mut Policy,
+    all: &Queues,
+    over_quota: &[(TenantNumber, u64)],
+    now: Time,
+    queues: &[Queue],
+    limit: PinLimit,
+) {
     let within_bound = |queue| match limit {
         PinLimit::LentDisk { .. } => queues.contains(&queue),
         PinLimit::NodesDisk { .. } => !all.is_lent(queue),
         _ => true,
     };
-    policy.limit_pins(now, queues, bound, within_bound);
+    let bound = |policy: &Policy, counted, uncounted: u64| {
+        let pinned = policy.pinned_bytes(queues, counted);
+        PinBound::Bytes(match limit {
+            PinLimit::Records(most) => return PinBound::Records(most),
+            PinLimit::LentDisk { share: bytes, .. } | PinLimit::Quota(bytes) => bytes,
+            PinLimit::NodesDisk { share, together, .. } if pinned > share => {
+                let lent: u64 = all.on_lent_disks().map(|queue| policy.pinned_bytes(&[queue], counted)).sum();
+                match (policy.all_pinned_bytes(counted) - lent).saturating_sub(together + uncounted) {
+                    0 => u64::MAX,
+                    excess => share.max(pinned.saturating_sub(excess)),
+                }
+            }
+            PinLimit::IfAllPinned(bytes) if policy.is_all_pinned(queues) => bytes,
+            _ => u64::MAX,
+        })
+    };
+    if policy.pinned_bytes(queues, Counted::All) > policy.pinned_bytes(queues, Counted::Asked) {
+        policy.limit_inherited_pins(now, queues, bound(policy, Counted::All, 0), within_bound);
+    }
+    // What passes a tenant's own bound goes first. If that is too much for one call, the rest must not cost others their pins.
+    let mut left_over = 0;
+    if matches!(limit, PinLimit::NodesDisk { .. }) && bound(policy, Counted::Asked, 0) != PinBound::Bytes(u64::MAX) {
+        for &(tenant, most) in over_quota {
+            let own = all.within(Scope::Tenant(tenant));
+            policy.limit_pins(now, own, PinBound::Bytes(most), |_| true);
+            left_over += policy.pinned_bytes(own, Counted::Asked).saturating_sub(most);
+        }
+    }
+    policy.limit_pins(now, queues, bound(policy, Counted::Asked, left_over), within_bound);
     if let PinLimit::LentDisk { records: Some(most), .. } | PinLimit::NodesDisk { records: Some(most), .. } = limit {
         policy.limit_pins(now, queues, PinBound::Records(most), within_bound);
     }
@@ -276,7 +311,7 @@ fn limit_pins(policy: &mut Policy, all: &Queues, now: Time, queues: &[Queue], li
 mod tests {
     use std::collections::BTreeSet;
 
-    use kvkeep_catalog::{Move, NamespaceNumber, TenantNumber};
+    use kvkeep_catalog::{Move, NamespaceNumber};
 
     use super::{super::notes::NewCopy, *};
 

@@ -1,6 +1,6 @@
 //! A pin that was confirmed outlasts restarts, gaps in its prefix, and spare copies.
 
-use kvkeep_protocol::{admin::AdminRequest, objects::*};
+use kvkeep_protocol::{ConnectionId, Principal, TenantId, admin::AdminRequest, objects::*};
 
 use crate::stage::*;
 
@@ -287,4 +287,91 @@ fn small_pins_leave_a_quarter_of_the_record_limit_to_others() {
     }
     flood(&mut stage, 1000);
     assert_eq!((stage.hits(0..190), stage.hits(190..200), stage.hits(10_000..11_000)), (140, 10, 50));
+}
+
+#[test]
+fn a_pin_that_is_read_only_at_the_end_of_a_burst_does_not_lapse() {
+    let mut stage = Stage::with_nodes(1);
+    for key in 0..10 {
+        let request = pinned(&mut stage, key);
+        stage.save(CLIENT, &request);
+    }
+    stage.put(99);
+    for _ in 0..35 {
+        stage.pass_ms(60_000);
+        let keys = Vec::from_iter([99u128; 10_000].into_iter().chain(0..5).map(Into::into));
+        for keys in keys.chunks(1000).map(Vec::from) {
+            let lookup = Lookup { keys, prefix: false, probe: false, asked: 0, wait_ms: 1000, yields: false };
+            stage.post(CLIENT, Request::Lookup(lookup));
+        }
+        stage.settle();
+    }
+    flood(&mut stage, 2000);
+    assert_eq!((stage.hits(0..5), stage.hits(5..10)), (5, 0));
+}
+
+/// Saves a chain of which only the last block is pinned.
+fn pin_last_block(stage: &mut Stage, keys: &[u128]) {
+    for depth in 0..keys.len() - 1 {
+        let mut block = stage.wanted(keys[depth], SMALL);
+        let parent = depth.checked_sub(1).map(|parent| keys[parent].into());
+        block.objects[0].link = Some(Link { parent, depth: depth as u16, is_last: false });
+        stage.save(CLIENT, &block);
+    }
+    pin_chain(stage, keys, keys.len() - 1, 1, None);
+}
+
+#[test]
+fn the_blocks_that_lead_to_a_pin_stay_while_pins_have_room_and_lift_none() {
+    for (chains, restarts) in [(2, false), (2, true), (10, false), (10, true)] {
+        let mut stage = Stage::with_nodes(4);
+        let pin_larger = |stage: &mut Stage| {
+            for key in 0..10 {
+                let request = Reserve { pin: true, ..stage.wanted(key, 3 * SMALL) };
+                stage.save(CLIENT, &request);
+            }
+        };
+        if !restarts {
+            pin_larger(&mut stage);
+        }
+        let chains = Vec::from_iter((1..=chains).map(|chain| chain * 100..chain * 100 + 10));
+        chains.iter().for_each(|chain| pin_last_block(&mut stage, &Vec::from_iter(chain.clone())));
+        if restarts {
+            (5000..6000).for_each(|key| _ = stage.put(key));
+            stage.master.snapshot_now();
+            stage.pass_ms(100);
+            stage.restart();
+            pin_larger(&mut stage);
+        }
+        flood(&mut stage, 2000);
+        assert_eq!(stage.hits(0..10), 10, "{} {restarts}", chains.len());
+        assert!(chains.iter().all(|chain| stage.hits(chain.end - 1..chain.end) == 1));
+        let kept: usize = chains.iter().map(|chain| stage.hits(chain.clone())).sum();
+        // With the larger ones, that is at most 30% of the disks.
+        assert!(if chains.len() == 2 { kept == 20 } else { kept <= 46 }, "{kept}");
+    }
+}
+
+#[test]
+fn pins_past_their_part_of_a_quota_are_lifted_before_another_tenants() {
+    // In the larger cluster, that takes the policy more than one call.
+    for scale in [1, 20] {
+        let (mut stage, greedy, other) = (Stage::with_nodes(0), ConnectionId(3), TenantId::of("greedy"));
+        (0..4u128).for_each(|node| stage.add_disk(node.into(), scale as u64 * BLOCKS * 4096, 10_000));
+        stage.master.connected(greedy, Principal::Tenant(other));
+        stage.admin(AdminRequest::SetQuota { tenant: other, bytes: Some(scale as u64 * 100 * 4096) });
+        for key in 0..8 * scale {
+            let request = Reserve { pin: true, ..stage.wanted(key, 3 * SMALL) };
+            stage.save(CLIENT, &request);
+        }
+        for key in 0..90 * scale {
+            let request = pinned(&mut stage, key);
+            stage.save(greedy, &request);
+        }
+        stage.pass_ms(200);
+        flood(&mut stage, 1000 * scale);
+        let kept = (0..90 * scale).filter(|&key| matches!(stage.find_as(greedy, key), Found::Hit(_))).count();
+        assert_eq!(stage.hits(0..8 * scale), 8 * scale as usize);
+        assert!((21..=30).contains(&(kept / scale as usize)), "{kept}");
+    }
 }
