@@ -77,6 +77,11 @@ impl Catalog {
         self.absences.0.get(&disk).map_or(0, |copies| copies.sets[absence as usize].len() as u64)
     }
 
+    /// The disk's copies that are absent in this way.
+    pub fn absent(&self, disk: NamespaceId, absence: Absence) -> impl Iterator<Item = ExtentGeneration> {
+        self.absences.0.get(&disk).into_iter().flat_map(move |copies| &copies.sets[absence as usize]).copied()
+    }
+
     /// The record of this copy, if the disk still has one.
     pub fn find_copy(&self, home: NamespaceNumber, named: CopyName) -> Option<Slot> {
         let is_named = |&slot: &Slot| self.namespace_of(slot) == home && self.record(slot).copy_id() == named.copy;

@@ -151,7 +151,8 @@ fn logged_status(catalog: &Catalog, namespace: &Namespace, slices: u64) -> Names
         generation: mounted.mount,
         used: usage.bytes,
         uncompressed: usage.uncompressed,
-        objects: usage.records - lacking(catalog, namespace),
+        // A drain waits for those too.
+        objects: usage.records - if mounted.draining { 0 } else { lacking(catalog, namespace) },
         silent: mounted.is_dormant(),
         draining: mounted.draining,
         owner: mounted.owner,

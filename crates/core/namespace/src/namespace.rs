@@ -78,8 +78,12 @@ impl Namespace {
     }
 
     pub fn writable(&self, mounted: &Mounted) -> Option<&Serving> {
+        self.writable_or_draining().filter(|_| !mounted.draining)
+    }
+
+    pub fn writable_or_draining(&self) -> Option<&Serving> {
         match self.visibility() {
-            Visibility::Visible(serving) if self.health == Health::Good && !mounted.draining => Some(serving),
+            Visibility::Visible(serving) if self.health == Health::Good => Some(serving),
             _ => None,
         }
     }

@@ -26,7 +26,7 @@ use kvkeep_protocol::{
 };
 
 use self::{
-    found::{Found, cannot_open, disk_of, move_pin},
+    found::{Found, cannot_open, disk_of, is_served, move_pin},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
     moves::Moves,
     rescue::Rescues,
@@ -107,6 +107,8 @@ pub(super) struct Copies {
     /// Draining disks with an object that no other host can take, and when that was last found. Any change of the disks
     /// clears it.
     hostless: BTreeMap<NamespaceNumber, Time>,
+    /// Draining disks that lack an object which no other serves. Any change of the disks clears it too.
+    awaiting_originals: BTreeSet<NamespaceNumber>,
 }
 
 impl Copies {
@@ -129,6 +131,7 @@ impl Copies {
             last_audit: now,
             failure: None,
             hostless: BTreeMap::new(),
+            awaiting_originals: BTreeSet::new(),
         }
     }
 
@@ -138,6 +141,7 @@ impl Copies {
 
     pub fn audit_soon(&mut self) {
         self.hostless.clear();
+        self.awaiting_originals.clear();
         self.audit_due = true;
     }
 
@@ -293,16 +297,25 @@ impl Copies {
     pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         problems.extend(self.failure_problem().filter(|_| self.hostless.is_empty()));
         for (number, logged) in catalog.namespaces().filter(|(_, it)| it.mounted.draining && it.usage.records > 0) {
+            let id = logged.mounted.id;
+            let [unreadable, lacking] = [Absence::Unreadable, Absence::Lacking].map(|it| catalog.count_absent(id, it));
+            let is_rest_absent = unreadable + lacking == logged.usage.records && !self.rescues.is_under_way(number);
             let why = if cannot_open(&namespaces[number]) {
                 "its drive takes no writes, so it can't open"
             } else if self.hostless.contains_key(&number) {
                 "too few hosts are left for its objects' copies"
-            } else if catalog.count_absent(logged.mounted.id, Absence::Unreadable) == logged.usage.records {
+            } else if is_rest_absent && unreadable > 0 {
                 "its last objects can't be read. If they never will be, stop its node and `kvkeep forget` it"
+            } else if is_rest_absent && self.awaiting_originals.contains(&number) {
+                let message = format!(
+                    "Disk {id} can't be drained: its file is an older copy, which lacks {lacking} objects. Start the original, \
+                     or if that is gone for good, stop its node and `kvkeep forget` it."
+                );
+                problems.push(Problem::new("objects_lacking", id, message));
+                continue;
             } else {
                 continue;
             };
-            let id = logged.mounted.id;
             problems.push(Problem::new("copies_stuck", id, format!("Disk {id} can't be drained: {why}.")));
         }
     }
@@ -325,13 +338,15 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        // A copy that its disk lacks is kept in case its file returns, unless it holds up a drain or a repair.
+        // A copy that its disk lacks is kept in case its file returns, unless another is served and it holds up a drain or a repair.
         let give_up = |cx: &mut Context, slot| propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount));
         let holding_up_a_drain = Vec::from_iter(found.lacking.iter().filter(|slot| found.draining.contains(slot)));
-        if !holding_up_a_drain.is_empty() {
+        if !holding_up_a_drain.is_empty() && (is_served(catalog, record) || catalog.is_dead(record)) {
+            let is_left_to_drain = found.draining.len() > holding_up_a_drain.len();
             holding_up_a_drain.into_iter().for_each(|&slot| give_up(cx, slot));
-            return Ok(());
+            return if is_left_to_drain { Err(NotAdmitted::RoomIsComing) } else { Ok(()) };
         }
+        self.awaiting_originals.extend(holding_up_a_drain.into_iter().map(|&slot| catalog.namespace_of(slot)));
         move_pin(cx, parts.namespaces, record);
         found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
         if found.lasting.len() >= record.copies_asked() || catalog.is_dead(record) {

@@ -33,10 +33,16 @@ pub(super) struct Purges {
     /// The latest whose records are all gone.
     swept: ExtentGeneration,
     next_orders: Time,
-    /// For each erasure under way, what [`unreadable_ranges`] gave.
-    spared: BTreeMap<(MountGeneration, ExtentGeneration), Option<Vec<Extent>>>,
+    /// For each erasure under way.
+    spared: BTreeMap<(MountGeneration, ExtentGeneration), Option<Spared>>,
     /// Those of them that have only such ranges left.
     in_part: BTreeSet<(MountGeneration, ExtentGeneration)>,
+}
+
+/// A disk's unreadable copies, as they were when its records were last searched for their ranges.
+struct Spared {
+    copies: Vec<ExtentGeneration>,
+    ranges: Vec<Extent>,
 }
 
 /// The namespaces that have yet to erase some purged tenant's bytes.
@@ -46,15 +52,15 @@ fn unerased(catalog: &Catalog) -> impl Iterator<Item = (NamespaceNumber, &Mounte
 }
 
 /// If their index entries can't be read, the disk would take these for free space. `None` if there are too many.
-fn unreadable_ranges(catalog: &Catalog, number: NamespaceNumber) -> Option<Vec<Extent>> {
-    let mut ranges = Vec::new();
-    if catalog.count_absent(catalog.namespace(number).mounted.id, Absence::Unreadable) > 0 {
+fn unreadable_ranges(catalog: &Catalog, number: NamespaceNumber) -> Option<Spared> {
+    let (id, mut ranges) = (catalog.namespace(number).mounted.id, Vec::new());
+    if catalog.count_absent(id, Absence::Unreadable) > 0 {
         let frozen = catalog.freeze(number);
         let unreadable = frozen.extents().filter(|&(slot, _)| catalog.absence(slot) == Some(Absence::Unreadable));
         ranges.extend(unreadable.map(|(_, range)| range).take(MAX_SPARED + 1));
         ranges.sort_unstable();
     }
-    (ranges.len() <= MAX_SPARED).then_some(ranges)
+    (ranges.len() <= MAX_SPARED).then(|| Spared { copies: catalog.absent(id, Absence::Unreadable).collect(), ranges })
 }
 
 fn cannot_erase(disk: &Namespace) -> bool {
@@ -82,10 +88,15 @@ impl Purges {
                 let erasure = (mounted.mount, below);
                 let unreadable = catalog.count_absent(mounted.id, Absence::Unreadable);
                 let is_few = unreadable <= (MAX_SPARED / MAX_EXTENTS) as u64;
-                let known = earlier.remove(&erasure).filter(|ranges| unreadable > 0 && (ranges.is_some() || !is_few));
+                // Once only those ranges are left, one that no record needs any more must not hold the erasure up.
+                let holds = |spared: &Spared| {
+                    !self.in_part.contains(&erasure)
+                        || catalog.absent(mounted.id, Absence::Unreadable).eq(spared.copies.iter().copied())
+                };
+                let known = earlier.remove(&erasure).filter(|it| unreadable > 0 && it.as_ref().map_or(!is_few, holds));
                 let spared =
                     self.spared.entry(erasure).or_insert(known.unwrap_or_else(|| unreadable_ranges(catalog, number)));
-                let Some(spared) = spared.clone() else { continue };
+                let Some(spared) = spared.as_ref().map(|it| it.ranges.clone()) else { continue };
                 let purged = catalog.tenants().iter().filter(|tenant| {
                     tenant.purged_below > mounted.erased_below && mounted.owner.is_none_or(|owner| owner == tenant.id)
                 });

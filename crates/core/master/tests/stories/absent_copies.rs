@@ -152,22 +152,64 @@ fn an_absent_copy_of_two_is_made_again_even_if_only_its_own_disk_can_take_it() {
 }
 
 #[test]
-fn a_drain_waits_for_an_unreadable_copy_and_not_for_one_that_its_disk_lacks() {
+fn a_drain_waits_for_an_unreadable_copy_and_for_the_only_one_that_its_disk_lacks() {
     let mut stage = Stage::with_nodes(1);
     (0..3).for_each(|key| _ = stage.put(key));
-    stage.node(0).copies.pop();
+    let lacking = stage.node(0).copies.pop().unwrap();
     stage.restart_node(0.into());
     let copy = stage.node(0).copies[1];
     tried(&mut stage, 0, 1, copy, false);
     stage.add_node(1.into());
     stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
     stage.pass_ms(3000);
-    assert_eq!((stage.namespace(0).objects, stage.find(1)), (1, Found::Hidden));
+    assert_eq!((stage.namespace(0).objects, stage.find(1)), (2, Found::Hidden));
     assert!(is_named(&stage, "copies_stuck"));
 
     tried(&mut stage, 0, 1, copy, true);
     stage.pass_ms(3000);
-    assert_eq!((stage.namespace(0).objects, stage.hits(0..2)), (0, 2));
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..3)), (1, 2));
+    assert!(is_named(&stage, "objects_lacking") && !is_named(&stage, "copies_stuck"));
+
+    swap(&mut stage, vec![(0, vec![lacking])]);
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..3)), (0, 3));
+    assert!(!is_named(&stage, "objects_lacking"));
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_lacking_copy_that_another_disk_serves() {
+    let mut stage = Stage::with_nodes(2);
+    (0..5).for_each(|key| save_twice(&mut stage, key));
+    stage.node(0).refuses_copies = true;
+    swap(&mut stage, vec![(0, Vec::new())]);
+    stage.add_node(2.into());
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    for _ in 0..300 {
+        assert!(!is_named(&stage, "objects_lacking"));
+        stage.pass_ms(10);
+    }
+    assert!(stage.namespace(0).objects == 0 && (0..5).all(|key| readable_copies(&mut stage, key) == 2));
+}
+
+#[test]
+fn a_draining_clone_passes_on_what_its_original_hands_it() {
+    // Small ones, ones that need their own ranges, and ones with a second copy that is lacking too.
+    for (count, size, copies) in [(40, SMALL, 1), (3, BLOCKS * 2 / 7 * SMALL, 1), (40, SMALL, 2)] {
+        let mut stage = Stage::with_nodes(copies.into());
+        let mut original = Vec::new();
+        for key in 0..count {
+            let reserve = Reserve { copies, ..stage.wanted(key, size) };
+            let held = save_and_describe(&mut stage, &reserve);
+            original.push(HeldCopy { generation: stage.node(0).copies[key as usize].generation, ..held });
+        }
+        swap(&mut stage, (0..copies.into()).map(|node| (node, Vec::new())).collect());
+        (2..4u128).for_each(|node| stage.add_node(node.into()));
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.pass_ms(3000);
+        assert!(stage.linger(0, &original, 10_000));
+        stage.pass_ms(3000);
+        assert_eq!((stage.namespace(0).objects, stage.master.status().totals.evicted), (0, 0));
+        assert!((0..count).all(|key| readable_copies(&mut stage, key) == copies.into()), "{count} {copies}");
+    }
 }
 
 #[test]
@@ -493,4 +535,69 @@ fn drained_disks_backups_displace_neither_of_two_copies_on_the_originals() {
         }
         assert_eq!(readable_copies(&mut stage, 0), 2, "{order:?}");
     }
+}
+
+/// Key 0 has a copy on each of two nodes, and takes most of each. Both are restored from before. Gives the originals.
+fn large_object_that_both_disks_lack() -> (Stage, [HeldCopy; 2]) {
+    let mut stage = Stage::with_nodes(2);
+    let reserve = Reserve { copies: 2, ..stage.wanted(0, BLOCKS * 3 / 5 * SMALL) };
+    let first = save_and_describe(&mut stage, &reserve);
+    let originals = [0, 1].map(|node| HeldCopy { generation: stage.node(node).copies[0].generation, ..first.clone() });
+    swap(&mut stage, vec![(0, Vec::new()), (1, Vec::new())]);
+    assert_eq!(stage.find(0), Found::Miss);
+    (stage, originals)
+}
+
+#[test]
+fn a_large_object_that_every_disk_lacks_is_fetched_into_its_own_range_and_repaired() {
+    for node in [0, 1] {
+        let (mut stage, originals) = large_object_that_both_disks_lack();
+        assert!(stage.linger(node, &[originals[node as usize].clone()], 5000));
+        stage.pass_ms(3000);
+        assert_eq!((readable_copies(&mut stage, 0), stage.master.status().totals.evicted), (2, 0));
+        (0..2).for_each(|node| start_with(&mut stage, node, &[&originals[node as usize]]));
+        assert_eq!(readable_copies(&mut stage, 0), 2, "the restores are undone");
+    }
+}
+
+#[test]
+fn two_originals_that_give_up_each_others_record_leave_one_to_fetch_by() {
+    let (mut stage, originals) = large_object_that_both_disks_lack();
+    let linger = |stage: &mut Stage, ms| [0, 1].map(|node| stage.linger(node, &[originals[node as usize].clone()], ms));
+    stage.hold_log = true;
+    assert_eq!(linger(&mut stage, 600), [false; 2]);
+    stage.hold_log = false;
+    stage.pass_ms(1000);
+    assert_eq!(linger(&mut stage, 5000), [true; 2]);
+    stage.pass_ms(3000);
+    assert_eq!(readable_copies(&mut stage, 0), 2);
+}
+
+#[test]
+fn an_original_whose_large_object_could_not_be_fetched_still_serves_it() {
+    let (mut stage, originals) = large_object_that_both_disks_lack();
+    stage.node(0).refuses_copies = true;
+    assert!(stage.linger(0, &originals[..1], 5000));
+    assert_eq!(stage.find(0), Found::Miss);
+    start_with(&mut stage, 0, &[&originals[0]]);
+    assert_eq!(readable_copies(&mut stage, 0), 2);
+}
+
+#[test]
+fn a_purge_that_is_done_in_part_stops_sparing_the_ranges_that_no_record_needs() {
+    let mut stage = Stage::with_nodes(1);
+    let grants = [0, 1].map(|key| stage.put(key));
+    let copies = stage.node(0).copies.clone();
+    tried(&mut stage, 0, 0, copies[0], false);
+    stage.node(0).has_unread_index = true;
+    assert_eq!(stage.admin(AdminRequest::Purge(TenantId::of("other"))), AdminReply::Done);
+    tried(&mut stage, 0, 1, copies[1], false);
+    remove(&mut stage, 0, Removed::Done);
+    // Its orders are now only noted.
+    stage.nodes.clear();
+    stage.pass_ms(700);
+    let spared = |(_, order): &(_, NodeOrder)| {
+        if let NodeOrder::Erase { spared, .. } = order { Some(spared.clone()) } else { None }
+    };
+    assert_eq!(stage.unobeyed.iter().rev().find_map(spared), Some(grants[1].extents.to_vec()));
 }

@@ -70,8 +70,9 @@ impl Node {
                 self.release(generation);
             }
         }
-        let spared = if self.copies.unread_blocks().next().is_some() { spared } else { &[] };
-        let spares = !spared.is_empty();
+        // The walk passes over a listed copy anyway, as one is whose body alone can't be read.
+        let spares = self.copies.unread_blocks().next().is_some() && !spared.iter().all(|&range| self.is_listed(range));
+        let spared = if spares { spared } else { &[] };
         if below == self.superblock.erased_below {
             self.send(NodeMessage::Erased(below));
         } else if spares && self.eraser.in_part == Some(below) {
@@ -81,6 +82,12 @@ impl Node {
         } else if !self.can_erase() {
             self.stop_writes_in_the_way();
         }
+    }
+
+    /// Whether this is an extent of a copy that the index is known to list, and that is not purged.
+    fn is_listed(&self, range: Extent) -> bool {
+        let next = self.copies.next_from(range.offset);
+        next.is_some_and(|(extent, entry)| extent == range && !self.holds_purged(entry.generation))
     }
 
     /// Whether this primary has said that the copy is purged.

@@ -327,3 +327,22 @@ fn damage_to_the_newest_entry_does_not_make_a_disk_look_older() {
     let node = Node::open(&rig.disk, config()).unwrap();
     assert_eq!((node.objects(), node.recency().0), (2, saved[2].grant.generation));
 }
+
+#[test]
+fn a_listed_copy_that_cannot_be_read_keeps_no_erasure_from_ending() {
+    // The first block of the index has 32 entries.
+    let (mut rig, saved) = filled(40);
+    rig.disk.set_unreadable_range(INDEX..INDEX + 4096);
+    rig.restart();
+    let [unlisted, listed] = [&saved[0], &saved[39]].map(|write| write.grant.extents[0]);
+    let below = ExtentGeneration::new(rig.epoch, 1000);
+    let erase = |rig: &mut Rig, spared| {
+        rig.order(NodeOrder::Erase { below, purges: vec![(TenantId::of("another"), below)], spared });
+        wait(rig, 2);
+        let is_zero = rig.disk.image()[unlisted.offset as usize..][..100] == [0; 100];
+        (rig.sent().contains(&NodeMessage::Erased(below)), is_zero)
+    };
+    assert_eq!(erase(&mut rig, vec![unlisted, listed]), (false, false));
+    assert_eq!(erase(&mut rig, vec![listed]), (true, true));
+    assert!(rig.get(&saved[39]).is_ok());
+}

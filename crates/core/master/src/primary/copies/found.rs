@@ -33,6 +33,12 @@ pub(super) fn disk_of(catalog: &Catalog, slot: Slot) -> &Mounted {
     &catalog.namespace(catalog.namespace_of(slot)).mounted
 }
 
+/// Whether a disk that is not dormant can produce a copy of this record's object.
+pub(super) fn is_served(catalog: &Catalog, record: &Record) -> bool {
+    let serves = |slot| catalog.absence(slot).is_none() && !disk_of(catalog, slot).is_dormant();
+    catalog.copies_in(record.tenant, record.key).any(serves)
+}
+
 /// A disk that can't write can't persist a fence either. Its node's heartbeats keep it from turning dormant.
 pub(super) fn cannot_open(namespace: &Namespace) -> bool {
     namespace.serving().is_none() && namespace.health == Health::ReadOnly

@@ -189,7 +189,7 @@ impl Moving {
     }
 }
 
-pub(super) fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Option<ConnectionId> {
+fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Option<ConnectionId> {
     let namespace = parts.namespaces.get(home)?;
     namespace.writable(&catalog.get_namespace(home)?.mounted).and(namespace.link)
 }

@@ -4,6 +4,7 @@
 //! lingers while the disk copies from it. Each of its messages drives that on, so a new primary needs to know nothing of it.
 //!
 //! Nothing is evicted for it. A copy that fits in no holes takes its own record's range, or else has holes joined as a repair does.
+//! If its object has other records, and all are lacking, those go to let it take that range. Repair then makes them again.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -16,7 +17,8 @@ use kvkeep_protocol::{
 
 use super::{
     Copies, Parts,
-    moves::{Fetch, writable_link},
+    found::{disk_of, is_served},
+    moves::Fetch,
 };
 use crate::{
     context::Context,
@@ -63,6 +65,11 @@ impl Rescue {
 }
 
 impl Rescues {
+    /// Whether a file lingers for this disk, or has just done so.
+    pub fn is_under_way(&self, home: NamespaceNumber) -> bool {
+        self.0.keys().any(|&(disk, _)| disk == home)
+    }
+
     pub fn review(&mut self, now: Time) {
         self.0.retain(|_, rescue| now - rescue.last_able.0 < 2 * PATIENCE);
     }
@@ -86,7 +93,9 @@ impl Copies {
         let (catalog, home) = (cx.catalog, file.home);
         let new = Rescue { needs_pass: true, last_able: (cx.now, None), ..Rescue::default() };
         let mut rescue = self.rescues.0.remove(&(home, file.link)).unwrap_or(new);
-        let link = writable_link(catalog, parts, home).filter(|_| may_order);
+        // A disk that is draining fetches too, and then passes each copy on.
+        let disk = &parts.namespaces[home];
+        let link = disk.writable_or_draining().and(disk.link).filter(|_| may_order);
         let is_needed = if link.is_some() {
             // A failure says nothing of the file if the disk was away meanwhile.
             rescue.needs_pass |= mem::replace(&mut rescue.last_able, (cx.now, link)).1 != link;
@@ -94,8 +103,7 @@ impl Copies {
         } else {
             rescue.needs_pass = true;
             let mounted = &catalog.namespace(home).mounted;
-            let may_become_able =
-                !mounted.is_dormant() && !mounted.draining && parts.namespaces[home].health != Health::ReadOnly;
+            let may_become_able = !mounted.is_dormant() && parts.namespaces[home].health != Health::ReadOnly;
             may_become_able && cx.now - rescue.last_able.0 < PATIENCE
         };
         if is_needed {
@@ -151,9 +159,9 @@ fn make_room(cx: &mut Context, parts: &mut Parts, slot: Slot, bytes: u64) -> boo
     let (catalog, record) = (cx.catalog, cx.catalog.record(slot));
     let (name, home) = (catalog.name_of(slot), catalog.namespace_of(slot));
     // Only an object's last record outlives its range.
-    if !record.has_no_room() && catalog.copies(name).count() == 1 {
-        let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
-        cx.out.propose(&Command::YieldRoom { namespace, mount, copy: CopyName { name, copy: record.copy_id() } });
+    let others = Vec::from_iter(catalog.copies(name).filter(|&other| other != slot));
+    if !record.has_no_room() && others.is_empty() {
+        yield_room(cx, slot);
         return true;
     }
     let need = Need {
@@ -167,17 +175,28 @@ fn make_room(cx: &mut Context, parts: &mut Parts, slot: Slot, bytes: u64) -> boo
         nodes_only: false,
         needs_reach: false,
     };
-    parts.placement.place_in_joined_holes(cx, parts.namespaces, &need).is_err()
+    if parts.placement.place_in_joined_holes(cx, parts.namespaces, &need).is_err() {
+        return true;
+    }
+    // Two files that linger at once may each give up the other's record, but the log keeps whichever is then the last.
+    let can_become_last =
+        !record.has_no_room() && others.iter().all(|&other| catalog.absence(other) == Some(Absence::Lacking));
+    if can_become_last {
+        others.into_iter().for_each(|other| yield_room(cx, other));
+    }
+    can_become_last
+}
+
+fn yield_room(cx: &mut Context, slot: Slot) {
+    let &Mounted { id: namespace, mount, .. } = disk_of(cx.catalog, slot);
+    let copy = CopyName { name: cx.catalog.name_of(slot), copy: cx.catalog.record(slot).copy_id() };
+    cx.out.propose(&Command::YieldRoom { namespace, mount, copy });
 }
 
 /// Whether the disk lacks this copy, and no disk in service has another.
 fn is_wanted(catalog: &Catalog, slot: Slot) -> bool {
-    let record = catalog.record(slot);
-    let is_served = |other| {
-        catalog.absence(other).is_none() && !catalog.namespace(catalog.namespace_of(other)).mounted.is_dormant()
-    };
     catalog.absence(slot) == Some(Absence::Lacking)
         && catalog.is_live(slot)
         && !catalog.is_in_doubt(slot)
-        && !catalog.copies_in(record.tenant, record.key).any(is_served)
+        && !is_served(catalog, catalog.record(slot))
 }
