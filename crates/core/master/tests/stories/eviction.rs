@@ -389,6 +389,21 @@ fn saves_that_together_pass_the_record_limit_all_finish() {
 }
 
 #[test]
+fn saves_of_mixed_sizes_that_together_pass_a_quota_all_finish() {
+    for seed in 0..20 {
+        let (mut stage, mut rng) = (Stage::with_nodes(8), SmallRng::seed_from_u64(seed));
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(128 * 4096) });
+        let mut saves = Vec::from_iter((1..=6).map(|chain| Saving::new(&mut stage, chain * 100, 30)));
+        for block in saves.iter_mut().flat_map(|save| &mut save.blocks).map(|block| &mut block.objects[0]) {
+            block.footprint = rng.random_range(1..=3) * 4096;
+            block.identity.size = block.footprint;
+        }
+        finish(&mut stage, saves, seed, &mut rng);
+        assert!(stage.hits(100..630) >= 40, "seed {seed}");
+    }
+}
+
+#[test]
 fn frozen_saves_that_hold_every_record_stop_no_put() {
     let (mut stage, mut rng) = (Stage::new(8, |config| config.max_records = 120), SmallRng::seed_from_u64(0));
     for _ in 0..2 {

@@ -247,11 +247,10 @@ impl Evictions {
         let wanted = Amount { bytes: excess.min(bytes), extents: 0 };
         // It keeps its claim only if that can be met, since smaller puts evict until they fit beside it.
         let alone = (cx.catalog.counted_bytes(number) + bytes).saturating_sub(quota + freeing);
+        // Puts that only wait end no save, so they are no reason to spare the chains that fill the quota.
         if self.evict_all_of(cx, scope, wanted, Effort::Usual)
-            || match under_way + freeing {
-                0 => self.evict_all_of(cx, scope, wanted, Effort::LastResort),
-                _ => self.could_evict(cx, scope, alone.min(bytes)),
-            }
+            || reserved + freeing == 0 && self.evict_all_of(cx, scope, wanted, Effort::LastResort)
+            || self.could_evict(cx, scope, alone.min(bytes))
         {
             return Err(Reserved::Later);
         }
