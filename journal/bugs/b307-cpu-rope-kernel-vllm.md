@@ -8,7 +8,7 @@
 With no cache at all, that model's first attention layer was 50% off transformers', and its answers changed with the size of a step. With the kernel turned off, LFM2 and DeepSeek both agree with transformers.
 
 **Fix.** A worker on the CPU watches that kernel. Once it has been given such a query, nothing is saved, and the log says so. That needs no list of models. vLLM's answers are still wrong, but no longer depend on kvkeep.
-A compiled model does not use the kernel unless `custom_ops` asks for it, and is not watched.
+A compiled model does not use the kernel unless `custom_ops` asks for it: see [B415](b415-rope-kernel-in-a-compiled-model-vllm.md).
 
 **Guessed wrongly.** That the convolution's state was at fault. Those layers agreed with transformers to a few roundings.
 

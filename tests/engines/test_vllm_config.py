@@ -38,6 +38,7 @@ from kvkeep.adapter.places import vllm_places
 from kvkeep.adapter.store import Settings, Store
 from kvkeep.adapter.weights import TouchedWeights, digest_files
 from kvkeep.vllm import KvkeepConnector, identity
+from kvkeep.vllm.cpu_rope import CpuRope
 from kvkeep.vllm.groups import describe_groups
 from kvkeep.vllm.lookup import Lookup, Lookups
 from kvkeep.vllm.messages import Inspection, Load, Plan, Report, Save, Transfer, Weights
@@ -665,3 +666,20 @@ def test_no_recurrent_state_is_saved_that_an_early_stage_may_not_have_written(gu
     assert [
         end for block, end in enumerate([128, 256]) if Scheduler._is_state_of(scheduler, tracked, block, end)
     ] == saved
+
+
+@pytest.mark.parametrize("backend", ["eager", "aot_eager"])
+def test_the_cpus_rope_kernel_is_watched_in_a_model_that_is_already_compiled(monkeypatch, backend):
+    """vLLM compiles before it makes the connector. The first graph calls the operator, and the second its overload."""
+
+    def rotate(query):
+        ops.rotary_embedding(torch.arange(2), query, None, 64, torch.ones(4, 64), True)
+
+    compiled = torch.compile(rotate, backend=backend, fullgraph=True, dynamic=False)
+    queries = torch.ones(2, 2 * 64), torch.ones(2, 2, 64)
+    for query in queries:
+        compiled(query)
+    for caller in torch.ops._C.rotary_embedding, torch.ops._C.rotary_embedding.default:
+        monkeypatch.setattr(caller, "_op", caller._op)
+    rope = CpuRope()
+    assert [compiled(query) or rope.has_gone_wrong for query in queries] == [False, True]

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from typing import Any
 
 import torch
-from vllm import _custom_ops
 
 from ..adapter.errors import log
 from ..adapter.intercept import intercept
@@ -20,10 +19,14 @@ from ..adapter.intercept import intercept
 class CpuRope:
     def __init__(self) -> None:
         self.has_gone_wrong = False
-        intercept(_custom_ops, "rotary_embedding", self._rotate)
+        # A compiled model calls the operator itself, and is not even traced if the compiler finds its cache.
+        if operator := getattr(torch.ops._C, "rotary_embedding", None):
+            for caller in operator, operator.default:
+                intercept(caller, "_op", self._rotate)
 
     def _rotate(self, rotate: Callable[..., None], positions: Any, query: Any, *args: Any, **kwargs: Any) -> None:
-        if not torch.compiler.is_compiling() and query.dim() > 2 and not self.has_gone_wrong:
+        # The compiler's own trials pass tensors of other types.
+        if type(query) is torch.Tensor and query.dim() > 2 and not self.has_gone_wrong:
             self.has_gone_wrong = True
             log.error(
                 "kvkeep: RUNNING WITHOUT THE CACHE, as vLLM's CPU kernel for RoPE computes this model wrongly. "
