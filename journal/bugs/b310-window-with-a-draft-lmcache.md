@@ -8,6 +8,6 @@
 
 **Fix.** With a draft and any group that drops blocks, LMCache's lookup leaves out the prompt's last token. At most a hit's own last token is then computed again.
 
-**Test.** `test_a_hit_leaves_two_tokens_if_there_is_a_draft[64]`. Without the fix it fails on the count of loaded tokens. The tester's script passes in both of LMCache's modes.
+**Test.** `test_a_hit_leaves_two_tokens_if_there_is_a_draft[64]`. Without the fix, the prompt that follows the hit gets wrong tokens. The tester's script passes in both of LMCache's modes.
 
 **Cost.** Such a prompt, if it ends exactly at a chunk's end, loads one chunk fewer.

@@ -299,7 +299,10 @@ def test_a_hit_leaves_two_tokens_if_there_is_a_draft(options, tmp_path, window):
             server.settle()
             server.post("/reset_prefix_cache")
             answer, loaded = server.ask(prompt[:length])
-            assert answer["token_ids"] == server.complete(prompt[:length], cache_salt="new")["token_ids"]
+            # It begins with the blocks that the hit has left in vLLM's own cache.
+            branch = prompt[: length - 30] + tokens(1, 3)
+            for got, asked in (answer, prompt[:length]), (server.complete(branch), branch):
+                assert got["token_ids"] == server.complete(asked, cache_salt=f"new {len(asked)}")["token_ids"]
             # Token 510 would need more of the last chunk's window than is loaded.
             assert loaded == (256 if window and length == 512 else length - 2)
 
@@ -531,6 +534,17 @@ def test_lookups_stop_waiting_once_the_masters_are_gone(tmp_path, caplog):
 def test_refuses_to_start_without_a_model_id(dead_options):
     with pytest.raises(Unsupported, match="model_id"):
         Connector(**dead_options)
+
+
+def test_multiconnector_finds_the_class_of_our_connectors_statistics():
+    """It knows only the name, and vLLM's HTTP server fails every request if that is not registered."""
+    from vllm.distributed.kv_transfer.kv_connector.v1.multi_connector import MultiConnector
+
+    from kvkeep.lmcache.vllm import LMCacheConnector
+
+    theirs = LMCacheConnector.build_kv_connector_stats({})
+    stats = MultiConnector.build_kv_connector_stats({"LMCacheConnector": theirs.data})
+    assert type(stats["LMCacheConnector"]) is type(theirs)
 
 
 def test_an_engine_that_spans_several_servers_is_refused():

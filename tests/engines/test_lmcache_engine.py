@@ -24,18 +24,18 @@ CHUNK = 256
 
 
 class Engine:
-    def __init__(self, folder, port, metrics):
+    def __init__(self, folder, transfer, metrics, model=models.llama, block_size=128, step_tokens=200):
         self.folder, self.metrics = folder, metrics
         self.llm = LLM(
-            str(models.llama(folder / "model")),
+            str(model(folder / "model")),
             **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 2048},
             **{"kv_cache_memory_bytes": 64 << 20, "async_scheduling": False, "enable_lora": True},
             # Steps end within a block.
-            **{"block_size": 128, "max_num_batched_tokens": 200, "max_num_seqs": 4},
+            **{"block_size": block_size, "max_num_batched_tokens": step_tokens, "max_num_seqs": 4},
             scheduling_policy="priority",
             # Otherwise vLLM imports LMCache, and so numba, which its search for CPU kernels trips over.
             disable_hybrid_kv_cache_manager=False,
-            kv_transfer_config=connector_to(port),
+            kv_transfer_config=transfer,
         )
         self.core = self.llm.llm_engine.engine_core.engine_core
         self.scheduler = self.core.scheduler
@@ -43,8 +43,8 @@ class Engine:
         self.pool = self.scheduler.kv_cache_manager.block_pool
         self.ended = {}
 
-    def add(self, prompt, salt=None, lora=None, priority=0, **sampling):
-        sampling = SamplingParams(max_tokens=4, temperature=0, logprobs=0, ignore_eos=True, **sampling)
+    def add(self, prompt, salt=None, lora=None, priority=0, max_tokens=4, **sampling):
+        sampling = SamplingParams(max_tokens=max_tokens, temperature=0, logprobs=0, ignore_eos=True, **sampling)
         prompt = {"prompt_token_ids": prompt} | ({"cache_salt": salt} if salt else {})
         self.llm.llm_engine.add_request(
             name := str(next(SEEDS)), prompt, sampling, lora_request=lora, priority=priority
@@ -122,7 +122,7 @@ class Engine:
 def engine(cluster):
     # LMCache keeps chunks in its own memory too, so a hit need not wait for kvkeep's save.
     with serving(cluster.folder, {"masters": cluster.masters, **PATIENT}, "default") as (port, metrics):
-        engine = Engine(cluster.folder, port, metrics)
+        engine = Engine(cluster.folder, connector_to(port), metrics)
         yield engine
         assert count(metrics, "saved_objects")
         engine.llm.llm_engine.engine_core.shutdown()

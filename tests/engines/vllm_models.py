@@ -33,6 +33,11 @@ def gemma3(folder, window=200):
     return _write(folder, transformers.Gemma3TextConfig(**SHAPE, **shape, tie_word_embeddings=False))
 
 
+def mistral(folder):
+    """A sliding window in every layer, and so one KV cache group."""
+    return _write(folder, transformers.MistralConfig(**SHAPE, num_hidden_layers=3, head_dim=64, sliding_window=128))
+
+
 def gpt_oss(folder):
     """Sliding-window and full layers in turn, with attention sinks."""
     shape = {"num_hidden_layers": 2, "head_dim": 64, "sliding_window": 128, "num_local_experts": 4}

@@ -14,6 +14,7 @@ from typing import Any
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
 from vllm.distributed import get_pp_group, get_tp_group
+from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 
 from ..adapter.costs import Ratio
@@ -37,7 +38,7 @@ from .dropped import trim_store
 from .messages import Step, WorkerReport
 from .prefill import PREFILL_HINT
 from .salts import KEYSPACE_HINT, marked_name, salt_for
-from .worker_copies import WorkerAdapter
+from .worker_copies import WorkerAdapter, patience
 
 #: The names under which vLLM's worker has `_finish_copies`, and tells the model's name in LMCache.
 _FINISH_METHOD = f"{OWN_PREFIX}finish_lmcache_copies"
@@ -81,6 +82,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
                 "kvkeep: %s is off, as a block may hold other weights' state by the time it is stored", _LAZY_OFFLOAD
             )
         super().__init__(vllm_config, role, kv_cache_config)
+        # LMCache's list of a failed load's blocks has some that other requests share, and vLLM would rewind those too.
+        self._report_request_errors = True
         model_id = options.get("kvkeep.model_id")
         #: See `Step.never_ran`.
         self._never_ran: set[str] = set()
@@ -94,6 +97,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             self._inspector = Inspector(vllm_config, model_id, _FINISH_METHOD, self._finish_copies)
             return
         self.scheduler_adapter.model_name = find_caller("EngineCore").model_executor.collective_rpc(_NAME_METHOD)[0]
+        # A server that restarts between two heartbeats fails neither, and answers no lookup that it had taken.
+        self.scheduler_adapter._mq_timeout = patience(self.scheduler_adapter)
         recompute_failed_loads(self)
         self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, self._forget)
         self._has_siblings = find_caller("MultiConnector") is not None
@@ -316,3 +321,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def _finish_copies(self, last_step: int | None = None) -> None:
         self.worker_adapter.finish_copies()
+
+
+# `MultiConnector` finds the class of each child's statistics by its name alone.
+KVConnectorFactory.register_connector("LMCacheConnector", "kvkeep.lmcache.vllm", "LMCacheConnector")

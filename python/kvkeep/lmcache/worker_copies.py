@@ -10,10 +10,11 @@ from __future__ import annotations
 import dataclasses
 import functools
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 from lmcache.integration.vllm.vllm_multi_process_adapter import LMCacheMPWorkerAdapter, get_experimental
+from lmcache.v1.kv_layer_groups import KVLayerGroupsManager
 from lmcache.v1.multiprocess.futures import MessagingFuture
 from lmcache.v1.multiprocess.transfer_context.base import ContextClosedError
 from lmcache.v1.multiprocess.transfer_context.worker_transfer import (
@@ -29,6 +30,11 @@ _PATIENCE_HEARTBEATS = 3
 _COPY_POLL_S = 0.001
 _HEALTH_POLL_S = 0.1
 _STAGES = ("prepare_store", "commit_store", "prepare_retrieve", "commit_retrieve")
+
+
+def patience(adapter: Any) -> float:
+    """How many seconds a worker's adapter, or the scheduler's, should wait for a reply."""
+    return float(min(adapter._mq_timeout, _PATIENCE_HEARTBEATS * adapter._heartbeat_interval))
 
 
 @dataclasses.dataclass
@@ -100,6 +106,16 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
         """Otherwise LMCache starts no copy."""
         return self._may_copy and super().is_healthy
 
+    def register_kv_caches(
+        self, kv_caches: dict[str, Any], engine_group_infos: Sequence[Any] = (), layout_hints: Any = None
+    ) -> None:
+        """The server makes the same check, but leaves a worker that fails it without an answer."""
+        check, chunk_tokens = KVLayerGroupsManager._validate_block_chunk_size_config, self.lmcache_tokens_per_chunk
+        for group in engine_group_infos:
+            if tokens := group.tokens_per_block:
+                check(group.engine_group_id, tokens, tokens, chunk_tokens, group.sw_size_tokens)
+        super().register_kv_caches(kv_caches, engine_group_infos, layout_hints)
+
     def get_finished(self, finished_req_ids: set[str]) -> Any:
         loading = {name: load for name, load in self.retrieve_futures.items() if not load[0].query()}
         for name in loading:
@@ -160,12 +176,11 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
 
     def _start_waiting(self) -> Callable[[], bool]:
         """Its result tells whether a reply that is asked for now is still worth waiting for."""
-        patience = min(self._mq_timeout, _PATIENCE_HEARTBEATS * self._heartbeat_interval)
-        deadline = time.monotonic() + patience
+        deadline = time.monotonic() + patience(self)
 
         def is_awaited() -> bool:
             if self.is_healthy and time.monotonic() >= deadline:
-                log.warning("kvkeep: LMCache's server has left a copy unanswered for %g s", patience)
+                log.warning("kvkeep: LMCache's server has left a copy unanswered for %g s", patience(self))
                 self._register_again()
             return self.is_healthy
 
