@@ -60,7 +60,7 @@ def test_a_hit_that_leaves_no_room_for_a_draft_is_computed(tmp_path, options):
             server.settle()
         wait_for(lambda: server.metric("kvkeep_saved_objects_total") == 7, "the saves")
         # vLLM would pad the last one's lone token with empty guesses, which it gets wrong beside other requests.
-        for length, hit in (916, 0), (770, 768), (769, 640):
+        for length, hit in (916, 0), (890, 768), (800, 768), (770, 768), (769, 640):
             server.settle()
             server.post("/reset_prefix_cache")
             answer, loaded = server.ask(prompt[:length], max_tokens=2)

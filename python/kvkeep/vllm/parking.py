@@ -51,6 +51,8 @@ def release_parked(tracker: Tracker, held_for_transfers: Iterable[str]) -> None:
     ]
     if parked or ended:
         tracker.barrier.wait()
+    for request in *ended, *(tracked.request for tracked in parked):
+        tracker.released_blocks.update(*scheduler.kv_cache_manager.get_block_ids(request.request_id))
     for request in ended:
         scheduler.kv_cache_manager.free(request)
     for tracked in parked:

@@ -40,6 +40,8 @@ class Tracker:
         self.barrier: Barrier | None = executor and Barrier(executor, finish_method)
         self.weights = ServerWeights(config, model_id, executor)
         self.requests: dict[str, Tracked] = {}
+        #: Those that a reset has taken from loads. No load starts until the workers have been inspected again.
+        self.released_blocks: set[int] = set()
         self._config = config
         self._on_forget = on_forget
         # A program that holds the engine itself can write to its memory between requests, with no call to see.
@@ -66,6 +68,7 @@ class Tracker:
         self.engines_scheduler = find_caller("SchedulerInterface")
         evict_uncomputed_at_preemption(self.engines_scheduler, manager)
         watch_for_hopeless_loads(manager, self._forgo_load)
+        intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
 
     def arrive(self) -> None:
         if self._is_embedded and not self.requests:
@@ -135,6 +138,8 @@ class Tracker:
         if report.inspections:
             earlier = self.weights.keyspace if self.weights.workers else None
             self.weights.update(report.inspections)
+            if self.weights.settled:
+                self.released_blocks.clear()
             self._provenance.note_weights(self.weights.keyspace, self._running())
             if earlier not in (None, self.weights.keyspace):
                 log.info("kvkeep: the weights have changed, and the key space is now %s", self.weights.keyspace)
@@ -164,6 +169,10 @@ class Tracker:
     def _forgo_load(self, request: Any) -> None:
         if tracked := self.requests.get(request.request_id):
             tracked.may_load = False
+
+    def _handle_failed_blocks(self, handle: Callable[..., Any], blocks: set[int], *args: Any) -> Any:
+        """A load's failure may be reported after a reset, and vLLM would rewind its blocks' new owner."""
+        return handle(blocks - self.released_blocks, *args)
 
     def _suspect(self) -> None:
         if self._has_only_stepped:

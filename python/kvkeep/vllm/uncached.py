@@ -1,10 +1,12 @@
-"""A connector that finds and saves nothing. It uses only vLLM's connector interface."""
+"""A connector that finds and saves nothing. It needs only vLLM's connector interface."""
 
 from __future__ import annotations
 
 from typing import Any
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, KVConnectorMetadata, SupportsHMA
+
+from ..adapter.intercept import find_caller
 
 
 class _NoPlan(KVConnectorMetadata):  # type: ignore[misc]
@@ -13,6 +15,12 @@ class _NoPlan(KVConnectorMetadata):  # type: ignore[misc]
 
 class Uncached(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     requires_kv_delivery = False
+
+    def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
+        """vLLM would keep freed blocks for a step, lest a load get them, and a forced reset would fail on those."""
+        scheduler = find_caller("SchedulerInterface")
+        if getattr(scheduler, "connector", None) is self:
+            scheduler.defer_block_free = False
 
     def get_num_new_matched_tokens(self, *args: Any, **kwargs: Any) -> tuple[int, bool]:
         return 0, False
