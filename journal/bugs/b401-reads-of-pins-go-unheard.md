@@ -1,8 +1,8 @@
 # B401: pins that were in use lapsed on a busy cluster
 
-**Found by** reading (model-run).
+**Found by** reading (model-run), and then shown on real processes whose clocks were put forward.
 
-**How it showed.** Pinned blocks were read every few minutes, each time just behind thousands of other keys. After half an hour their pins had lapsed on the standbys. Behind 8,192 keys they lapsed on the primary too.
+**How it showed.** 40 pinned blocks were read every 12 minutes, each time just behind 6,000 other keys. After a failover, a flood evicted them all. In a test of the master, behind 10,000 keys they lapsed on the primary too.
 
 **Cause.** A read renews a pin, but reads are sampled. The log takes the first 2,500 keys of each 50 ms, and a master keeps the first 8,192 for its policy.
 
