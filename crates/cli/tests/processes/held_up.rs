@@ -198,3 +198,26 @@ fn a_drain_beside_slow_logs_cuts_no_prefix_short_at_a_standby() -> Result<()> {
     rig.all_hit(&objects)?;
     rig.finish()
 }
+
+#[test]
+fn forgetting_an_empty_disk_beside_slow_logs_cuts_no_prefix_short_at_a_standby() -> Result<()> {
+    let mut rig = Rig::with(crowded(spec(4)))?;
+    let disk = rig.disk_of(0)?.id;
+    rig.run(&["drain", &disk.to_string()]).succeeds();
+    rig.nodes[0].stop();
+    rig.wait_state(disk, kvkeep_protocol::admin::NamespaceState::Dormant)?;
+    let objects = rig.put("elsewhere", 20, &[KB])?;
+    rig.all_hit(&objects)?;
+    let (keys, client) = (objects.keys(), rig.client.with_timeout(kvkeep_cluster::PATIENCE));
+    thread::scope(|scope| {
+        let _held = rig.masters.iter().map(|master| Held::of(master, "log")).collect::<Result<Vec<_>>>()?;
+        scope.spawn(|| rig.run(&["forget", &disk.to_string()]).succeeds());
+        for _ in 0..100 {
+            sleep(Duration::from_millis(10));
+            assert_eq!(client.match_prefix(&keys)?, keys.len());
+        }
+        anyhow::Ok(())
+    })?;
+    rig.all_hit(&objects)?;
+    rig.finish()
+}

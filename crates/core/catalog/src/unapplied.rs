@@ -26,7 +26,7 @@ pub struct Unapplied {
     shifts: BTreeMap<Name, Vec<Shift>>,
     purged: FxHashSet<TenantId>,
     clock_unix_s: u32,
-    /// The namespaces that go into quarantine. A promotion does that to all.
+    /// The namespaces that go into quarantine, or are forgotten. A promotion quarantines all.
     mounted: Vec<NamespaceId>,
     promotes: bool,
     forgets: bool,
@@ -38,13 +38,13 @@ impl Unapplied {
             Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
             Command::Purge { tenant, .. } => _ = self.purged.insert(tenant),
             Command::Recover
-            | Command::Forget { .. }
-            | Command::ForgetV4 { .. }
             | Command::Doubt
             | Command::HistoryLost { .. }
             | Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => self.forgets = true,
             Command::Promote { .. } => self.promotes = true,
-            Command::Mount { namespace, .. } => self.mounted.push(namespace),
+            Command::Mount { namespace, .. }
+            | Command::Forget { namespace, .. }
+            | Command::ForgetV4 { namespace, .. } => self.mounted.push(namespace),
             Command::AddCopy { name, object, ref place } | Command::MoveCopy { name, object, ref place } => {
                 self.shift(name, Shift::Written(object, place.clone()))
             }
@@ -93,7 +93,7 @@ impl Unapplied {
         Found::Hit(Stored { has_hidden_copies: true, ..stored })
     }
 
-    /// Whether this disk goes into quarantine with a new mount.
+    /// Whether this disk goes into quarantine with a new mount, or is forgotten.
     pub fn remounts(&self, disk: NamespaceId) -> bool {
         self.mounted.contains(&disk)
     }
