@@ -1,6 +1,7 @@
 //! `kvkeep forget` and `kvkeep drain`: taking a disk out of the cluster.
 
 use std::{
+    collections::BTreeSet,
     thread,
     time::{Duration, Instant},
 };
@@ -57,6 +58,20 @@ fn find<'a>(status: &'a ClusterStatus, prefix: &str) -> anyhow::Result<&'a Names
     }
 }
 
+/// Those of the host that has the address now. A disk that is away may have left it to another machine.
+fn disks_at(status: &ClusterStatus, address: &str) -> anyhow::Result<Vec<NamespaceId>> {
+    let is_there =
+        |disk: &&NamespaceStatus| disk.address.as_str() == address && !(disk.departed && disk.owner.is_some());
+    let there = || status.namespaces.iter().filter(is_there);
+    let is_heard = |disk: &&NamespaceStatus| disk.state == NamespaceState::Open && !disk.silent;
+    let mut hosts = BTreeSet::from_iter(there().filter(is_heard).map(|disk| &disk.host));
+    if hosts.is_empty() {
+        hosts.extend(there().map(|disk| &disk.host));
+    }
+    ensure!(hosts.len() <= 1, "disks of several hosts were last at {address}: give an id from `kvkeep status`");
+    Ok(there().filter(|disk| hosts.contains(&disk.host)).map(|disk| disk.id).collect())
+}
+
 pub fn forget(args: ForgetArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.status()?;
@@ -69,9 +84,7 @@ pub fn forget(args: ForgetArgs) -> anyhow::Result<()> {
 pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.status()?;
-    let at_address =
-        |disk: &&NamespaceStatus| disk.address.as_str() == args.namespace && !(disk.departed && disk.owner.is_some());
-    let mut chosen: Vec<NamespaceId> = status.namespaces.iter().filter(at_address).map(|disk| disk.id).collect();
+    let mut chosen = disks_at(&status, &args.namespace)?;
     if chosen.is_empty() {
         chosen.push(find(&status, &args.namespace)?.id);
     }

@@ -182,6 +182,41 @@ fn a_drain_by_address_fails_for_a_dormant_disk_once_the_others_are_empty() -> Re
     rig.finish()
 }
 
+#[test]
+fn a_drain_by_address_spares_the_disk_of_another_host_that_had_it() -> Result<()> {
+    let mut rig = Rig::new(3)?;
+    let objects = rig.put("old", 40, &[KB])?;
+    let (former, present) = (rig.disk_of(0)?, rig.disk_of(1)?);
+    let address = former.address.as_str();
+    (0..2).for_each(|node| rig.nodes[node].kill());
+    let argv = rig.nodes[1].argv.clone();
+    rig.nodes[1]
+        .argv
+        .iter_mut()
+        .filter(|word| *word == present.address.as_str())
+        .for_each(|word| *word = address.into());
+    rig.nodes[1].start()?;
+    rig.wait_for("the move", |status| {
+        let mut there = status.namespaces.iter().filter(|disk| disk.address == former.address);
+        there.clone().count() == 2
+            && there.all(|disk| (disk.state == NamespaceState::Open && !disk.silent) == (disk.id == present.id))
+    })?;
+    rig.run(&["drain", address]).succeeds();
+    let draining = |rig: &Rig| -> Result<Vec<_>> {
+        Ok(rig.status()?.namespaces.iter().filter(|disk| disk.draining).map(|disk| disk.id).collect())
+    };
+    assert_eq!(draining(&rig)?, [present.id]);
+
+    rig.nodes[1].kill();
+    [former.id, present.id].into_iter().try_for_each(|id| rig.wait_state(id, NamespaceState::Dormant).map(drop))?;
+    rig.run(&["drain", address]).fails(1, "several hosts");
+    assert_eq!(draining(&rig)?, [present.id]);
+    rig.nodes[1].argv = argv;
+    rig.revive()?;
+    rig.all_hit(&objects)?;
+    rig.finish()
+}
+
 /// A `kvkeep drain` of node 0. It would wait for ever, so a test must not.
 struct Drain {
     child: Child,
