@@ -24,6 +24,8 @@ const SETTLING: Duration = Duration::from_secs(2);
 const TUNNELLING: Duration = Duration::from_secs(4);
 /// How long each master has to give its status, once the wait for a primary is over.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const SLOW_PURGE: &str = "the purge was not confirmed in time, and a large disk needs a longer --timeout; \
+                          `kvkeep status` lists each that is still erasing as purge_unfinished";
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -162,6 +164,9 @@ impl Admin {
                 Err(AdminError::NoPrimary) if Instant::now() < deadline => self.pause(deadline),
                 Err(AdminError::Interrupted) if may_repeat && Instant::now() < deadline => self.pause(deadline),
                 Ok(AdminReply::Busy(_)) if Instant::now() + RETRY_AFTER < deadline => self.pause(deadline),
+                Err(AdminError::Interrupted) if matches!(request, AdminRequest::Purge(_)) => {
+                    return Err(AdminError::Unconfirmed(SLOW_PURGE.into()));
+                }
                 // A purge waits for its witnesses only after it has been applied.
                 Ok(AdminReply::Busy(why)) if matches!(request, AdminRequest::Purge(_)) => {
                     return Err(AdminError::Unconfirmed(why));

@@ -55,6 +55,14 @@ fn around(whole: Extent, ranges: &[Extent]) -> VecDeque<Extent> {
     parts
 }
 
+/// The same bytes, with those before `cursor` last.
+fn starting_at(cursor: u64, parts: VecDeque<Extent>) -> VecDeque<Extent> {
+    let cut = |part: &Extent| cursor.clamp(part.offset, part.end());
+    let after = parts.iter().map(|part| Extent { offset: cut(part), length: part.end() - cut(part) });
+    let before = parts.iter().map(|part| Extent { offset: part.offset, length: cut(part) - part.offset });
+    after.chain(before).filter(|part| part.length > 0).collect()
+}
+
 impl Node {
     pub(crate) fn erase(
         &mut self,
@@ -78,7 +86,10 @@ impl Node {
         } else if spares && self.eraser.in_part == Some(below) {
             self.send(NodeMessage::ErasedInPart(below));
         } else if self.eraser.walk.as_ref().is_none_or(|walk| walk.below != below) {
-            self.eraser.walk = Some(Walk { below, purges, spares, left: around(self.geometry().data, spared) });
+            // From the start each time, purges that come faster than one pass would never reach the end.
+            let cursor = self.eraser.walk.as_ref().and_then(|walk| walk.left.front()).map_or(0, |next| next.offset);
+            let left = starting_at(cursor, around(self.geometry().data, spared));
+            self.eraser.walk = Some(Walk { below, purges, spares, left });
         } else if !self.can_erase() {
             self.stop_writes_in_the_way();
         }

@@ -194,6 +194,33 @@ fn an_erasure_stops_the_purged_tenants_earlier_grants_and_no_others() {
 }
 
 #[test]
+fn an_erasure_reaches_the_end_of_the_disk_however_often_further_purges_come() {
+    // Each flush zeroes 64 MiB.
+    let mut rig = Rig::open(160 << 20);
+    let [first, last] = [0, (150 << 20) / 4096].map(|block| rig.put(block, 100));
+    let is_zero = |rig: &Rig, write: &Write| {
+        let extent = write.grant.extents[0];
+        rig.disk.image()[extent.offset as usize..extent.end() as usize].iter().all(|&byte| byte == 0)
+    };
+    let purge_and_flush_once = |rig: &mut Rig| {
+        let below = rig.grant(2, 100).grant.generation;
+        rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+        let flush = rig.node.begin_flush(rig.now).unwrap();
+        flush.run(&rig.disk).unwrap();
+        rig.node.finish_flush(rig.now, flush, true);
+    };
+    (0..4).for_each(|_| purge_and_flush_once(&mut rig));
+    assert!(is_zero(&rig, &first) && is_zero(&rig, &last));
+
+    // The last purge still takes the whole disk, with what lies behind the cursor.
+    let behind = rig.put(1, 100);
+    let below = behind.grant.generation.next();
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+    rig.flush();
+    assert!(is_zero(&rig, &behind) && rig.sent().contains(&NodeMessage::Erased(below)));
+}
+
+#[test]
 fn an_erasure_passes_over_writes_under_way_and_comes_back_for_those_that_are_given_up() {
     let mut rig = Rig::open(1 << 20);
     let is_zero = |rig: &Rig, write: &Write| {
