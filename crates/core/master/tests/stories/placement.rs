@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_protocol::{admin::*, objects::*, *};
+use kvkeep_protocol::{admin::*, control::ToMaster, mount::*, objects::*, *};
 
 use crate::stage::*;
 
@@ -428,6 +428,39 @@ fn a_long_save_waits_for_its_lenders_first_mount_and_is_not_declined() {
     stage.lent.push(1.into());
     stage.add_disk(1.into(), 10 * BLOCKS * 4096, 1000);
     assert_eq!(stage.save(CLIENT, &block)[0].namespace, 1.into());
+}
+
+#[test]
+fn a_drain_waits_for_the_room_of_a_failing_drive_until_that_is_mended_or_drained_too() {
+    for (health, is_mended) in [(Health::ReadOnly, true), (Health::Failed, true), (Health::ReadOnly, false)] {
+        let mut stage = Stage::with_nodes(3);
+        (0..177).for_each(|key| _ = stage.put(key));
+        stage.add_disk(3.into(), 2 * BLOCKS * 4096, 1000);
+        let fail_for = |stage: &mut Stage, beats| {
+            for _ in 0..beats {
+                let link = stage.node(3).link;
+                stage.send(link, ToMaster::Node(3.into(), NodeMessage::Heartbeat(health, Load::default())));
+                stage.pass_ms(200);
+            }
+        };
+        stage.node(3).beating = false;
+        fail_for(&mut stage, 1);
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        fail_for(&mut stage, 75);
+        let status = stage.master.status();
+        assert_eq!((stage.hits(0..177), status.totals.evicted), (177, 0), "{health:?}");
+        assert!(status.problems.iter().any(|it| it.kind == "copies_stuck" && it.message.contains("failing")));
+
+        if is_mended {
+            stage.node(3).beating = true;
+            stage.pass_ms(2000);
+            assert_eq!(stage.hits(0..177), 177);
+        } else {
+            stage.admin(AdminRequest::Drain { namespace: 3.into(), on: true });
+            fail_for(&mut stage, 25);
+        }
+        assert_eq!(stage.namespace(0).objects, 0, "{health:?}");
+    }
 }
 
 #[test]

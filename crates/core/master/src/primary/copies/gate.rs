@@ -158,8 +158,11 @@ impl Gate {
             }
             other => other?,
         };
-        let out_of_reach =
-            || NotAdmitted::Stuck("the disks that have room are away, unreachable or over their write budget".into());
+        let out_of_reach = || {
+            NotAdmitted::Stuck(
+                "the disks that have room are away, failing, unreachable or over their write budget".into(),
+            )
+        };
         let why_wait = if self.paid.contains(&name) {
             None
         } else if may_evict {

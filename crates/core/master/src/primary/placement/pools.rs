@@ -112,7 +112,7 @@ struct Survey {
     roomy_capacity: u64,
 }
 
-/// Whether waiting for the drive is no use.
+/// Whether the drive is not worth a put's wait.
 pub(super) fn is_broken(health: Health) -> bool {
     matches!(health, Health::ReadOnly | Health::Failed)
 }

@@ -181,16 +181,16 @@ impl<'a> Search<'a> {
     }
 
     /// Whether a disk that can't take the copy now has room to spare for it, and may be able to later.
+    /// A failing drive counts too, since one slow or failed sync makes it look so.
     pub fn is_room_out_of_reach(&self, unix_s: u32) -> bool {
         let departed = LazyCell::new(|| departed(self.catalog, unix_s));
-        self.namespaces.iter().any(|(number, namespace)| {
+        self.namespaces.iter().any(|(number, _)| {
             let logged = self.catalog.namespace(number);
             let geometry = logged.mounted.disk.geometry;
             let free = self.pools[number].awaited_room(logged, geometry.data.length.saturating_sub(logged.usage.bytes));
             self.allows(&logged.mounted)
                 && self.leaves_headroom(number, free, geometry.max_extents.saturating_sub(logged.usage.extents))
                 && (self.open(number).is_none() || !self.pools[number].is_within_budget(self.now, self.need))
-                && !is_broken(namespace.health)
                 && !(logged.mounted.is_dormant() && departed.contains(&logged.mounted.id))
         })
     }
