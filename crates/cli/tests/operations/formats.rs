@@ -140,6 +140,28 @@ fn a_backup_from_before_the_upgrade_brings_no_removed_value_back() {
     keys.iter().for_each(|key| assert!(!matches!(client.get(key), Ok(Some(_))), "{key} came back"));
 }
 
+#[test]
+fn a_backup_from_before_the_upgrade_brings_back_no_value_whose_removal_was_confirmed() {
+    let mut site = plan_stored("version-3");
+    let backup = site.cluster.dir().join("backup");
+    site.cluster.masters[0].save_copy(&backup).unwrap();
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    // The fillers are on node 0.
+    let keys = Vec::from_iter((1..18).step_by(2).map(|n| format!("filler {n}")));
+    keys.iter().for_each(|key| assert_holds(&site, "acme", key, 200_000));
+    keys.iter().for_each(|key| assert_eq!(site.client("acme").remove(key).unwrap().status, Status::Removed));
+
+    site.cluster.kill_all();
+    site.cluster.masters[0].restore_copy(&backup).unwrap();
+    site.cluster.masters[0].start().unwrap();
+    site.cluster.nodes[0].start().unwrap();
+    let is_alarmed = |it: &ClusterStatus| it.problems.iter().any(|problem| problem.kind == "history_lost");
+    site.cluster.wait_for("the alarm", is_alarmed).unwrap();
+    let client = site.client("acme");
+    keys.iter().for_each(|key| assert!(!matches!(client.get(key), Ok(Some(_))), "{key} came back"));
+}
+
 /// A backup from before version 4 may expect no disk that is up now, so it is sure to hear only the one that it serves from.
 #[test]
 fn a_value_from_before_an_upgrade_ends_only_once_its_own_disk_knows_of_that() {
