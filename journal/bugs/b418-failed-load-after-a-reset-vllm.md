@@ -13,3 +13,6 @@
 **Considered.** Reporting every failure by request is simpler, but a load that came back short would lose its prefix. Doing so only after a reset misses a report that is already on its way.
 
 **Cost.** None.
+
+**Ruled out.** That this scheduler lets a block be saved before it is computed. A save covers only tokens that vLLM already knows, and follows the step that computes them.
+Random traffic with hang-ups, resets and frozen nodes gave no wrong answer or stored chunk, with Llama, Gemma 3, LFM2 and a draft model on 0.32, EAGLE on 0.36, and Gemma 3 through LMCache. No GPU was tried.
