@@ -96,9 +96,11 @@ impl Consensus {
     }
 
     /// Call with when a disk was asked for something that it has now done for a client. Unlike a heartbeat, which may have
-    /// waited in a socket, that shows service at once after a stall.
+    /// waited in a socket, that shows service at once after a stall. A recent request counts even across a short stall, or a
+    /// leader that stalls during every round trip would never be seen to serve.
     pub fn served_since(&mut self, asked: Time) {
-        if let Some(lead) = self.lead.as_mut().filter(|lead| asked >= lead.stalled_until) {
+        let is_recent = asked + STILL_LEADING >= self.last_now;
+        if let Some(lead) = self.lead.as_mut().filter(|lead| is_recent || asked >= lead.stalled_until) {
             lead.has_served = true;
             self.me.leads_a_majority = self.leads_a_majority();
         }

@@ -543,6 +543,23 @@ fn a_primary_that_has_just_thawed_is_a_rival_by_what_it_has_granted_since() {
 }
 
 #[test]
+fn what_a_disk_was_asked_before_a_stall_shows_service_only_if_that_was_just_now() {
+    for (stall_ms, is_traced) in [(500, true), (3000, false)] {
+        let mut world = World::healthy(3);
+        let primary = world.primary().unwrap();
+        let asked = world.now();
+        (0..3).for_each(|master| world.masters[master].frozen = true);
+        world.run(stall_ms);
+        (0..3).for_each(|master| world.masters[master].frozen = false);
+        world.run(100);
+        let before = world.committed();
+        world.consensus(primary).served_since(asked);
+        world.wait_for_progress();
+        assert_eq!(world.consensus(primary).traced_entries().end > before, is_traced, "{stall_ms} ms");
+    }
+}
+
+#[test]
 fn the_master_of_an_earlier_recovery_gives_way_to_a_later_one() {
     for seed in 0..12 {
         let mut world = World::new(3, seed);
