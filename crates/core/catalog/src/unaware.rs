@@ -47,10 +47,6 @@ impl Unaware {
 }
 
 impl Doubts {
-    pub fn has_blank_panel(&self) -> bool {
-        self.is_blank_for(None)
-    }
-
     /// Whether the nodes' panel is blank, or this owner's. If so, each of its disks is unaware, and none can cease to be.
     pub fn is_blank_for(&self, owner: Option<TenantId>) -> bool {
         let is_blank = |owner| self.seats.get(&owner).is_some_and(|seats| seats.panels().any(Panel::is_blank));

@@ -248,8 +248,7 @@ impl Witnesses {
     fn tell_log(&mut self, cx: &mut Context, seating: &Seating) {
         let mut commands = Vec::new();
         if self.may_reseat {
-            let doubts = seating.catalog.doubts();
-            for (disk, position) in doubts.unaware.disks().filter(|_| !doubts.has_blank_panel()) {
+            for (disk, position) in seating.catalog.awaited_disks() {
                 self.ask(cx, seating, disk, position);
             }
             let owed_since = |disk| self.disks.get(&disk)?.owes_since;

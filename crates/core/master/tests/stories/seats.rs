@@ -936,10 +936,10 @@ fn the_retention_forgets_an_empty_disk_beside_a_blank_panel() {
     (0..3).for_each(|disk| _ = stop(&mut stage, disk));
     (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
     stage.pass_ms(LEASE_MS);
-    assert!(stage.master.catalog().doubts().has_blank_panel());
+    assert!(stage.master.catalog().doubts().is_blank_for(None));
     stage.pass_ms(120_000);
     assert_eq!(stage.master.catalog().namespaces().count(), 0);
-    assert!(!stage.master.catalog().doubts().has_blank_panel());
+    assert!(!stage.master.catalog().doubts().is_blank_for(None));
 }
 
 #[test]
