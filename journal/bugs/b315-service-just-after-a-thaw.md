@@ -30,3 +30,5 @@ Like any entry, it also puts a master that is cut off behind, so that a `recover
 
 **Left, by reading.** A new primary confirms a commit that is sent again without waiting for a disk. If the old one wrote that entry just after a thaw, and the new one stops before it has opened a disk, there is no trace.
 Waiting would slow the puts of every failover. It belongs with what is left of [B28](b28-two-clusters-after-recover.md).
+
+**The tests' own race.** They failed in about one run of thirty. The two returning masters could lead for a moment and raise an alarm of their own, so `recover` ran before the awaited one. They now wait for an alarm in a later epoch than the recovery's.

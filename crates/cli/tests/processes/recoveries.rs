@@ -348,6 +348,7 @@ fn thaw_in_turn_and_serve(standby_after: Duration, call: impl Fn(&Objects, &Clie
     recover_without_nodes(&rig)?;
     objects.put(&near.with_timeout(PATIENCE))?;
     drop(near);
+    let recovered = rig.status()?.epoch;
     rig.masters[lone].kill();
     rig.nodes[0].kill();
 
@@ -364,7 +365,10 @@ fn thaw_in_turn_and_serve(standby_after: Duration, call: impl Fn(&Objects, &Clie
     rig.masters[primary].kill();
     to_far_part(&mut rig, Process::kill);
     rig.start_all()?;
-    rig.wait_for("the alarm", is_alarmed)?;
+    // The other two may lead for a moment, with an alarm of their own for the recovered part's disk.
+    rig.wait_for("the recovered part's alarm", |status| {
+        status.primary.is_some() && status.epoch > recovered && is_alarmed(status)
+    })?;
     rig.all_miss(&objects)?;
     rig.recover();
     rig.wait_ready()?;
