@@ -144,7 +144,7 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
                 ));
             }
             _ if has("objects_lacking") => unreadable.push(format!(
-                "{id} is an older copy that lacks {} objects, and will drain when its original is started",
+                "{id} lacks {} objects: it is damaged, or is an older copy that will drain when its original is started",
                 disk.objects
             )),
             _ => {

@@ -308,8 +308,8 @@ impl Copies {
                 "its last objects can't be read. If they never will be, stop its node and `kvkeep forget` it"
             } else if is_rest_absent && self.awaiting_originals.contains(&number) {
                 let message = format!(
-                    "Disk {id} can't be drained: its file is an older copy, which lacks {lacking} objects. Start the original, \
-                     or if that is gone for good, stop its node and `kvkeep forget` it."
+                    "Disk {id} can't be drained: it lacks {lacking} objects, being damaged or an older copy. Start its \
+                     original, or if there is none, stop its node and `kvkeep forget` it."
                 );
                 problems.push(Problem::new("objects_lacking", id, message));
                 continue;
@@ -338,15 +338,10 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        // A copy that its disk lacks is kept in case its file returns, unless another is served and it holds up a drain or a repair.
-        let give_up = |cx: &mut Context, slot| propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount));
-        let holding_up_a_drain = Vec::from_iter(found.lacking.iter().filter(|slot| found.draining.contains(slot)));
-        if !holding_up_a_drain.is_empty() && (is_served(catalog, record) || catalog.is_dead(record)) {
-            let is_left_to_drain = found.draining.len() > holding_up_a_drain.len();
-            holding_up_a_drain.into_iter().for_each(|&slot| give_up(cx, slot));
-            return if is_left_to_drain { Err(NotAdmitted::RoomIsComing) } else { Ok(()) };
+        if !is_served(catalog, record) && !catalog.is_dead(record) {
+            let holding_up_a_drain = found.lacking.iter().filter(|slot| found.draining.contains(slot));
+            self.awaiting_originals.extend(holding_up_a_drain.map(|&slot| catalog.namespace_of(slot)));
         }
-        self.awaiting_originals.extend(holding_up_a_drain.into_iter().map(|&slot| catalog.namespace_of(slot)));
         move_pin(cx, parts.namespaces, record);
         found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
         if found.lasting.len() >= record.copies_asked() || catalog.is_dead(record) {
@@ -359,11 +354,12 @@ impl Copies {
         if awaits_witnesses(catalog, name, &found) {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
+        // A copy that its disk lacks is kept in case its file returns, unless it holds up a repair.
         let must_give_up = found.lacking.len() >= if self.is_room_short { 1 } else { MAX_COPIES };
         let admitted = (!must_give_up).then(|| self.gate.admit(cx, parts, name, &found));
         if let (None | Some(Err(NotAdmitted::Full(_))), Some(&slot)) = (&admitted, found.lacking.first()) {
             self.is_room_short |= !must_give_up;
-            give_up(cx, slot);
+            propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount));
             return Err(NotAdmitted::RoomIsComing);
         }
         let room = admitted.expect("only a lacking copy must be given up")?;

@@ -191,6 +191,27 @@ fn a_drain_does_not_wait_for_a_lacking_copy_that_another_disk_serves() {
 }
 
 #[test]
+fn a_drain_keeps_a_lacking_copy_whose_twin_has_just_died() {
+    for dead_for_ms in [0, 2000] {
+        let mut stage = Stage::with_nodes(2);
+        (0..5).for_each(|key| save_twice(&mut stage, key));
+        (2..5u128).for_each(|node| stage.add_node(node.into()));
+        stage.pass_ms(3000);
+        stage.nodes.remove(&1.into());
+        (2..5).chain([0]).for_each(|node| stage.node(node).refuses_copies = true);
+        stage.pass_ms(dead_for_ms);
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        let original = swap(&mut stage, vec![(0, Vec::new())]);
+        stage.pass_ms(20_000);
+        assert!(stage.namespace(0).objects == 5 && is_named(&stage, "objects_lacking"));
+
+        (2..5).for_each(|node| stage.node(node).refuses_copies = false);
+        swap(&mut stage, original);
+        assert!(stage.namespace(0).objects == 0 && (0..5).all(|key| readable_copies(&mut stage, key) == 2));
+    }
+}
+
+#[test]
 fn a_draining_clone_passes_on_what_its_original_hands_it() {
     // Small ones, ones that need their own ranges, and ones with a second copy that is lacking too.
     for (count, size, copies) in [(40, SMALL, 1), (3, BLOCKS * 2 / 7 * SMALL, 1), (40, SMALL, 2)] {
