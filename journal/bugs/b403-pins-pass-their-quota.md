@@ -6,8 +6,10 @@
 
 **Cause.** A quota bounded pins only when it was itself full. A disk's eviction counted them toward the nodes' quarter, and lifted the largest of any tenant.
 
-**Fix.** Each round the primary tells the policy which tenants' pins are past their part. Before a node's disk lifts any pin, theirs are lifted down to that.
+**Fix.** The policy knows each quota's part. Before a node's disk lifts any pin, those of tenants that are past theirs are lifted down to it.
+
+**Failed.** Having the primary list such tenants every 50 ms. An independent test (model-run) pinned a stored prompt in less than that, and another tenant lost 32 to 48 of 48 objects.
 
 **Test.** `pins_past_their_part_of_a_quota_are_lifted_before_another_tenants`.
 
-**Cost.** A look at each quota's pins every 50 ms. A tenant that passes its part is noticed up to that much later.
+**Cost.** While the nodes' pins are at their bound, the policy sums the pins of each tenant with a quota that has added one.

@@ -229,6 +229,11 @@ impl Policy {
         self.has_pin(slot) && !self.table.get(slot).has_inherited_pin()
     }
 
+    /// The slot's queue, if it has a pin.
+    pub fn queue_of_pin(&self, slot: Slot) -> Option<Queue> {
+        self.has_pin(slot).then(|| self.table.queue_of(slot, self.table.get(slot)))
+    }
+
     /// Pins a block that is already stored, for a whole [`PIN_LIFETIME`](crate::PIN_LIFETIME).
     pub fn pin(&mut self, now: Time, slot: Slot) {
         // After a quiet spell the last tick is old, and a pin that bore it would lapse early.

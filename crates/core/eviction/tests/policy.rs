@@ -255,6 +255,20 @@ fn a_pin_that_lapses_ends_none_that_is_still_read() {
 }
 
 #[test]
+fn a_block_that_inherits_a_pin_shortens_none() {
+    let (mut policy, minute) = (Policy::new(0), |minutes: u64| Time(Duration::from_secs(60 * minutes)));
+    for block in 0..3u32 {
+        let hint = Hint { key: key(block), rank: Rank(0).with_pin(block > 0), parent: block.checked_sub(1).map(Slot) };
+        policy.insert(minute(0), Slot(block), QUEUE, BYTES, &hint);
+    }
+    (1..20).for_each(|at| policy.touch_chain(minute(at), &[]));
+    policy.touch_chain(minute(20), &[0, 1].map(|block| used(block, Slot(block))));
+    assert_eq!(pop(&mut policy, minute(20), &[QUEUE]), None);
+    (21..40).for_each(|at| policy.touch_chain(minute(at), &[]));
+    assert_eq!([0, 1, 2].map(|block| policy.has_pin(Slot(block))), [true, true, false]);
+}
+
+#[test]
 fn a_pin_that_follows_a_quiet_spell_has_its_whole_lifetime() {
     let minute = Duration::from_secs(60);
     for quiet in [minute * 20, minute * 40] {

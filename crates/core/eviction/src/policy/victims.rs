@@ -381,14 +381,19 @@ impl Policy {
     /// A block is worth as much as any that depends on it. That matters when an engine holds a prompt's head itself,
     /// and reads or saves only the rest. Gives the block's new level, if it gained.
     fn inherit_from_descendants(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) -> Option<u32> {
-        let levels = descendants.iter().map(|descendant| self.value(descendant.entry).level);
-        let (level, index) = levels.zip(0..).max().filter(|best| best.0 > value.level.saturating_add(CLEARLY_MORE))?;
+        // Of several pins, the one that will lapse last.
+        let values = descendants.iter().map(|descendant| self.value(descendant.entry));
+        let ranks = values.map(|it| (it.level, (it.level == PINNED).then_some(it.recency)));
+        let ((level, _), index) =
+            ranks.zip(0..).max().filter(|&((level, _), _)| level > value.level.saturating_add(CLEARLY_MORE))?;
         let Descendant { entry: best, parent, .. } = descendants[index];
         let between = std::iter::successors(parent, |&index| descendants[index].parent);
         for heir in between.map(|index| descendants[index].slot).chain([slot]) {
-            let has_own_pin = self.has_own_pin(heir);
+            if self.has_own_pin(heir) {
+                continue;
+            }
             self.table.update(heir, History { tip: self.table.get(heir).history().tip, ..best.history() }, best.used);
-            self.table.set_inherited(heir, !has_own_pin);
+            self.table.set_inherited(heir, true);
         }
         Some(level)
     }

@@ -5,6 +5,7 @@
 //! grants read the policy through a [`View`].
 
 mod notes;
+mod pin_quotas;
 mod pinned;
 mod pins;
 mod queues;
@@ -62,8 +63,8 @@ pub(crate) struct Ranking {
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The uses that should go into the log.
     news: Vec<Command>,
-    /// Whether the policy was last told of any.
-    has_pins_over_quota: bool,
+    /// As the policy was last told.
+    pin_quotas: Vec<(TenantNumber, u64)>,
 }
 
 impl Ranking {
@@ -85,7 +86,7 @@ impl Ranking {
             early: KeyedHash::map(seed),
             newest: None,
             news: Vec::new(),
-            has_pins_over_quota: false,
+            pin_quotas: Vec::new(),
         }
     }
 
@@ -211,10 +212,11 @@ impl Ranking {
         self.note(Note::PinMoved { holders: PinHolders::of(catalog, record, None, is_hidden), is_new: false });
     }
 
-    /// Names the tenants whose pins have passed their part of a quota, each with that part.
-    pub fn pins_over_quota(&mut self, tenants: Box<[(TenantNumber, u64)]>) {
-        if mem::replace(&mut self.has_pins_over_quota, !tenants.is_empty()) || !tenants.is_empty() {
-            self.note(Note::PinsOverQuota(tenants));
+    /// Names every tenant that has a quota, with the part of it that pins may hold.
+    pub fn set_pin_quotas(&mut self, parts: Vec<(TenantNumber, u64)>) {
+        if parts != self.pin_quotas {
+            self.note(Note::PinQuotas(parts.as_slice().into()));
+            self.pin_quotas = parts;
         }
     }
 

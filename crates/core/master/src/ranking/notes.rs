@@ -51,8 +51,8 @@ pub(super) enum Note {
         holders: PinHolders,
         is_new: bool,
     },
-    /// The tenants whose pins have passed their part of a quota, each with that part. It replaces the last such list.
-    PinsOverQuota(Box<[(TenantNumber, u64)]>),
+    /// Every tenant that has a quota, with the part of it that pins may hold.
+    PinQuotas(Box<[(TenantNumber, u64)]>),
     Moved(Move),
     Declined(Hint),
     /// A chain of so many copies was used. The primary may pass that on to the standbys, and then gives the tenant.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Ranks, Slot, TenantNumber};
+use kvkeep_catalog::{Catalog, Ranks, Slot};
 use kvkeep_eviction::{Counted, End, PinBound, Policy, Queue, Rank, Used};
 use kvkeep_protocol::{
     TenantId, Time,
@@ -14,6 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::{
     Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
     notes::{Note, Notes},
+    pin_quotas::PinQuotas,
     pinned::Pinned,
     pins::PinHolders,
     queues::Queues,
@@ -35,8 +36,7 @@ pub(crate) struct Ranker {
     /// Saved since the last advice, and first to go or in a chain. They and their chains are passed over once, or their own
     /// commits would evict them.
     just_saved: FxHashSet<Slot>,
-    /// The tenants whose pins had passed their part of a quota at the primary's last review, each with that part.
-    over_quota: Box<[(TenantNumber, u64)]>,
+    pin_quotas: PinQuotas,
     next_review: Time,
     pub(super) read_log: ReadLog,
 }
@@ -48,7 +48,7 @@ impl Ranker {
             queues: Queues::default(),
             growing: FxHashMap::default(),
             just_saved: FxHashSet::default(),
-            over_quota: Box::default(),
+            pin_quotas: PinQuotas::default(),
             next_review: Time::default(),
             read_log: ReadLog::default(),
         }
@@ -125,6 +125,9 @@ impl Ranker {
                 } else {
                     self.policy.insert_copy(copy.slot, queue, copy.footprint.into(), hint);
                 }
+                if hint.rank.is_pinned() {
+                    self.pin_quotas.pinned(copy.tenant);
+                }
                 if hint.parent.is_some() || self.policy.expected_hits(copy.slot) == Some(0.0) {
                     self.just_saved.insert(copy.slot);
                 }
@@ -159,9 +162,15 @@ impl Ranker {
                 }
                 self.move_ends(slot, None);
             }
-            Note::Pinned(slot) => self.policy.pin(now, slot),
-            Note::PinMoved { ref holders, is_new } => holders.settle(now, &mut self.policy, is_new),
-            Note::PinsOverQuota(ref tenants) => self.over_quota.clone_from(tenants),
+            Note::Pinned(slot) => {
+                self.policy.pin(now, slot);
+                self.count_pin(slot);
+            }
+            Note::PinMoved { ref holders, is_new } => {
+                holders.settle(now, &mut self.policy, is_new);
+                holders.slots().for_each(|slot| self.count_pin(slot));
+            }
+            Note::PinQuotas(ref parts) => self.pin_quotas.set(parts),
             Note::Moved(moved) => {
                 self.policy.rename(moved.from, moved.to);
                 self.move_ends(moved.from, Some(moved.to));
@@ -175,6 +184,12 @@ impl Ranker {
             Note::Grown(end) => _ = self.growing.remove(&end),
             Note::Restored(slot) => self.policy.restore(slot),
             Note::PutBack(slot) => self.policy.put_back(slot),
+        }
+    }
+
+    fn count_pin(&mut self, slot: Slot) {
+        if let Some(queue) = self.policy.queue_of_pin(slot) {
+            self.pin_quotas.pinned(self.queues.pair(queue).1);
         }
     }
 
@@ -207,7 +222,7 @@ impl Ranker {
             }
             queues.clear();
             queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
-            limit_pins(&mut self.policy, &self.queues, &self.over_quota, now, &queues, order.pins);
+            limit_pins(&mut self.policy, &self.queues, &mut self.pin_quotas, now, &queues, order.pins);
             let is_growing = |end| match end {
                 _ if order.effort != Effort::Usual => false,
                 End::Joint(slot) => self.just_saved.contains(&slot),
@@ -243,7 +258,7 @@ impl Ranker {
     /// Unpins what is over the limit, and gives the bytes that stay pinned.
     pub fn limit_pins(&mut self, now: Time, scope: Scope, limit: PinLimit) -> u64 {
         let queues = self.queues.within(scope);
-        limit_pins(&mut self.policy, &self.queues, &self.over_quota, now, queues, limit);
+        limit_pins(&mut self.policy, &self.queues, &mut self.pin_quotas, now, queues, limit);
         self.policy.pinned_bytes(queues, Counted::All)
     }
 
@@ -260,14 +275,7 @@ impl Ranker {
     }
 }
 
-fn limit_pins(
-    policy: &mut Policy,
-    all: &Queues,
-    over_quota: &[(TenantNumber, u64)],
-    now: Time,
-    queues: &[Queue],
-    limit: PinLimit,
-) {
+fn limit_pins(policy: &mut Policy, all: &Queues, quotas: &mut PinQuotas, now: Time, queues: &[Queue], limit: PinLimit) {
     let within_bound = |queue| match limit {
         PinLimit::LentDisk { .. } => queues.contains(&queue),
         PinLimit::NodesDisk { .. } => !all.is_lent(queue),
@@ -293,14 +301,9 @@ fn limit_pins(
         policy.limit_inherited_pins(now, queues, bound(policy, Counted::All, 0), within_bound);
     }
     // What passes a tenant's own bound goes first. If that is too much for one call, the rest must not cost others their pins.
-    let mut left_over = 0;
-    if matches!(limit, PinLimit::NodesDisk { .. }) && bound(policy, Counted::Asked, 0) != PinBound::Bytes(u64::MAX) {
-        for &(tenant, most) in over_quota {
-            let own = all.within(Scope::Tenant(tenant));
-            policy.limit_pins(now, own, PinBound::Bytes(most), |_| true);
-            left_over += policy.pinned_bytes(own, Counted::Asked).saturating_sub(most);
-        }
-    }
+    let would_lift =
+        matches!(limit, PinLimit::NodesDisk { .. }) && bound(policy, Counted::Asked, 0) != PinBound::Bytes(u64::MAX);
+    let left_over = if would_lift { quotas.lift(now, policy, all) } else { 0 };
     policy.limit_pins(now, queues, bound(policy, Counted::Asked, left_over), within_bound);
     if let PinLimit::LentDisk { records: Some(most), .. } | PinLimit::NodesDisk { records: Some(most), .. } = limit {
         policy.limit_pins(now, queues, PinBound::Records(most), within_bound);
@@ -311,7 +314,7 @@ fn limit_pins(
 mod tests {
     use std::collections::BTreeSet;
 
-    use kvkeep_catalog::{Move, NamespaceNumber};
+    use kvkeep_catalog::{Move, NamespaceNumber, TenantNumber};
 
     use super::{super::notes::NewCopy, *};
 

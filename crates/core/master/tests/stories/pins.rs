@@ -355,7 +355,7 @@ fn the_blocks_that_lead_to_a_pin_stay_while_pins_have_room_and_lift_none() {
 #[test]
 fn pins_past_their_part_of_a_quota_are_lifted_before_another_tenants() {
     // In the larger cluster, that takes the policy more than one call.
-    for scale in [1, 20] {
+    for (scale, pins_stored_keys) in [(1, false), (1, true), (20, false), (20, true)] {
         let (mut stage, greedy, other) = (Stage::with_nodes(0), ConnectionId(3), TenantId::of("greedy"));
         (0..4u128).for_each(|node| stage.add_disk(node.into(), scale as u64 * BLOCKS * 4096, 10_000));
         stage.master.connected(greedy, Principal::Tenant(other));
@@ -365,10 +365,15 @@ fn pins_past_their_part_of_a_quota_are_lifted_before_another_tenants() {
             stage.save(CLIENT, &request);
         }
         for key in 0..90 * scale {
-            let request = pinned(&mut stage, key);
+            let request = Reserve { pin: !pins_stored_keys, ..stage.wanted(key, SMALL) };
             stage.save(greedy, &request);
         }
         stage.pass_ms(200);
+        // No time passes between these pins and the flood.
+        for key in (0..90 * scale).filter(|_| pins_stored_keys) {
+            let request = pinned(&mut stage, key);
+            stage.reserve(greedy, &request);
+        }
         flood(&mut stage, 1000 * scale);
         let kept = (0..90 * scale).filter(|&key| matches!(stage.find_as(greedy, key), Found::Hit(_))).count();
         assert_eq!(stage.hits(0..8 * scale), 8 * scale as usize);

@@ -303,15 +303,13 @@ impl Evictions {
     }
 
     pub(super) fn review_quotas(&mut self, cx: &mut Context) {
-        let mut over_pinned = Vec::new();
+        let mut pinned_parts = Vec::new();
         for (number, tenant) in (0..=u16::MAX).map(TenantNumber).zip(cx.catalog.tenants()) {
             let Some(quota) = tenant.quota else { continue };
             self.tenants_due.extend((tenant.used > quota).then_some(number));
-            if cx.ranking.pinned.within(Scope::Tenant(number)).bytes > quota / PINNED_PART {
-                over_pinned.push((number, quota / PINNED_PART));
-            }
+            pinned_parts.push((number, quota / PINNED_PART));
         }
-        cx.ranking.pins_over_quota(over_pinned.into());
+        cx.ranking.set_pin_quotas(pinned_parts);
     }
 
     /// Orders the evictions that the quotas and the record limit call for.
