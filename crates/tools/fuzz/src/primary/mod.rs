@@ -11,9 +11,10 @@ mod world;
 
 use std::time::Duration;
 
+use kvkeep_catalog::Absence;
 use kvkeep_master::Config;
 use kvkeep_protocol::{
-    Identity, Principal, RequestId, TenantId,
+    Identity, NamespaceId, Principal, RequestId, TenantId,
     admin::{AdminRequest, NamespaceState},
     control::ToMaster,
     footprint,
@@ -177,12 +178,25 @@ fn check_a_drain_ends(world: &mut World) {
         world.host.master.status().namespaces.iter().all(|disk| disk.id != namespace || disk.is_empty())
     };
     for _ in 0..15 {
-        if is_empty(world) {
+        if is_empty(world) || awaits_its_original(world, namespace) {
             return;
         }
         world.pass(Duration::from_secs(1));
     }
     panic!("a drain never ends: {:?}", world.host.master.status());
+}
+
+/// Whether the disk has only records of objects that it lacks and no other disk serves, and `status` says so.
+fn awaits_its_original(world: &World, disk: NamespaceId) -> bool {
+    let problems = world.host.master.status().problems;
+    let catalog = world.host.master.catalog();
+    let Some(number) = catalog.namespace_number(disk) else { return false };
+    let is_away =
+        |slot| catalog.absence(slot).is_some() || catalog.namespace(catalog.namespace_of(slot)).mounted.is_dormant();
+    problems.iter().any(|it| it.kind == "objects_lacking" && it.subject == disk.to_string())
+        && catalog.freeze(number).records().all(|(slot, record)| {
+            catalog.absence(slot) == Some(Absence::Lacking) && catalog.copies_in(record.tenant, record.key).all(is_away)
+        })
 }
 
 fn check_a_put_is_saved(world: &mut World) {
