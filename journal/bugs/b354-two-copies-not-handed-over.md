@@ -1,16 +1,23 @@
-# B354: a large object with several copies was not handed to a restored disk
+# B354: a large object with several copies is not handed to a restored disk
 
-**Found by** an independent test of [B197](b197-clone-lacks-room.md)'s fix (model-run). It was a part of that bug.
+Open. **Found by** an independent test of [B197](b197-clone-lacks-room.md)'s fix (model-run). It was a part of that bug.
 
-**How it showed.** Every disk of an object with two copies was restored, and the originals were started beside them. If the object was larger than the free room, it still missed.
+**How it shows.** Every disk of an object with two copies is restored, and the originals are started beside them. If the object is larger than the free room, it still misses. It hits again once an original is put back.
 
 **Cause.** A fetch takes its own record's range only if that is the object's last record. Any other goes when it gives up its range, and would leave nothing to fetch by.
 
-**Fix.** If no holes can be joined for it and its other records are all lacking, those go first. It is then the last, and is fetched. Repair makes the other copies again, in the room that they left.
+**Failed.** Giving up the object's other lacking records first, so that this one is the last. `YieldRoom` never removes the last, so two originals at once were safe, and the script passed.
+It was taken back after an independent test (model-run) restored two disks that were 88% full of objects of 4 KB to 3 MB, with two copies each:
 
-**Guessed wrongly.** That two originals which linger at once would each give up the other's record, and lose the object. `YieldRoom` never removes the last one.
+| | Runs with a miss | Runs with objects lost for good |
+|---|---|---|
+| Without it | 16 of 20 | None. Putting the originals back mended all |
+| With it | 12 of 20 | 4, of up to 8 objects |
+| With it, and the yielded range kept for the fetch | 4 of 60 | At least 3, of up to 14 objects |
 
-**Tests.** `a_large_object_that_every_disk_lacks_is_fetched_into_its_own_range_and_repaired`, `two_originals_that_give_up_each_others_record_leave_one_to_fetch_by`,
-`an_original_whose_large_object_could_not_be_fetched_still_serves_it`.
+A record that is given up counts as a copy lost for good, so its repair evicts, on disks that still hold both lacking records and fetched copies. And if the fetch fails, the other original no longer brings the object back.
+A fix needs a record that gives up its range and stays beside the others, which is a new log command.
 
-**Cost.** If that fetch fails, the object returns only with the original that it was to come from. So it is lost if that file's copy is damaged too, where putting another original back would have saved it.
+**Meanwhile** the original's last message no longer says to delete it.
+
+**Script.** `tests/known_bugs/disks/two_copies_are_not_handed_over.py`

@@ -558,52 +558,6 @@ fn drained_disks_backups_displace_neither_of_two_copies_on_the_originals() {
     }
 }
 
-/// Key 0 has a copy on each of two nodes, and takes most of each. Both are restored from before. Gives the originals.
-fn large_object_that_both_disks_lack() -> (Stage, [HeldCopy; 2]) {
-    let mut stage = Stage::with_nodes(2);
-    let reserve = Reserve { copies: 2, ..stage.wanted(0, BLOCKS * 3 / 5 * SMALL) };
-    let first = save_and_describe(&mut stage, &reserve);
-    let originals = [0, 1].map(|node| HeldCopy { generation: stage.node(node).copies[0].generation, ..first.clone() });
-    swap(&mut stage, vec![(0, Vec::new()), (1, Vec::new())]);
-    assert_eq!(stage.find(0), Found::Miss);
-    (stage, originals)
-}
-
-#[test]
-fn a_large_object_that_every_disk_lacks_is_fetched_into_its_own_range_and_repaired() {
-    for node in [0, 1] {
-        let (mut stage, originals) = large_object_that_both_disks_lack();
-        assert!(stage.linger(node, &[originals[node as usize].clone()], 5000));
-        stage.pass_ms(3000);
-        assert_eq!((readable_copies(&mut stage, 0), stage.master.status().totals.evicted), (2, 0));
-        (0..2).for_each(|node| start_with(&mut stage, node, &[&originals[node as usize]]));
-        assert_eq!(readable_copies(&mut stage, 0), 2, "the restores are undone");
-    }
-}
-
-#[test]
-fn two_originals_that_give_up_each_others_record_leave_one_to_fetch_by() {
-    let (mut stage, originals) = large_object_that_both_disks_lack();
-    let linger = |stage: &mut Stage, ms| [0, 1].map(|node| stage.linger(node, &[originals[node as usize].clone()], ms));
-    stage.hold_log = true;
-    assert_eq!(linger(&mut stage, 600), [false; 2]);
-    stage.hold_log = false;
-    stage.pass_ms(1000);
-    assert_eq!(linger(&mut stage, 5000), [true; 2]);
-    stage.pass_ms(3000);
-    assert_eq!(readable_copies(&mut stage, 0), 2);
-}
-
-#[test]
-fn an_original_whose_large_object_could_not_be_fetched_still_serves_it() {
-    let (mut stage, originals) = large_object_that_both_disks_lack();
-    stage.node(0).refuses_copies = true;
-    assert!(stage.linger(0, &originals[..1], 5000));
-    assert_eq!(stage.find(0), Found::Miss);
-    start_with(&mut stage, 0, &[&originals[0]]);
-    assert_eq!(readable_copies(&mut stage, 0), 2);
-}
-
 #[test]
 fn a_purge_that_is_done_in_part_stops_sparing_the_ranges_that_no_record_needs() {
     let mut stage = Stage::with_nodes(1);

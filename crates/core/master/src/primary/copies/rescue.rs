@@ -4,7 +4,6 @@
 //! lingers while the disk copies from it. Each of its messages drives that on, so a new primary needs to know nothing of it.
 //!
 //! Nothing is evicted for it. A copy that fits in no holes takes its own record's range, or else has holes joined as a repair does.
-//! If its object has other records, and all are lacking, those go to let it take that range. Repair then makes them again.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -15,11 +14,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-use super::{
-    Copies, Parts,
-    found::{disk_of, is_served},
-    moves::Fetch,
-};
+use super::{Copies, Parts, found::is_served, moves::Fetch};
 use crate::{
     context::Context,
     primary::{
@@ -159,9 +154,9 @@ fn make_room(cx: &mut Context, parts: &mut Parts, slot: Slot, bytes: u64) -> boo
     let (catalog, record) = (cx.catalog, cx.catalog.record(slot));
     let (name, home) = (catalog.name_of(slot), catalog.namespace_of(slot));
     // Only an object's last record outlives its range.
-    let others = Vec::from_iter(catalog.copies(name).filter(|&other| other != slot));
-    if !record.has_no_room() && others.is_empty() {
-        yield_room(cx, slot);
+    if !record.has_no_room() && catalog.copies(name).count() == 1 {
+        let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
+        cx.out.propose(&Command::YieldRoom { namespace, mount, copy: CopyName { name, copy: record.copy_id() } });
         return true;
     }
     let need = Need {
@@ -175,22 +170,7 @@ fn make_room(cx: &mut Context, parts: &mut Parts, slot: Slot, bytes: u64) -> boo
         nodes_only: false,
         needs_reach: false,
     };
-    if parts.placement.place_in_joined_holes(cx, parts.namespaces, &need).is_err() {
-        return true;
-    }
-    // Two files that linger at once may each give up the other's record, but the log keeps whichever is then the last.
-    let can_become_last =
-        !record.has_no_room() && others.iter().all(|&other| catalog.absence(other) == Some(Absence::Lacking));
-    if can_become_last {
-        others.into_iter().for_each(|other| yield_room(cx, other));
-    }
-    can_become_last
-}
-
-fn yield_room(cx: &mut Context, slot: Slot) {
-    let &Mounted { id: namespace, mount, .. } = disk_of(cx.catalog, slot);
-    let copy = CopyName { name: cx.catalog.name_of(slot), copy: cx.catalog.record(slot).copy_id() };
-    cx.out.propose(&Command::YieldRoom { namespace, mount, copy });
+    parts.placement.place_in_joined_holes(cx, parts.namespaces, &need).is_err()
 }
 
 /// Whether the disk lacks this copy, and no disk in service has another.
