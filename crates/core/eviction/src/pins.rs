@@ -23,6 +23,8 @@ pub struct Pins {
     /// Within 13%, as sizes are rounded.
     pub bytes: u64,
     pub records: u64,
+    /// Those of them that did not inherit their pin.
+    pub asked_records: u64,
 }
 
 /// A copy's size in the few bits that its entry has to spare: three steps to each doubling.

@@ -202,8 +202,8 @@ impl Policy {
     /// The pins of each queue in which they may have changed since the last call.
     pub fn take_changed_pins(&mut self) -> impl Iterator<Item = (Queue, Pins)> {
         self.table.take_changed_pins().into_iter().map(|queue| {
-            let records = self.pinned_records(queue, Counted::All);
-            (queue, Pins { bytes: self.table.pinned_bytes(queue, Counted::All), records })
+            let [records, asked_records] = [Counted::All, Counted::Asked].map(|it| self.pinned_records(queue, it));
+            (queue, Pins { bytes: self.table.pinned_bytes(queue, Counted::All), records, asked_records })
         })
     }
 

@@ -23,6 +23,7 @@ impl Pinned {
                 let total = self.by_scope.entry(scope).or_default();
                 total.bytes -= before.bytes;
                 total.records -= before.records;
+                total.asked_records -= before.asked_records;
                 if total.records == 0 {
                     self.by_scope.remove(&scope);
                 }
@@ -32,6 +33,7 @@ impl Pinned {
             let total = self.by_scope.entry(scope).or_default();
             total.bytes += pins.bytes;
             total.records += pins.records;
+            total.asked_records += pins.asked_records;
         }
     }
 }

@@ -380,3 +380,22 @@ fn pins_past_their_part_of_a_quota_are_lifted_before_another_tenants() {
         assert!((21..=30).contains(&(kept / scale as usize)), "{kept}");
     }
 }
+
+#[test]
+fn the_record_limit_lifts_no_tenants_pins_for_those_that_another_has_inherited() {
+    let (mut stage, second, other) =
+        (Stage::new(0, |config| config.max_records = 300), ConnectionId(3), TenantId::of("second"));
+    stage.add_disk(0.into(), 1 << 30, 1 << 16);
+    stage.master.connected(second, Principal::Tenant(other));
+    for tenant in [tenant(), other] {
+        stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(1 << 29) });
+    }
+    (0..10).for_each(|chain| pin_last_block(&mut stage, &Vec::from_iter(chain * 10..chain * 10 + 10)));
+    (1000..2000).for_each(|key| _ = (stage.put(key), stage.pass_ms(10)));
+    for key in 0..500 {
+        let request = Reserve { pin: key < 140, ..stage.wanted(key, SMALL) };
+        stage.save(second, &request);
+        stage.pass_ms(10);
+    }
+    assert_eq!((0..140).filter(|&key| matches!(stage.find_as(second, key), Found::Hit(_))).count(), 140);
+}

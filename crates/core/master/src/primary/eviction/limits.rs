@@ -357,15 +357,17 @@ impl Evictions {
             pins,
         };
         let is_short = search != RecordSearch::Drawn;
-        let pinned = |scope| cx.ranking.pinned.within(scope).records;
         let most_pinned = most_pinned_records(cx.config.max_records);
-        let excess_pins = pinned(Scope::Cluster).saturating_sub(most_pinned);
+        let excess_pins = cx.ranking.pinned.within(Scope::Cluster).records.saturating_sub(most_pinned);
         let whole = match self.over_share.of_records {
             Some(number) => {
                 let (scope, tenant) = (Scope::Tenant(number), catalog.tenant(number));
                 let share = most_pinned_records(Shares::of(cx).records(tenant));
-                let pins = if excess_pins > 0 && pinned(scope) > share {
-                    PinLimit::Records(share.max(pinned(scope).saturating_sub(excess_pins)))
+                let (own, all) = (cx.ranking.pinned.within(scope), cx.ranking.pinned.within(Scope::Cluster));
+                // It gives up nothing for the pins that others have inherited.
+                let excess = (all.asked_records + own.records - own.asked_records).saturating_sub(most_pinned);
+                let pins = if excess > 0 && own.records > share {
+                    PinLimit::Records(share.max(own.records.saturating_sub(excess)))
                 } else if is_short {
                     PinLimit::IfAllPinned(tenant.used / PINNED_PART)
                 } else {
