@@ -6,6 +6,7 @@ The engine runs in this process, so each test puts its event between two steps o
 import contextlib
 import itertools
 import os
+from unittest import mock
 
 import pytest
 from harness import PATIENT, tokens, vllm_environment, wait_for
@@ -288,3 +289,18 @@ def test_a_request_that_a_reset_sent_back_needs_no_room_for_its_first_try(engine
     finally:
         engine.pool.free_blocks(others)
     engine.assert_loads(prompt, 5)
+
+
+def test_a_request_whose_load_by_another_connector_has_failed_is_computed(engine):
+    """LMCache had no hit when vLLM first admitted it, and has one now."""
+    prompt = engine.cached_prompt()
+    expected = engine.computed(prompt)
+    name = engine.add(prompt)
+    (request,) = engine.scheduler.requests.values()
+    # Until its lookup is under way, the request may still get a new record.
+    with mock.patch.object(engine.scheduler.connector.scheduler_adapter, "check_lookup_result", return_value=None):
+        engine.step_until(lambda: engine.scheduler.connector.scheduler_adapter._lookups)
+    no_blocks = engine.scheduler.kv_cache_manager.empty_kv_cache_blocks
+    engine.scheduler.connector.update_state_after_alloc(request, no_blocks, 0)
+    assert engine.finish(name) == (expected, 0)
+    engine.assert_loads(prompt, 2)

@@ -68,6 +68,10 @@ def test_a_request_whose_lookup_is_never_answered_is_computed(engine):
 def test_a_window_that_the_server_would_refuse_in_silence_is_an_error_at_once(engine, monkeypatch):
     adapter = get_kv_transfer_group().worker_adapter
     monkeypatch.setattr(adapter, "_mq_timeout", 10)
+    monkeypatch.setattr(adapter, "engine_group_infos", adapter.engine_group_infos)
     groups = [msgspec.structs.replace(group, sw_size_tokens=65) for group in adapter.engine_group_infos]
     with pytest.raises(ValueError, match="window size 65"):
         adapter.register_kv_caches(adapter.kv_caches, groups)
+    # With one group, a worker that makes the copies itself takes any window.
+    monkeypatch.setattr(adapter, "_mp_transfer_mode", "engine_driven")
+    adapter.register_kv_caches(adapter.kv_caches, groups)

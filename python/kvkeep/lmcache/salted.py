@@ -12,7 +12,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector
+from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector, LMCacheMPRequestState
 from vllm.distributed import get_pp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -128,11 +128,15 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
         never_raises(None)(self._tracker.ask)(request, num_computed_tokens)
-        naming = self._get_or_create_request_tracker(request).kvkeep
+        tracker = self._get_or_create_request_tracker(request)
+        naming = tracker.kvkeep
         if not self._tracker.weights.settled:
             return None, False
         self._room.leave(request.request_id)
         if not (naming.may_load and naming.tracked.may_load):
+            return 0, False
+        # Another connector's load has failed. LMCache would offer a hit that has come since, and never load it.
+        if tracker.state == LMCacheMPRequestState.READY and not tracker.num_lmcache_hit_tokens:
             return 0, False
         tokens, is_async = super().get_num_new_matched_tokens(request, num_computed_tokens)
         if tokens:

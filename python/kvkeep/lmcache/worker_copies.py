@@ -10,7 +10,7 @@ from __future__ import annotations
 import dataclasses
 import functools
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from lmcache.integration.vllm.vllm_multi_process_adapter import LMCacheMPWorkerAdapter, get_experimental
@@ -106,16 +106,6 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
         """Otherwise LMCache starts no copy."""
         return self._may_copy and super().is_healthy
 
-    def register_kv_caches(
-        self, kv_caches: dict[str, Any], engine_group_infos: Sequence[Any] = (), layout_hints: Any = None
-    ) -> None:
-        """The server makes the same check, but leaves a worker that fails it without an answer."""
-        check, chunk_tokens = KVLayerGroupsManager._validate_block_chunk_size_config, self.lmcache_tokens_per_chunk
-        for group in engine_group_infos:
-            if tokens := group.tokens_per_block:
-                check(group.engine_group_id, tokens, tokens, chunk_tokens, group.sw_size_tokens)
-        super().register_kv_caches(kv_caches, engine_group_infos, layout_hints)
-
     def get_finished(self, finished_req_ids: set[str]) -> Any:
         loading = {name: load for name, load in self.retrieve_futures.items() if not load[0].query()}
         for name in loading:
@@ -149,6 +139,11 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
             # On a GPU, LMCache's choice would read the blocks on a thread that first waits for the server.
             context.close()
             return EngineDrivenTransferContext(self.instance_id, _Impatient(self.req_client, self._start_waiting))
+        # The server makes the same check, but leaves a worker that fails it without an answer.
+        check, chunk_tokens = KVLayerGroupsManager._validate_block_chunk_size_config, self.lmcache_tokens_per_chunk
+        for group in self.engine_group_infos:
+            if tokens := group.tokens_per_block:
+                check(group.engine_group_id, tokens, tokens, chunk_tokens, group.sw_size_tokens)
         self._may_copy = permits.feature() in get_experimental(self.req_client, self._mq_timeout)
         if not self._may_copy:
             log.error(
