@@ -1,13 +1,13 @@
-# B408: a pinned prompt that passed the bound by a little lost every pin
+# B408: a pinned prompt that passes the bound by a little loses nearly every pin
 
-**Found by** an independent test of the fixes of pins (model-run). It was older than those.
+Open. **Found by** an independent test of the fixes of pins (model-run). It is older than those.
 
-**How it showed.** One prompt was pinned on 31% of the disks. After a flood it held 0 to 11%, where the same blocks as lone keys kept 22%.
+**How it shows.** One prompt is pinned on 31% of the disks. After a flood it holds 0 to 11%, where the same blocks as lone keys keep 22%.
 
-**Cause.** The oldest pin is lifted first, which is the head's. That took up to 512 blocks behind it along, however small the excess.
+**Cause.** The oldest pin is lifted first, which is the head's. That takes up to 512 blocks behind it along, however small the excess.
 
-**Fix.** Those are lifted tail first, and only until they cover the excess.
+**Failed.** Lifting those tail first, and only until they cover the excess. The prompt then kept 22%. But of four prompts of 17% each, the newest was cut in 9 of 10 runs of an independent test (model-run), and in none of 10 before.
+A disk lifts only while its own pins pass its share. So an old prompt stopped at its disk's share, and the rest of the excess fell on the newest one's. And a chain of over 512 blocks kept a tail with no head. It was taken back.
+A fix must lift by age across the disks, and from a chain's real end.
 
-**Test.** `a_pinned_prompt_that_passes_the_bound_keeps_its_head`.
-
-**Cost.** Each small lift walks up to 512 blocks. A chain that is longer than that is still cut in the middle.
+**Script.** `tests/known_bugs/disks/prompt_past_the_bound_loses_its_pins.py`

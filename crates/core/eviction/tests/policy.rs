@@ -292,14 +292,6 @@ fn pins_cannot_take_the_whole_cache() {
 }
 
 #[test]
-fn a_pinned_prompt_that_passes_the_bound_keeps_its_head() {
-    let mut cache = Cache::new(200);
-    cache.request(0..60, true);
-    cache.scan(1000..3000);
-    assert_eq!((cache.held(0..45), cache.held(51..60)), (45, 0));
-}
-
-#[test]
 fn a_few_large_pins_cannot_take_the_space_of_many_small_blocks() {
     const DISK: u64 = 2000 * BYTES;
     let (mut policy, now) = (Policy::new(1), Time::default());

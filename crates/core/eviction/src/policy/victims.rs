@@ -247,36 +247,25 @@ impl Policy {
                         self.unpin(later.slot);
                     }
                 }
-                self.unpin(slot);
-                continue;
-            }
-            let mut excess = self.excess(queues, bound, counted);
-            if excess == 0 {
+            } else if self.is_past(queues, bound, counted) {
+                self.lift_descendants(slot, may_lift);
+            } else {
                 return;
             }
-            // Tail first, since a pinned descendant would pin a block again.
-            for later in self.liftable_from(slot, may_lift).into_iter().rev() {
-                let entry = self.table.get(later);
-                if excess > 0 && entry.history().pinned {
-                    excess = excess.saturating_sub(size(entry).unwrap_or(1));
-                    self.unpin(later);
-                }
-            }
+            self.unpin(slot);
         }
     }
 
-    fn excess(&self, queues: &[Queue], bound: PinBound, counted: Counted) -> u64 {
+    fn is_past(&self, queues: &[Queue], bound: PinBound, counted: Counted) -> bool {
         match bound {
-            PinBound::Bytes(most) => self.pinned_bytes(queues, counted).saturating_sub(most),
-            PinBound::Records(most) => {
-                queues.iter().map(|&it| self.pinned_records(it, counted)).sum::<u64>().saturating_sub(most)
-            }
+            PinBound::Bytes(most) => self.pinned_bytes(queues, counted) > most,
+            PinBound::Records(most) => queues.iter().map(|&it| self.pinned_records(it, counted)).sum::<u64>() > most,
         }
     }
 
-    /// This block and its descendants, each after its parent. One whose pin may not be lifted keeps it, and is unlinked instead.
-    fn liftable_from(&mut self, slot: Slot, may_lift: impl Fn(Queue, Entry) -> bool) -> Vec<Slot> {
-        let (mut liftable, mut is_unlinked) = (vec![slot], Vec::new());
+    /// A pinned descendant would pin the block again. One whose pin may not be lifted keeps it, and is unlinked instead.
+    fn lift_descendants(&mut self, slot: Slot, may_lift: impl Fn(Queue, Entry) -> bool) {
+        let mut is_unlinked = Vec::new();
         for Descendant { slot, entry, parent } in self.table.descendants(slot, MAX_WALK) {
             let follows_unlinked = parent.is_some_and(|parent| is_unlinked[parent]);
             let keeps_pin = self.is_pinned(entry) && !may_lift(self.table.queue_of(slot, entry), entry);
@@ -284,10 +273,9 @@ impl Policy {
             match (follows_unlinked, keeps_pin) {
                 (true, _) => {}
                 (false, true) => self.table.leave_siblings(slot),
-                (false, false) => liftable.push(slot),
+                (false, false) => self.unpin(slot),
             }
         }
-        liftable
     }
 
     /// The least valuable block of the last sample that has not been used since, or else of a new one.
