@@ -10,4 +10,7 @@ Open. **Found by** an independent test of the fixes of pins (model-run). It is o
 A disk lifts only while its own pins pass its share. So an old prompt stopped at its disk's share, and the rest of the excess fell on the newest one's. And a chain of over 512 blocks kept a tail with no head. It was taken back.
 A fix must lift by age across the disks, and from a chain's real end.
 
+**Also.** A prompt of over 512 blocks can keep a pinned tail with no head, and the newest prompt is then cut in its place. With four prompts of 1,000 blocks and 17% each, that showed in 1 of 12 runs at f423c88, and in 4 of 12 now.
+That is too few runs to tell, but [B402](b402-inherited-pins-lift-real-ones.md)'s fix may make it likelier: a lifted head that inherits its tail's pin is now lifted alone. That fix was kept, since its bug lost pins that were within the bound.
+
 **Script.** `tests/known_bugs/disks/prompt_past_the_bound_loses_its_pins.py`
