@@ -11,3 +11,5 @@
 **Test.** `what_a_disk_was_asked_before_a_stall_shows_service_only_if_that_was_just_now`, which fails without the fix. The tester's scripts pass, and the log stands still once the clients have gone.
 
 **Cost.** A primary that thaws within 2 s of a grant, with a recovery forced in between, raises the alarm. It has then confirmed something beside that recovery.
+
+Witnesses that take longer than that are [B391](b391-removes-with-slow-witnesses.md).
