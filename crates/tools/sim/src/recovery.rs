@@ -31,12 +31,16 @@ impl World {
     /// `None` once anything has been violated.
     fn audit(&mut self) -> Option<()> {
         self.forget_missing_witnesses();
+        let deadline = self.now + PATIENCE;
         self.wait_until("every master has caught up and every disk is open", World::is_whole)?;
         let open: BTreeSet<_> = self.live_disks().into_iter().map(|(_, id)| id).collect();
         if self.is_a_panel_destroyed() {
             probe::reached("sim: read while a panel was destroyed");
             self.require_hits(&open, Oracle::is_confirmed)?;
             self.wait_until("no panel is destroyed", |world| world.is_whole() && !world.is_a_panel_destroyed())?;
+            if self.now > deadline {
+                self.oracle.violate(Promise::Recovery, "a panel stayed destroyed for too long".into());
+            }
         }
         for &namespace in &open {
             self.ask_primary(AdminRequest::Drain { namespace, on: false });

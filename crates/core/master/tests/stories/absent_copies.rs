@@ -558,6 +558,17 @@ fn drained_disks_backups_displace_neither_of_two_copies_on_the_originals() {
     }
 }
 
+/// Key 0 has a copy on each of two nodes, and takes most of each. Both are restored from before. Gives the originals.
+fn large_object_that_both_disks_lack() -> (Stage, [HeldCopy; 2]) {
+    let mut stage = Stage::with_nodes(2);
+    let reserve = Reserve { copies: 2, ..stage.wanted(0, BLOCKS * 3 / 5 * SMALL) };
+    let first = save_and_describe(&mut stage, &reserve);
+    let originals = [0, 1].map(|node| HeldCopy { generation: stage.node(node).copies[0].generation, ..first.clone() });
+    swap(&mut stage, vec![(0, Vec::new()), (1, Vec::new())]);
+    assert_eq!(stage.find(0), Found::Miss);
+    (stage, originals)
+}
+
 #[test]
 fn a_purge_that_is_done_in_part_stops_sparing_the_ranges_that_no_record_needs() {
     let mut stage = Stage::with_nodes(1);
@@ -575,4 +586,29 @@ fn a_purge_that_is_done_in_part_stops_sparing_the_ranges_that_no_record_needs() 
         if let NodeOrder::Erase { spared, .. } = order { Some(spared.clone()) } else { None }
     };
     assert_eq!(stage.unobeyed.iter().rev().find_map(spared), Some(grants[1].extents.to_vec()));
+}
+
+#[test]
+fn originals_that_could_not_hand_a_large_object_over_bring_it_back() {
+    for back in [&[0u128][..], &[1], &[0, 1]] {
+        let (mut stage, originals) = large_object_that_both_disks_lack();
+        (0..2).for_each(|node| _ = stage.linger(node, &[originals[node as usize].clone()], 5000));
+        stage.pass_ms(3000);
+        assert_eq!(stage.master.status().totals.evicted, 0);
+        back.iter().for_each(|&node| start_with(&mut stage, node, &[&originals[node as usize]]));
+        assert_eq!(readable_copies(&mut stage, 0), 2, "{back:?}");
+    }
+}
+
+#[test]
+fn either_original_still_serves_a_large_object_that_could_not_be_fetched() {
+    for back in [0, 1] {
+        let (mut stage, originals) = large_object_that_both_disks_lack();
+        stage.node(0).refuses_copies = true;
+        assert!(stage.linger(0, &originals[..1], 5000));
+        assert_eq!(stage.find(0), Found::Miss);
+        stage.node(0).refuses_copies = false;
+        start_with(&mut stage, back, &[&originals[back as usize]]);
+        assert_eq!(readable_copies(&mut stage, 0), 2, "{back}");
+    }
 }
