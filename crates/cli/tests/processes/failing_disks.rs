@@ -122,13 +122,6 @@ fn objects_that_cannot_be_read_are_hidden_and_named_until_they_return_or_are_rep
     }
     let is_named = |problem: &Problem| problem.kind == "objects_unreadable";
     rig.wait_for("them to be named", |status| status.problems.iter().any(is_named))?;
-    // The cut also makes the disk open again. A get that meets that reads nothing, and so hides nothing.
-    eventually("them to be hidden on an open disk", || {
-        assert_eq!(count(&replaced.try_get(&rig.client)?, Status::Hit), 0);
-        let found = rig.client.exists(&[near.keys(), replaced.keys()].concat())?;
-        let (before_the_cut, beyond) = found.split_at(near.keys().len());
-        Ok(!before_the_cut.contains(&false) && !beyond.contains(&true))
-    })?;
     rig.all_hit(&near)?;
     replaced.version(1).put(&rig.client)?;
 

@@ -50,6 +50,8 @@ pub(crate) struct DiskFile {
 pub(crate) struct Descriptor<'a> {
     file: &'a File,
     threads: Option<&'a OwnTable>,
+    /// Whether it is of a file that has got its size.
+    keeps_its_end: bool,
 }
 
 impl Descriptor<'_> {
@@ -249,12 +251,12 @@ impl DiskFile {
     }
 
     pub fn bodies(&self) -> Descriptor<'_> {
-        Descriptor { file: self.direct.as_ref().unwrap_or(&self.file), threads: self.threads.as_ref() }
+        Descriptor { file: self.direct.as_ref().unwrap_or(&self.file), ..self.metadata() }
     }
 
     /// The descriptor for opening, formatting and checking.
     pub fn metadata(&self) -> Descriptor<'_> {
-        Descriptor { file: &self.file, threads: self.threads.as_ref() }
+        Descriptor { file: &self.file, threads: self.threads.as_ref(), keeps_its_end: self.length.is_some() }
     }
 
     fn lock(path: &Path, options: &mut fs::OpenOptions) -> Result<Self, DiskProblem> {
@@ -333,7 +335,13 @@ impl Disk for Descriptor<'_> {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.call(|file| file.write_all_at(bytes, offset))
+        self.call(|file| {
+            // It has been cut short. A write would leave a hole, whose zeros would pass for readable copies.
+            if self.keeps_its_end && offset + bytes.len() as u64 > self.size()? {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            file.write_all_at(bytes, offset)
+        })
     }
 
     fn sync(&self) -> io::Result<()> {

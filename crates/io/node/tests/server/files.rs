@@ -238,6 +238,18 @@ fn no_write_is_confirmed_into_a_file_that_was_deleted_or_cut_short() {
 }
 
 #[test]
+fn no_write_lengthens_a_file_that_was_cut_short() {
+    let dir = tempdir().unwrap();
+    let path = dir.path().join("disk");
+    let mut rig = Rig::open(&path);
+    let beyond = rig.grant(2 << 20, 100);
+    let cut = beyond.grant.extents[0].offset - (1 << 20);
+    File::options().write(true).open(&path).unwrap().set_len(cut).unwrap();
+    assert_eq!(rig.connect().write(&beyond, &body(&beyond)), Err(Refusal::DiskFailed));
+    assert_eq!(fs::metadata(&path).unwrap().len(), cut);
+}
+
+#[test]
 #[ignore = "needs root and loop devices"]
 fn as_root_a_device_whose_sectors_are_larger_than_a_block_works() {
     let dir = tempdir().unwrap();
