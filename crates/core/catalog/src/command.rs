@@ -3,24 +3,21 @@
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt};
 use kvkeep_protocol::{
-    Epoch, Extent, ExtentGeneration, Few, Identity, InstanceId, KeyDigest, MountGeneration, NamespaceId, ObjectId,
-    TenantId, few, is_footprint,
+    Extent, ExtentGeneration, Few, Identity, KeyDigest, MountGeneration, NamespaceId, ObjectId, TenantId, few,
+    is_footprint,
     limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
-    mount::{CopyId, Disk, HeldCopy},
+    mount::CopyId,
 };
 
-use crate::{Absence, CallOutcome, Panel};
+use crate::{
+    ClockCommand, DiskCommand, LegacyCommand, ObjectCommand, PinCommand, TenantCommand, TermCommand, WitnessCommand,
+};
 
-/// The version of log entries and of the snapshot's contents. Version 1 has fewer commands and no
-/// compressed copies, and its snapshots lack what the newer commands set. Version 2 has no doubts about history.
-/// Version 3 has fewer commands. Version 4 has no absent copies, and keeps no trace of how copies went.
-/// Version 5 does not say which witnesses have yet to learn of a doubt. Version 6 has no [`Command::Upgraded`], and gives
-/// lenders no blank panel.
-pub const FORMAT_VERSION: u8 = 7;
-/// An entry that needs nothing later says that it is of this version, so that masters can be upgraded one at a time.
-const PLAIN_ENTRY_VERSION: u8 = 6;
+/// The version of log entries and of the snapshot's contents. Releases have written 1, 2, 3 and 7, and the last marks most
+/// of its entries as 6.
+pub const FORMAT_VERSION: u8 = 8;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -29,196 +26,53 @@ pub struct Name {
     pub key: KeyDigest,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Command {
-    /// A new primary's first entry. The epoch rises by one, or to `at_least`.
-    Promote {
-        nonce: u64,
-        at_least: Epoch,
-    },
-    Mount {
-        namespace: NamespaceId,
-        instance: InstanceId,
-        replaces: Option<MountGeneration>,
-        disk: Disk,
-        owner: Option<TenantId>,
-    },
-    /// Every record of the namespace is confirmed by this mount's report, or has been marked absent.
-    Reported {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-    },
-    Expire {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-        unix_s: u32,
-    },
-    /// What a version 4 log has for [`Command::Forget`]. The disk keeps its seats.
-    ForgetV4 {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-    },
-    Drain {
-        namespace: NamespaceId,
-        on: bool,
-    },
-    Save(Save),
-    /// Adds a copy of an object that the key still holds.
-    AddCopy {
-        name: Name,
-        object: ObjectId,
-        place: Allocation,
-    },
-    Remove {
-        name: Name,
-        object: ObjectId,
-    },
-    Drop {
-        namespace: NamespaceId,
-        cause: Cause,
-        copies: Vec<CopyName>,
-    },
-    SetQuota {
-        tenant: TenantId,
-        bytes: Option<u64>,
-    },
-    /// Changes nothing. Once it is applied, so is everything proposed before it.
-    Barrier(u64),
-    /// Tells the standbys what is being read, so that a promotion doesn't evict it.
-    Used {
-        tenant: TenantId,
-        chain: Vec<KeyDigest>,
-        /// What logs before version 4 have for [`Command::Pin`].
-        pin: bool,
-    },
-    /// Records what a known tenant is called, for operators. Its id is the digest of this name.
-    NameTenant(String),
-    /// Moves the catalog's clock on to this second. Objects expire by that clock alone, so all masters agree on it.
-    Clock(u32),
-    /// Kills the tenant's copies that were granted below this generation, which no earlier grant has reached.
-    Purge {
-        tenant: TenantId,
-        below: ExtentGeneration,
-    },
-    /// What the purges up to this generation killed is gone from the namespace's records and from its disk.
-    Erased {
-        namespace: NamespaceId,
-        below: ExtentGeneration,
-    },
-    /// History may have been lost, and with it the removal of any object. Forgets every namespace.
-    Recover,
-    /// How often the masters' membership has been forced. If that has risen, it is a [`Command::Recover`]. A catalog
-    /// that has never been told compares it with the count when the proposer started.
-    Forced {
-        times: u32,
-        at_start: u32,
-        /// The last time is known to have lost nothing.
-        without_loss: bool,
-    },
-    /// Where this instance has its file.
-    SetPath {
-        namespace: NamespaceId,
-        instance: InstanceId,
-        path: String,
-    },
-    /// Changes nothing. Version 2 logs hold it.
-    NotReplaced(NamespaceId),
-    /// What a log before version 6 has for [`Command::Doubt`]. It holds up no put, and seats nobody.
-    DoubtV5,
-    /// Ends a roll call in a version 3 log.
-    MarksShown {
-        owner: Option<TenantId>,
-    },
-    /// This disk has shown a mark that the log lacks.
-    HistoryLost {
-        owner: Option<TenantId>,
-        witness: NamespaceId,
-    },
-    /// Makes a tenant known, so that a purge can name it.
-    Enrol(TenantId),
-    /// What a version 3 log has for [`Command::ClockLeads`], in whole seconds.
-    WallClockLead(i64),
-    ClockLeads(ClockLeads),
-    /// Pins every copy of whatever these keys hold.
-    Pin {
-        tenant: TenantId,
-        keys: Vec<KeyDigest>,
-    },
-    /// Names the witnesses among this owner's disks. Void while an earlier panel is still leaving.
-    Seat {
-        owner: Option<TenantId>,
-        panel: Panel,
-    },
-    /// What a version 4 log has for [`Command::Retire`]. It may leave records with no panel.
-    RetireV4 {
-        owner: Option<TenantId>,
-    },
-    /// How far each tenant's witnesses have stored the log.
-    Witnessed(Vec<(TenantId, u64)>),
-    /// What has come of a roll call.
-    Called {
-        owner: Option<TenantId>,
-        through: Epoch,
-        outcome: CallOutcome,
-    },
-    /// Hides copies that this mount can't produce, or with `None` shows them again. The next mount shows them all.
-    SetAbsence {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-        absence: Option<Absence>,
-        copies: Vec<CopyName>,
-    },
-    /// An [`Command::AddCopy`] that takes the place of the copy on the same disk.
-    MoveCopy {
-        name: Name,
-        object: ObjectId,
-        place: Allocation,
-    },
-    /// The file that is mounted has erased no further than this, whatever another file with its id has.
-    ErasedOnly {
-        namespace: NamespaceId,
-        below: ExtentGeneration,
-    },
-    /// Hides the namespace for good, and leaves its seats vacant. It goes when its last record has been dropped.
-    Forget {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-    },
-    /// The panel that is leaving has witnessed that.
-    Retire {
-        owner: Option<TenantId>,
-    },
-    /// Begins the term of a leader whose election could not rule out lost history. The records so far are withheld
-    /// until [`Command::Called`], and no put is granted until [`Command::Told`].
-    Doubt,
-    /// Enough of this owner's witnesses have stored a mark from after the last doubt.
-    Told {
-        owner: Option<TenantId>,
-    },
-    /// Leaves the tenant's lenders only its [early](crate::Early) values to witness: those granted below this generation,
-    /// which no earlier grant has reached. Void unless both they and the nodes sit.
-    Narrow {
-        tenant: TenantId,
-        below: ExtentGeneration,
-    },
-    /// A copy that this mount lacks gives up its range.
-    YieldRoom {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-        copy: CopyName,
-    },
-    /// Puts this mount's copy of a key's present object on record, in place of any that it lacks. Void once it has reported.
-    Reinstate {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-        copy: HeldCopy,
-    },
-    /// These disks are [unaware](crate::Unaware) no longer.
-    Aware(Vec<NamespaceId>),
-    /// Makes each disk that holds anything [unaware](crate::Unaware). A primary whose log
-    /// [awaits](crate::Doubts::awaits_upgrade) it proposes it before any disk mounts.
-    Upgraded,
+/// Makes [`Command`] of its topics. A command is stored as a tag and its fields, and no two topics share a tag.
+macro_rules! topics {
+    ($($topic:ident($commands:ty)),*) => {
+        #[derive(Clone, Debug, PartialEq)]
+        pub enum Command {
+            $($topic($commands)),*
+        }
+
+        impl BorshSerialize for Command {
+            fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+                match self {
+                    $(Self::$topic(command) => command.serialize(out)),*
+                }
+            }
+        }
+
+        impl BorshDeserialize for Command {
+            fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+                let tag = u8::deserialize_reader(input)?;
+                $(if <$commands>::TAGS.contains(&tag) {
+                    return <$commands>::deserialize_variant(input, tag).map(Self::$topic);
+                })*
+                Err(io::Error::new(io::ErrorKind::InvalidData, format!("the log holds an unknown command, {tag}")))
+            }
+        }
+
+        #[test]
+        fn each_tag_belongs_to_the_one_topic_that_reads_it() {
+            for tag in 0..=u8::MAX {
+                let topics = [$((<$commands>::TAGS.contains(&tag), <$commands>::deserialize_variant(&mut io::repeat(0), tag).is_ok())),*];
+                assert!(topics.iter().all(|(lists, reads)| lists == reads), "{tag}");
+                assert!(topics.iter().filter(|(lists, _)| *lists).count() <= 1, "{tag}");
+            }
+        }
+    };
 }
+
+topics!(
+    Object(ObjectCommand),
+    Disk(DiskCommand),
+    Tenant(TenantCommand),
+    Clock(ClockCommand),
+    Pin(PinCommand),
+    Term(TermCommand),
+    Witness(WitnessCommand),
+    Legacy(LegacyCommand)
+);
 
 /// How far other clocks are ahead of the catalog's, in milliseconds. A new primary tells the time by them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -318,9 +172,11 @@ impl Command {
     /// Calls `visit` with each key that this command saves, hides or removes by name.
     pub fn names(&self, mut visit: impl FnMut(Name)) {
         match self {
-            Self::Save(save) => visit(Name { tenant: save.tenant, key: save.identity.key }),
-            Self::Remove { name, .. } | Self::YieldRoom { copy: CopyName { name, .. }, .. } => visit(*name),
-            Self::Drop { copies, .. } | Self::SetAbsence { copies, .. } => {
+            Command::Object(ObjectCommand::Save(save)) => visit(Name { tenant: save.tenant, key: save.identity.key }),
+            Command::Object(ObjectCommand::Remove { name, .. })
+            | Command::Disk(DiskCommand::YieldRoom { copy: CopyName { name, .. }, .. }) => visit(*name),
+            Command::Object(ObjectCommand::Drop { copies, .. })
+            | Command::Disk(DiskCommand::SetAbsence { copies, .. }) => {
                 copies.iter().for_each(|named| visit(named.name))
             }
             _ => {}
@@ -330,8 +186,11 @@ impl Command {
     /// About how many records it touches.
     pub fn weight(&self) -> usize {
         match self {
-            Self::Drop { copies, .. } | Self::SetAbsence { copies, .. } => copies.len().max(1),
-            Self::Used { chain: keys, .. } | Self::Pin { keys, .. } => keys.len().max(1),
+            Command::Object(ObjectCommand::Drop { copies, .. })
+            | Command::Disk(DiskCommand::SetAbsence { copies, .. }) => copies.len().max(1),
+            Command::Pin(PinCommand::Used { chain: keys, .. }) | Command::Pin(PinCommand::Pin { keys, .. }) => {
+                keys.len().max(1)
+            }
             _ => 1,
         }
     }
@@ -339,10 +198,6 @@ impl Command {
     /// Appends this command to a log entry: a version byte, then commands back to back.
     pub fn append_to(&self, entry: &mut Vec<u8>) {
         append(self, entry);
-        let seats_blank_lenders = matches!(self, Self::Seat { owner: Some(_), panel } if panel.is_blank());
-        if seats_blank_lenders || matches!(self, Self::Upgraded) {
-            entry[0] = FORMAT_VERSION;
-        }
     }
 
     /// An entry's commands, one at a time. Stop at an error.
@@ -357,7 +212,7 @@ impl Command {
 }
 
 impl Save {
-    /// Where [`Command::Save`] stands among the variants.
+    /// Where [`ObjectCommand::Save`] stands among the variants.
     const VARIANT: u8 = 6;
 
     /// Bytes of disk for each copy.
@@ -365,7 +220,7 @@ impl Save {
         self.places.first().map_or(0, Allocation::footprint)
     }
 
-    /// Appends a [`Command::Save`] of this to a log entry, without a copy.
+    /// Appends a [`ObjectCommand::Save`] of this to a log entry, without a copy.
     pub fn append_to(&self, entry: &mut Vec<u8>) {
         append(&(Self::VARIANT, self), entry);
     }
@@ -382,7 +237,7 @@ pub(crate) fn total_length(extents: &[Extent]) -> u64 {
 
 fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {
     if entry.is_empty() {
-        entry.push(PLAIN_ENTRY_VERSION);
+        entry.push(FORMAT_VERSION);
     }
     command.serialize(entry).expect("writing to memory cannot fail");
 }

@@ -171,7 +171,7 @@ impl Doubts {
         self.untold.contains(&owner) || self.calls.iter().any(|call| call.owner == owner)
     }
 
-    /// Whether the disks that count are enough for [`Command::Told`](crate::Command::Told).
+    /// Whether the disks that count are enough for [`WitnessCommand::Told`](crate::WitnessCommand::Told).
     pub fn can_tell(&self, owner: Option<TenantId>, counts: impl Fn(NamespaceId) -> bool) -> bool {
         self.seats.get(&owner).into_iter().flat_map(Seats::panels).all(|panel| self.can_witness(owner, panel, &counts))
     }

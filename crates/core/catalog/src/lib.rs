@@ -6,6 +6,7 @@
 mod absence;
 mod apply;
 mod command;
+mod commands;
 mod compact;
 mod doubts;
 mod early;
@@ -16,6 +17,7 @@ mod history;
 mod image;
 mod increment;
 mod index;
+mod legacy;
 mod load;
 mod paged;
 mod pages;
@@ -44,6 +46,7 @@ use rustc_hash::FxHashMap;
 pub use absence::Absence;
 pub use apply::{Change, Confirmed, Removal, Verdict};
 pub use command::*;
+pub use commands::*;
 pub use compact::Move;
 pub use doubts::{Call, CallOutcome, Doubts, Trust};
 pub use early::Early;
@@ -51,6 +54,7 @@ pub use freezing::PartialImage;
 pub use image::{Frozen, Image};
 pub use increment::{Increment, Recorder, StoredIncrement};
 pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
+pub use legacy::LegacyCommand;
 pub use load::{AgeRank, Ranks};
 pub use panel::{LEAST_HOSTS, Panel, Seats};
 pub use prefetch::{Held, Prefetch};
@@ -241,12 +245,12 @@ impl Catalog {
         self.clock_unix_s
     }
 
-    /// What the last [`Command::ClockLeads`] said.
+    /// What the last [`ClockCommand::ClockLeads`] said.
     pub fn clock_leads(&self) -> ClockLeads {
         self.clock_leads
     }
 
-    /// What the last [`Command::Forced`] said.
+    /// What the last [`TermCommand::Forced`] said.
     pub fn times_forced(&self) -> Option<u32> {
         self.times_forced
     }

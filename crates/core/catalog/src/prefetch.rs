@@ -7,7 +7,7 @@ use kvkeep_protocol::{Extent, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Allocation, Catalog, Command, Name, NamespaceNumber, Slot, TenantNumber};
+use crate::{Allocation, Catalog, Command, Name, NamespaceNumber, ObjectCommand, Slot, TenantNumber};
 
 /// Room to prefetch in, kept from one batch to the next.
 #[derive(Default)]
@@ -98,9 +98,10 @@ impl Catalog {
         saved.clear();
         removed.clear();
         for command in commands {
-            let hashes = if let Command::Save(_) = command { &mut *saved } else { &mut *removed };
+            let hashes =
+                if let Command::Object(ObjectCommand::Save(_)) = command { &mut *saved } else { &mut *removed };
             command.names(|name| hashes.extend(self.tenant_number(name.tenant).map(|it| self.hash(it, name.key))));
-            if let Command::Save(save) = command {
+            if let Command::Object(ObjectCommand::Save(save)) = command {
                 let first =
                     |place: &Allocation| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
                 arriving.extend(save.places.iter().filter_map(first));

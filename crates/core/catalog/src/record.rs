@@ -70,7 +70,7 @@ impl Record {
         self.footprint.into()
     }
 
-    /// Whether it has given up its range to a [reinstated](crate::Command::Reinstate) copy.
+    /// Whether it has given up its range to a [reinstated](crate::DiskCommand::Reinstate) copy.
     pub fn has_no_room(&self) -> bool {
         self.extent_count == 0
     }

@@ -8,7 +8,10 @@ use kvkeep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-use crate::{Allocation, CallOutcome, Catalog, Cause, Command, Name, Slot};
+use crate::{
+    Allocation, CallOutcome, Catalog, Cause, ClockCommand, Command, DiskCommand, LegacyCommand, Name, ObjectCommand,
+    Slot, TenantCommand, TermCommand, WitnessCommand,
+};
 
 /// What may become of the copies of an object.
 enum Shift {
@@ -35,23 +38,26 @@ pub struct Unapplied {
 impl Unapplied {
     pub fn add(&mut self, command: &Command) {
         match *command {
-            Command::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
-            Command::Purge { tenant, .. } => _ = self.purged.insert(tenant),
-            Command::Recover
-            | Command::Doubt
-            | Command::HistoryLost { .. }
-            | Command::Called { outcome: CallOutcome::Abandoned { .. }, .. } => self.forgets = true,
-            Command::Promote { .. } => self.promotes = true,
-            Command::Mount { namespace, .. }
-            | Command::Forget { namespace, .. }
-            | Command::ForgetV4 { namespace, .. } => self.mounted.push(namespace),
-            Command::AddCopy { name, object, ref place } | Command::MoveCopy { name, object, ref place } => {
+            Command::Clock(ClockCommand::Clock(unix_s)) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
+            Command::Tenant(TenantCommand::Purge { tenant, .. }) => _ = self.purged.insert(tenant),
+            Command::Term(TermCommand::Recover)
+            | Command::Witness(WitnessCommand::Doubt)
+            | Command::Witness(WitnessCommand::HistoryLost { .. })
+            | Command::Witness(WitnessCommand::Called { outcome: CallOutcome::Abandoned { .. }, .. }) => {
+                self.forgets = true
+            }
+            Command::Term(TermCommand::Promote { .. }) => self.promotes = true,
+            Command::Disk(DiskCommand::Mount { namespace, .. })
+            | Command::Disk(DiskCommand::Forget { namespace, .. })
+            | Command::Legacy(LegacyCommand::ForgetV4 { namespace, .. }) => self.mounted.push(namespace),
+            Command::Object(ObjectCommand::AddCopy { name, object, ref place })
+            | Command::Object(ObjectCommand::MoveCopy { name, object, ref place }) => {
                 self.shift(name, Shift::Written(object, place.clone()))
             }
-            Command::Drop { namespace, cause: Cause::Surplus | Cause::MovedTo(_), .. } => {
+            Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Surplus | Cause::MovedTo(_), .. }) => {
                 command.names(|name| self.shift(name, Shift::Dropped(namespace)))
             }
-            Command::Reinstate { ref copy, .. } => {
+            Command::Disk(DiskCommand::Reinstate { ref copy, .. }) => {
                 _ = self.names.insert(Name { tenant: copy.tenant, key: copy.identity.key })
             }
             _ => command.names(|name| _ = self.names.insert(name)),

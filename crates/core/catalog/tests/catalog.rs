@@ -8,17 +8,17 @@ const DATA: Extent = Extent { offset: 4096, length: 1 << 30 };
 fn mount(instance: u128, replaces: Option<u64>) -> Command {
     let geometry = Geometry { data: DATA, max_extents: 1 << 20 };
     let disk = Disk { address: "node:1".into(), host: "a".into(), geometry, write_budget: None };
-    Command::Mount {
+    Command::Disk(DiskCommand::Mount {
         namespace: 1.into(),
         instance: instance.into(),
         replaces: replaces.map(MountGeneration),
         disk,
         owner: None,
-    }
+    })
 }
 
 fn reported(mount: u64) -> Command {
-    Command::Reported { namespace: 1.into(), mount: MountGeneration(mount) }
+    Command::Disk(DiskCommand::Reported { namespace: 1.into(), mount: MountGeneration(mount) })
 }
 
 /// An object with one extent of one block at each of `blocks`.
@@ -40,7 +40,7 @@ fn name(key: u128) -> Name {
 }
 
 fn opening() -> Vec<Command> {
-    vec![Command::Promote { nonce: 7, at_least: Epoch(0) }, mount(1, None), reported(1)]
+    vec![Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) }), mount(1, None), reported(1)]
 }
 
 fn after(commands: impl IntoIterator<Item = Command>) -> Catalog {
@@ -66,18 +66,21 @@ fn dump(catalog: &Catalog) -> Vec<(u64, ObjectId)> {
 
 #[test]
 fn a_save_is_refused_whatever_the_primary_thought() {
-    let first = || Command::Save(save(1, &[5, 7]));
-    assert_eq!(after([first(), Command::Save(save(2, &[6]))]).objects(), 2);
+    let first = || Command::Object(ObjectCommand::Save(save(1, &[5, 7])));
+    assert_eq!(after([first(), Command::Object(ObjectCommand::Save(save(2, &[6])))]).objects(), 2);
     let refused = [
-        vec![Command::Save(save(2, &[6, 7]))],
-        vec![Command::Save(save(2, &[9, 9]))],
-        vec![Command::Save(save(2, &[0]))],
-        vec![Command::Save(Save {
+        vec![Command::Object(ObjectCommand::Save(save(2, &[6, 7])))],
+        vec![Command::Object(ObjectCommand::Save(save(2, &[9, 9])))],
+        vec![Command::Object(ObjectCommand::Save(save(2, &[0])))],
+        vec![Command::Object(ObjectCommand::Save(Save {
             identity: Identity { object: 5.into(), ..save(1, &[6]).identity },
             ..save(1, &[6])
-        })],
-        vec![Command::Promote { nonce: 8, at_least: Epoch(0) }, Command::Save(save(2, &[6]))],
-        vec![mount(2, Some(1)), reported(2), Command::Save(save(2, &[6]))],
+        }))],
+        vec![
+            Command::Term(TermCommand::Promote { nonce: 8, at_least: Epoch(0) }),
+            Command::Object(ObjectCommand::Save(save(2, &[6]))),
+        ],
+        vec![mount(2, Some(1)), reported(2), Command::Object(ObjectCommand::Save(save(2, &[6])))],
     ];
     for commands in refused {
         assert_eq!(dump(&after([first()].into_iter().chain(commands))), [(5, 1001.into()), (7, 1001.into())]);
@@ -88,14 +91,20 @@ fn a_save_is_refused_whatever_the_primary_thought() {
 fn a_late_mount_expiry_or_loss_changes_nothing() {
     let object = save(1, &[5]);
     let copy = mount::CopyId { generation: object.places[0].generation, object: object.identity.object };
-    let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![CopyName { name: name(1), copy }] };
+    let drop = |cause| {
+        Command::Object(ObjectCommand::Drop {
+            namespace: 1.into(),
+            cause,
+            copies: vec![CopyName { name: name(1), copy }],
+        })
+    };
     let catalog = after([
-        Command::Save(object),
+        Command::Object(ObjectCommand::Save(object)),
         mount(2, Some(1)),
         reported(2),
         mount(3, Some(1)),
-        Command::Expire { namespace: 1.into(), mount: MountGeneration(1), unix_s: 1 },
-        Command::Forget { namespace: 1.into(), mount: MountGeneration(1) },
+        Command::Disk(DiskCommand::Expire { namespace: 1.into(), mount: MountGeneration(1), unix_s: 1 }),
+        Command::Disk(DiskCommand::Forget { namespace: 1.into(), mount: MountGeneration(1) }),
         drop(Cause::Lost(MountGeneration(1))),
         drop(Cause::Surplus),
     ]);
@@ -105,17 +114,18 @@ fn a_late_mount_expiry_or_loss_changes_nothing() {
 
 /// An object that asked for one copy, with a second on namespace 2, and then these commands.
 fn with_second_copy(commands: impl IntoIterator<Item = Command>) -> Catalog {
-    let Command::Mount { instance, disk, .. } = mount(2, None) else { unreachable!() };
+    let Command::Disk(DiskCommand::Mount { instance, disk, .. }) = mount(2, None) else { unreachable!() };
     let (namespace, mount, object) = (2.into(), MountGeneration(2), save(1, &[5]));
     let place =
         Allocation { namespace, mount, generation: ExtentGeneration::new(Epoch(1), 50), ..object.places[0].clone() };
-    let add = Command::AddCopy { name: name(1), object: object.identity.object, place };
+    let add = Command::Object(ObjectCommand::AddCopy { name: name(1), object: object.identity.object, place });
     let opening = [
-        Command::Save(object),
-        Command::Mount { namespace, instance, replaces: None, disk, owner: None },
-        Command::Reported { namespace, mount },
+        Command::Object(ObjectCommand::Save(object)),
+        Command::Disk(DiskCommand::Mount { namespace, instance, replaces: None, disk, owner: None }),
+        Command::Disk(DiskCommand::Reported { namespace, mount }),
     ];
-    let (before, later): (Vec<_>, _) = commands.into_iter().partition(|it| matches!(it, Command::Purge { .. }));
+    let (before, later): (Vec<_>, _) =
+        commands.into_iter().partition(|it| matches!(it, Command::Tenant(TenantCommand::Purge { .. })));
     after(opening.into_iter().chain(before).chain([add]).chain(later))
 }
 
@@ -146,9 +156,13 @@ fn an_eviction_from_an_object_that_was_repaired_is_no_loss_in_snapshots_or_incre
     twice.places.push(place(0));
     let drop = |number, cause| {
         let copy = kvkeep_protocol::mount::CopyId { generation: place(number).generation, object };
-        Command::Drop { namespace: 2.into(), cause, copies: vec![CopyName { name: name(2), copy }] }
+        Command::Object(ObjectCommand::Drop {
+            namespace: 2.into(),
+            cause,
+            copies: vec![CopyName { name: name(2), copy }],
+        })
     };
-    let repair = |number| Command::AddCopy { name: name(2), object, place: place(number) };
+    let repair = |number| Command::Object(ObjectCommand::AddCopy { name: name(2), object, place: place(number) });
     let steps = [
         (drop(0, Cause::Corrupt), true),
         (repair(1), true),
@@ -156,7 +170,7 @@ fn an_eviction_from_an_object_that_was_repaired_is_no_loss_in_snapshots_or_incre
         (repair(2), false),
         (drop(2, Cause::Corrupt), true),
     ];
-    let mut catalog = with_second_copy([Command::Save(twice)]);
+    let mut catalog = with_second_copy([Command::Object(ObjectCommand::Save(twice))]);
     // Each snapshot so far, with the increments since.
     let mut stored = Vec::<(_, Vec<Vec<u8>>)>::new();
     for (position, (command, is_bereft)) in (99..).zip(steps) {
@@ -187,10 +201,10 @@ fn how_an_object_lost_a_copy_is_kept_by_snapshots_and_increments() {
         twice.places.push(Allocation { namespace: 2.into(), mount: MountGeneration(2), ..twice.places[0].clone() });
         let copy =
             kvkeep_protocol::mount::CopyId { generation: twice.places[0].generation, object: twice.identity.object };
-        let mut catalog = with_second_copy([Command::Save(twice)]);
+        let mut catalog = with_second_copy([Command::Object(ObjectCommand::Save(twice))]);
         let (base, mut recorder, mut changes) = (snapshot(&catalog), Recorder::new(&catalog), Vec::new());
         let copies = vec![CopyName { name: name(2), copy }];
-        catalog.apply(99, &Command::Drop { namespace: 2.into(), cause, copies }, &mut changes);
+        catalog.apply(99, &Command::Object(ObjectCommand::Drop { namespace: 2.into(), cause, copies }), &mut changes);
         changes.iter().for_each(|change| recorder.observe(&catalog, change));
         let mut increment = Vec::new();
         recorder.finish(&catalog).write(&mut increment, 0, |_| 0).unwrap();
@@ -209,10 +223,16 @@ fn how_an_object_lost_a_copy_is_kept_by_snapshots_and_increments() {
 #[test]
 fn a_copy_that_is_dormant_or_draining_makes_no_other_surplus() {
     let copy = mount::CopyId { generation: ExtentGeneration::new(Epoch(1), 1), object: 1001.into() };
-    let drop = |cause| Command::Drop { namespace: 1.into(), cause, copies: vec![CopyName { name: name(1), copy }] };
+    let drop = |cause| {
+        Command::Object(ObjectCommand::Drop {
+            namespace: 1.into(),
+            cause,
+            copies: vec![CopyName { name: name(1), copy }],
+        })
+    };
     assert_eq!(with_second_copy([drop(Cause::Surplus)]).records(), 1);
-    let expire = Command::Expire { namespace: 2.into(), mount: MountGeneration(2), unix_s: 1 };
-    for leaving in [expire, Command::Drain { namespace: 2.into(), on: true }] {
+    let expire = Command::Disk(DiskCommand::Expire { namespace: 2.into(), mount: MountGeneration(2), unix_s: 1 });
+    for leaving in [expire, Command::Disk(DiskCommand::Drain { namespace: 2.into(), on: true })] {
         assert_eq!(with_second_copy([leaving.clone(), drop(Cause::Surplus)]).records(), 2);
         // A version 1 log must replay as it was first applied.
         assert_eq!(with_second_copy([leaving, drop(Cause::SurplusV1)]).records(), 1);
@@ -221,15 +241,24 @@ fn a_copy_that_is_dormant_or_draining_makes_no_other_surplus() {
 
 #[test]
 fn a_copy_that_commits_after_a_purge_is_refused() {
-    let catalog =
-        with_second_copy([Command::Purge { tenant: name(1).tenant, below: ExtentGeneration::new(Epoch(1), 10) }]);
+    let catalog = with_second_copy([Command::Tenant(TenantCommand::Purge {
+        tenant: name(1).tenant,
+        below: ExtentGeneration::new(Epoch(1), 10),
+    })]);
     assert_eq!((catalog.records(), catalog.is_dead(catalog.holder(name(1)).unwrap())), (1, true));
 }
 
 /// Several pages, with records of one to three extents, and holes that later ones reuse.
 fn churn() -> Vec<Command> {
-    let put = |key: u64| Command::Save(save(key.into(), &[key * 3, key * 3 + 1, key * 3 + 2][..1 + key as usize % 3]));
-    let remove = |key: u64| Command::Remove { name: name(key.into()), object: (u128::from(key) + 1000).into() };
+    let put = |key: u64| {
+        Command::Object(ObjectCommand::Save(save(
+            key.into(),
+            &[key * 3, key * 3 + 1, key * 3 + 2][..1 + key as usize % 3],
+        )))
+    };
+    let remove = |key: u64| {
+        Command::Object(ObjectCommand::Remove { name: name(key.into()), object: (u128::from(key) + 1000).into() })
+    };
     (1..1500).map(put).chain((1..1500).step_by(2).map(remove)).chain((1500..2000).map(put)).collect()
 }
 
@@ -239,14 +268,18 @@ fn an_image_is_frozen_and_a_snapshot_reads_back_the_same() {
     let (image, before) = (catalog.image(), dump(&catalog));
     assert_eq!(catalog.objects(), 749 + 500);
     assert!(before.iter().all(|&(block, object)| object == u128::from(block / 3 + 1000).into()));
-    catalog.apply(9999, &Command::Remove { name: name(2), object: 1002.into() }, &mut Vec::new());
+    catalog.apply(
+        9999,
+        &Command::Object(ObjectCommand::Remove { name: name(2), object: 1002.into() }),
+        &mut Vec::new(),
+    );
 
     let mut bytes = Vec::new();
     image.write(&mut bytes, |_| 5).unwrap();
     let (mut loaded, ranks) = Catalog::read(&mut &bytes[..], 2, run_in_turn).unwrap();
     assert!((1..2000).flat_map(|key| loaded.copies(name(key))).all(|slot| ranks.of(slot) == 5));
     assert_eq!((dump(&loaded), loaded.holder(name(2)).unwrap().object), (before, 1002.into()));
-    loaded.apply(9999, &Command::Save(save(5000, &[6])), &mut Vec::new());
+    loaded.apply(9999, &Command::Object(ObjectCommand::Save(save(5000, &[6]))), &mut Vec::new());
     assert!(loaded.holder(name(5000)).is_none(), "a loaded catalog still refuses overlaps");
 }
 
@@ -256,11 +289,11 @@ const KEYS_PER_DISK: u64 = 3000;
 fn four_disks_and_upheaval() -> (Vec<Command>, Vec<Command>) {
     const KEYS: u64 = KEYS_PER_DISK;
     let open = |id: u64| {
-        let Command::Mount { instance, disk, .. } = mount(2, None) else { unreachable!() };
+        let Command::Disk(DiskCommand::Mount { instance, disk, .. }) = mount(2, None) else { unreachable!() };
         let (namespace, mount) = (u128::from(id).into(), MountGeneration(id));
         [
-            Command::Mount { namespace, instance, replaces: None, disk, owner: None },
-            Command::Reported { namespace, mount },
+            Command::Disk(DiskCommand::Mount { namespace, instance, replaces: None, disk, owner: None }),
+            Command::Disk(DiskCommand::Reported { namespace, mount }),
         ]
     };
     // Each disk has keys and ranges of its own.
@@ -269,17 +302,17 @@ fn four_disks_and_upheaval() -> (Vec<Command>, Vec<Command>) {
         let key = key(disk, nth);
         let mut save = save(key.into(), &[key * 2, key * 2 + 1][..1 + nth as usize % 2]);
         (save.places[0].namespace, save.places[0].mount) = (u128::from(disk).into(), MountGeneration(disk));
-        Command::Save(save)
+        Command::Object(ObjectCommand::Save(save))
     };
     let remove = |disk, nth| {
         let key = u128::from(key(disk, nth));
-        Command::Remove { name: name(key), object: (key + 1000).into() }
+        Command::Object(ObjectCommand::Remove { name: name(key), object: (key + 1000).into() })
     };
     let fill = |disk| (0..KEYS).map(move |nth| put(disk, nth));
 
     // Disk 2 shrinks and gives pages back, disk 3 is forgotten, disk 5 takes its number and pages, and disk 4 churns.
     let mut changes = Vec::from_iter((0..KEYS).filter(|nth| nth % 5 != 0).map(|nth| remove(2, nth)));
-    changes.push(Command::Forget { namespace: 3.into(), mount: MountGeneration(3) });
+    changes.push(Command::Disk(DiskCommand::Forget { namespace: 3.into(), mount: MountGeneration(3) }));
     changes.extend((0..KEYS).map(|nth| remove(3, nth)));
     changes.extend(open(5).into_iter().chain(fill(5)));
     changes.extend((0..KEYS).flat_map(|nth| [remove(4, nth), put(4, KEYS + nth)]));
@@ -291,11 +324,19 @@ fn four_disks_and_upheaval() -> (Vec<Command>, Vec<Command>) {
 fn a_snapshot_and_its_increments_read_back_as_the_log_left_the_catalog() {
     let (filling, mut changes) = four_disks_and_upheaval();
     // The disk that was forgotten comes back empty, and the latest records on another leave again.
-    let Command::Mount { instance, disk, .. } = mount(3, None) else { unreachable!() };
-    changes.push(Command::Mount { namespace: 3.into(), instance, replaces: None, disk, owner: None });
+    let Command::Disk(DiskCommand::Mount { instance, disk, .. }) = mount(3, None) else { unreachable!() };
+    changes.push(Command::Disk(DiskCommand::Mount {
+        namespace: 3.into(),
+        instance,
+        replaces: None,
+        disk,
+        owner: None,
+    }));
     let latest = (9 * KEYS_PER_DISK..10 * KEYS_PER_DISK).step_by(7).map(u128::from);
-    changes.extend(latest.map(|key| Command::Remove { name: name(key), object: (key + 1000).into() }));
-    changes.push(Command::SetQuota { tenant: TenantId::of("other"), bytes: Some(5) });
+    changes.extend(
+        latest.map(|key| Command::Object(ObjectCommand::Remove { name: name(key), object: (key + 1000).into() })),
+    );
+    changes.push(Command::Tenant(TenantCommand::SetQuota { tenant: TenantId::of("other"), bytes: Some(5) }));
     let contents = |catalog: &Catalog| {
         let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
         (dump(catalog), disks, catalog.tenants().to_vec(), catalog.objects(), catalog.mark())
@@ -357,9 +398,13 @@ fn a_free_map_is_the_same_from_the_merged_ranges_as_from_the_records() {
     let home = catalog.namespace_number(1.into()).unwrap();
     let frozen = catalog.freeze(home);
     let from_records = kvkeep_space::FreeMap::excluding(DATA, frozen.extents().map(|(slot, it)| (it, slot.0))).unwrap();
-    catalog.apply(9998, &Command::Promote { nonce: 8, at_least: Epoch(0) }, &mut Vec::new());
+    catalog.apply(9998, &Command::Term(TermCommand::Promote { nonce: 8, at_least: Epoch(0) }), &mut Vec::new());
     let taken = catalog.taken(home);
-    catalog.apply(9999, &Command::Remove { name: name(2), object: 1002.into() }, &mut Vec::new());
+    catalog.apply(
+        9999,
+        &Command::Object(ObjectCommand::Remove { name: name(2), object: 1002.into() }),
+        &mut Vec::new(),
+    );
 
     assert_eq!(taken.free_map().unwrap(), from_records);
     assert_eq!(catalog.taken(home).free_map().unwrap().free_bytes(), from_records.free_bytes() + 3 * 4096);
@@ -388,8 +433,15 @@ fn a_later_format_is_refused_by_its_version() {
 #[test]
 fn a_namespace_that_shrinks_gives_its_pages_back() {
     const KEYS: u64 = 10_000;
-    let put = |key: u64| Command::Save(save(key.into(), &[key * 3, key * 3 + 1, key * 3 + 2][..1 + key as usize % 3]));
-    let remove = |key: u64| Command::Remove { name: name(key.into()), object: (u128::from(key) + 1000).into() };
+    let put = |key: u64| {
+        Command::Object(ObjectCommand::Save(save(
+            key.into(),
+            &[key * 3, key * 3 + 1, key * 3 + 2][..1 + key as usize % 3],
+        )))
+    };
+    let remove = |key: u64| {
+        Command::Object(ObjectCommand::Remove { name: name(key.into()), object: (u128::from(key) + 1000).into() })
+    };
     let mut catalog = after((1..KEYS).map(put).chain((1..KEYS).filter(|key| key % 5 != 0).map(remove)));
     let (image, before, limit) = (catalog.image(), dump(&catalog), catalog.slot_limit());
     let slots = |catalog: &Catalog| Vec::from_iter((1..KEYS).flat_map(|key| catalog.copies(name(key.into()))));
@@ -403,16 +455,16 @@ fn a_namespace_that_shrinks_gives_its_pages_back() {
     assert_eq!((slots(&catalog), dump(&catalog)), (renamed, before.clone()));
     assert_eq!(image.into_extents().flatten().count(), before.len());
 
-    let Command::Mount { instance, disk, .. } = mount(2, None) else { unreachable!() };
+    let Command::Disk(DiskCommand::Mount { instance, disk, .. }) = mount(2, None) else { unreachable!() };
     let (namespace, mount) = (2.into(), MountGeneration(2));
     let elsewhere = |key: u64| {
         let mut save = save(key.into(), &[key]);
         (save.places[0].namespace, save.places[0].mount) = (namespace, mount);
-        Command::Save(save)
+        Command::Object(ObjectCommand::Save(save))
     };
     let opening = [
-        Command::Mount { namespace, instance, replaces: None, disk, owner: None },
-        Command::Reported { namespace, mount },
+        Command::Disk(DiskCommand::Mount { namespace, instance, replaces: None, disk, owner: None }),
+        Command::Disk(DiskCommand::Reported { namespace, mount }),
     ];
     for command in opening.into_iter().chain((KEYS..KEYS + 7000).map(elsewhere)) {
         catalog.apply(100_000, &command, &mut Vec::new());
@@ -432,8 +484,8 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
     let disk = Disk { address: "node:1".into(), host: "a".into(), geometry, write_budget: None };
     let (namespace, mount) = (2.into(), MountGeneration(2));
     let mut commands = vec![
-        Command::Mount { namespace, instance: 2.into(), replaces: None, disk, owner: None },
-        Command::Reported { namespace, mount },
+        Command::Disk(DiskCommand::Mount { namespace, instance: 2.into(), replaces: None, disk, owner: None }),
+        Command::Disk(DiskCommand::Reported { namespace, mount }),
     ];
     let tenant = |key: u64| TenantId::of(["acme", "other"][(key / 7 % 2) as usize]);
     // Each field changes at a period of its own, so that rows have every mix of fields in common with the row before.
@@ -454,13 +506,13 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
             pinned: key % 29 == 0,
         };
         let identity = Identity { key: u128::from(key).into(), object: u128::from(!key).into(), size };
-        commands.push(Command::Save(Save {
+        commands.push(Command::Object(ObjectCommand::Save(Save {
             tenant: tenant(key),
             identity,
             places: vec![place].into(),
             terms,
             ..save(1, &[1])
-        }));
+        })));
     }
     let catalog = after(commands);
     assert_eq!(catalog.records(), KEYS - 1);
@@ -490,15 +542,20 @@ fn upgraded(owner: Option<TenantId>, others: &[(&str, Option<u32>)]) -> Catalog 
 
 /// The same, if the earlier release went on with these commands.
 fn upgraded_after(owner: Option<TenantId>, others: &[(&str, Option<u32>)], later: Vec<Command>) -> Catalog {
-    let mut commands = vec![Command::Promote { nonce: 7, at_least: Epoch(0) }];
+    let mut commands = vec![Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) })];
     for (number, &(host, left_at)) in (1..).zip([("a", None)].iter().chain(others)) {
-        let Command::Mount { instance, disk, .. } = mount(1, None) else { unreachable!() };
+        let Command::Disk(DiskCommand::Mount { instance, disk, .. }) = mount(1, None) else { unreachable!() };
         let (namespace, disk) = (u128::from(number).into(), Disk { host: host.into(), ..disk });
-        commands.push(Command::Mount { namespace, instance, replaces: None, disk, owner });
-        commands.extend(left_at.map(|unix_s| Command::Expire { namespace, mount: MountGeneration(number), unix_s }));
+        commands.push(Command::Disk(DiskCommand::Mount { namespace, instance, replaces: None, disk, owner }));
+        commands
+            .extend(left_at.map(|unix_s| {
+                Command::Disk(DiskCommand::Expire { namespace, mount: MountGeneration(number), unix_s })
+            }));
     }
-    commands.extend([reported(1), Command::Save(save(1, &[5]))]);
-    commands.extend(later.into_iter().chain([Command::DoubtV5, Command::Doubt]));
+    commands.extend([reported(1), Command::Object(ObjectCommand::Save(save(1, &[5])))]);
+    commands.extend(
+        later.into_iter().chain([Command::Legacy(LegacyCommand::DoubtV5), Command::Witness(WitnessCommand::Doubt)]),
+    );
     let mut catalog = Catalog::new(1);
     (1..).zip(commands).for_each(|(position, command)| catalog.apply(position, &command, &mut Vec::new()));
     Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0
@@ -530,8 +587,8 @@ fn a_log_that_names_no_witnesses_calls_its_own_disks() {
                 && !unaware.iter().any(|&it| heard(it));
             assert!(!(ends_call && is_removed_unheard) || owner.is_some() && !heard(1.into()));
         }
-        catalog.apply(100, &Command::Promote { nonce: 8, at_least: Epoch(0) }, &mut Vec::new());
-        catalog.apply(101, &Command::Doubt, &mut Vec::new());
+        catalog.apply(100, &Command::Term(TermCommand::Promote { nonce: 8, at_least: Epoch(0) }), &mut Vec::new());
+        catalog.apply(101, &Command::Witness(WitnessCommand::Doubt), &mut Vec::new());
         assert_eq!(catalog.doubts().calls.last().unwrap().panels, panels[panels.len() - 1..]);
     }
 }
@@ -548,19 +605,21 @@ fn a_lender_that_left_before_an_upgrade_holds_up_no_put() {
 fn upgraded_with_other_lenders(later: &[Command]) -> (Catalog, Catalog) {
     let (owner, stopped) = (Some(TenantId::of("acme")), [("b", Some(5)), ("c", Some(6))]);
     let returns = |number: u64, host: &str| {
-        let Command::Mount { instance, replaces, disk, .. } = mount(2, Some(number)) else { unreachable!() };
+        let Command::Disk(DiskCommand::Mount { instance, replaces, disk, .. }) = mount(2, Some(number)) else {
+            unreachable!()
+        };
         let (namespace, disk) = (u128::from(number).into(), Disk { host: host.into(), ..disk });
-        Command::Mount { namespace, instance, replaces, disk, owner }
+        Command::Disk(DiskCommand::Mount { namespace, instance, replaces, disk, owner })
     };
-    let first_stops = Command::Expire { namespace: 1.into(), mount: MountGeneration(1), unix_s: 10 };
+    let first_stops = Command::Disk(DiskCommand::Expire { namespace: 1.into(), mount: MountGeneration(1), unix_s: 10 });
     let commands = [&[first_stops, returns(2, "b"), returns(3, "c")], later].concat();
     (upgraded(owner, &stopped), upgraded_after(owner, &stopped, commands))
 }
 
 #[test]
 fn a_value_from_before_an_upgrade_ends_only_with_its_own_lender_as_a_witness() {
-    let forget = Command::Forget { namespace: 1.into(), mount: MountGeneration(1) };
-    for release in [Command::Aware(vec![1.into()]), forget] {
+    let forget = Command::Disk(DiskCommand::Forget { namespace: 1.into(), mount: MountGeneration(1) });
+    for release in [Command::Witness(WitnessCommand::Aware(vec![1.into()])), forget] {
         let (backup, mut catalog) = upgraded_with_other_lenders(&[]);
         assert!(backup.doubts().calls[0].has_majorities(|disk| disk == 1.into()));
         assert!(catalog.doubts().can_witness_for(TenantId::of("acme"), |disk| disk != 1.into()));
@@ -568,12 +627,20 @@ fn a_value_from_before_an_upgrade_ends_only_with_its_own_lender_as_a_witness() {
             let mut save = Save { replaces: Some(1001.into()), ..save(key, &[block]) };
             (save.identity.object, save.places[0].namespace) = (7.into(), 2.into());
             save.places[0].mount = MountGeneration(4);
-            catalog.apply(100, &Command::Reported { namespace: 2.into(), mount: MountGeneration(4) }, &mut Vec::new());
-            catalog.apply(101, &Command::Save(save), &mut Vec::new());
+            catalog.apply(
+                100,
+                &Command::Disk(DiskCommand::Reported { namespace: 2.into(), mount: MountGeneration(4) }),
+                &mut Vec::new(),
+            );
+            catalog.apply(101, &Command::Object(ObjectCommand::Save(save)), &mut Vec::new());
             catalog.holder(name(key)).is_some_and(|record| record.object == 7.into())
         };
         assert!(!is_saved(&mut catalog, 1, 8) && is_saved(&mut catalog, 2, 9));
-        catalog.apply(102, &Command::Remove { name: name(1), object: 1001.into() }, &mut Vec::new());
+        catalog.apply(
+            102,
+            &Command::Object(ObjectCommand::Remove { name: name(1), object: 1001.into() }),
+            &mut Vec::new(),
+        );
         let mut catalog = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
         assert!(catalog.unaware_holders(name(1)) == [1.into()] && !is_saved(&mut catalog, 1, 8));
         catalog.apply(103, &release, &mut Vec::new());
@@ -587,18 +654,22 @@ fn however_many_copies_go_from_an_unaware_disk_only_their_keys_wait() {
     const KEYS: u64 = 200_000;
     let owner = Some(TenantId::of("acme"));
     let keys = |disk: u64| (10..KEYS).map(move |block| (u128::from(disk * KEYS + block), block));
-    let mut later = vec![Command::Reported { namespace: 2.into(), mount: MountGeneration(2) }];
+    let mut later = vec![Command::Disk(DiskCommand::Reported { namespace: 2.into(), mount: MountGeneration(2) })];
     for disk in 1..=2 {
         later.extend(keys(disk).map(|(key, block)| {
             let mut save = save(key, &[block]);
             (save.places[0].namespace, save.places[0].mount) = (u128::from(disk).into(), MountGeneration(disk));
-            Command::Save(save)
+            Command::Object(ObjectCommand::Save(save))
         }));
     }
     let mut catalog = upgraded_after(owner, &[("b", None)], later);
     assert!(catalog.objects() > 1 << 18);
     for (key, _) in keys(1).chain(keys(2)) {
-        catalog.apply(1 << 20, &Command::Remove { name: name(key), object: (key + 1000).into() }, &mut Vec::new());
+        catalog.apply(
+            1 << 20,
+            &Command::Object(ObjectCommand::Remove { name: name(key), object: (key + 1000).into() }),
+            &mut Vec::new(),
+        );
     }
     let catalog = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
     assert_eq!((catalog.objects(), catalog.unaware_holders(name(2))), (1, Vec::new()));
@@ -607,32 +678,39 @@ fn however_many_copies_go_from_an_unaware_disk_only_their_keys_wait() {
 
 #[test]
 fn a_log_awaits_its_upgrade_across_snapshots_until_that_is_logged_or_a_version_6_primary_went_on() {
-    for (command, holders) in [(Command::Upgraded, 1), (Command::Told { owner: None }, 0)] {
+    for (command, holders) in
+        [(Command::Witness(WitnessCommand::Upgraded), 1), (Command::Witness(WitnessCommand::Told { owner: None }), 0)]
+    {
         let mut catalog = upgraded(None, &[]);
         assert!(catalog.doubts().awaits_upgrade && catalog.unaware_holders(name(1)).is_empty());
         catalog.apply(100, &command, &mut Vec::new());
-        catalog.apply(101, &Command::Doubt, &mut Vec::new());
+        catalog.apply(101, &Command::Witness(WitnessCommand::Doubt), &mut Vec::new());
         let catalog = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
         assert_eq!((catalog.doubts().awaits_upgrade, catalog.unaware_holders(name(1)).len()), (false, holders));
     }
 }
 
 #[test]
-fn only_an_entry_that_version_6_would_misread_is_of_version_7() {
-    let blank = |owner| Command::Seat { owner, panel: Panel::blank() };
-    for (command, version) in [(blank(None), 6), (blank(Some(TenantId::of("acme"))), 7), (Command::Upgraded, 7)] {
-        let mut entry = Vec::new();
-        [&Command::Doubt, &command, &Command::Barrier(0)].iter().for_each(|it| it.append_to(&mut entry));
-        assert_eq!((entry[0], Command::decode_entry(&entry).unwrap().len()), (version, 3));
-    }
+fn every_entry_is_of_the_present_version() {
+    let mut entry = Vec::new();
+    Command::Term(TermCommand::Barrier(0)).append_to(&mut entry);
+    assert_eq!((entry[0], Command::decode_entry(&entry).unwrap().len()), (FORMAT_VERSION, 1));
 }
 
 #[test]
 fn a_record_past_the_end_of_its_disk_is_named_and_makes_no_free_map() {
-    let Command::Mount { namespace, instance, replaces, mut disk, owner } = mount(2, Some(1)) else { unreachable!() };
+    let Command::Disk(DiskCommand::Mount { namespace, instance, replaces, mut disk, owner }) = mount(2, Some(1)) else {
+        unreachable!()
+    };
     disk.geometry.data.length = 8 * 4096;
-    let saves = [save(1, &[8]), save(2, &[7, 9]), save(3, &[20])].map(Command::Save);
-    let catalog = after(saves.into_iter().chain([Command::Mount { namespace, instance, replaces, disk, owner }]));
+    let saves = [save(1, &[8]), save(2, &[7, 9]), save(3, &[20])].map(ObjectCommand::Save).map(Command::Object);
+    let catalog = after(saves.into_iter().chain([Command::Disk(DiskCommand::Mount {
+        namespace,
+        instance,
+        replaces,
+        disk,
+        owner,
+    })]));
     let corrupt = catalog.taken(catalog.namespace_number(namespace).unwrap()).free_map().unwrap_err();
     assert_eq!(Vec::from_iter(corrupt.iter().map(|copy| copy.name)), [name(2), name(3)]);
 }
@@ -651,9 +729,11 @@ fn named(save: &Save) -> CopyName {
 fn swap_file(generation: u64, lacking: &[&Save], holds: &[&Save]) -> Vec<Command> {
     let (namespace, at) = (1.into(), MountGeneration(generation));
     let copies = lacking.iter().map(|save| named(save)).collect();
-    let hide = Command::SetAbsence { namespace, mount: at, absence: Some(Absence::Lacking), copies };
-    let yields = lacking.iter().map(|save| Command::YieldRoom { namespace, mount: at, copy: named(save) });
-    let puts_back = holds.iter().map(|save| Command::Reinstate { namespace, mount: at, copy: held(save) });
+    let hide = Command::Disk(DiskCommand::SetAbsence { namespace, mount: at, absence: Some(Absence::Lacking), copies });
+    let yields =
+        lacking.iter().map(|save| Command::Disk(DiskCommand::YieldRoom { namespace, mount: at, copy: named(save) }));
+    let puts_back =
+        holds.iter().map(|save| Command::Disk(DiskCommand::Reinstate { namespace, mount: at, copy: held(save) }));
     [mount(generation.into(), Some(generation - 1)), hide].into_iter().chain(yields).chain(puts_back).collect()
 }
 
@@ -670,12 +750,17 @@ fn only_a_keys_present_object_is_reinstated_and_only_into_vacant_room_before_the
     let outcome = |before: Vec<Command>, old: &Save| {
         let mut swapping = swap_file(2, &[&moved], &[old]);
         swapping.splice(2..3, before);
-        let catalog = after([&moved, &other].map(|it| Command::Save(it.clone())).into_iter().chain(swapping));
+        let catalog = after(
+            [&moved, &other].map(|it| Command::Object(ObjectCommand::Save(it.clone()))).into_iter().chain(swapping),
+        );
         Vec::from_iter(dump(&catalog).into_iter().map(|(block, _)| block))
     };
     assert_eq!(outcome(Vec::new(), &old), [6, 7]);
-    assert_eq!(outcome(vec![Command::Remove { name: name(11), object: 1011.into() }], &old), [7]);
-    let purge = Command::Purge { tenant: old.tenant, below: ExtentGeneration::new(Epoch(1), 5) };
+    assert_eq!(
+        outcome(vec![Command::Object(ObjectCommand::Remove { name: name(11), object: 1011.into() })], &old),
+        [7]
+    );
+    let purge = Command::Tenant(TenantCommand::Purge { tenant: old.tenant, below: ExtentGeneration::new(Epoch(1), 5) });
     for refusal in [reported(2), mount(3, Some(2)), purge] {
         assert_eq!(outcome(vec![refusal], &old), [5, 7]);
     }
@@ -695,7 +780,7 @@ fn generations_that_leave_and_return_are_kept_by_snapshots_and_increments() {
     let swaps = Vec::from_iter(swaps);
     let contents = |catalog: &Catalog| (dump(catalog), catalog.records(), catalog.tenants().to_vec());
     for commands_per_increment in 1..=swaps.len() {
-        let mut catalog = after([&moved, &large].map(|it| Command::Save(it.clone())));
+        let mut catalog = after([&moved, &large].map(|it| Command::Object(ObjectCommand::Save(it.clone()))));
         let (base, at_first, mut increments) = (snapshot(&catalog), contents(&catalog), Vec::new());
         for commands in swaps.chunks(commands_per_increment) {
             let mut recorder = Recorder::new(&catalog);

@@ -29,7 +29,11 @@ fn place(disk: u128, number: u8) -> Allocation {
 
 fn drop_from(disk: u128, cause: Cause) -> Command {
     let copy = CopyId { generation: generation(disk as u8), object: 1.into() };
-    Command::Drop { namespace: disk.into(), cause, copies: vec![CopyName { name: name(), copy }] }
+    Command::Object(ObjectCommand::Drop {
+        namespace: disk.into(),
+        cause,
+        copies: vec![CopyName { name: name(), copy }],
+    })
 }
 
 fn copy_at(namespace: NamespaceId, generation: ExtentGeneration) -> CopyAt {
@@ -55,9 +59,9 @@ fn answer(found: Found, commands: &[Command]) -> Found {
 
 #[test]
 fn copies_that_shift_leave_a_hit_that_names_one_which_is_there_either_way() {
-    let add = |disk| Command::AddCopy { name: name(), object: 1.into(), place: place(disk, 3) };
+    let add = |disk| Command::Object(ObjectCommand::AddCopy { name: name(), object: 1.into(), place: place(disk, 3) });
     let drained = |to: u128| drop_from(1, Cause::MovedTo(to.into()));
-    let moved = Command::MoveCopy { name: name(), object: 1.into(), place: place(1, 3) };
+    let moved = Command::Object(ObjectCommand::MoveCopy { name: name(), object: 1.into(), place: place(1, 3) });
     let after = |commands: &[Command]| answer(hit(&[(1, 1)], false), commands);
 
     assert_eq!(after(&[]), hit(&[(1, 1)], false));
@@ -73,7 +77,7 @@ fn copies_that_shift_leave_a_hit_that_names_one_which_is_there_either_way() {
 
 #[test]
 fn a_remove_an_eviction_or_a_loss_may_end_a_hit() {
-    let remove = Command::Remove { name: name(), object: 1.into() };
+    let remove = Command::Object(ObjectCommand::Remove { name: name(), object: 1.into() });
     for command in [remove, drop_from(1, Cause::Evicted), drop_from(1, Cause::Lost(MountGeneration(1)))] {
         assert_eq!(answer(hit(&[(1, 1), (2, 2)], false), &[command]), Found::Later);
     }
@@ -82,9 +86,9 @@ fn a_remove_an_eviction_or_a_loss_may_end_a_hit() {
 #[test]
 fn another_key_is_not_affected() {
     let (other, mut entry) = (Name { key: 2.into(), ..name() }, Unapplied::default());
-    entry.add(&Command::AddCopy { name: name(), object: 1.into(), place: place(2, 3) });
+    entry.add(&Command::Object(ObjectCommand::AddCopy { name: name(), object: 1.into(), place: place(2, 3) }));
     entry.add(&drop_from(1, Cause::Surplus));
-    entry.add(&Command::Remove { name: name(), object: 1.into() });
+    entry.add(&Command::Object(ObjectCommand::Remove { name: name(), object: 1.into() }));
     assert!(!entry.may_change(&Catalog::new(1), other, &[]));
     for found in [hit(&[(1, 1)], false), Found::Miss] {
         assert_eq!(Unapplied::allow_for([&entry].into_iter(), other, found.clone(), |_| None), found);

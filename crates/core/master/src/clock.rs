@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, ClockLeads, Command};
+use kvkeep_catalog::{Catalog, ClockCommand, ClockLeads, Command};
 use kvkeep_consensus::{Consensus, WallClock};
 use kvkeep_protocol::{
     ConnectionId, Time,
@@ -187,6 +187,6 @@ impl Clock {
             wall_ms: if has_moved && is_certain { most_ms } else { proposed.wall_ms },
             uptime_ms: uptime_ms.map(|(id, uptime_ms)| (id, uptime_ms - unix_ms)),
         };
-        (mem::replace(proposed, leads) != leads).then_some(Command::ClockLeads(leads))
+        (mem::replace(proposed, leads) != leads).then_some(Command::Clock(ClockCommand::ClockLeads(leads)))
     }
 }

@@ -3,7 +3,7 @@
 
 use std::mem;
 
-use kvkeep_catalog::Command;
+use kvkeep_catalog::{Command, TermCommand, WitnessCommand};
 use kvkeep_consensus::{Bytes, Refused};
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
@@ -25,9 +25,14 @@ fn entry(command: &Command) -> Bytes {
 
 /// Adds what a leader logs with its election itself.
 pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_consensus::Config {
-    let lossless =
-        |times: u32| entry(&Command::Forced { times, at_start: times.saturating_sub(1), without_loss: true });
-    kvkeep_consensus::Config { doubt: Some(entry(&Command::Doubt)), lossless: Some(lossless), ..config }
+    let lossless = |times: u32| {
+        entry(&Command::Term(TermCommand::Forced { times, at_start: times.saturating_sub(1), without_loss: true }))
+    };
+    kvkeep_consensus::Config {
+        doubt: Some(entry(&Command::Witness(WitnessCommand::Doubt))),
+        lossless: Some(lossless),
+        ..config
+    }
 }
 
 impl Master {
@@ -82,7 +87,7 @@ impl Master {
         let Some(lost) = self.lost_epoch(now).or(has_diverged.then_some(Epoch(0))) else { return Ok(()) };
         self.consensus.accept_loss()?;
         let nonce = self.out.rng.random();
-        self.out.propose(&Command::Promote { nonce, at_least: lost });
+        self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least: lost }));
         self.promote(now, Epoch(0));
         Ok(())
     }
@@ -117,7 +122,7 @@ impl Master {
             self.consensus.ceased_to_serve();
         }
         if self.consensus.has_met_a_rival() && !self.catalog().doubts().lost.contains_key(&None) {
-            self.out.propose(&Command::HistoryLost { owner: None, witness: RIVAL });
+            self.out.propose(&Command::Witness(WitnessCommand::HistoryLost { owner: None, witness: RIVAL }));
         }
     }
 }

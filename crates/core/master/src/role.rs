@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Command};
+use kvkeep_catalog::{Catalog, Command, TermCommand};
 use kvkeep_consensus::{Config, Consensus};
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Principal, Time,
@@ -65,12 +65,12 @@ impl Master {
     pub(crate) fn promote(&mut self, now: Time, at_least: Epoch) {
         self.resign(now);
         let nonce = self.out.rng.random();
-        self.out.propose(&Command::Forced {
+        self.out.propose(&Command::Term(TermCommand::Forced {
             times: self.consensus.forced_recoveries(),
             at_start: self.forced_at_start,
             without_loss: false,
-        });
-        self.out.propose(&Command::Promote { nonce, at_least });
+        }));
+        self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least }));
         self.role = Role::Promoting { nonce };
     }
 

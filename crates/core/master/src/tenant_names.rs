@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kvkeep_catalog::{Catalog, Command, MAX_TENANTS, Tenant};
+use kvkeep_catalog::{Catalog, Command, MAX_TENANTS, Tenant, TenantCommand};
 use kvkeep_protocol::{TenantId, limits::MAX_TENANT_BYTES};
 
 use crate::{Master, role::Role};
@@ -41,7 +41,7 @@ impl Master {
         self.tenant_names.0.retain(|id, name| {
             let Some(tenant) = known(catalog, *id) else { return true };
             if tenant.name.is_none() && matches!(self.role, Role::Primary(_)) {
-                self.out.propose(&Command::NameTenant(name.clone()));
+                self.out.propose(&Command::Tenant(TenantCommand::NameTenant(name.clone())));
             }
             tenant.name.is_none()
         });

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of every message in this crate. The handshake carries it.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 pub const PREFIX_BYTES: usize = 4;
 
 #[derive(Debug, thiserror::Error)]

@@ -14,7 +14,9 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Absence, Catalog, Cause, Change, Command, CopyName, Name, Removal, Slot};
+use kvkeep_catalog::{
+    Absence, Catalog, Cause, Change, Command, CopyName, DiskCommand, Name, ObjectCommand, Removal, Slot,
+};
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
@@ -290,13 +292,15 @@ impl Oracle {
     fn observe(&mut self, command: &Command, change: Change) {
         match (change, command) {
             (Change::Inserted { slot, .. }, _) => self.inserted(slot),
-            (Change::Removed(gone), _) => self.removed(&gone, matches!(command, Command::Save(_))),
-            (Change::Mounted(_), &Command::Mount { namespace, .. })
+            (Change::Removed(gone), _) => {
+                self.removed(&gone, matches!(command, Command::Object(ObjectCommand::Save(_))))
+            }
+            (Change::Mounted(_), &Command::Disk(DiskCommand::Mount { namespace, .. }))
                 if self.disks.get(&namespace).is_some_and(|disk| disk.cloned) =>
             {
                 self.damaged(namespace);
             }
-            (Change::Reported(_), &Command::Reported { namespace, mount }) => {
+            (Change::Reported(_), &Command::Disk(DiskCommand::Reported { namespace, mount })) => {
                 let disk = self.disks.entry(namespace).or_default();
                 let copies = disk.extents.values().map(|(_, copy)| *copy);
                 let mut unlisted = copies.filter(|copy| !disk.reports[&mount].contains(&copy.generation));
@@ -309,7 +313,10 @@ impl Oracle {
                     format!("{lacking:?} stayed in sight after a report that lacked it")
                 });
             }
-            (Change::AbsenceSet(name), &Command::SetAbsence { namespace, absence: Some(absence), ref copies, .. }) => {
+            (
+                Change::AbsenceSet(name),
+                &Command::Disk(DiskCommand::SetAbsence { namespace, absence: Some(absence), ref copies, .. }),
+            ) => {
                 for named in copies.iter().filter(|named| named.name == name) {
                     let has_cause = match absence {
                         Absence::Lacking => self.may_be_gone((namespace, named.copy)),
@@ -320,7 +327,7 @@ impl Oracle {
                     });
                 }
             }
-            (Change::Hidden(number), &Command::Expire { mount, .. }) => {
+            (Change::Hidden(number), &Command::Disk(DiskCommand::Expire { mount, .. })) => {
                 let current = self.catalog.namespace(number).mounted.mount;
                 self.require(current == mount, Promise::ReportReplaces, || {
                     format!("the expiry of mount {mount} hid mount {current}")

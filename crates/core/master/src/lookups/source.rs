@@ -149,7 +149,9 @@ impl Entry {
 #[cfg(test)]
 mod tests {
     use borsh::BorshDeserialize;
-    use kvkeep_catalog::{Allocation, Cause, CopyName, PolicyHint, Save, StorageOptions};
+    use kvkeep_catalog::{
+        Allocation, Cause, CopyName, DiskCommand, ObjectCommand, PolicyHint, Save, StorageOptions, TermCommand,
+    };
     use kvkeep_protocol::{
         Epoch, Extent, ExtentGeneration, Geometry, Identity, MountGeneration, NamespaceId,
         mount::{CopyId, Disk},
@@ -176,7 +178,7 @@ mod tests {
     fn mount(namespace: NamespaceId, instance: u128, replaces: Option<MountGeneration>) -> Command {
         let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
         let disk = Disk { address: "node:1".into(), host: namespace.to_string(), geometry, write_budget: None };
-        Command::Mount { namespace, instance: instance.into(), replaces, disk, owner: None }
+        Command::Disk(DiskCommand::Mount { namespace, instance: instance.into(), replaces, disk, owner: None })
     }
 
     fn standby(listed: &[(u64, u8)], unapplied: &[Command]) -> Standby {
@@ -193,23 +195,27 @@ mod tests {
     fn a_standby_gives_no_hit_while_the_only_copy_moves_to_a_disk_that_is_not_open() {
         let (name, object) = (Name { tenant: TenantId::of("acme"), key: 1.into() }, 2.into());
         let [from, to] = [1, 2].map(place);
-        let mut applied = vec![Command::Promote { nonce: NONCE, at_least: Epoch(0) }];
+        let mut applied = vec![Command::Term(TermCommand::Promote { nonce: NONCE, at_least: Epoch(0) })];
         for it in [&from, &to] {
             applied.push(mount(it.namespace, 1, None));
-            applied.push(Command::Reported { namespace: it.namespace, mount: it.mount });
+            applied.push(Command::Disk(DiskCommand::Reported { namespace: it.namespace, mount: it.mount }));
         }
-        applied.push(Command::Save(Save {
+        applied.push(Command::Object(ObjectCommand::Save(Save {
             tenant: name.tenant,
             identity: Identity { key: name.key, object, size: 100 },
             replaces: None,
             places: vec![from.clone()].into(),
             hint: PolicyHint { rank: 0, parent: None },
             terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
-        }));
+        })));
         let copies = vec![CopyName { name, copy: CopyId { generation: from.generation, object } }];
         let moves = [
-            Command::AddCopy { name, object, place: to.clone() },
-            Command::Drop { namespace: from.namespace, cause: Cause::MovedTo(to.namespace), copies },
+            Command::Object(ObjectCommand::AddCopy { name, object, place: to.clone() }),
+            Command::Object(ObjectCommand::Drop {
+                namespace: from.namespace,
+                cause: Cause::MovedTo(to.namespace),
+                copies,
+            }),
         ];
         // The disks that a hit names, or `None` for "later".
         let named = |applied: &[Command], listed: &[(u64, u8)], unapplied: &[Command]| {

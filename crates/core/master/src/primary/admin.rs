@@ -1,15 +1,17 @@
 //! An operator's changes. Each is answered once it has taken effect.
 
-use kvkeep_catalog::{Catalog, Command, MAX_TENANTS};
+use kvkeep_catalog::{Catalog, Command, DiskCommand, MAX_TENANTS, TenantCommand};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId, admin::AdminReply};
 
 use super::{
     barriers::Barriers,
+    history::{
+        roll_call::RollCall,
+        seating::Seating,
+        witnesses::{Answer, Witnesses},
+    },
     purges::Purges,
-    roll_call::RollCall,
-    seating::Seating,
-    witnesses::{Answer, Witnesses},
 };
 use crate::context::{Caller, Context};
 
@@ -51,7 +53,10 @@ impl Admin {
                 if roll_call.is_some_and(|roll_call| !roll_call.waive(cx, namespace)) {
                     return refuse(cx, caller, "the masters are still hearing the disks: try again in a lease".into());
                 }
-                cx.out.propose(&Command::Forget { namespace, mount: cx.catalog.namespace(number).mounted.mount });
+                cx.out.propose(&Command::Disk(DiskCommand::Forget {
+                    namespace,
+                    mount: cx.catalog.namespace(number).mounted.mount,
+                }));
                 self.in_log.push(cx, (caller, Until::Forgotten(namespace)));
             }
         }
@@ -60,24 +65,27 @@ impl Admin {
     pub fn drain(&mut self, cx: &mut Context, caller: Caller, namespace: NamespaceId, on: bool) {
         match cx.catalog.namespace_number(namespace) {
             None => refuse(cx, caller, format!("there is no namespace {namespace}")),
-            Some(_) => self.apply(cx, caller, &Command::Drain { namespace, on }),
+            Some(_) => self.apply(cx, caller, &Command::Disk(DiskCommand::Drain { namespace, on })),
         }
     }
 
     pub fn purge(&mut self, cx: &mut Context, namespaces: &mut Namespaces, caller: Caller, tenant: TenantId) {
         // The log may not know a tenant whose bytes are on the disks: its puts were cancelled, or a recovery gave them up.
         if cx.catalog.tenant_number(tenant).is_none() {
-            cx.out.propose(&Command::Enrol(tenant));
+            cx.out.propose(&Command::Tenant(TenantCommand::Enrol(tenant)));
         }
         let below = namespaces.divide_grants();
-        cx.out.propose(&Command::Purge { tenant, below });
+        cx.out.propose(&Command::Tenant(TenantCommand::Purge { tenant, below }));
         self.in_log.push(cx, (caller, Until::Purged(tenant, below)));
     }
 
     pub fn apply(&mut self, cx: &mut Context, caller: Caller, command: &Command) {
         cx.out.propose(command);
-        let until =
-            if let Command::SetQuota { tenant, .. } = *command { Until::Enrolled(tenant) } else { Until::Applied };
+        let until = if let Command::Tenant(TenantCommand::SetQuota { tenant, .. }) = *command {
+            Until::Enrolled(tenant)
+        } else {
+            Until::Applied
+        };
         self.in_log.push(cx, (caller, until));
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kvkeep_catalog::Command;
+use kvkeep_catalog::{Command, TermCommand};
 use rand::Rng;
 
 use crate::context::Context;
@@ -19,7 +19,7 @@ impl<T> Default for Barriers<T> {
 impl<T> Barriers<T> {
     pub fn push(&mut self, cx: &mut Context, value: T) {
         let token = cx.out.rng.random();
-        cx.out.propose(&Command::Barrier(token));
+        cx.out.propose(&Command::Term(TermCommand::Barrier(token)));
         self.0.push_back((token, value));
     }
 

@@ -1,11 +1,12 @@
 //! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
-//! were asked for. [`relief`](super::relief) asks for spare ones beyond those, and [`gate`] finds room for all three.
+//! were asked for. [`relief`] asks for spare ones beyond those, and [`gate`] finds room for all three.
 //!
 //! Invariant: a copy is dropped only while enough others are readable, or the one that replaces it, and the state machine checks that again.
 
 mod found;
 mod gate;
 mod moves;
+pub(super) mod relief;
 mod rescue;
 
 use std::{
@@ -14,7 +15,9 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Absence, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, Removal, Slot, Verdict};
+use kvkeep_catalog::{
+    Absence, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot, Verdict,
+};
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
     ConnectionId, Time,
@@ -32,7 +35,7 @@ use self::{
     rescue::Rescues,
 };
 pub(super) use self::{gate::Parts, rescue::Displaced};
-use super::{
+use super::room::{
     eviction::{Charge, Evictions},
     grants::allocate,
     loads::DiskLoad,
@@ -441,8 +444,8 @@ impl Copies {
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
         cx.out.propose(&match self.moved_keys.contains(&name) && ordered.lacking.is_none() {
-            true => Command::MoveCopy { name, object: copy.object, place },
-            false => Command::AddCopy { name, object: copy.object, place },
+            true => Command::Object(ObjectCommand::MoveCopy { name, object: copy.object, place }),
+            false => Command::Object(ObjectCommand::AddCopy { name, object: copy.object, place }),
         });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
         if let Some(slot) = replaced {
@@ -519,5 +522,5 @@ fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {
 
 fn propose_drop(cx: &mut Context, slot: Slot, cause: Cause) {
     let copies = vec![CopyName { name: cx.catalog.name_of(slot), copy: cx.catalog.record(slot).copy_id() }];
-    cx.out.propose(&Command::Drop { namespace: disk_of(cx.catalog, slot).id, cause, copies });
+    cx.out.propose(&Command::Object(ObjectCommand::Drop { namespace: disk_of(cx.catalog, slot).id, cause, copies }));
 }

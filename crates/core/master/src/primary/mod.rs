@@ -8,28 +8,16 @@
 
 mod admin;
 mod barriers;
-mod clashes;
 mod copies;
-mod drives;
+mod disks;
 mod events;
-mod eviction;
-mod grants;
 mod handover;
-mod leases;
-mod loads;
-mod mounts;
-mod opening;
+mod history;
 mod pinning;
-mod placement;
 mod purges;
 mod reads;
-mod relief;
-mod removals;
-mod reservations;
-mod roll_call;
-mod seating;
+mod room;
 mod sweeps;
-mod witnesses;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -39,23 +27,19 @@ use kvkeep_protocol::{ConnectionId, Time, admin::AdminReply};
 
 use self::{
     admin::Admin,
-    copies::Copies,
-    drives::Drives,
-    eviction::Evictions,
-    grants::{Admission, Declined, Reserving},
+    copies::{Copies, relief::Relief},
+    disks::{drives::Drives, leases::Leases, mounts::Mounts, opening::Openings},
     handover::Handover,
-    leases::Leases,
-    mounts::Mounts,
-    opening::Openings,
-    placement::Placement,
+    history::{removals::Removals, roll_call::RollCall, witnesses::Witnesses},
     purges::Purges,
     reads::Reads,
-    relief::Relief,
-    removals::Removals,
-    reservations::Reservations,
-    roll_call::RollCall,
+    room::{
+        eviction::Evictions,
+        grants::{Admission, Declined, Reserving},
+        placement::Placement,
+        reservations::Reservations,
+    },
     sweeps::Sweeps,
-    witnesses::Witnesses,
 };
 use crate::{
     briefing::{Briefer, Briefing},

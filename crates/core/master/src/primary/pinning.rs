@@ -1,12 +1,12 @@
 //! A save with `pin` pins the keys that are already stored, and says that they exist only once the log has the pin.
 
-use kvkeep_catalog::{Command, Held};
+use kvkeep_catalog::{Command, Held, PinCommand};
 use kvkeep_protocol::{
     TenantId,
     objects::{Reserve, Reserved},
 };
 
-use super::eviction::Evictions;
+use super::room::eviction::Evictions;
 use crate::context::Context;
 
 /// `held` is what the request's keys hold. A key that is pinned already is pinned again, since its pin may have lapsed.
@@ -29,6 +29,6 @@ pub(super) fn pin_stored(
         }
     }
     if !keys.is_empty() {
-        cx.out.propose(&Command::Pin { tenant, keys });
+        cx.out.propose(&Command::Pin(PinCommand::Pin { tenant, keys }));
     }
 }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Absence, Catalog, Command, Mounted, NamespaceNumber};
+use kvkeep_catalog::{Absence, Catalog, Command, Mounted, NamespaceNumber, TenantCommand};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{
     Extent, ExtentGeneration, MountGeneration, Time,
@@ -110,7 +110,7 @@ impl Purges {
     pub fn erased(&self, cx: &mut Context, number: NamespaceNumber, below: ExtentGeneration) {
         let mounted = &cx.catalog.namespace(number).mounted;
         if mounted.erased_below < below && below <= self.swept {
-            cx.out.propose(&Command::Erased { namespace: mounted.id, below });
+            cx.out.propose(&Command::Tenant(TenantCommand::Erased { namespace: mounted.id, below }));
         }
     }
 

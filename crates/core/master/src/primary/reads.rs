@@ -10,7 +10,7 @@ use kvkeep_catalog::Name;
 use kvkeep_consensus::{Consensus, ReadTicket};
 use kvkeep_protocol::{ConnectionId, KeyDigest, ObjectId, TenantId, objects::Reply};
 
-use super::{grants::Reserving, mounts::MountRequest};
+use super::{disks::mounts::MountRequest, room::grants::Reserving};
 use crate::context::{Caller, Context};
 
 /// Keys of waiting puts. A third of a second at the fleet's peak, and 64 MB or so.

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name};
+use kvkeep_catalog::{Catalog, Cause, ClockCommand, Command, CopyName, DiskCommand, Name, ObjectCommand};
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, Time};
 
 use super::barriers::Barriers;
@@ -68,7 +68,7 @@ impl Sweeps {
     ) {
         self.queue.extend(disks.map(|disk| (disk, Purpose::DropRestored(through))));
         self.closing.push(then);
-        self.backlog.retain(|command| !matches!(command, Command::Reinstate { .. }));
+        self.backlog.retain(|command| !matches!(command, Command::Disk(DiskCommand::Reinstate { .. })));
     }
 
     /// Whether all that was asked for, audits aside, has been applied.
@@ -111,13 +111,13 @@ impl Sweeps {
     }
 
     fn drop(&mut self, namespace: NamespaceId, cause: Cause, copies: &[CopyName]) {
-        self.log_batches(copies, |copies| Command::Drop { namespace, cause, copies });
+        self.log_batches(copies, |copies| Command::Object(ObjectCommand::Drop { namespace, cause, copies }));
     }
 
     /// Call before giving an object a time to live, so that the next primary counts it from the same clock.
     pub fn log_clock(&mut self, cx: &mut Context) {
         if mem::replace(&mut self.logged_unix_s, cx.unix_s) != cx.unix_s {
-            cx.out.propose(&Command::Clock(cx.unix_s));
+            cx.out.propose(&Command::Clock(ClockCommand::Clock(cx.unix_s)));
         }
     }
 

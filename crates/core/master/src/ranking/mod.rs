@@ -16,7 +16,7 @@ mod turn;
 use std::mem;
 
 use kvkeep_catalog::{
-    Catalog, Cause, Change, Command, Move, Name, PolicyHint, Ranks, Record, RunAll, Slot, TenantNumber,
+    Catalog, Cause, Change, Command, Move, Name, PinCommand, PolicyHint, Ranks, Record, RunAll, Slot, TenantNumber,
 };
 use kvkeep_eviction::{End, Hint, Rank, Used, View};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
@@ -260,13 +260,15 @@ impl Ranking {
     /// Reads ahead for [`Self::told`].
     pub fn prefetch_told(&self, catalog: &Catalog, commands: &[Command]) {
         let uses = commands.iter().filter_map(|command| match command {
-            &Command::Used { tenant, ref chain, .. } => Some(chain.iter().map(move |&key| Name { tenant, key })),
+            &Command::Pin(PinCommand::Used { tenant, ref chain, .. }) => {
+                Some(chain.iter().map(move |&key| Name { tenant, key }))
+            }
             _ => None,
         });
         catalog.find_all(uses.flatten());
     }
 
-    /// On a standby, for a [`Command::Used`].
+    /// On a standby, for a [`PinCommand::Used`].
     pub fn told(&mut self, catalog: &Catalog, tenant: TenantId, chain: &[KeyDigest]) {
         let copies = chain.iter().flat_map(|&key| catalog.copies(Name { tenant, key }));
         self.read(copies.map(|slot| Used::of(catalog, slot)), None);
@@ -313,7 +315,7 @@ impl Ranking {
 
 #[cfg(test)]
 mod tests {
-    use kvkeep_catalog::{Allocation, CopyName, Save, StorageOptions};
+    use kvkeep_catalog::{Allocation, CopyName, DiskCommand, ObjectCommand, Save, StorageOptions, TermCommand};
     use kvkeep_protocol::{
         Epoch, Extent, ExtentGeneration, Geometry, Identity, MountGeneration,
         mount::{CopyId, Disk},
@@ -332,24 +334,30 @@ mod tests {
             generation,
             extents: [Extent { offset: 4096, length: 4096 }].into_iter().collect(),
         };
-        let mut commands = vec![Command::Promote { nonce: 7, at_least: Epoch(0) }];
+        let mut commands = vec![Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) })];
         for Allocation { namespace, mount, .. } in [place(1), place(2)] {
             let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
             let disk = Disk { address: "node:1".into(), host: namespace.to_string(), geometry, write_budget: None };
-            commands.push(Command::Mount { namespace, instance: 1.into(), replaces: None, disk, owner: None });
-            commands.push(Command::Reported { namespace, mount });
+            commands.push(Command::Disk(DiskCommand::Mount {
+                namespace,
+                instance: 1.into(),
+                replaces: None,
+                disk,
+                owner: None,
+            }));
+            commands.push(Command::Disk(DiskCommand::Reported { namespace, mount }));
         }
-        commands.push(Command::Save(Save {
+        commands.push(Command::Object(ObjectCommand::Save(Save {
             tenant: name.tenant,
             identity: Identity { key: name.key, object, size: 100 },
             replaces: None,
             places: vec![place(1)].into(),
             hint: PolicyHint { rank: Rank::default().with_pin(true).0, parent: None },
             terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
-        }));
-        commands.push(Command::AddCopy { name, object, place: place(2) });
+        })));
+        commands.push(Command::Object(ObjectCommand::AddCopy { name, object, place: place(2) }));
         let copies = vec![CopyName { name, copy: CopyId { generation, object } }];
-        commands.push(Command::Drop { namespace: 1.into(), cause: Cause::Surplus, copies });
+        commands.push(Command::Object(ObjectCommand::Drop { namespace: 1.into(), cause: Cause::Surplus, copies }));
 
         let mut catalog = Catalog::new(1);
         let mut ranking = Ranking::new(0, &catalog, &Ranks::default(), run_in_turn);

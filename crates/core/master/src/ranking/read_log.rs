@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::Command;
+use kvkeep_catalog::{Command, PinCommand};
 use kvkeep_eviction::{Policy, Slot, Used};
 use kvkeep_protocol::{TenantId, Time};
 use rustc_hash::FxHashSet;
@@ -42,7 +42,7 @@ impl ReadLog {
         if read.iter().filter(is_news).count() > 0 {
             let chain: Vec<_> = read.chunk_by(|a, b| a.key == b.key).map(|copies| copies[0].key).collect();
             self.keys_this_round += chain.len();
-            self.unlogged.push(Command::Used { tenant, chain, pin: false });
+            self.unlogged.push(Command::Pin(PinCommand::Used { tenant, chain, pin: false }));
         }
     }
 }
@@ -72,7 +72,7 @@ mod tests {
             }
             assert!(log.unlogged.len() <= KEYS_PER_ROUND + 1);
             for command in log.unlogged.drain(..) {
-                let Command::Used { chain, .. } = command else { panic!() };
+                let Command::Pin(PinCommand::Used { chain, .. }) = command else { panic!() };
                 standby.touch_chain(now, &[*blocks.iter().find(|it| it.key == chain[0]).unwrap()]);
             }
         }

@@ -5,7 +5,9 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Change, Command, Name, Removal, Save};
+use kvkeep_catalog::{
+    Catalog, Cause, Change, Command, DiskCommand, Name, ObjectCommand, Removal, Save, TenantCommand, WitnessCommand,
+};
 use kvkeep_protocol::{
     NamespaceId, ObjectId, Principal, TenantId, Time,
     admin::AdminRequest,
@@ -125,7 +127,7 @@ impl Judge {
         self.applied = index;
         for command in Command::decode_entry(entry).expect("the master has read it") {
             self.before(&command);
-            let must_accept = matches!(&command, Command::Save(save) if self.is_current(save));
+            let must_accept = matches!(&command, Command::Object(ObjectCommand::Save(save)) if self.is_current(save));
             let mut changes = Vec::new();
             self.catalog.apply(index, &command, &mut changes);
             for change in &changes {
@@ -140,21 +142,21 @@ impl Judge {
 
     fn before(&mut self, command: &Command) {
         match *command {
-            Command::Save(ref save) => {
+            Command::Object(ObjectCommand::Save(ref save)) => {
                 self.commits_due.remove(&save.identity.object);
                 self.saved.insert((save.tenant, save.identity.object));
                 self.count(if save.tenant == LIAR { "a liar's save" } else { "an honest save" });
             }
-            Command::Mount { namespace, .. } => _ = self.fenced.remove(&namespace),
-            Command::Told { owner: None } => self.is_untold = false,
-            Command::AddCopy { .. } => self.count("a further copy"),
-            Command::Purge { .. } => self.count("a purge"),
-            Command::Expire { namespace, .. } => {
+            Command::Disk(DiskCommand::Mount { namespace, .. }) => _ = self.fenced.remove(&namespace),
+            Command::Witness(WitnessCommand::Told { owner: None }) => self.is_untold = false,
+            Command::Object(ObjectCommand::AddCopy { .. }) => self.count("a further copy"),
+            Command::Tenant(TenantCommand::Purge { .. }) => self.count("a purge"),
+            Command::Disk(DiskCommand::Expire { namespace, .. }) => {
                 self.fenced.remove(&namespace);
                 self.dormant_since.insert(namespace, self.now);
                 self.count("an expiry");
             }
-            Command::Forget { namespace, .. } => {
+            Command::Disk(DiskCommand::Forget { namespace, .. }) => {
                 // The log counts whole seconds.
                 let is_over = |&since| self.now - since + Duration::from_secs(1) >= RETENTION;
                 let has_run_out = self.dormant_since.get(&namespace).is_some_and(is_over);
@@ -186,7 +188,8 @@ impl Judge {
         let is_tampered = disk.is_some_and(|disk| self.tampered.contains(&disk.id));
         let is_justified = match cause {
             Cause::Removed => {
-                let is_replaced = matches!(command, Command::Save(save) if save.tenant == name.tenant);
+                let is_replaced =
+                    matches!(command, Command::Object(ObjectCommand::Save(save)) if save.tenant == name.tenant);
                 is_replaced || self.catalog.is_dead(record) || self.removes.contains(&(name, record.object))
             }
             Cause::Evicted => {

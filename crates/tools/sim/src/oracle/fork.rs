@@ -324,7 +324,10 @@ impl Oracle {
 
 #[cfg(test)]
 mod tests {
-    use kvkeep_catalog::{Allocation, Cause, Command, PolicyHint, Save, StorageOptions};
+    use kvkeep_catalog::{
+        Allocation, Cause, Command, DiskCommand, ObjectCommand, PolicyHint, Save, StorageOptions, TermCommand,
+        WitnessCommand,
+    };
     use kvkeep_protocol::{
         Extent, ExtentGeneration, Geometry, Identity, MountGeneration,
         mount::{CopyId, Disk},
@@ -341,7 +344,13 @@ mod tests {
             let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
             let host = number.to_string();
             let disk = Disk { address: host.as_str().into(), host, geometry, write_budget: None };
-            Command::Mount { namespace: number.into(), instance: number.into(), replaces: None, disk, owner: None }
+            Command::Disk(DiskCommand::Mount {
+                namespace: number.into(),
+                instance: number.into(),
+                replaces: None,
+                disk,
+                owner: None,
+            })
         };
         let (namespace, first) = (1.into(), MountGeneration(1));
         let extents = [Extent { offset: 4096, length: 4096 }].into_iter().collect();
@@ -353,16 +362,26 @@ mod tests {
             hint: PolicyHint::default(),
             terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
         };
-        let expire =
-            |it: u64| Command::Expire { namespace: u128::from(it).into(), mount: MountGeneration(it), unix_s: 1 };
-        let mut commands = vec![Command::Promote { nonce: 7, at_least: Epoch(0) }];
+        let expire = |it: u64| {
+            Command::Disk(DiskCommand::Expire {
+                namespace: u128::from(it).into(),
+                mount: MountGeneration(it),
+                unix_s: 1,
+            })
+        };
+        let mut commands = vec![Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) })];
         commands.extend((1..=5).map(mount));
-        commands.extend([Command::Reported { namespace, mount: first }, Command::Save(save), expire(4), expire(5)]);
+        commands.extend([
+            Command::Disk(DiskCommand::Reported { namespace, mount: first }),
+            Command::Object(ObjectCommand::Save(save)),
+            expire(4),
+            expire(5),
+        ]);
         let mut oracle = Oracle::new();
         for (index, command) in (1..).zip(commands) {
             oracle.catalog.apply(index, &command, &mut Vec::new());
         }
-        apply(&mut oracle, Command::Doubt);
+        apply(&mut oracle, Command::Witness(WitnessCommand::Doubt));
         oracle
     }
 
@@ -379,9 +398,9 @@ mod tests {
             for number in forgotten {
                 let namespace = u128::from(number).into();
                 oracle.may_forget(namespace);
-                apply(&mut oracle, Command::Forget { namespace, mount: MountGeneration(number) });
+                apply(&mut oracle, Command::Disk(DiskCommand::Forget { namespace, mount: MountGeneration(number) }));
             }
-            apply(&mut oracle, Command::Seat { owner: None, panel: Panel::blank() });
+            apply(&mut oracle, Command::Witness(WitnessCommand::Seat { owner: None, panel: Panel::blank() }));
             assert_eq!(oracle.violation.is_none(), may_sit);
         }
     }
@@ -393,7 +412,7 @@ mod tests {
             for &number in forgotten {
                 let namespace = u128::from(number).into();
                 oracle.may_forget(namespace);
-                apply(&mut oracle, Command::Forget { namespace, mount: MountGeneration(number) });
+                apply(&mut oracle, Command::Disk(DiskCommand::Forget { namespace, mount: MountGeneration(number) }));
             }
             assert_eq!(oracle.violation, None);
             let is_kept = |disk| oracle.catalog.kept_disk(disk).is_some();
@@ -401,7 +420,10 @@ mod tests {
 
             let name = Name { tenant: 0.into(), key: 0.into() };
             let copies = vec![CopyName { name, copy: CopyId { generation: GENERATION, object: 0.into() } }];
-            apply(&mut oracle, Command::Drop { namespace: 1.into(), cause: Cause::Forgotten, copies });
+            apply(
+                &mut oracle,
+                Command::Object(ObjectCommand::Drop { namespace: 1.into(), cause: Cause::Forgotten, copies }),
+            );
             assert_eq!(oracle.violation.is_none(), may_go, "{forgotten:?}");
         }
     }

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{CallOutcome, Catalog, Cause, Command, Name, TenantNumber, run_in_turn};
+use kvkeep_catalog::{
+    CallOutcome, Catalog, Cause, ClockCommand, Command, DiskCommand, Name, ObjectCommand, TenantCommand, TenantNumber,
+    TermCommand, WitnessCommand, run_in_turn,
+};
 use kvkeep_master::Master;
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId};
 
@@ -81,21 +84,28 @@ impl Oracle {
 
     pub(super) fn before(&mut self, command: &Command) {
         match *command {
-            Command::Doubt => self.note_doubt(),
-            Command::Retire { owner } => self.check_retirement(owner),
-            Command::Seat { owner, ref panel } => self.note_seats(owner, panel),
-            Command::Drop { namespace, cause: Cause::Forgotten, ref copies } => {
+            Command::Witness(WitnessCommand::Doubt) => self.note_doubt(),
+            Command::Witness(WitnessCommand::Retire { owner }) => self.check_retirement(owner),
+            Command::Witness(WitnessCommand::Seat { owner, ref panel }) => self.note_seats(owner, panel),
+            Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Forgotten, ref copies }) => {
                 self.check_forgetting(namespace, copies)
             }
-            Command::Called { outcome: CallOutcome::Abandoned { .. } | CallOutcome::Waived, .. } => {
+            Command::Witness(WitnessCommand::Called {
+                outcome: CallOutcome::Abandoned { .. } | CallOutcome::Waived,
+                ..
+            }) => {
                 self.violate(Promise::NoLoss, format!("nobody asked for {command:?}"));
             }
-            Command::Called { owner, through, outcome: CallOutcome::Emptied } => self.check_emptied(owner, through),
-            Command::Save(_) => self.putting_for(Duration::ZERO),
-            Command::Drain { .. } => self.upkeep.had_drain = true,
+            Command::Witness(WitnessCommand::Called { owner, through, outcome: CallOutcome::Emptied }) => {
+                self.check_emptied(owner, through)
+            }
+            Command::Object(ObjectCommand::Save(_)) => self.putting_for(Duration::ZERO),
+            Command::Disk(DiskCommand::Drain { .. }) => self.upkeep.had_drain = true,
             _ => {}
         }
-        let &Command::Mount { namespace, instance, replaces, ref disk, .. } = command else { return };
+        let &Command::Disk(DiskCommand::Mount { namespace, instance, replaces, ref disk, .. }) = command else {
+            return;
+        };
         self.note_displaced(namespace, &disk.address);
         let old = self.catalog.namespace_number(namespace).map(|number| &self.catalog.namespace(number).mounted);
         // The last clone is killed before the next starts at its address, and may have been the holder.
@@ -109,7 +119,7 @@ impl Oracle {
 
     pub(super) fn after(&mut self, command: &Command) {
         match *command {
-            Command::Clock(unix_s) => {
+            Command::Clock(ClockCommand::Clock(unix_s)) => {
                 let is_over =
                     |oracle: &Self, name| oracle.catalog.holder(name).is_some_and(|it| it.terms().expired(unix_s));
                 let expired = self.tenures.keys().filter(|&&name| is_over(self, name));
@@ -121,23 +131,23 @@ impl Oracle {
                 self.end_tenures(is_over);
             }
             // The clock jumped between its grant and its commit.
-            Command::Save(ref save) if save.terms.expired(self.catalog.clock_unix_s()) => {
-                self.after(&Command::Clock(self.catalog.clock_unix_s()));
+            Command::Object(ObjectCommand::Save(ref save)) if save.terms.expired(self.catalog.clock_unix_s()) => {
+                self.after(&Command::Clock(ClockCommand::Clock(self.catalog.clock_unix_s())));
             }
-            Command::Purge { tenant, below } => {
+            Command::Tenant(TenantCommand::Purge { tenant, below }) => {
                 self.end_tenures(|_, name| name.tenant == tenant);
                 let stored = self.values.values().filter(|value| value.name.tenant == tenant && value.stored.get());
                 let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
                 self.upkeep.purged.insert(below, starts.collect());
             }
-            Command::Doubt => self.note_heirs(),
-            Command::SetQuota { .. } => self.upkeep.had_quota = true,
-            Command::Recover | Command::Forced { .. } => {
+            Command::Witness(WitnessCommand::Doubt) => self.note_heirs(),
+            Command::Tenant(TenantCommand::SetQuota { .. }) => self.upkeep.had_quota = true,
+            Command::Term(TermCommand::Recover) | Command::Term(TermCommand::Forced { .. }) => {
                 let catalog = &self.catalog;
                 self.upkeep.drained.retain(|&disk| catalog.namespace_number(disk).is_some());
             }
-            Command::Drain { namespace, on: false } => _ = self.upkeep.drained.remove(&namespace),
-            Command::Forget { namespace, .. } => {
+            Command::Disk(DiskCommand::Drain { namespace, on: false }) => _ = self.upkeep.drained.remove(&namespace),
+            Command::Disk(DiskCommand::Forget { namespace, .. }) => {
                 // No run is as long as the retention.
                 self.require(self.upkeep.unwanted.contains(&namespace), Promise::NoLoss, || {
                     format!("{namespace} was forgotten, and no operator asked for that")

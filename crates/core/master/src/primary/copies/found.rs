@@ -8,7 +8,7 @@ use kvkeep_protocol::{mount::Health, objects::CopyAt};
 
 use crate::{
     context::Context,
-    primary::{eviction::Evictions, placement::Reachability},
+    primary::room::{eviction::Evictions, placement::Reachability},
 };
 
 /// An object's copies.

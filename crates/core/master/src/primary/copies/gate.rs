@@ -17,7 +17,7 @@ use kvkeep_protocol::{
 use super::{MAX_UNCHECKED, found::Found};
 use crate::{
     context::Context,
-    primary::{
+    primary::room::{
         eviction::{Charge, Evictions},
         loads::DiskLoad,
         placement::{Debt, Need, Placed, Placement, Prefer},

@@ -17,7 +17,7 @@ use kvkeep_protocol::{Address, ConnectionId, Time, mount::NodeOrder, objects::Co
 use super::{Copies, Ordered, Parts, gate::Admitted};
 use crate::{
     context::Context,
-    primary::{
+    primary::room::{
         eviction::{Charge, Grid, REST_PER_RECORD, TooFew},
         placement::Clearing,
     },

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Absence, Catalog, Command, CopyName, Mounted, NamespaceNumber, Slot};
+use kvkeep_catalog::{Absence, Catalog, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, Slot};
 use kvkeep_protocol::{
     Address, ConnectionId, ExtentGeneration, Generations, Time,
     mount::{COPIES_PER_DESCRIBE, Health, HeldCopy, NodeOrder},
@@ -17,7 +17,7 @@ use kvkeep_protocol::{
 use super::{Copies, Parts, found::is_served, moves::Fetch};
 use crate::{
     context::Context,
-    primary::{
+    primary::room::{
         eviction::Charge,
         placement::{Need, Prefer},
     },
@@ -156,7 +156,11 @@ fn make_room(cx: &mut Context, parts: &mut Parts, slot: Slot, bytes: u64) -> boo
     // Only an object's last record outlives its range.
     if !record.has_no_room() && catalog.copies(name).count() == 1 {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
-        cx.out.propose(&Command::YieldRoom { namespace, mount, copy: CopyName { name, copy: record.copy_id() } });
+        cx.out.propose(&Command::Disk(DiskCommand::YieldRoom {
+            namespace,
+            mount,
+            copy: CopyName { name, copy: record.copy_id() },
+        }));
         return true;
     }
     let need = Need {

@@ -14,11 +14,13 @@ use crate::{
     context::Context,
     primary::{
         Primary,
-        grants::{self, Granting, Reserving},
+        history::seating::Seating,
         pinning,
         reads::Read,
-        reservations::Reservation,
-        seating::Seating,
+        room::{
+            grants::{self, Granting, Reserving},
+            reservations::Reservation,
+        },
     },
     ranking::Advice,
     requests::Asked,

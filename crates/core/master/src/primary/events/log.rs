@@ -4,8 +4,10 @@ use kvkeep_catalog::{Change, Move, NamespaceNumber, Removal, Verdict};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_protocol::probe::{self, Guard};
 
-use crate::context::Context;
-use crate::primary::{Primary, reads::Read, removals};
+use crate::{
+    context::Context,
+    primary::{Primary, history::removals, reads::Read},
+};
 
 impl Primary {
     pub fn observe(&mut self, cx: &mut Context, change: &Change) {

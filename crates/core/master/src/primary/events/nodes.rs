@@ -1,6 +1,6 @@
 //! A node's messages about one of its disks, and the jobs that they start.
 
-use kvkeep_catalog::{Absence, Cause, Command, CopyName, Mounted, Name, NamespaceNumber};
+use kvkeep_catalog::{Absence, Cause, Command, CopyName, DiskCommand, Mounted, Name, NamespaceNumber, ObjectCommand};
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, TenantId,
     limits::MAX_BATCH,
@@ -13,11 +13,12 @@ use crate::{
     job::{Finished, Outcome},
     primary::{
         Primary,
-        copies::{CopyOutcome, Displaced, Parts},
-        leases,
-        mounts::{MAX_LABEL_BYTES, MountRequest},
+        copies::{CopyOutcome, Displaced, Parts, relief},
+        disks::{
+            leases,
+            mounts::{MAX_LABEL_BYTES, MountRequest},
+        },
         reads::Read,
-        relief,
     },
 };
 
@@ -154,8 +155,13 @@ fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName, is_corrupt
         // The file that this one was swapped for may have the object whole.
         let is_swapped = catalog.record(slot).is_reinstated() || catalog.count_absent(namespace, Absence::Lacking) > 0;
         cx.out.propose(&match is_swapped {
-            false => Command::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] },
-            true => Command::SetAbsence { namespace, mount, absence: Some(Absence::Lacking), copies: vec![lost] },
+            false => Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] }),
+            true => Command::Disk(DiskCommand::SetAbsence {
+                namespace,
+                mount,
+                absence: Some(Absence::Lacking),
+                copies: vec![lost],
+            }),
         });
     }
 }
@@ -166,6 +172,6 @@ fn set_readable(cx: &mut Context, home: NamespaceNumber, copy: CopyName, is_read
     if catalog.find_copy(home, copy).is_some_and(|slot| is_readable || catalog.absence(slot).is_none()) {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
         let absence = (!is_readable).then_some(Absence::Unreadable);
-        cx.out.propose(&Command::SetAbsence { namespace, mount, absence, copies: vec![copy] });
+        cx.out.propose(&Command::Disk(DiskCommand::SetAbsence { namespace, mount, absence, copies: vec![copy] }));
     }
 }

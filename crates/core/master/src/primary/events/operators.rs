@@ -1,15 +1,17 @@
 //! An operator's requests, and what only the primary can add to a status.
 
-use kvkeep_catalog::{Catalog, Command, Mounted, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Command, Mounted, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
     Address, Epoch, NamespaceId, TenantId,
     admin::{AdminRequest, NamespaceStatus, Problem},
     mount::Load,
 };
 
-use crate::context::{Caller, Context};
-use crate::departures::departed;
-use crate::primary::{Primary, clashes, handover::Handover, purges, reads::Read, seating::Seating};
+use crate::{
+    context::{Caller, Context},
+    departures::departed,
+    primary::{Primary, disks::clashes, handover::Handover, history::seating::Seating, purges, reads::Read},
+};
 
 impl Primary {
     pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
@@ -21,7 +23,7 @@ impl Primary {
             }
             AdminRequest::Drain { namespace, on } => self.admin.drain(cx, caller, namespace, on),
             AdminRequest::SetQuota { tenant, bytes } => {
-                self.admin.apply(cx, caller, &Command::SetQuota { tenant, bytes })
+                self.admin.apply(cx, caller, &Command::Tenant(TenantCommand::SetQuota { tenant, bytes }))
             }
             AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, tenant),
             AdminRequest::HandOver(to) => self.handover.prepare(cx, caller, to),

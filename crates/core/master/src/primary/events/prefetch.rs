@@ -3,7 +3,7 @@
 //! A lone put visits some forty cache lines that no recent put has touched, most of them of its disk. Fetched for a
 //! group at once they overlap, whichever clients its requests came from.
 
-use kvkeep_catalog::{Command, Name, NamespaceNumber, Prefetch};
+use kvkeep_catalog::{Command, Name, NamespaceNumber, ObjectCommand, Prefetch};
 use kvkeep_protocol::{
     objects::{Request, Reserve},
     prefetch,
@@ -63,7 +63,7 @@ impl Primary {
     /// For commands that are about to be applied, and the ranges that the catalog has found them to touch.
     pub fn prefetch_commands(&self, commands: &[Command], ranges: &Prefetch) {
         self.reservations.prefetch(commands.iter().filter_map(|command| match command {
-            Command::Save(save) => Some(Name { tenant: save.tenant, key: save.identity.key }),
+            Command::Object(ObjectCommand::Save(save)) => Some(Name { tenant: save.tenant, key: save.identity.key }),
             _ => None,
         }));
         self.namespaces.prefetch_holds(ranges.arriving.iter().map(|&(home, _)| home));

@@ -2,12 +2,14 @@
 
 use std::mem;
 
-use kvkeep_catalog::{Catalog, Command};
+use kvkeep_catalog::{Catalog, Command, WitnessCommand};
 
-use crate::context::Context;
-use crate::primary::{
-    Primary, ROUND,
-    copies::{Copies, Parts},
+use crate::{
+    context::Context,
+    primary::{
+        Primary, ROUND,
+        copies::{Copies, Parts},
+    },
 };
 
 impl Primary {
@@ -53,7 +55,7 @@ impl Primary {
     pub fn flush(&mut self, cx: &mut Context) {
         // No mount is confirmed before the first flush, so no disk can have witnessed anything yet.
         if mem::take(&mut self.owes_upgrade) {
-            cx.out.propose(&Command::Upgraded);
+            cx.out.propose(&Command::Witness(WitnessCommand::Upgraded));
         }
         if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
             self.witnesses.disks_changed();

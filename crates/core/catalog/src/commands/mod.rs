@@ -1,0 +1,17 @@
+//! The log's commands by topic, each with its effect on the catalog.
+
+mod clock;
+mod disks;
+mod objects;
+mod pins;
+mod tenants;
+mod terms;
+mod witnesses;
+
+pub use clock::ClockCommand;
+pub use disks::DiskCommand;
+pub use objects::ObjectCommand;
+pub use pins::PinCommand;
+pub use tenants::TenantCommand;
+pub use terms::TermCommand;
+pub use witnesses::WitnessCommand;

@@ -1,0 +1,185 @@
+//! Saving, copying and removing objects.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{
+    Identity, NamespaceId, ObjectId, TenantId,
+    probe::{self},
+};
+
+use crate::{
+    Absence, Allocation, Catalog, Cause, Change, CopyName, Name, Namespace, NamespaceNumber, Record, Save, Slot,
+    Verdict, command::well_formed, reinstate::lie_apart_within,
+};
+
+/// New tags are from 64 to 79.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum ObjectCommand {
+    Save(Save) = 6,
+    /// Adds a copy of an object that the key still holds.
+    AddCopy {
+        name: Name,
+        object: ObjectId,
+        place: Allocation,
+    } = 7,
+    Remove {
+        name: Name,
+        object: ObjectId,
+    } = 8,
+    Drop {
+        namespace: NamespaceId,
+        cause: Cause,
+        copies: Vec<CopyName>,
+    } = 9,
+    /// An [`ObjectCommand::AddCopy`] that takes the place of the copy on the same disk.
+    MoveCopy {
+        name: Name,
+        object: ObjectId,
+        place: Allocation,
+    } = 33,
+}
+
+impl ObjectCommand {
+    pub(crate) const TAGS: &[u8] = &[6, 7, 8, 9, 33];
+}
+
+impl Catalog {
+    pub(crate) fn apply_object(&mut self, command: &ObjectCommand, changes: &mut Vec<Change>) {
+        match *command {
+            ObjectCommand::Save(ref save) => {
+                let name = Name { tenant: save.tenant, key: save.identity.key };
+                let accepted = self.save(name, save, changes).is_some();
+                changes.push(Change::Stored(Verdict { name, object: save.identity.object, accepted }));
+            }
+            ObjectCommand::AddCopy { name, object, ref place }
+            | ObjectCommand::MoveCopy { name, object, ref place } => {
+                let is_move = matches!(command, ObjectCommand::MoveCopy { .. });
+                let accepted = self.add_copy(name, object, place, is_move, changes).is_some();
+                changes.push(Change::Stored(Verdict { name, object, accepted }));
+            }
+            ObjectCommand::Remove { name, object } => self.remove_object(name, object, changes),
+            ObjectCommand::Drop { namespace, cause, ref copies } => {
+                let mount = if let Cause::Lost(mount) = cause { Some(mount) } else { None };
+                if let Some((number, _)) = self.mounted_mut(namespace, mount) {
+                    for &named in copies {
+                        self.drop_copy(number, named, cause, changes);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The namespace, if this grant is of the present epoch and mount, and its range is vacant.
+    fn admit(&self, tenant: TenantId, identity: Identity, place: &Allocation) -> Option<NamespaceNumber> {
+        let number = self.namespace_number(place.namespace)?;
+        let Namespace { mounted, occupied, .. } = self.namespace(number);
+        let is_purged = self.tenant_number(tenant).is_some_and(|it| place.generation < self.tenant(it).purged_below);
+        if place.generation.epoch() != self.epoch()
+            || place.mount != mounted.mount
+            || !mounted.is_confirmed()
+            || is_purged
+        {
+            probe::reached("catalog: refused a stale grant");
+            return None;
+        }
+        let sound = well_formed(identity.size, &place.extents)
+            && lie_apart_within(&place.extents, mounted.disk.geometry.data)
+            && !place.extents.iter().any(|&extent| occupied.overlaps(extent));
+        (sound && mounted.owner.is_none_or(|owner| owner == tenant)).then_some(number)
+    }
+
+    fn save(&mut self, name: Name, save: &Save, changes: &mut Vec<Change>) -> Option<()> {
+        let held = self.holder(name).map(|record| record.object);
+        if save.places.is_empty() || held.is_some() && held != save.replaces || !self.unaware_holders(name).is_empty() {
+            return None;
+        }
+        for (at, place) in save.places.iter().enumerate() {
+            let is_second = save.places[..at].iter().any(|earlier| earlier.namespace == place.namespace);
+            self.admit(save.tenant, save.identity, place)
+                .filter(|_| !is_second && place.footprint() == save.footprint())?;
+        }
+        let tenant = self.enrol(save.tenant)?;
+        if let Some(replaced) = held {
+            probe::reached("catalog: a put replaced a hidden object");
+            self.remove_object(name, replaced, changes);
+        }
+        self.objects += 1;
+        self.doubts.saved(name);
+        for place in &save.places {
+            let home = self.namespace_number(place.namespace).expect("it was admitted");
+            let slot =
+                self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), &place.extents);
+            changes.push(Change::Inserted { slot, hint: Some(save.hint) });
+        }
+        Some(())
+    }
+
+    fn add_copy(
+        &mut self,
+        name: Name,
+        object: ObjectId,
+        place: &Allocation,
+        is_move: bool,
+        changes: &mut Vec<Change>,
+    ) -> Option<()> {
+        let mut record = self.live_holder(name).filter(|record| record.object == object)?.with_reinstated(false);
+        // The new copy would pass for a record from after the doubt.
+        if self.copies(name).any(|slot| self.is_in_doubt(slot)) {
+            return None;
+        }
+        let home = self.admit(name.tenant, record.identity(), place)?;
+        // A disk holds one copy of an object. The new one may take the place of one that can't be read, or is being
+        // moved. One that the file lacks stays beside it, for the file that has it, unless it has no room.
+        let is_here = |&slot: &Slot| self.namespace_of(slot) == home && self.absence(slot) != Some(Absence::Lacking);
+        let earlier = self.copies(name).find(|slot| is_here(slot) || self.record(*slot).has_no_room());
+        if place.footprint() != record.footprint() && !record.has_no_room()
+            || earlier.is_some_and(|slot| self.absence(slot).is_none()) != is_move
+        {
+            return None;
+        }
+        record.generation = place.generation;
+        let slot = self.occupy(home, record, &place.extents);
+        changes.push(Change::Inserted { slot, hint: None });
+        if let Some(earlier) = earlier {
+            self.remove(earlier, Cause::Surplus, Some(slot), changes);
+        }
+        self.count_extra(&{ *self.record(slot) });
+        Some(())
+    }
+
+    fn remove_object(&mut self, name: Name, object: ObjectId, changes: &mut Vec<Change>) {
+        let slots: Vec<_> = self.copies(name).filter(|&slot| self.record(slot).object == object).collect();
+        self.objects -= u64::from(!slots.is_empty());
+        for slot in slots {
+            self.remove(slot, Cause::Removed, None, changes);
+        }
+    }
+
+    fn drop_copy(&mut self, home: NamespaceNumber, target: CopyName, cause: Cause, changes: &mut Vec<Change>) {
+        let (mut named, mut heir, mut survivors) = (None, None, 0);
+        for slot in self.copies(target.name) {
+            if self.namespace_of(slot) == home && self.record(slot).copy_id() == target.copy {
+                named = Some(slot);
+            } else {
+                let mounted = &self.namespace(self.namespace_of(slot)).mounted;
+                survivors += u8::from(cause == Cause::SurplusV1 || mounted.is_in_service());
+                heir = heir.or(Some(slot));
+            }
+        }
+        let needed = |&slot: &Slot| match cause {
+            Cause::Surplus => !self.is_surplus(slot, |_| true),
+            Cause::MovedTo(disk) => !self.copies(target.name).any(|other| {
+                other != slot
+                    && self.namespace(self.namespace_of(other)).mounted.id == disk
+                    && self.absence(other).is_none()
+            }),
+            Cause::SurplusV1 | Cause::SurplusV3 => usize::from(survivors) < self.record(slot).copies_asked(),
+            _ => false,
+        };
+        if let Some(slot) = named.filter(|slot| !needed(slot)) {
+            self.objects -= u64::from(heir.is_none());
+            self.remove(slot, cause, heir, changes);
+        }
+    }
+}

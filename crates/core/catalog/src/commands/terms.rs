@@ -1,0 +1,78 @@
+//! The start of a primary's term, and recoveries.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{
+    Epoch,
+    mount::Mark,
+    probe::{self, Guard},
+};
+
+use crate::{Catalog, Change, Doubts, history::RECOVERY};
+
+/// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
+const RECOVERY_LEAP: u32 = 1024;
+
+/// New tags are from 144 to 159.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
+pub enum TermCommand {
+    /// A new primary's first entry. The epoch rises by one, or to `at_least`.
+    Promote { nonce: u64, at_least: Epoch } = 0,
+    /// Changes nothing. Once it is applied, so is everything proposed before it.
+    Barrier(u64) = 11,
+    /// History may have been lost, and with it the removal of any object. Forgets every namespace.
+    Recover = 17,
+    /// How often the masters' membership has been forced. If that has risen, it is a [`TermCommand::Recover`]. A catalog
+    /// that has never been told compares it with the count when the proposer started.
+    Forced {
+        times: u32,
+        at_start: u32,
+        /// The last time is known to have lost nothing.
+        without_loss: bool,
+    } = 18,
+}
+
+impl TermCommand {
+    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18];
+}
+
+impl Catalog {
+    pub(crate) fn apply_term(&mut self, command: &TermCommand, previous: u64, changes: &mut Vec<Change>) {
+        match *command {
+            TermCommand::Promote { nonce, at_least } => {
+                self.history.begin(Mark {
+                    epoch: at_least.max(Epoch(self.epoch().0.saturating_add(1))),
+                    position: previous,
+                    nonce,
+                });
+                // The new primary is about to ask what is taken of every disk.
+                self.namespaces.iter_mut().flatten().for_each(|namespace| namespace.occupied.share());
+                changes.push(Change::Promoted { nonce });
+            }
+            TermCommand::Recover => self.recover(previous, changes),
+            TermCommand::Forced { times, at_start, without_loss } => {
+                // It belongs to the epoch that the next command begins, so it must not lengthen the last one.
+                self.position = previous;
+                if times > self.times_forced.replace(times).unwrap_or(at_start).saturating_add(without_loss.into()) {
+                    self.recover(previous, changes);
+                }
+            }
+            TermCommand::Barrier(token) => changes.push(Change::Barrier(token)),
+        }
+    }
+
+    fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {
+        probe::reached("catalog: forgot every disk after lost history");
+        self.doubts = Doubts::default();
+        self.history.begin(Mark {
+            epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)),
+            position,
+            nonce: RECOVERY,
+        });
+        let all = self.namespaces().filter(|_| !probe::broken(Guard::RecoveryForgets));
+        for number in all.map(|(number, _)| number).collect::<Vec<_>>() {
+            self.begin_forgetting(number, changes);
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! Disks: who mounts each, how it opens, and when it is given up.
+
+pub(super) mod clashes;
+pub(super) mod drives;
+pub(super) mod leases;
+pub(super) mod mounts;
+pub(super) mod opening;

@@ -1,0 +1,343 @@
+//! Who holds each disk. A mount is confirmed with a quorum, checked, contested if another instance may be alive, logged,
+//! and answered with a fence. `opening` takes it from there.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    path::Path,
+};
+
+use kvkeep_catalog::{Absence, Catalog, Command, DiskCommand, MAX_NAMESPACES, Mounted, NamespaceNumber, TenantCommand};
+use kvkeep_namespace::Namespaces;
+use kvkeep_protocol::{
+    ConnectionId, Epoch, NamespaceId, TenantId,
+    admin::Problem,
+    data::GrantKey,
+    limits::MAX_VERSION_BYTES,
+    mount::{Mount, MountRefusal, NodeOrder},
+    probe::{self, Guard},
+};
+use rand::Rng;
+
+use crate::{context::Context, primary::barriers::Barriers, secrets::derive};
+
+const MAX_LENT: usize = MAX_NAMESPACES / 4 * 3;
+const MAX_LENT_BY_ONE: usize = MAX_NAMESPACES / 2;
+pub(crate) const MAX_LABEL_BYTES: usize = 300;
+/// Of a path, or of one of a node's problems.
+const MAX_TEXT_BYTES: usize = 8192;
+/// A mark further ahead than this is not believed, so that one disk can't use up the epochs. It leaves room for a
+/// backup that is a thousand recoveries old.
+const MAX_EPOCHS_AHEAD: u32 = 1_000_000;
+
+pub(crate) struct MountRequest {
+    pub connection: ConnectionId,
+    pub owner: Option<TenantId>,
+    pub namespace: NamespaceId,
+    pub mount: Mount,
+}
+
+impl MountRequest {
+    pub fn has_seen_lost_history(&self, catalog: &Catalog) -> bool {
+        // A purge has killed all that a lent disk could have seen removed before it.
+        let lender = self.owner.and_then(|tenant| catalog.tenant_number(tenant));
+        let purged_in = lender.map(|number| catalog.tenant(number).purged_below.epoch());
+        self.mount.seen.is_some_and(|mark| Some(mark.epoch) >= purged_in && !catalog.has_seen(mark))
+    }
+}
+
+/// A mount that waits to learn whether the instance that it would replace is alive.
+struct Contender {
+    request: MountRequest,
+    ping: u64,
+    pinged_on: Option<ConnectionId>,
+    /// Once the records have been read to tell.
+    is_older: Option<bool>,
+}
+
+pub(crate) struct Mounts {
+    /// Asked for and not yet answered. A closed connection's are withdrawn.
+    undecided: BTreeSet<(ConnectionId, NamespaceId)>,
+    contenders: Vec<Contender>,
+    in_log: Barriers<MountRequest>,
+    /// The disks that have seen history which this log lacks.
+    ahead: BTreeMap<NamespaceId, MountRequest>,
+    /// What each node says is wrong with its other disks.
+    node_problems: BTreeMap<ConnectionId, Vec<Problem>>,
+    /// The release of each node and lender that has mounted.
+    versions: BTreeMap<ConnectionId, String>,
+    secret: [u8; 32],
+}
+
+impl Mounts {
+    pub fn new(secret: [u8; 32]) -> Self {
+        let (undecided, contenders, in_log, ahead, node_problems) = Default::default();
+        Self { undecided, contenders, in_log, ahead, node_problems, versions: BTreeMap::new(), secret }
+    }
+
+    pub fn grant_key(&self, mounted: &Mounted) -> GrantKey {
+        GrantKey(derive(&self.secret, &format!("mount {}", mounted.mount)))
+    }
+
+    /// Call [`Self::confirmed`] once a quorum check has passed: a deposed primary's refusal would stop a healthy node.
+    pub fn requested(&mut self, request: &MountRequest) {
+        self.undecided.insert((request.connection, request.namespace));
+    }
+
+    pub fn confirmed(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: MountRequest) {
+        if !self.undecided.contains(&(request.connection, request.namespace)) {
+            return;
+        }
+        self.contenders
+            .retain(|it| (it.request.connection, it.request.namespace) != (request.connection, request.namespace));
+        let known = cx.catalog.namespace_number(request.namespace).map(|it| &cx.catalog.namespace(it).mounted);
+        if let Err(refusal) = check(cx.catalog, &request) {
+            self.refuse(cx, &request, refusal);
+        } else if known.is_none() && !self.has_room_for_another(cx.catalog, request.owner) {
+            self.refuse(cx, &request, MountRefusal::TooManyDisks);
+        } else if request.has_seen_lost_history(cx.catalog) {
+            // The roll call has proposed that history is lost. No one is told until every master would act on that.
+            self.in_log.push(cx, request);
+        } else if known.is_none_or(|old| old.yields_to(request.mount.instance, request.mount.replaces)) {
+            // Zero is the table's own ping.
+            let ping = cx.out.rng.random_range(1..u64::MAX);
+            self.contend(cx, namespaces, Contender { request, ping, pinged_on: None, is_older: None });
+        } else {
+            self.decided(cx, namespaces, request);
+        }
+    }
+
+    /// Dormant disks count too. No tenant can leave the others no room, nor can all tenants leave the nodes none.
+    fn has_room_for_another(&self, catalog: &Catalog, owner: Option<TenantId>) -> bool {
+        if catalog.namespaces().len() + self.in_log.len() < MAX_LENT_BY_ONE {
+            return true;
+        }
+        let logged = catalog.namespaces().map(|(_, namespace)| namespace.mounted.owner);
+        let new = self.in_log.iter().filter(|request| catalog.namespace_number(request.namespace).is_none());
+        let owners: Vec<_> = logged.chain(new.map(|request| request.owner)).collect();
+        let lent = owners.iter().flatten().count();
+        let its_own = owners.iter().filter(|&&other| other == owner).count();
+        owners.len() < MAX_NAMESPACES && (owner.is_none() || lent < MAX_LENT && its_own < MAX_LENT_BY_ONE)
+    }
+
+    /// Proposes the mount, unless the current instance may still answer. One that does keeps its disk.
+    fn contend(&mut self, cx: &mut Context, namespaces: &Namespaces, mut contender: Contender) {
+        let MountRequest { connection, owner, namespace, ref mount } = contender.request;
+        if let Some(number) = cx.catalog.namespace_number(namespace) {
+            let (old, holder) = (&cx.catalog.namespace(number).mounted, &namespaces[number]);
+            // A new primary has no link to the holder yet. It is dead all the same if another has its file's lock.
+            let has_lost_its_lock = old.instance.lock() == mount.instance.lock();
+            let may_answer = !holder.silent && holder.link.map_or(!has_lost_its_lock, |link| link != connection);
+            if may_answer && !probe::broken(Guard::HolderAnswers) {
+                if let Some(link) = holder.link.filter(|&link| contender.pinged_on != Some(link)) {
+                    cx.out.order(link, namespace, NodeOrder::Ping(contender.ping));
+                    contender.pinged_on = Some(link);
+                }
+                contender.is_older = None;
+                return self.contenders.push(contender);
+            }
+            if mount.disk.geometry.data.end() < old.disk.geometry.data.end() {
+                // A record can be kept for the original's return only while its range is on the disk.
+                if cx.catalog.freeze(number).extents().any(|(_, range)| range.end() > mount.disk.geometry.data.end()) {
+                    tracing::warn!(%namespace, address = %mount.disk.address, "refused a smaller copy of a disk");
+                    return self.refuse(cx, &contender.request, MountRefusal::SmallerCopy);
+                }
+                // One of these may yet become such a record.
+                if holder.serving().is_some_and(|serving| serving.live_grants() > 0) {
+                    return self.contenders.push(contender);
+                }
+            }
+            let is_unmoved = mount.disk.address == old.disk.address && stands_in_its_place(mount, old);
+            if !is_unmoved && *contender.is_older.get_or_insert_with(|| is_older(cx.catalog, number, mount)) {
+                if !stands_in_its_place(mount, old) {
+                    probe::reached("master: refused an older copy of a disk");
+                    tracing::warn!(%namespace, address = %mount.disk.address, "refused an older copy of a disk");
+                    return self.refuse(cx, &contender.request, MountRefusal::OlderCopy);
+                }
+                // It may be on a cloned machine, so an original that could still be running gets its whole lease.
+                if !has_lost_its_lock && !old.is_dormant() {
+                    return self.contenders.push(contender);
+                }
+            }
+        }
+        let Mount { instance, replaces, .. } = *mount;
+        cx.out.propose(&Command::Disk(DiskCommand::Mount {
+            namespace,
+            instance,
+            replaces,
+            disk: mount.disk.clone(),
+            owner,
+        }));
+        self.in_log.push(cx, contender.request);
+    }
+
+    pub fn review_contenders(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+        // Its next heartbeat draws a `Remount`.
+        self.ahead.retain(|_, ahead| ahead.has_seen_lost_history(cx.catalog));
+        for contender in mem::take(&mut self.contenders) {
+            self.contend(cx, namespaces, contender);
+        }
+    }
+
+    pub fn ponged(&mut self, cx: &mut Context, link: ConnectionId, ping: u64) {
+        let is_answered = |contender: &mut Contender| (contender.pinged_on, contender.ping) == (Some(link), ping);
+        for Contender { request, .. } in self.contenders.extract_if(.., is_answered).collect::<Vec<_>>() {
+            probe::reached("master: a live instance kept its disk");
+            tracing::warn!(namespace = %request.namespace, address = %request.mount.disk.address, "refused a copy of a disk that is in use");
+            self.refuse(cx, &request, MountRefusal::InUse);
+        }
+    }
+
+    fn refuse(&mut self, cx: &mut Context, request: &MountRequest, refusal: MountRefusal) {
+        self.undecided.remove(&(request.connection, request.namespace));
+        let may_lack = |holder: &Mounted| !holder.reported || cx.catalog.count_absent(holder.id, Absence::Lacking) > 0;
+        if matches!(refusal, MountRefusal::Held { .. } | MountRefusal::InUse | MountRefusal::OlderCopy)
+            && cx.catalog.kept_disk(request.namespace).is_some_and(may_lack)
+        {
+            cx.out.order(request.connection, request.namespace, NodeOrder::Linger);
+        }
+        cx.out.order(request.connection, request.namespace, NodeOrder::Refused(refusal));
+    }
+
+    /// The log has accepted a new instance.
+    pub fn mounted(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber) {
+        let mounted = &cx.catalog.namespace(number).mounted;
+        tracing::info!(namespace = %mounted.id, generation = %mounted.mount, address = %mounted.disk.address, "mounted");
+        if let Some(link) = namespaces.get(number).and_then(|old| old.link)
+            && !self.undecided.contains(&(link, mounted.id))
+        {
+            probe::reached("master: a mount took over from a silent instance");
+            cx.out.order(link, mounted.id, NodeOrder::Remount);
+        }
+        namespaces.reset(cx.now, number, mounted);
+    }
+
+    pub fn passed(&mut self, cx: &mut Context, namespaces: &mut Namespaces, token: u64) {
+        if let Some(request) = self.in_log.passed(token) {
+            self.decided(cx, namespaces, request);
+        }
+    }
+
+    fn decided(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: MountRequest) {
+        let MountRequest { connection, namespace: id, .. } = request;
+        let still_connected = self.undecided.remove(&(connection, id));
+        // Another owner may have mounted this id since the request was checked.
+        if still_connected && is_anothers(cx.catalog, &request) {
+            return self.refuse(cx, &request, MountRefusal::NotAllowed);
+        }
+        if still_connected && request.has_seen_lost_history(cx.catalog) {
+            probe::reached("master: a disk has seen lost history");
+            self.refuse(cx, &request, MountRefusal::HistoryLost);
+            self.ahead.insert(id, request);
+            return;
+        }
+        // With no answer, the node's next heartbeat draws a `Remount`.
+        let Some(number) = cx.catalog.namespace_number(id).filter(|_| still_connected) else { return };
+        let mounted = &cx.catalog.namespace(number).mounted;
+        if mounted.forgetting {
+            return;
+        }
+        if mounted.instance != request.mount.instance {
+            return self.refuse(cx, &request, MountRefusal::Held { current: mounted.mount });
+        }
+        if mounted.path != request.mount.path {
+            cx.out.propose(&Command::Disk(DiskCommand::SetPath {
+                namespace: id,
+                instance: mounted.instance,
+                path: request.mount.path,
+            }));
+        }
+        // Not only if the catalog says otherwise: an earlier instance's erasure may still be in the log.
+        if request.mount.erased_below < cx.catalog.last_purge(mounted) {
+            cx.out.propose(&Command::Tenant(TenantCommand::ErasedOnly {
+                namespace: id,
+                below: request.mount.erased_below,
+            }));
+        }
+        if request.owner.is_none() {
+            self.node_problems.insert(connection, request.mount.problems);
+        }
+        self.versions.insert(connection, request.mount.version);
+        namespaces.link(cx.now, number, connection);
+        let fence = NodeOrder::Fence { mark: cx.catalog.mark(), mount: mounted.mount, key: self.grant_key(mounted) };
+        cx.out.order(connection, id, fence);
+    }
+
+    /// A heartbeat came on a connection that holds no mount.
+    pub fn stray_heartbeat(&self, cx: &mut Context, connection: ConnectionId, id: NamespaceId) {
+        let refused = self.ahead.get(&id).is_some_and(|ahead| ahead.connection == connection);
+        if !refused && !self.undecided.contains(&(connection, id)) {
+            cx.out.order(connection, id, NodeOrder::Remount);
+        }
+    }
+
+    pub fn closed(&mut self, closed: &BTreeSet<ConnectionId>) {
+        self.undecided.retain(|(connection, _)| !closed.contains(connection));
+        self.contenders.retain(|contender| !closed.contains(&contender.request.connection));
+        self.versions.retain(|connection, _| !closed.contains(connection));
+        self.node_problems.retain(|connection, _| !closed.contains(connection));
+        // That a node's disk is ahead stays true after the node has gone.
+        self.ahead.retain(|_, ahead| ahead.owner.is_none() || !closed.contains(&ahead.connection));
+    }
+
+    pub fn version(&self, link: ConnectionId) -> Option<String> {
+        self.versions.get(&link).cloned()
+    }
+
+    pub fn is_ahead(&self, id: NamespaceId) -> bool {
+        self.ahead.contains_key(&id)
+    }
+
+    /// Whether a restored copy of the disk waits for the original's lease to run out.
+    pub fn awaits_lease(&self, id: NamespaceId) -> bool {
+        self.contenders.iter().any(|it| it.request.namespace == id && it.is_older == Some(true))
+    }
+
+    pub fn ahead(&self) -> impl Iterator<Item = &MountRequest> {
+        self.ahead.values()
+    }
+
+    pub fn problems(&self, problems: &mut Vec<Problem>) {
+        problems.extend(self.node_problems.values().flatten().cloned());
+    }
+}
+
+/// Whether an operator seems to have restored this over the original. A wrong guess drops nothing: the records that an older
+/// copy lacks are kept for the original's return.
+fn stands_in_its_place(mount: &Mount, old: &Mounted) -> bool {
+    // A lender or a pod gets a new address at each start. Paths are equal wherever they mark their mount points.
+    (mount.disk.address == old.disk.address || mount.disk.host == old.disk.host)
+        && Path::new(&mount.path) == Path::new(&old.path)
+}
+
+/// This reads all of the disk's records, which only a disk that has moved costs.
+fn is_older(catalog: &Catalog, number: NamespaceNumber, mount: &Mount) -> bool {
+    let frozen = catalog.freeze(number);
+    let is_served = |slot| catalog.absence(slot) != Some(Absence::Lacking);
+    frozen
+        .records()
+        .any(|(slot, record)| record.generation > mount.newest && !frozen.is_dead(record) && is_served(slot))
+}
+
+fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {
+    let known = catalog.namespace_number(request.namespace);
+    known.is_some_and(|number| catalog.namespace(number).mounted.owner != request.owner)
+}
+
+pub(crate) fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {
+    let (Mount { disk, seen, path, problems, .. }, epoch) = (&request.mount, catalog.epoch());
+    if is_anothers(catalog, request) {
+        return Err(MountRefusal::NotAllowed);
+    }
+    if !disk.geometry.is_valid()
+        || disk.host.len().max(disk.address.as_str().len()) > MAX_LABEL_BYTES
+        || request.mount.version.len() > MAX_VERSION_BYTES
+        || path.len() > MAX_TEXT_BYTES
+        || problems.len() > Problem::MOST_PER_NODE
+        || problems.iter().any(|it| it.kind.len() + it.subject.len() + it.message.len() > 2 * MAX_TEXT_BYTES)
+        || seen.is_some_and(|seen| seen.epoch > Epoch(epoch.0.saturating_add(MAX_EPOCHS_AHEAD)))
+    {
+        return Err(MountRefusal::Invalid);
+    }
+    Ok(())
+}

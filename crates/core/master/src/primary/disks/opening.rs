@@ -1,0 +1,378 @@
+//! The road out of quarantine, once a node has answered its fence: report, merge, release, hide, rebuild, open. A promotion
+//! and a remount both take it, and a promotion skips only a report that the log already holds. A file that has been swapped for
+//! another reports twice, and in between its copies of present objects are put back on record.
+//!
+//! Invariant: a report is logged only after its node has dropped every reported copy that has no record. Such an index
+//! entry may have outlived a crash, and cover the bytes of a later write. The eraser would pass over those.
+
+mod reinstating;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use kvkeep_catalog::{
+    Absence, Cause, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, ObjectCommand, TermCommand,
+};
+use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
+use kvkeep_protocol::{
+    ConnectionId, ExtentGeneration, Generations, NamespaceId, Time,
+    admin::{NamespaceState, Problem},
+    data::GrantKey,
+    limits::LEASE,
+    mount::{HeldCopy, MountRefusal, NodeOrder},
+    probe,
+};
+use rand::Rng;
+
+use self::reinstating::Describing;
+use crate::{
+    context::Context,
+    job::{JobId, Work},
+    primary::sweeps::Sweeps,
+};
+
+/// Reports being received or merged at once: 130 MB at 100,000 copies each.
+const CONCURRENT_REPORTS: usize = 128;
+/// Each has one page of at most 320 KiB in flight, and the node's heartbeats wait behind those.
+const REPORTS_PER_LINK: usize = 2;
+const MAX_REPORTED_COPIES: usize = 1 << 24;
+
+enum Stage {
+    Queued,
+    /// With the offset of the page that was asked for, and the copies so far.
+    Receiving(ConnectionId, u64, Vec<ExtentGeneration>),
+    Merging(JobId),
+    Describing(Describing),
+    /// Until this barrier has passed.
+    Reinstating(u64),
+    Releasing(Releasing),
+    /// Until the records that it hides or drops, and then `Reported`, are in the log.
+    Dropping,
+}
+
+/// A merged report whose node has yet to drop the copies that have no record.
+struct Releasing {
+    /// The ping behind the last page of releases.
+    ping: u64,
+    unreleased: Vec<ExtentGeneration>,
+    /// The records that the report lacks.
+    missing: Vec<CopyName>,
+}
+
+/// The namespaces that are between their fence and their rebuild.
+#[derive(Default)]
+pub(crate) struct Openings {
+    stages: BTreeMap<NamespaceNumber, Stage>,
+    /// Those whose nodes could not read all of the index for their reports.
+    partly_read: BTreeSet<NamespaceNumber>,
+    /// Those whose copies with no record have been looked at.
+    described: BTreeSet<NamespaceNumber>,
+    /// A queued report may have become admissible.
+    changed: bool,
+}
+
+impl Openings {
+    pub fn fenced(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+        if namespaces[number].serving().is_some() {
+            order_open(cx, namespaces, number);
+        } else if let Some(Stage::Merging(_) | Stage::Reinstating(_) | Stage::Dropping) = self.stages.get(&number) {
+            // The fence was sent again because the node has reconnected, and its report is already here.
+        } else if cx.catalog.namespace(number).mounted.reported {
+            rebuild(cx, namespaces, number, key);
+        } else {
+            self.set(number, Stage::Queued);
+        }
+    }
+
+    fn set(&mut self, number: NamespaceNumber, stage: Stage) {
+        self.stages.insert(number, stage);
+        self.changed = true;
+    }
+
+    /// The namespace has been mounted again, has gone dormant or is gone.
+    pub fn abandon(&mut self, number: NamespaceNumber) {
+        self.changed |= self.stages.remove(&number).is_some();
+        self.partly_read.remove(&number);
+        self.described.remove(&number);
+    }
+
+    pub fn index_unreadable(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        link: ConnectionId,
+        number: NamespaceNumber,
+    ) {
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        if namespaces[number].serving().is_none() {
+            self.partly_read.insert(number);
+        } else if cx.catalog.count_absent(id, Absence::Unreadable) == 0 {
+            cx.out.order(link, id, NodeOrder::ClearUnread { mount });
+        }
+    }
+
+    /// Call once a round, since a node may have gone silent or come back.
+    pub fn review(&mut self) {
+        self.changed = true;
+    }
+
+    pub fn admit_reports(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+        if !mem::take(&mut self.changed) {
+            return;
+        }
+        // One that went silent mid-report gives up its turn.
+        let link_of = |number: &NamespaceNumber| namespaces[*number].link.filter(|_| !namespaces[*number].silent);
+        let (mut active, mut links) = (0, Vec::new());
+        for (number, stage) in &self.stages {
+            match *stage {
+                Stage::Receiving(link, ..) if link_of(number) == Some(link) => links.push(link),
+                Stage::Merging(_) => active += 1,
+                _ => {}
+            }
+        }
+        for (number, stage) in &mut self.stages {
+            if let (Stage::Queued, Some(link)) = (&stage, link_of(number))
+                && active + links.len() < CONCURRENT_REPORTS
+                && links.iter().filter(|&&busy| busy == link).count() < REPORTS_PER_LINK
+            {
+                *stage = Stage::Receiving(link, 0, Vec::new());
+                links.push(link);
+                let &Mounted { id, mount, .. } = &cx.catalog.namespace(*number).mounted;
+                cx.out.order(link, id, NodeOrder::SendReport { mount, from: 0, page: cx.config.report_page });
+            }
+        }
+    }
+
+    pub fn page(
+        &mut self,
+        cx: &mut Context,
+        sender: ConnectionId,
+        number: NamespaceNumber,
+        (from, page): (u64, Generations),
+        next: Option<u64>,
+    ) {
+        let Some(Stage::Receiving(link, asked, report)) = self.stages.get_mut(&number) else { return };
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        if *link != sender {
+            return probe::reached("master: ignored an earlier instance's message");
+        } else if from != *asked {
+            return probe::reached("master: ignored a page of an earlier report");
+        }
+        report.extend(page.0);
+        if report.len() > MAX_REPORTED_COPIES {
+            self.abandon(number);
+            cx.out.order(sender, id, NodeOrder::Refused(MountRefusal::Invalid));
+        } else if let Some(from) = next {
+            *asked = from;
+            cx.out.order(sender, id, NodeOrder::SendReport { mount, from, page: cx.config.report_page });
+        } else {
+            let job = cx.out.run(Work::Merge(cx.catalog.freeze(number), mem::take(report)));
+            self.set(number, Stage::Merging(job));
+        }
+    }
+
+    /// `missing` are records that the report lacks, and `unknown` are reported copies with no record.
+    pub fn merged(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        job: JobId,
+        missing: Vec<CopyName>,
+        unknown: Vec<ExtentGeneration>,
+    ) {
+        let Some((&number, _)) =
+            self.stages.iter().find(|(_, stage)| matches!(stage, Stage::Merging(ours) if *ours == job))
+        else {
+            return probe::reached("master: a merge was overtaken");
+        };
+        if !missing.is_empty() {
+            tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "hiding the copies that the disk does not list");
+            probe::reached("master: a report lacked records");
+        }
+        if missing.is_empty() || self.described.contains(&number) {
+            self.release_page(cx, namespaces, sweeps, number, unknown, missing);
+        } else {
+            self.describe_page(cx, namespaces, sweeps, number, Describing::new(missing, unknown));
+        }
+    }
+
+    /// Asks the node about a page of its copies with no record, or goes on if none are left.
+    fn describe_page(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        mut describing: Describing,
+    ) {
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        if let Some(page) = describing.next_page() {
+            let Some(link) = namespaces[number].link else { return self.abandon(number) };
+            describing.ping = order_then_ping(cx, link, id, NodeOrder::Describe(page));
+            return self.set(number, Stage::Describing(describing));
+        }
+        let (giving_way, commands) = describing.commands(cx.catalog, number);
+        if commands.is_empty() {
+            return self.release_page(cx, namespaces, sweeps, number, describing.unknown, describing.missing);
+        }
+        probe::reached("master: reinstated a returning file's copies");
+        let hide = |copies| {
+            Command::Disk(DiskCommand::SetAbsence { namespace: id, mount, absence: Some(Absence::Lacking), copies })
+        };
+        let token = cx.out.rng.random();
+        sweeps.log_batches(&giving_way, hide);
+        sweeps.log_reinstating(commands);
+        sweeps.log(Command::Term(TermCommand::Barrier(token)));
+        self.described.insert(number);
+        self.set(number, Stage::Reinstating(token));
+    }
+
+    pub fn described(&mut self, cx: &Context, namespaces: &Namespaces, number: NamespaceNumber, copies: Vec<HeldCopy>) {
+        if let Some(Stage::Describing(describing)) = self.stages.get_mut(&number) {
+            describing.described(cx.catalog, namespaces, number, copies);
+        }
+    }
+
+    pub fn passed(&mut self, token: u64) {
+        if self.described.is_empty() {
+            return;
+        }
+        let is_over = |(_, stage): &(_, &Stage)| matches!(stage, Stage::Reinstating(ours) if *ours == token);
+        if let Some((&number, _)) = self.stages.iter().find(is_over) {
+            self.set(number, Stage::Queued);
+        }
+    }
+
+    /// Sends the node a page of releases and a ping, or goes on if none are left.
+    fn release_page(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        mut unreleased: Vec<ExtentGeneration>,
+        missing: Vec<CopyName>,
+    ) {
+        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        if unreleased.is_empty() {
+            let absence = Some(if self.partly_read.remove(&number) { Absence::Unreadable } else { Absence::Lacking });
+            let hide = |copies| Command::Disk(DiskCommand::SetAbsence { namespace: id, mount, absence, copies });
+            return self.log_then_rebuild(cx, sweeps, number, &missing, hide);
+        }
+        // A node that has hung up reports again when it is back.
+        let Some(link) = namespaces[number].link else { return self.abandon(number) };
+        let page = unreleased.split_off(unreleased.len().saturating_sub(cx.config.release_page()));
+        let ping = order_then_ping(cx, link, id, NodeOrder::Release(Generations(page)));
+        self.set(number, Stage::Releasing(Releasing { ping, unreleased, missing }));
+    }
+
+    pub fn ponged(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        ping: u64,
+    ) {
+        match self.stages.remove(&number) {
+            Some(Stage::Describing(it)) if it.ping == ping => self.describe_page(cx, namespaces, sweeps, number, it),
+            Some(Stage::Releasing(it)) if it.ping == ping => {
+                self.release_page(cx, namespaces, sweeps, number, it.unreleased, it.missing);
+            }
+            other => self.stages.extend(other.map(|stage| (number, stage))),
+        }
+    }
+
+    fn log_then_rebuild(
+        &mut self,
+        cx: &mut Context,
+        sweeps: &mut Sweeps,
+        number: NamespaceNumber,
+        copies: &[CopyName],
+        command: impl Fn(Vec<CopyName>) -> Command,
+    ) {
+        let &Mounted { id: namespace, mount, .. } = &cx.catalog.namespace(number).mounted;
+        self.set(number, Stage::Dropping);
+        let reported = Command::Disk(DiskCommand::Reported { namespace, mount });
+        self.described.remove(&number);
+        sweeps.log_batches(copies, command);
+        if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.log(reported) }
+    }
+
+    pub fn reported(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+        if let Some(Stage::Dropping) = self.stages.get(&number) {
+            self.stages.remove(&number);
+            rebuild(cx, namespaces, number, key);
+        }
+    }
+
+    /// Gives the namespace, if it has opened.
+    pub fn rebuilt(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &mut Namespaces,
+        sweeps: &mut Sweeps,
+        rebuilt: Rebuilt,
+    ) -> Option<NamespaceNumber> {
+        match namespaces.finish_rebuild(rebuilt) {
+            Opening::Open(number) => {
+                let took = cx.now - namespaces[number].since;
+                tracing::info!(namespace = %namespaces[number].id, ?took, "open");
+                metrics::histogram!("kvkeep_master_rebuild_seconds").record(took);
+                order_open(cx, namespaces, number);
+                return Some(number);
+            }
+            Opening::Corrupt(number, involved) => {
+                let (namespace, records) = (namespaces[number].id, involved.len());
+                tracing::error!(%namespace, records, "CORRUPT METADATA: dropping records that overlap or lie out of bounds");
+                probe::reached("master: a rebuild found corrupt records");
+                let drop = |copies| Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Corrupt, copies });
+                self.log_then_rebuild(cx, sweeps, number, &involved, drop);
+            }
+            Opening::Overtaken => probe::reached("master: a rebuild was overtaken"),
+        }
+        None
+    }
+
+    pub fn problems(&self, now: Time, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
+        for (number, namespace) in namespaces.iter() {
+            let waited = now - namespace.since;
+            if namespace.state() == NamespaceState::Quarantined && waited > LEASE {
+                let step = match self.stages.get(&number) {
+                    None => "its node to store a fence",
+                    Some(Stage::Queued | Stage::Receiving(..) | Stage::Describing(_)) => "its node's report",
+                    Some(Stage::Merging(_) | Stage::Reinstating(_) | Stage::Dropping) => "its report to be merged",
+                    Some(Stage::Releasing(_)) => "its node to drop the copies that have no record",
+                };
+                let message =
+                    format!("Disk {} has not opened in {} s. It waits for {step}.", namespace.id, waited.as_secs());
+                problems.push(Problem::new("disk_not_opening", namespace.id, message));
+            }
+        }
+    }
+}
+
+/// Gives the ping, whose answer shows that the node has carried out the order.
+fn order_then_ping(cx: &mut Context, link: ConnectionId, id: NamespaceId, order: NodeOrder) -> u64 {
+    // Zero is the table's own ping.
+    let ping = cx.out.rng.random_range(1..u64::MAX);
+    cx.out.order(link, id, order);
+    cx.out.order(link, id, NodeOrder::Ping(ping));
+    ping
+}
+
+fn rebuild(cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
+    if let Some(rebuild) = namespaces.begin_rebuild(number, key) {
+        cx.out.run(Work::Rebuild(rebuild));
+    }
+}
+
+fn order_open(cx: &mut Context, namespaces: &Namespaces, number: NamespaceNumber) {
+    let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+    if let Some(link) = namespaces[number].link {
+        cx.out.order(link, id, NodeOrder::Open { epoch: cx.catalog.epoch(), mount });
+    }
+}

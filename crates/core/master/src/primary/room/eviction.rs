@@ -1,0 +1,369 @@
+//! Evicting: from a disk, under a tenant's quota, and at the record limit.
+//!
+//! Eviction ahead of need is owed by commits alone, and ordered from the policy, which answers a turn later. Only a put that finds no room asks the
+//! policy directly, and so has to wait until that is at hand.
+//!
+//! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
+//! Invariant: a victim counts as being freed once, from when it is chosen until its record goes, for whatever cause.
+
+mod contiguous;
+mod crowds;
+mod growing;
+mod limits;
+mod line;
+mod pinned_slots;
+mod shares;
+mod surplus;
+mod windows;
+
+use std::{collections::BTreeSet, mem};
+
+use kvkeep_catalog::{
+    Catalog, Cause, Command, CopyName, Mounted, Move, NamespaceNumber, ObjectCommand, Record, Removal, Slot,
+    TenantNumber,
+};
+use kvkeep_namespace::Namespaces;
+use kvkeep_protocol::{
+    Few, Time,
+    probe::{self, Guard},
+};
+use kvkeep_space::Stalled;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+pub(in crate::primary) use self::{
+    contiguous::{Cleared, REST_PER_RECORD},
+    crowds::Crowd,
+    limits::{CLAIM_LIFETIME, Charge, most_pinned_records},
+    shares::Shares,
+    windows::{Grid, TooFew},
+};
+use self::{growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
+pub(crate) use crate::ranking::{Amount, Effort};
+use crate::{
+    context::Context,
+    ranking::{Advice, Goal, Order, PinLimit, Scope},
+};
+
+/// Pins may hold one part in this many of the disks, or of a quota.
+pub(crate) const PINNED_PART: u64 = 4;
+const VICTIMS_PER_COMMAND: usize = 1024;
+
+pub(crate) struct Evictions {
+    victims: FxHashSet<Slot>,
+    unproposed: Vec<(NamespaceNumber, CopyName)>,
+    freeing: FxHashMap<Scope, Amount>,
+    /// The bytes that commits have let each scope evict ahead of need.
+    debts: FxHashMap<Scope, u64>,
+    surplus: Surplus,
+    pub growing: Growing,
+    /// As of the last review.
+    pub over_share: OverShare,
+    /// As of the last review.
+    stalled: FxHashMap<Crowd, Stalled>,
+    /// Copies that are granted, and not yet records.
+    reserved_records: u64,
+    /// Whether the record limit has kept a put waiting in this round.
+    awaits_records: bool,
+    accounts: FxHashMap<TenantNumber, limits::Account>,
+    /// Tenants that may be near their quota.
+    tenants_due: BTreeSet<TenantNumber>,
+    record_search: RecordSearch,
+    next_scan: Time,
+    /// What the pins on all of the nodes' disks may hold together, as of the last review.
+    nodes_pin_bytes: Option<u64>,
+}
+
+/// One that is only restarting is not.
+fn is_out_of_service(disk: &Mounted) -> bool {
+    disk.is_dormant() || disk.draining
+}
+
+fn pin_share(disk: &Mounted) -> u64 {
+    disk.disk.geometry.data.length / PINNED_PART
+}
+
+/// How much the pins on the nodes' disks may hold together.
+pub(crate) struct NodesPins {
+    /// Dormant and draining disks count, so that a reboot lifts no pin.
+    pub of_all: u64,
+    /// However many those are, a part of the others stays for puts.
+    pub in_service: u64,
+}
+
+impl NodesPins {
+    pub fn bounds(catalog: &Catalog) -> Self {
+        let disks = || catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        let in_service: u64 = disks().filter(|it| !is_out_of_service(it)).map(pin_share).sum();
+        Self { of_all: disks().map(pin_share).sum(), in_service: in_service * (PINNED_PART - 1) }
+    }
+}
+
+impl Evictions {
+    pub fn new(hash_seed: u64) -> Self {
+        Self {
+            victims: FxHashSet::default(),
+            unproposed: Vec::new(),
+            freeing: FxHashMap::default(),
+            debts: FxHashMap::default(),
+            surplus: Surplus::default(),
+            growing: Growing::new(hash_seed),
+            over_share: OverShare::default(),
+            stalled: FxHashMap::default(),
+            reserved_records: 0,
+            awaits_records: false,
+            accounts: FxHashMap::default(),
+            tenants_due: BTreeSet::new(),
+            record_search: RecordSearch::Drawn,
+            next_scan: Time::default(),
+            nodes_pin_bytes: None,
+        }
+    }
+
+    /// What the victims whose removal has not committed yet will free.
+    pub fn freeing(&self, scope: Scope) -> Amount {
+        self.freeing.get(&scope).copied().unwrap_or_default()
+    }
+
+    pub fn is_victim(&self, slot: Slot) -> bool {
+        self.victims.contains(&slot)
+    }
+
+    pub fn owe(&mut self, scope: Scope, bytes: u64) {
+        *self.debts.entry(scope).or_default() += bytes;
+    }
+
+    pub fn forgive(&mut self, scope: Scope) {
+        self.debts.remove(&scope);
+    }
+
+    pub fn debt(&self, scope: Scope) -> u64 {
+        self.debts.get(&scope).copied().unwrap_or(0)
+    }
+
+    /// Wins back the headroom that the scope is `short` of: from spares, and then as far as its debt covers whole victims.
+    pub fn evict_ahead(&mut self, cx: &mut Context, scope: Scope, short: Amount, most_victims: usize) {
+        let short = if matches!(scope, Scope::Tenant(_)) { short } else { self.drop_spares(cx, scope, short) };
+        if short.bytes == 0 {
+            self.forgive(scope);
+        }
+        let mut wanted = Amount { bytes: short.bytes.min(self.debt(scope)), ..short };
+        if let (Scope::Namespace(disk), Some(tenant)) = (scope, self.over_share.of_slots) {
+            let slots = Amount { bytes: 0, extents: mem::take(&mut wanted.extents) };
+            self.evict_up_to(cx, Scope::TenantOn(disk, tenant), slots, most_victims, Effort::Usual);
+        }
+        self.evict_up_to(cx, scope, wanted, most_victims, Effort::Usual);
+    }
+
+    /// Orders this much to be evicted, or as much of it as `most_victims` hold. Call it only between the policy's turns,
+    /// since [`Self::freeing`] does not count what has been ordered.
+    fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
+        if wanted != Amount::NONE {
+            let pins = self.pin_limit(cx, scope, wanted.extents > 0);
+            cx.ranking.order(Order {
+                scopes: Few::from_elem(scope, 1),
+                goal: Goal::Room(wanted),
+                most_victims,
+                effort,
+                pins,
+            });
+        }
+    }
+
+    /// Evicts as many of the policy's victims as each order needs.
+    pub fn take_advice(&mut self, cx: &mut Context, advice: Advice) {
+        cx.catalog.prefetch_records(advice.victims.iter().flatten().copied());
+        // One order's victims count for the others too, as a disk's do for their tenant.
+        let freeing_before = Vec::from_iter(advice.orders.iter().map(|(order, _)| self.freeing(order.scopes[0])));
+        let mut for_limit =
+            advice.orders.iter().filter(|(order, _)| matches!(order.goal, Goal::RecordLimit)).peekable();
+        if for_limit.peek().is_some() {
+            self.record_search = self.record_search.after(for_limit.any(|&(_, count)| count > 0), self.awaits_records);
+        }
+        let mut rest = &advice.victims[..];
+        for ((order, count), before) in advice.orders.iter().zip(freeing_before) {
+            let victims = rest.split_off(..*count).expect("each order has its victims");
+            let (mut victims, scope) = (victims.iter().flatten().peekable(), order.scopes[0]);
+            let is_due = |this: &Self, cx: &Context, slot| match order.goal {
+                Goal::Room(wanted) => {
+                    let short = before.plus(wanted).less(this.freeing(scope));
+                    let is_covered =
+                        order.effort != Effort::Usual || cx.catalog.record(slot).footprint() <= this.debt(scope);
+                    short.extents > 0 || short.bytes > 0 && is_covered
+                }
+                Goal::RecordLimit => this.records_over_limit(cx) > 0,
+            };
+            while let Some(&slot) = victims.next_if(|&&slot| is_due(self, cx, slot)) {
+                let before = self.freeing(scope);
+                self.evict(cx, slot);
+                let freed = self.freeing(scope).less(before).bytes;
+                self.debts.entry(scope).and_modify(|debt| *debt = debt.saturating_sub(freed));
+            }
+            if matches!(order.goal, Goal::Room(wanted) if before.plus(wanted).less(self.freeing(scope)).bytes == 0) {
+                self.forgive(scope);
+            }
+            let is_all_taken = victims.peek().is_none();
+            victims.rev().filter(|slot| !self.victims.contains(slot)).for_each(|&slot| cx.ranking.put_back(slot));
+            if let Scope::Tenant(tenant) = order.scopes[0]
+                && *count == order.most_victims
+                && is_all_taken
+            {
+                self.tenants_due.insert(tenant);
+            }
+        }
+    }
+
+    /// Evicts this much and returns true, or else evicts nothing. The put must have found the policy at hand.
+    pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
+        let wanted = if matches!(scope, Scope::Tenant(_)) { wanted } else { self.drop_spares(cx, scope, wanted) };
+        if wanted == Amount::NONE {
+            return true;
+        }
+        let pins = self.pin_limit(cx, scope, wanted.extents > 0);
+        let ranker = cx.ranking.at_hand(cx.now);
+        ranker.limit_pins(cx.now, scope, pins);
+        // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
+        let mut victims = ranker.victims(scope, effort).filter(|slot| !self.victims.contains(slot));
+        let (mut chosen, mut missing) = (Vec::new(), wanted);
+        while missing != Amount::NONE
+            && let Some(slot) = victims.next()
+        {
+            missing = missing.less(Amount::of(cx.catalog.record(slot)));
+            chosen.push(slot);
+        }
+        drop(victims);
+        match missing {
+            Amount::NONE => chosen.into_iter().for_each(|slot| self.evict(cx, slot)),
+            _ => chosen.into_iter().for_each(|slot| cx.ranking.restore(slot)),
+        }
+        missing == Amount::NONE
+    }
+
+    fn pin_limit(&mut self, cx: &Context, scope: Scope, is_index_short: bool) -> PinLimit {
+        let catalog = cx.catalog;
+        let disk = match scope {
+            Scope::Namespace(number) | Scope::TenantOn(number, _) => &catalog.namespace(number).mounted,
+            Scope::Tenant(number) => {
+                return PinLimit::Quota(catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART);
+            }
+            Scope::Cluster => return PinLimit::None,
+        };
+        let (share, records) = (pin_share(disk), is_index_short.then(|| pinned_slots::bound(cx, scope)).flatten());
+        match disk.owner {
+            Some(_) => PinLimit::LentDisk { share, records },
+            None => PinLimit::NodesDisk { share, together: self.nodes_pin_bytes(cx), records },
+        }
+    }
+
+    /// The policy counts the pins on disks that are out of service too.
+    fn nodes_pin_bytes(&mut self, cx: &Context) -> u64 {
+        *self.nodes_pin_bytes.get_or_insert_with(|| {
+            let NodesPins { of_all, in_service } = NodesPins::bounds(cx.catalog);
+            let away =
+                cx.catalog.namespaces().filter(|(_, it)| it.mounted.owner.is_none() && is_out_of_service(&it.mounted));
+            let pinned_away: u64 =
+                away.map(|(number, _)| cx.ranking.pinned.within(Scope::Namespace(number)).bytes).sum();
+            of_all.min(in_service + pinned_away)
+        })
+    }
+
+    /// A copy goes alone if it is on a lent disk, or is one more than was asked for. Any other takes its whole object, which
+    /// would only be copied back.
+    fn evict(&mut self, cx: &mut Context, slot: Slot) {
+        let (catalog, record) = (cx.catalog, cx.catalog.record(slot));
+        if self.victims.contains(&slot) {
+            return;
+        }
+        let is_lent = catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some();
+        let copies = || catalog.copies_in(record.tenant, record.key);
+        let is_needed = || copies().filter(|copy| !self.victims.contains(copy)).count() <= record.copies_asked();
+        if record.terms().pinned && catalog.has_extra_copies(record) && is_needed() {
+            // It may be about to inherit the pin of a surplus copy that is being dropped.
+            cx.ranking.restore(slot);
+        } else if record.copies_asked() > 1 && !is_lent && is_needed() {
+            copies().for_each(|copy| self.add_victim(catalog, copy));
+        } else {
+            self.add_victim(catalog, slot);
+        }
+    }
+
+    fn add_victim(&mut self, catalog: &Catalog, slot: Slot) {
+        let victim = self.mark_victim(catalog, slot);
+        self.unproposed.extend(victim);
+    }
+
+    /// Counts the copy as being freed, and names it, unless it is a victim already.
+    fn mark_victim(&mut self, catalog: &Catalog, slot: Slot) -> Option<(NamespaceNumber, CopyName)> {
+        self.victims.insert(slot).then(|| {
+            let (record, home) = (catalog.record(slot), catalog.namespace_of(slot));
+            for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
+                let freeing = self.freeing.entry(scope).or_default();
+                *freeing = freeing.plus(Amount::of(record));
+            }
+            (home, CopyName { name: catalog.name_of(slot), copy: record.copy_id() })
+        })
+    }
+
+    /// Says whether it was one.
+    fn unmark_victim(&mut self, slot: Slot, home: NamespaceNumber, record: &Record) -> bool {
+        let was_victim = self.victims.remove(&slot);
+        if was_victim {
+            for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
+                self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(Amount::of(record)));
+            }
+        }
+        was_victim
+    }
+
+    /// Proposes every victim so far.
+    pub fn propose(&mut self, cx: &mut Context, namespaces: &mut Namespaces) {
+        if probe::broken(Guard::FreeAfterCommit) {
+            let copies =
+                self.unproposed.iter().flat_map(|(home, it)| cx.catalog.copies(it.name).map(move |slot| (home, slot)));
+            let slots =
+                copies.filter(|&(&home, slot)| cx.catalog.namespace_of(slot) == home && self.victims.contains(&slot));
+            slots.for_each(|(_, slot)| namespaces.free_too_early(cx.catalog, slot));
+        }
+        self.unproposed.sort_by_key(|&(number, _)| number);
+        for run in self.unproposed.chunk_by(|a, b| a.0 == b.0).flat_map(|run| run.chunks(VICTIMS_PER_COMMAND)) {
+            // The disk may have been forgotten since, with these very records.
+            let Some(home) = cx.catalog.get_namespace(run[0].0) else { continue };
+            let copies = run.iter().map(|&(_, copy)| copy).collect();
+            cx.out.propose(&Command::Object(ObjectCommand::Drop {
+                namespace: home.mounted.id,
+                cause: Cause::Evicted,
+                copies,
+            }));
+        }
+        self.unproposed.clear();
+        self.surplus.end_batch(cx);
+    }
+
+    pub fn review(&mut self, cx: &mut Context) {
+        self.nodes_pin_bytes = None;
+        if self.record_search == RecordSearch::Resting {
+            self.record_search = RecordSearch::Drawn;
+        }
+        self.over_share = OverShare::find(cx);
+        self.growing.review(cx.now);
+        self.review_quotas(cx);
+    }
+
+    /// A record has gone, for any cause. Returns whether it was a victim.
+    pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) -> bool {
+        self.surplus.removed(catalog, removal);
+        self.unmark_victim(removal.slot, removal.namespace, &removal.record)
+    }
+
+    pub fn moved(&mut self, moves: &[Move]) {
+        for &Move { from, to } in moves {
+            if self.victims.remove(&from) {
+                self.victims.insert(to);
+            }
+        }
+    }
+
+    /// For a primary that steps down, since its evictions may never commit.
+    pub fn restore_victims(&mut self, cx: &mut Context) {
+        self.victims.drain().for_each(|slot| cx.ranking.restore(slot));
+    }
+}

@@ -1,0 +1,86 @@
+//! The chains that saves are adding to.
+//!
+//! A save's blocks wait for room and commit in any order, so the stored parts of its chain seem to end where they do
+//! not. This is only advice to eviction: a missing or stale entry costs hits, and never keeps a put waiting for good.
+
+use std::time::Duration;
+
+use kvkeep_catalog::Name;
+use kvkeep_eviction::End;
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, Time};
+
+use crate::{context::Context, primary::room::reservations::Reservation};
+
+/// As many as there may be reservations.
+const MAX_ENTRIES: usize = 1 << 18;
+/// An entry may outlast its deadline by this much. Looking over them all takes up to a few milliseconds.
+const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+
+pub(in crate::primary) struct Growing {
+    /// By the key of a block, that of the next one, which is not stored yet, and their save's deadline.
+    ///
+    /// Only of stored blocks, aborted ones, and those that a request follows on from. An abort leaves its entry here, since the
+    /// client usually starts that block over.
+    successors: KeyedMap<KeyDigest, (KeyDigest, Time)>,
+    /// The last block stored, which is usually the next one's parent.
+    newest: Option<KeyDigest>,
+    next_review: Time,
+}
+
+impl Growing {
+    pub(super) fn new(hash_seed: u64) -> Self {
+        let successors = KeyedHash::map(hash_seed);
+        Self { successors, newest: None, next_review: Time::default() }
+    }
+
+    pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
+        if self.successors.len() < MAX_ENTRIES {
+            self.successors.insert(parent.key, (successor, deadline));
+            cx.catalog.copies(parent).for_each(|slot| cx.ranking.growing(End::Tail(slot), deadline));
+        }
+    }
+
+    /// A block that starts over is asked for without those after it.
+    pub fn abandoned(&mut self, block: &Reservation) {
+        if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
+            self.successors.insert(block.name().key, (next, block.deadline));
+        }
+    }
+
+    /// No block is expected after this one any more.
+    pub fn end(&mut self, cx: &mut Context, parent: Name) {
+        if self.successors.remove(&parent.key).is_some() {
+            cx.catalog.copies(parent).for_each(|slot| cx.ranking.grown(End::Tail(slot)));
+        }
+    }
+
+    pub fn expected_after(&self, parent: KeyDigest) -> Option<KeyDigest> {
+        self.successors.get(&parent).map(|&(successor, _)| successor)
+    }
+
+    /// A chain's blocks mostly commit together, and then leave no entry here.
+    pub fn stored(&mut self, cx: &mut Context, block: &Reservation) {
+        let (catalog, name) = (cx.catalog, block.name());
+        let previous = self.newest.replace(name.key);
+        let is_awaited = |key: KeyDigest| catalog.holder(Name { key, ..name }).is_none();
+
+        let next = block.next.map(|next| (next, block.deadline)).or_else(|| self.successors.get(&name.key).copied());
+        if let Some((next, deadline)) = next.filter(|&(next, _)| is_awaited(next)) {
+            self.expect(cx, name, next, deadline);
+        }
+
+        let Some(parent) = block.save.hint.parent else { return };
+        self.end(cx, Name { key: parent, ..name });
+        if previous != Some(parent) && is_awaited(parent) {
+            catalog.copies(name).for_each(|slot| cx.ranking.growing(End::Head(slot), block.deadline));
+        }
+    }
+
+    pub(super) fn review(&mut self, now: Time) {
+        if now >= self.next_review {
+            self.next_review = now + REVIEW_PERIOD;
+            self.successors.retain(|_, &mut (_, deadline)| now < deadline);
+            self.successors.shrink_to(4 * self.successors.len() + 1024);
+        }
+    }
+}

@@ -1,0 +1,136 @@
+//! What the blocks before a new one say about it: which node it should go to, and whether the cache can hold them all.
+
+use kvkeep_catalog::{Name, NamespaceNumber};
+use kvkeep_protocol::{
+    KeyDigest, TenantId,
+    objects::{Reserve, Wanted},
+};
+use kvkeep_space::{Stripe, longest_chain, stripe_width};
+
+use super::capacity::Capacity;
+use crate::{
+    context::Context,
+    primary::room::{
+        eviction::{Evictions, PINNED_PART},
+        placement::{NodeNumber, Placement, Prefer},
+        reservations::Reservations,
+    },
+};
+
+/// The most that are walked to learn a chain's size.
+const MAX_ANCESTORS: usize = 512;
+
+pub(super) fn depth(wanted: &Wanted) -> u32 {
+    wanted.link.map_or(0, |link| link.depth.into())
+}
+
+pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
+    wanted.link?.parent
+}
+
+/// A chain, as far as it has been placed.
+pub(super) struct Chain {
+    stripe: Stripe<NodeNumber>,
+    /// If it may come to outgrow the cache or its writer's own disk.
+    size: Option<Size>,
+}
+
+struct Size {
+    /// The footprint of its blocks so far.
+    bytes: u64,
+    most_in_cache: u64,
+    most_on_own_disk: u64,
+}
+
+impl Chain {
+    /// For `blocks`, which follow each other and whatever is stored or reserved before the first.
+    pub fn before(
+        cx: &Context,
+        reservations: &Reservations,
+        evictions: &Evictions,
+        placement: &Placement,
+        tenant: TenantId,
+        blocks: &[Wanted],
+        request: &Reserve,
+    ) -> Self {
+        let head = &blocks[0];
+        // A lone key has no blocks before or after it.
+        if head.link.is_none() {
+            return Self { stripe: Stripe::new(1, std::iter::empty()), size: None };
+        }
+        let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
+
+        // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
+        let is_branch = parent(head).is_some_and(|key| {
+            let is_shared = |slot| cx.ranking.view.is_shared(slot);
+            cx.catalog.copies(Name { tenant, key }).any(is_shared)
+                || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
+        });
+        let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|(disk, ..)| placement.node_of(disk));
+        let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
+        let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
+        let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
+
+        let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0), depth: depth(head).into() };
+        let (most_in_cache, most_on_own_disk) = (capacity.in_cache(at_most), capacity.on_own_disk());
+        let size = (at_most > most_in_cache.min(most_on_own_disk)).then(|| {
+            // The ancestors that can be found stand for the rest.
+            let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));
+            let bytes = u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint);
+            // Its pinned ancestors are among the pins, whose room has been left out already.
+            let is_on_a_node = |disk| cx.catalog.namespace(disk).mounted.owner.is_none();
+            let pinned = ancestors().take(MAX_ANCESTORS).filter(|it| it.2 && !request.pin && is_on_a_node(it.0));
+            let pinned = longest_chain(pinned.map(|it| it.1).sum()).min(most_in_cache / (PINNED_PART - 1));
+            Size { bytes, most_in_cache: most_in_cache.saturating_add(pinned), most_on_own_disk }
+        });
+        Self { stripe: Stripe::new(width, earlier), size }
+    }
+
+    /// Counts the next block. Says whether storing it would evict its own head, without which nobody could reach it.
+    pub fn outgrows_with(&mut self, block: &Wanted) -> bool {
+        self.size.as_mut().is_some_and(|size| {
+            size.bytes += block.footprint;
+            depth(block) > 0 && size.bytes > size.most_in_cache
+        })
+    }
+
+    /// For the block that was counted last. What the writer's own disk could hold only by evicting the chain's head goes elsewhere.
+    pub fn prefer(&self, own_disk: Option<NamespaceNumber>) -> Prefer<'_> {
+        let Some(own) = own_disk else { return self.stripe.next().into() };
+        let is_outgrown = self.size.as_ref().is_some_and(|size| size.bytes > size.most_on_own_disk);
+        if is_outgrown { Prefer::Apart(&[]) } else { Prefer::OwnDisk(own) }
+    }
+
+    pub fn went_to(&mut self, block: &Wanted, node: NodeNumber) {
+        // Nothing follows a lone key, and this spares it an allocation.
+        if block.link.is_some() {
+            self.stripe.push(node);
+        }
+    }
+}
+
+/// The disk, footprint and pin of this block and of those before it, whether reserved or stored. Links can be missing, so it
+/// may end early, and clients can make a ring, so it may never end.
+fn ancestors(
+    cx: &Context,
+    reservations: &Reservations,
+    tenant: TenantId,
+    key: KeyDigest,
+) -> impl Iterator<Item = (NamespaceNumber, u64, bool)> {
+    let keys = std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.hint.parent);
+    keys.flat_map(move |key| {
+        let (name, catalog) = (Name { tenant, key }, cx.catalog);
+        let reserved =
+            reservations.get(name).and_then(|held| Some((held.homes(catalog).next()?, held.footprint(), false)));
+        // Later copies are not linked to their chain.
+        let first_stored =
+            catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation).filter(|_| reserved.is_none());
+        let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.view.branch(slot));
+        // The policy may not have heard of the latest removals.
+        let stored = stored.take_while(|&slot| catalog.is_occupied(slot));
+        let stored = stored.map(|slot| {
+            (catalog.namespace_of(slot), catalog.record(slot).footprint(), cx.ranking.view.rank(slot).is_pinned())
+        });
+        reserved.into_iter().chain(stored)
+    })
+}

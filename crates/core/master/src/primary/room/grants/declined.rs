@@ -1,0 +1,52 @@
+//! Blocks that were lately offered and not stored, each until its save's deadline.
+
+use kvkeep_catalog::Name;
+use kvkeep_eviction::Rank;
+use kvkeep_protocol::{KeyedHash, KeyedMap, Time};
+
+use super::MAX_RESERVATIONS;
+use crate::{context::Context, primary::room::reservations::Reservation};
+
+pub(in crate::primary) struct Declined {
+    /// Declined by the primary. Nobody could reach a block that follows one.
+    cut: KeyedMap<Name, Time>,
+    /// Granted and then given up, as when a node has no time for the write. Unless the client starts over, the policy
+    /// counts them as declined too, so that a conversation which returns stands better.
+    abandoned: KeyedMap<Name, (Rank, Time)>,
+}
+
+impl Declined {
+    pub fn new(hash_seed: u64) -> Self {
+        Self { cut: KeyedHash::map(hash_seed), abandoned: KeyedHash::map(hash_seed) }
+    }
+
+    pub(super) fn has(&self, name: Name) -> bool {
+        self.cut.contains_key(&name)
+    }
+
+    pub(super) fn insert(&mut self, name: Name, deadline: Time) {
+        if self.cut.len() < MAX_RESERVATIONS {
+            self.cut.insert(name, deadline);
+        }
+    }
+
+    pub fn abandoned(&mut self, reservation: &Reservation) {
+        if self.abandoned.len() < MAX_RESERVATIONS {
+            self.abandoned.insert(reservation.name(), (Rank(reservation.save.hint.rank), reservation.deadline));
+        }
+    }
+
+    pub(super) fn granted(&mut self, name: Name) {
+        if self.cut.len() + self.abandoned.len() > 0 {
+            self.cut.remove(&name);
+            self.abandoned.remove(&name);
+        }
+    }
+
+    pub fn review(&mut self, cx: &mut Context) {
+        self.cut.retain(|_, &mut deadline| cx.now < deadline);
+        for (name, (rank, _)) in self.abandoned.extract_if(|_, &mut (_, deadline)| deadline <= cx.now) {
+            cx.ranking.declined(name.key, rank);
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! The puts under way, from grant to commit: one reservation a key at a time.
+//!
+//! A commit is proposed only by consuming a live reservation. From then on nothing but the log's verdict frees the key
+//! or the range: no abort, disconnect or deadline does.
+
+use std::{
+    collections::{BTreeSet, VecDeque, hash_map::Entry},
+    mem,
+};
+
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Save, Verdict};
+use kvkeep_namespace::{Hold, Namespaces, Proposed};
+use kvkeep_protocol::{
+    ConnectionId, Few, KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time,
+    mount::CopyId,
+    objects::{Committed, Written},
+    prefetch_whole, probe,
+};
+
+use super::{
+    eviction::{Charge, Evictions},
+    placement::Debt,
+};
+use crate::{
+    context::{Caller, Context},
+    primary::{
+        barriers::Barriers,
+        history::witnesses::{Answer, Witnesses},
+    },
+    saving::SavingLog,
+};
+
+/// About as many as one batch ends, and 1 MB.
+const MAX_SPARE: usize = 2048;
+
+pub(crate) struct Reservation {
+    /// What its commit will propose. It has no places until then.
+    pub save: Save,
+    /// One for each copy, until its commit is proposed.
+    pub holds: Few<Hold>,
+    /// The same, from then on.
+    pub proposed: Few<Proposed>,
+    pub connection: ConnectionId,
+    pub charge: Charge,
+    /// What its commit lets disks evict.
+    pub debts: Few<Debt>,
+    pub granted: Time,
+    pub deadline: Time,
+    /// Its call's own, which may be later. It lasts until then while its disks are being written.
+    pub call_deadline: Time,
+    /// The block after it in its request, unless that commits along with it.
+    pub next: Option<KeyDigest>,
+}
+
+impl Reservation {
+    pub fn name(&self) -> Name {
+        Name { tenant: self.save.tenant, key: self.save.identity.key }
+    }
+
+    fn copies(&self) -> impl Iterator<Item = &Hold> {
+        self.holds.iter().chain(self.proposed.iter().map(Proposed::hold))
+    }
+
+    fn first_copy(&self) -> &Hold {
+        self.copies().next().expect("a put has a copy")
+    }
+
+    /// Bytes of disk for each copy.
+    pub fn footprint(&self) -> u64 {
+        self.first_copy().footprint()
+    }
+
+    /// The disks of its copies, less any that has since been mounted again or forgotten.
+    pub fn homes(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceNumber> {
+        self.copies().filter_map(|hold| hold.home(catalog))
+    }
+
+    pub fn has_lapsed(&self, cx: &Context, being_written: &BTreeSet<NamespaceNumber>) -> bool {
+        self.call_deadline <= cx.now
+            || self.deadline <= cx.now && !self.homes(cx.catalog).any(|home| being_written.contains(&home))
+    }
+
+    fn is_proposed(&self) -> bool {
+        !self.proposed.is_empty()
+    }
+
+    fn is_for(&self, written: &Written) -> bool {
+        let first = self.first_copy();
+        first.namespace() == written.namespace
+            && first.copy_id() == CopyId { generation: written.generation, object: written.object }
+    }
+
+    fn propose(&mut self, cx: &mut Context) {
+        for hold in self.holds.drain(..) {
+            let (proposed, place) = hold.propose();
+            self.proposed.push(proposed);
+            self.save.places.push(place);
+        }
+        self.save.append_to(cx.out.open_entry());
+        cx.out.note_service(self.granted);
+    }
+
+    /// Gives back what it holds, since it will never be committed.
+    pub fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions) {
+        evictions.refund(self.charge);
+        self.holds.into_iter().for_each(|hold| namespaces.cancel(hold));
+    }
+}
+
+struct Commit {
+    caller: Caller,
+    tenant: TenantId,
+    objects: Vec<Written>,
+}
+
+/// Whoever takes a reservation out must cancel or settle it.
+pub(crate) struct Reservations {
+    pub saving: SavingLog,
+    by_name: KeyedMap<Name, Box<Reservation>>,
+    /// Those that have just ended. They are still in the CPU's cache, which new memory would not be.
+    #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
+    spare: Vec<Box<Reservation>>,
+    /// Commits that are in the log, oldest first.
+    commits: VecDeque<Commit>,
+    /// How many of those each barrier follows.
+    barriers: Barriers<usize>,
+    /// How many have no barrier behind them yet.
+    unbarred: usize,
+    /// When the newest put whose commit has been proposed was granted.
+    newest_grant: Time,
+    /// Answers that wait for an entry which shows that this master has served.
+    untraced: Barriers<(Caller, Answer)>,
+}
+
+impl Reservations {
+    pub fn new(hash_seed: u64) -> Self {
+        Self {
+            saving: SavingLog::new(hash_seed),
+            by_name: KeyedHash::map(hash_seed),
+            spare: Vec::new(),
+            commits: VecDeque::new(),
+            barriers: Barriers::default(),
+            unbarred: 0,
+            newest_grant: Time::default(),
+            untraced: Barriers::default(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_name.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Reservation> {
+        self.by_name.values().map(Box::as_ref)
+    }
+
+    pub fn forget_next(&mut self, name: Name, next: KeyDigest) {
+        if let Some(reservation) = self.by_name.get_mut(&name) {
+            reservation.next.take_if(|&mut it| it == next);
+        }
+    }
+
+    pub fn get(&self, name: Name) -> Option<&Reservation> {
+        self.by_name.get(&name).map(Box::as_ref)
+    }
+
+    pub fn prefetch(&self, names: impl Iterator<Item = Name>) {
+        names.filter_map(|name| self.get(name)).for_each(prefetch_whole);
+    }
+
+    pub fn insert(&mut self, reservation: Reservation) {
+        let name = reservation.name();
+        let boxed = match self.spare.pop() {
+            Some(mut spare) => {
+                *spare = reservation;
+                spare
+            }
+            None => Box::new(reservation),
+        };
+        self.saving.set(name, true);
+        assert!(self.by_name.insert(name, boxed).is_none(), "reserved one key twice");
+    }
+
+    /// Ends a reservation from [`Self::take_decided`] as the log has decided.
+    pub fn settle(
+        &mut self,
+        mut reservation: Box<Reservation>,
+        namespaces: &mut Namespaces,
+        evictions: &mut Evictions,
+        verdict: &Verdict,
+    ) {
+        evictions.refund(reservation.charge);
+        reservation.proposed.drain(..).for_each(|proposed| namespaces.settle(proposed, verdict));
+        if self.spare.len() < MAX_SPARE {
+            self.spare.push(reservation);
+        }
+    }
+
+    /// Follow a run of these with [`Self::end_commits`].
+    pub fn commit(
+        &mut self,
+        cx: &mut Context,
+        witnesses: &mut Witnesses,
+        caller: Caller,
+        tenant: TenantId,
+        objects: Vec<Written>,
+    ) {
+        let mut in_log = false;
+        for (at, written) in objects.iter().enumerate() {
+            let name = Name { tenant, key: written.key };
+            let Some(reservation) = self.by_name.get_mut(&name).filter(|held| held.is_for(written)) else {
+                probe::reached("master: a commit had no reservation");
+                continue;
+            };
+            in_log = true;
+            reservation.next.take_if(|next| objects.get(at + 1).is_some_and(|it| it.key == *next));
+            if !reservation.is_proposed() {
+                self.newest_grant = self.newest_grant.max(reservation.granted);
+                reservation.propose(cx);
+            }
+        }
+        let commit = Commit { caller, tenant, objects };
+        if in_log {
+            self.commits.push_back(commit);
+            self.unbarred += 1;
+        } else {
+            // It may have been sent again, while its first answer still waits.
+            let must_wait = self.untraced.len() > 0;
+            commit.answer(cx, witnesses, must_wait.then_some(&mut self.untraced));
+        }
+    }
+
+    /// The commits so far are answered together, once all of them have been applied.
+    pub fn end_commits(&mut self, cx: &mut Context) {
+        if self.unbarred > 0 {
+            self.barriers.push(cx, mem::take(&mut self.unbarred));
+        }
+    }
+
+    pub fn passed(&mut self, cx: &mut Context, witnesses: &mut Witnesses, token: u64) {
+        if let Some((caller, answer)) = self.untraced.passed(token) {
+            return answer.give(cx, caller);
+        }
+        let Some(count) = self.barriers.passed(token) else { return };
+        // After a stall, the entry may have been written before any standby had answered. By now a majority has.
+        let must_wait = !cx.out.traced.contains(&cx.catalog.mark().position);
+        if must_wait {
+            cx.out.note_service(self.newest_grant);
+        }
+        for commit in self.commits.drain(..count) {
+            commit.answer(cx, witnesses, must_wait.then_some(&mut self.untraced));
+        }
+    }
+
+    pub fn take_decided(&mut self, verdict: &Verdict) -> Option<Box<Reservation>> {
+        self.take(verdict.name, verdict.object, true)
+    }
+
+    pub fn take_aborted(&mut self, name: Name, object: ObjectId) -> Option<Box<Reservation>> {
+        self.take(name, object, false)
+    }
+
+    fn take(&mut self, name: Name, object: ObjectId, proposed: bool) -> Option<Box<Reservation>> {
+        let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
+        (held.get().save.identity.object == object && held.get().is_proposed() == proposed).then(|| {
+            self.saving.set(name, false);
+            held.remove()
+        })
+    }
+
+    /// Those that are `over`, and whose commit has not been proposed.
+    pub fn take_lapsed(&mut self, over: impl Fn(&Reservation) -> bool) -> Vec<Reservation> {
+        self.by_name.shrink_to(4 * self.by_name.len() + 4096);
+        let lapsed = self.by_name.extract_if(|_, held| !held.is_proposed() && over(held));
+        let take = |(name, held): (Name, Box<Reservation>)| {
+            probe::reached("master: a reservation lapsed");
+            self.saving.set(name, false);
+            *held
+        };
+        lapsed.map(take).collect()
+    }
+}
+
+impl Commit {
+    /// What is applied is committed, so even a deposed primary's "saved" is true.
+    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses, wait_in: Option<&mut Barriers<(Caller, Answer)>>) {
+        let verdict = |&Written { key, object, .. }| match cx.catalog.holder(Name { tenant: self.tenant, key }) {
+            Some(record) if record.object == object => Committed::Saved,
+            _ => Committed::Gone,
+        };
+        let verdicts: Vec<_> = self.objects.iter().map(verdict).collect();
+        let names = self.objects.iter().map(|written| Name { tenant: self.tenant, key: written.key });
+        let withheld = Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().withholds(name)));
+        let is_withheld = !withheld.is_empty();
+        let answer = Answer::Committed(verdicts, withheld);
+        match wait_in {
+            _ if is_withheld => witnesses.hold(cx, self.tenant, self.caller, answer),
+            Some(untraced) => untraced.push(cx, (self.caller, answer)),
+            None => answer.give(cx, self.caller),
+        }
+    }
+}
