@@ -89,7 +89,8 @@ def report(title, run, runs):
 def pool_run(store, mover, pages, state, tokens):
     keys = Keyspace().private().chain(range(tokens), BLOCK_TOKENS)
     saved, loaded = torch.randperm(pages.count)[: 2 * len(keys) * BLOCK_TOKENS // PAGE_TOKENS].view(2, len(keys), -1)
-    state.normal_()
+    for layer in state:
+        layer.normal_()
     rates = {}
     for name, move, objects in ("save", mover.save, saved), ("load", mover.load, loaded):
         rates["share in the local cache"] = statistics.mean(store.exists_locally(keys))
@@ -107,8 +108,10 @@ def pool(args):
     seconds = min(timed(host.cuda().copy_, host)[0] for _ in range(3))
     print(f"a plain copy from pinned memory: {host.nbytes / seconds / 1e9:.1f} GB/s")
     blocks = 2 * max(args.tokens) // PAGE_TOKENS
-    state = torch.empty(LAYERS, blocks, HEADS, PAGE_TOKENS, 2 * HEAD_SIZE, dtype=torch.bfloat16, device="cuda")
-    pages = Pages(stack_layers(list(state), blocks))
+    # Each layer has its own storage, as it may in vLLM's default allocation.
+    shape = blocks, HEADS, PAGE_TOKENS, 2 * HEAD_SIZE
+    state = [torch.empty(shape, dtype=torch.bfloat16, device="cuda") for _ in range(LAYERS)]
+    pages = Pages(stack_layers(state, blocks))
     for name in args.sources:
         with (
             source(name, args.dir) as options,

@@ -2,6 +2,8 @@
 
 A stream is a thread. Writes made under it are queued there and return at once, and reads wait for that stream alone.
 Outside any stream, everything runs at once. It says nothing of CUDA's kernels, allocator or pinned memory.
+
+The CPU stands for the engine's GPU. Every other thread begins on `FIRST_GPU`, as under CUDA.
 """
 
 import contextlib
@@ -15,10 +17,12 @@ from torch.overrides import TorchFunctionMode
 QUEUED = {"copy_", "index_copy_", "index_select", "add_", "zero_"}
 WAITING = {"clone", "equal", "to"}
 CYCLES_A_SECOND = 2e9
+FIRST_GPU = "cuda:0"
 
 
 def install(monkeypatch):
-    streams, current = [], threading.local()
+    """Returns the devices on which CUDA would have made a context so far."""
+    streams, current, contexts = [], threading.local(), set()
 
     class Event:
         def __init__(self, blocking=False):
@@ -70,6 +74,10 @@ def install(monkeypatch):
     def current_stream(device=None):
         return getattr(current, "stream", streams[0])
 
+    def set_device(device):
+        current.device = str(device)
+        contexts.add(current.device)
+
     @contextlib.contextmanager
     def stream(stream):
         previous, current.stream = current_stream(), stream
@@ -77,6 +85,8 @@ def install(monkeypatch):
             with OnStream():
                 yield
         finally:
+            # torch selects the earlier stream's device again.
+            set_device(getattr(current, "device", FIRST_GPU))
             current.stream = previous
 
     def synchronize():
@@ -87,8 +97,10 @@ def install(monkeypatch):
         current_stream().queue(lambda: time.sleep(cycles / CYCLES_A_SECOND))
 
     Stream()
-    for part in (Event, Stream, current_stream, stream, synchronize, _sleep):
+    set_device("cpu")
+    for part in (Event, Stream, current_stream, set_device, stream, synchronize, _sleep):
         monkeypatch.setattr(torch.cuda, part.__name__, part)
     empty = torch.empty
     monkeypatch.setattr(torch, "empty", lambda *shape, pin_memory=False, **rest: empty(*shape, **rest))
     monkeypatch.setattr("kvkeep.adapter.pages.Pages.written", lambda pages: current_stream().record_event())
+    return contexts

@@ -249,6 +249,13 @@ def test_the_lanes_take_48_mib_of_the_gpu(site, monkeypatch):
     assert sum(on_gpu) == 48 << 20
 
 
+def test_the_lanes_touch_no_other_gpu(options, monkeypatch):
+    contexts = modelled_cuda.install(monkeypatch)
+    with closing(Site(options, "modelled")) as site:
+        assert site.save() == site.load() == OBJECTS
+    assert contexts == {str(site.device)}
+
+
 def test_a_prefix_costs_the_masters_one_lookup_and_a_reserve_for_each_save_batch(tmp_path, monkeypatch):
     """At a 512th of the real sizes, the prefix is 20 batches of a load."""
     use_sizes(monkeypatch, {name: size // 512 for name, size in REAL_SIZES.items()})

@@ -116,10 +116,11 @@ class _Lane:
 
 
 class _Lanes:
-    def __init__(self, count: int, lane_bytes: int, gpu_buffers: Sequence[_GpuBuffer]) -> None:
+    def __init__(self, device: torch.device, count: int, lane_bytes: int, gpu_buffers: Sequence[_GpuBuffer]) -> None:
         self._count = count
         self._lane_bytes = lane_bytes
-        self._threads = ThreadPoolExecutor(count, "kvkeep-lane")
+        # A new thread is on GPU 0. Leaving a stream would select that one, and take 0.5 GiB there for a context.
+        self._threads = ThreadPoolExecutor(count, "kvkeep-lane", torch.cuda.set_device, (device,))
         self._free: queue.SimpleQueue[_Lane] = queue.SimpleQueue()
         for number in range(count):
             self._free.put(_Lane(gpu_buffers[number % len(gpu_buffers)], lane_bytes))
@@ -175,8 +176,9 @@ class StagedMover:
         self._store = store
         size = _whole_objects(_GPU_BUFFER_BYTES, object_bytes)
         for_loads = [_GpuBuffer(device, size) for _ in range(_LOAD_GPU_BUFFERS)]
-        self._loads = _Lanes(_LOAD_LANES, _whole_objects(_LOAD_BATCH_BYTES, object_bytes), for_loads)
-        self._saves = _Lanes(_SAVE_LANES, _whole_objects(_SAVE_BATCH_BYTES, object_bytes), [_GpuBuffer(device, size)])
+        self._loads = _Lanes(device, _LOAD_LANES, _whole_objects(_LOAD_BATCH_BYTES, object_bytes), for_loads)
+        for_saves = [_GpuBuffer(device, size)]
+        self._saves = _Lanes(device, _SAVE_LANES, _whole_objects(_SAVE_BATCH_BYTES, object_bytes), for_saves)
 
     @never_raises(0)
     def load(
