@@ -73,7 +73,7 @@ impl Master {
             (ToMaster::Node(namespace, NodeMessage::Mount(mount)), _) if self.is_other_cluster(mount.cluster) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::OtherCluster));
             }
-            (ToMaster::Node(disk, NodeMessage::Leaderless), _) => {
+            (ToMaster::Node(disk, NodeMessage::Leaderless(_)), _) => {
                 self.heard_leaderless(now, connection, principal, disk)
             }
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {

@@ -30,6 +30,7 @@ mod meter;
 mod node;
 mod popularity;
 mod ranges;
+mod recovery;
 mod salvage;
 mod schedule;
 mod session;

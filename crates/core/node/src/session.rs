@@ -22,9 +22,9 @@ const AFRESH_EVERY: Duration = Duration::from_secs(2);
 const WALL_CLOCK_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Session {
-    finder: PrimaryFinder,
+    pub finder: PrimaryFinder,
     /// Where `Mount` last went.
-    primary: Option<(ConnectionId, Epoch)>,
+    pub primary: Option<(ConnectionId, Epoch)>,
     instance: InstanceId,
     replaces: Option<MountGeneration>,
     /// Whether the primary has opened the namespace since the last `Mount`, so that `replaces` is surely current.
@@ -75,9 +75,12 @@ impl Node {
         match message {
             _ if self.stopped.is_some() => {}
             FromMaster::Announce(announce) => self.on_announce(now, connection, announce),
-            FromMaster::Node(namespace, order) if obeyed && namespace == self.namespace() => {
+            FromMaster::Node(namespace, _) if namespace != self.namespace() => {}
+            FromMaster::Node(_, order @ (NodeOrder::Recover(_) | NodeOrder::MoveTo(_))) if self.heeds(connection) => {
                 self.on_order(now, connection, order);
             }
+            FromMaster::Node(_, NodeOrder::Recover(_) | NodeOrder::MoveTo(_)) => {}
+            FromMaster::Node(_, order) if obeyed => self.on_order(now, connection, order),
             _ => {}
         }
     }
@@ -105,13 +108,6 @@ impl Node {
             }
         }
         self.session.next_heartbeat
-    }
-
-    fn say_if_leaderless(&mut self) {
-        if self.session.primary.is_none() && self.stopped.is_none() {
-            let message = ToMaster::Node(self.namespace(), NodeMessage::Leaderless);
-            self.effects.extend(self.session.finder.masters().map(|(master, _)| Effect::Send(master, message.clone())));
-        }
     }
 
     /// Call it before any master is heard from, and then at least once a second. Only the primary makes use of it.
@@ -173,6 +169,9 @@ impl Node {
             }
             _ => {
                 self.session.is_displaced &= announce.cluster.is_none();
+                if announce.leads.is_some() {
+                    self.tell_of_recovery(connection);
+                }
                 self.session.finder.announced(connection, announce);
             }
         }
@@ -187,7 +186,7 @@ impl Node {
         }
     }
 
-    fn follow_primary(&mut self, now: Time) {
+    pub(crate) fn follow_primary(&mut self, now: Time) {
         let primary = self.session.finder.primary();
         if primary != self.session.primary {
             self.session.primary = primary;
@@ -281,6 +280,8 @@ impl Node {
             }
             NodeOrder::ClearUnread { mount } => self.clear_unread(mount),
             NodeOrder::Witness(mark) => self.witness(mark),
+            NodeOrder::Recover(recovery) => self.store_recovery(connection, recovery),
+            NodeOrder::MoveTo(cluster) => self.move_to(now, cluster),
             // A deposed primary's word on what is in no record may be out of date.
             NodeOrder::Release(_) | NodeOrder::Erase { .. } if self.fence_epoch() != self.primary_epoch() => {}
             NodeOrder::Release(copies) => copies.0.into_iter().for_each(|copy| self.release(copy)),

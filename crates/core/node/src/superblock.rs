@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     ClusterId, Extent, ExtentGeneration, Geometry, MountGeneration, NamespaceId,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES},
-    mount::Mark,
+    mount::{Mark, Recovery},
     probe,
 };
 use twox_hash::XxHash3_64;
@@ -18,7 +18,7 @@ use crate::{
     salvage::{self, Unreadable},
 };
 
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 pub const MIN_DISK_BYTES: u64 = 64 << 10;
 const SUPERBLOCKS_BYTES: u64 = 2 * BLOCK_BYTES;
 pub(crate) const SLOT_BYTES: usize = 128;
@@ -74,6 +74,8 @@ pub(crate) struct Superblock {
     pub newest: ExtentGeneration,
     /// The bound of the last erasure that has finished. Before version 4, padding reads as zero.
     pub erased_below: ExtentGeneration,
+    /// The latest that a master has ordered. Before version 5, padding reads as none.
+    pub recovery: Recovery,
 }
 
 impl Superblock {

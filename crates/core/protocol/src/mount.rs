@@ -71,7 +71,12 @@ pub enum NodeMessage {
     /// second opinion.
     WallClock(i64),
     /// To every master, in place of a heartbeat, while the disk knows no primary.
-    Leaderless,
+    Leaderless(Recovery),
+    /// The disk's latest recovery. It answers a [`NodeOrder::Recover`], and every master that says it leads.
+    Recovered {
+        latest: Recovery,
+        is_durable: bool,
+    },
     /// The drive has failed to read this copy, or can read it again.
     Tried {
         mount: MountGeneration,
@@ -166,6 +171,10 @@ pub enum NodeOrder {
         /// Not to be zeroed, in order: the ranges of copies that the disk may be unable to list.
         spared: Vec<Extent>,
     },
+    /// Store this recovery, if it is later than the disk's. From the primary, or from any master while there is none.
+    Recover(Recovery),
+    /// An operator has given up the disk's cluster, and its masters go on as this one. Only while there is no other primary.
+    MoveTo(ClusterId),
     /// Make this mark durable now. The answer to a removal waits for it.
     Witness(Mark),
     /// Answers [`NodeMessage::IndexUnreadable`]: no record needs those parts of the index, so they may be written afresh.
@@ -212,6 +221,15 @@ pub struct Disk {
     pub geometry: Geometry,
     /// The write budget in bytes a day, if there is one.
     pub write_budget: Option<u64>,
+}
+
+/// Names one `kvkeep recover`. Of two histories that have parted, the one with the lesser gives way. The default is that
+/// of a cluster which has never been recovered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Recovery {
+    pub number: u32,
+    /// Random. Tells apart attempts that took the same number.
+    pub id: u64,
 }
 
 /// A point in the committed history. A primary whose log lacks it has lost history, and can't open the namespace.
