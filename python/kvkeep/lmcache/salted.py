@@ -59,8 +59,6 @@ class _Naming:
 
     #: The record from which the salt was made. None for a request that has none.
     tracked: Tracked | None
-    #: The caller's own limit on the tokens that are stored.
-    most_tokens: int | None
     may_load: bool = False
     may_save: bool = False
 
@@ -212,12 +210,14 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             had_lookup = self._drop_lookup(tracker)
             self._cleanup_request_tracker(request.request_id)
             tracker = super()._get_or_create_request_tracker(request)
-        naming = tracker.kvkeep = _Naming(tracked, tracker.max_offload_tokens)
+        naming = tracker.kvkeep = _Naming(tracked)
         salt = tracked and self._salt(tracked)
         tracker.cache_salt = salt or secrets.token_hex(16)
         if tracked and salt:
             # LMCache's server knows a lookup by its request, so it could answer a second one with the first's result.
-            naming.may_load, naming.may_save = not had_lookup and not wants_every_token(request), True
+            # Its load can't end before its hit does, so a limit short of the prompt forgoes it.
+            is_wanted = not wants_every_token(request) and tracked.most_loaded_tokens >= request.num_tokens
+            naming.may_load, naming.may_save = is_wanted and not had_lookup, True
             # Also when the rate is None, since callers too can put entries here.
             hints = {PREFILL_HINT: self._tokens_per_second.get(), KEYSPACE_HINT: tracked.keyspace.digest.hex()}
             tracker.request_configs = (tracker.request_configs or {}) | hints
@@ -254,12 +254,11 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def _limit_stores(self, tracker: Any, scheduled_tokens: int) -> None:
         """LMCache counts all of a hit as computed, even if vLLM has thrown it away or its load has failed."""
-        naming: _Naming = tracker.kvkeep
+        naming, tracked = tracker.kvkeep, tracker.kvkeep.tracked
         # A store can't be put off: LMCache doesn't notice when a sliding window's blocks are freed.
-        naming.may_save &= naming.tracked is not None and self._tracker.may_save(naming.tracked)
-        computed = naming.tracked.request.num_computed_tokens + scheduled_tokens if naming.tracked else 0
-        most_tokens = computed if naming.most_tokens is None else min(computed, naming.most_tokens)
-        tracker.max_offload_tokens = most_tokens if naming.may_save else 0
+        naming.may_save &= tracked is not None and self._tracker.may_save(tracked)
+        computed = tracked.request.num_computed_tokens + scheduled_tokens if tracked else 0
+        tracker.max_offload_tokens = min(computed, tracked.most_saved_tokens) if naming.may_save else 0
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
         with deferred_blocks_freed(scheduler := self._tracker.engines_scheduler):

@@ -174,9 +174,8 @@ class Scheduler:
             return
         request = tracked.request
         tracked.lookup = self._lookup_of(tracked.names, request.num_tokens)
-        self._lookups.start(
-            tracked.lookup, awaits_peers=self._loads_on, is_prefill=self._saves_on and _is_prefill(request)
-        )
+        will_save = self._saves_on and tracked.savable_chunks(request.num_tokens) >= tracked.lookup.most
+        self._lookups.start(tracked.lookup, awaits_peers=self._loads_on, is_prefill=will_save and _is_prefill(request))
         if not request.num_preemptions:
             self._store.record(tracked.lookup.names)
             self._follow_hints(tracked)
@@ -260,8 +259,7 @@ class Scheduler:
         request = tracked.request
         if not (self._saves_on and tracked.may_save and self._weights.settled):
             return
-        # Scheduled tokens may include guesses, which `num_tokens` leaves out.
-        end = tracked.names.count(min(request.num_computed_tokens + scheduled_tokens, request.num_tokens))
+        end = tracked.savable_chunks(request.num_computed_tokens + scheduled_tokens)
         states = block_state.boundary_state_offloads.get(request.request_id, ())
         if not (tracked.advance(end, scheduled_tokens) or states) or not self._tracker.may_save(tracked):
             return
@@ -294,7 +292,7 @@ class Scheduler:
         return (
             tokens % self._chunk_tokens == 0
             and not (is_late and tokens > request.num_prompt_tokens)
-            and tokens // self._chunk_tokens <= tracked.names.count(request.num_tokens)
+            and tokens // self._chunk_tokens <= tracked.savable_chunks(tokens=request.num_tokens)
             and held is not None
             and get_block_hash(held) == request.block_hashes[tokens // self._pool.hash_block_size - 1]
         )

@@ -11,6 +11,7 @@ from typing import Any
 from ..adapter.costs import Sizes
 from ..adapter.identity import Keyspace
 from .groups import Group
+from .limits import most_loaded_tokens, most_saved_tokens
 from .lookup import Found, Lookup
 from .messages import Adapter, Transfer
 from .names import Names
@@ -48,6 +49,14 @@ class Tracked:
     _sent: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
     _has_failed_load: bool = False
     _progress: tuple[int, bool] = (0, False)
+
+    def __post_init__(self) -> None:
+        self.most_loaded_tokens = most_loaded_tokens(self.request)
+        self.most_saved_tokens = most_saved_tokens(self.request)
+
+    def savable_chunks(self, tokens: int) -> int:
+        """Of the first `tokens`. Scheduled ones may include guesses, which `num_tokens` leaves out."""
+        return self.names.count(min(tokens, self.request.num_tokens, self.most_saved_tokens))
 
     @property
     def found(self) -> Found | None:
