@@ -5,6 +5,9 @@ from __future__ import annotations
 #: Starts the name of each method that a connector adds to the workers.
 OWN_PREFIX = "kvkeep_"
 
+#: Tells the workers which block is for the `Canary`.
+CANARY_METHOD = f"{OWN_PREFIX}place_canary"
+
 #: They run the model on no request's tokens.
 DUMMY_STEPS = ("execute_dummy_batch", "probe_forward")
 

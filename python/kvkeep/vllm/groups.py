@@ -20,7 +20,7 @@ CHUNK_TOKENS = 128
 #: vLLM's block table has this where a group has dropped, or never kept, a block.
 _NULL_BLOCK = 0
 #: Subclasses are left out, since each has rules of its own.
-_MANAGERS = ("FullAttentionManager", "SlidingWindowManager", "ChunkedLocalAttentionManager", "MambaManager")
+MANAGERS = ("FullAttentionManager", "SlidingWindowManager", "ChunkedLocalAttentionManager", "MambaManager")
 
 
 @dataclass(frozen=True)
@@ -77,7 +77,7 @@ def describe_groups(cache: Any, managers: Sequence[Any]) -> list[Group]:
     if not kinds:
         raise Unsupported("this model has no KV cache")
     for number, (kind, group) in enumerate(zip(kinds, cache.kv_cache_groups, strict=True)):
-        if kind not in _MANAGERS or number not in cache.prefix_cacheable_group_ids or group.host_resident:
+        if kind not in MANAGERS or number not in cache.prefix_cacheable_group_ids or group.host_resident:
             raise Unsupported(f"the KV cache of {group.layer_names[0]}, kept by vLLM's {kind}, is not supported")
     step = math.lcm(*(manager.block_size for manager in managers))
     # vLLM chooses the blocks at which it keeps a recurrent state, so each block must end a chunk.

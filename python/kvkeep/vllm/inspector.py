@@ -14,7 +14,7 @@ from ..adapter.errors import never_raises
 from ..adapter.intercept import find_caller
 from ..adapter.tensors import checksum_tensors
 from .barrier import before_cache_loss
-from .calls import OWN_PREFIX, accept_method, idle_method
+from .calls import CANARY_METHOD, OWN_PREFIX, accept_method, idle_method
 from .canary import Canary
 from .cpu_rope import watch_cpu_rope
 from .identity import shard_keyspace
@@ -33,6 +33,7 @@ class Inspector:
         self._worker = find_caller("WorkerBase")
         self._adapters = WorkerAdapters(self._worker)
         self._report = Report()
+        self._canary_block = 0
         #: The KV cache has lost its contents, and the scheduler may have planned this step without knowing.
         self._has_lost_cache = False
         #: What `_sample_cache` gave as the engine went idle.
@@ -44,6 +45,7 @@ class Inspector:
             _add_method(self._worker, finish_method, finish)
             _add_method(self._worker, accept_method(finish_method), self._accept_changes)
             _add_method(self._worker, idle_method(finish_method), self._go_idle)
+            _add_method(self._worker, CANARY_METHOD, lambda block: setattr(self, "_canary_block", block))
             before_cache_loss(self._worker, self._lose_cache)
 
     def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
@@ -61,7 +63,7 @@ class Inspector:
             # No connector, and no save that is under way, must take the new one for the old.
             for sibling in self._siblings:
                 sibling._lose_cache()
-        self._canary.plant()
+        self._canary.plant(self._canary_block)
         self._adapters.inspect()
         self._report.inspections.append(Inspection(self.rank, self.shard, block_bytes, self._weights.inspect()))
         self._report.has_lost_cache |= self._has_lost_cache

@@ -17,7 +17,8 @@ from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.intercept import find_caller, intercept
 from .barrier import Barrier
-from .calls import DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
+from .calls import CANARY_METHOD, DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
+from .canary import set_block_aside
 from .identity import why_not_cached
 from .lora import ServerAdapters
 from .messages import Report
@@ -36,7 +37,7 @@ class Tracker:
         self, config: Any, model_id: str | None, finish_method: str, on_forget: Callable[[Tracked], None]
     ) -> None:
         engine = find_caller("EngineCore")
-        executor = engine and engine.model_executor
+        self._executor = executor = engine and engine.model_executor
         self.barrier: Barrier | None = executor and Barrier(executor, finish_method)
         self.weights = ServerWeights(config, model_id, executor)
         self.requests: dict[str, Tracked] = {}
@@ -65,6 +66,8 @@ class Tracker:
         block_tokens = math.lcm(*(group.block_size for group in manager.coordinator.single_type_managers))
         self._provenance.bind(manager.block_pool.hash_block_size, block_tokens)
         self._chunk_tokens = chunk_tokens
+        if self._executor is not None:
+            self._executor.collective_rpc(CANARY_METHOD, args=(set_block_aside(self._config, manager),))
         self.engines_scheduler = find_caller("SchedulerInterface")
         evict_uncomputed_at_preemption(self.engines_scheduler, manager)
         watch_for_hopeless_loads(manager, self._forgo_load)
