@@ -33,7 +33,9 @@ from kvkeep.adapter.pages import HostMover
 from kvkeep.adapter.store import Store
 
 SEEDS = itertools.count()
-BLOCKS = 32
+BLOCKS = 33
+#: All but the null block and the canary's.
+USABLE = BLOCKS - 2
 
 
 class Engine:
@@ -80,12 +82,15 @@ class Engine:
         finally:
             self.pool.free_blocks(blocks)
 
-    def zero_cache(self, *arguments, **options):
-        """What a GPU's memory looks like once it has been unmapped and mapped again."""
+    def tensors(self):
         layers = self.core.vllm_config.compilation_config.static_forward_context.values()
         for cache in (layer.kv_cache for layer in layers if hasattr(layer, "kv_cache")):
-            for tensor in cache if isinstance(cache, (list, tuple)) else [cache]:
-                tensor.untyped_storage().fill_(0)
+            yield from cache if isinstance(cache, (list, tuple)) else [cache]
+
+    def zero_cache(self, *arguments, **options):
+        """What a GPU's memory looks like once it has been unmapped and mapped again."""
+        for tensor in self.tensors():
+            tensor.untyped_storage().fill_(0)
 
 
 @pytest.fixture(scope="module")
@@ -119,7 +124,7 @@ def backlog(engine, answers, request, monkeypatch):
     request.addfinalizer(may_read.set)
     assert engine.llm.reset_prefix_cache()
     engine.ask(prompts, salt=request.node.name, max_tokens=1)
-    assert engine.pool.get_num_free_blocks() < BLOCKS - 1
+    assert engine.pool.get_num_free_blocks() < USABLE
     yield may_read
     may_read.set()
     engine.settle()
@@ -200,6 +205,25 @@ def test_nothing_is_saved_on_top_of_blocks_that_were_emptied_beside_a_running_re
         engine.settle()
 
 
+def test_a_kernel_that_clears_the_null_block_stops_no_save(engine):
+    """FlashInfer's prefill for gated delta-net layers does, whenever a long step continues from a state."""
+    (head,) = engine.new_prompts(1)
+    longer = head + tokens(next(SEEDS), engine.block)
+    assert engine.llm.reset_prefix_cache()
+    engine.ask([head], max_tokens=1)
+    engine.settle()
+    engine.add([5], max_tokens=8)
+    wait_for(engine.step, "the first token")
+    for tensor in engine.tensors():
+        tensor[0] = 0
+    engine.ask([longer], max_tokens=1)
+    engine.settle()
+    (expected,) = engine.ask([longer])
+    assert engine.llm.reset_prefix_cache()
+    assert engine.ask([longer]) == [(pytest.approx(expected[0], abs=1e-3), 2 * engine.block)]
+    engine.settle()
+
+
 @pytest.mark.parametrize(("step", "is_saved"), [((HostMover, "save"), False), ((Store, "save"), True)])
 def test_a_program_empties_the_cache_under_a_save(engine, answers, monkeypatch, step, is_saved):
     """Before the save has taken its copy, or after."""
@@ -249,7 +273,7 @@ def test_a_reset_while_requests_are_parked_for_loads(engine, answers, monkeypatc
     assert engine.llm.reset_prefix_cache()
     name = engine.add(prompts[0])
     try:
-        wait_for(lambda: engine.step() or engine.pool.get_num_free_blocks() < BLOCKS - 1, "the load to start")
+        wait_for(lambda: engine.step() or engine.pool.get_num_free_blocks() < USABLE, "the load to start")
         if load == "ended":
             may_write.set()
             wait_for(lambda: engine.step() or scheduler.finished_recving_kv_req_ids, "the load to end")
@@ -262,7 +286,7 @@ def test_a_reset_while_requests_are_parked_for_loads(engine, answers, monkeypatc
         may_write.set()
         while scheduler.has_requests():
             ended |= {output.request_id: output for output in engine.step() if output.finished}
-    assert engine.pool.get_num_free_blocks() == BLOCKS - 1
+    assert engine.pool.get_num_free_blocks() == USABLE
     if load != "aborted":
         assert ended[name].outputs[0].cumulative_logprob == pytest.approx(expected[0][0], abs=1e-3)
 
@@ -271,7 +295,7 @@ def test_a_request_that_a_reset_sent_back_needs_no_room_for_its_first_try(engine
     (prompt, _), ((score, _), _) = answers
     assert engine.llm.reset_prefix_cache()
     name, ended = engine.add(prompt), {}
-    wait_for(lambda: engine.step() or engine.pool.get_num_free_blocks() < BLOCKS - 1, "the load to start")
+    wait_for(lambda: engine.step() or engine.pool.get_num_free_blocks() < USABLE, "the load to start")
     (request,) = engine.core.scheduler.requests.values()
     spare = engine.pool.get_num_free_blocks() - engine.core.scheduler._request_remaining_blocks(request)
     assert engine.llm.reset_prefix_cache(reset_running_requests=True)

@@ -11,6 +11,7 @@ import secrets
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
+from weakref import WeakSet
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector, LMCacheMPRequestState
 from vllm.distributed import get_pp_group, get_tp_group
@@ -99,9 +100,18 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self.scheduler_adapter._mq_timeout = patience(self.scheduler_adapter)
         recompute_failed_loads(self)
         self._tracker = Tracker(vllm_config, model_id, _FINISH_METHOD, self._forget)
-        self._has_siblings = find_caller("MultiConnector") is not None
+        self._siblings: list[Any] = getattr(find_caller("MultiConnector"), "_connectors", [])
+        #: Ended requests whose blocks vLLM keeps for this connector, and those that it keeps for a sibling.
+        self._kept: WeakSet[Any] = WeakSet()
+        self._kept_for_sibling: WeakSet[Any] = WeakSet()
         self._tokens_per_second = Ratio()
         self._clock = PrefillClock(self._tokens_per_second.add)
+
+    @classmethod
+    def kv_cache_access(cls, kv_transfer_config: Any) -> Any:
+        """LMCache shares the KV cache by CUDA's older IPC. vLLM 0.36 assumes that only of LMCache's own connector."""
+        access = super().kv_cache_access(kv_transfer_config)
+        return access or type(access).LEGACY_IPC
 
     # Scheduler side.
 
@@ -117,6 +127,10 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         blocks = kv_cache_manager.block_pool.num_gpu_blocks - 1
         self._room = Room(blocks, known_groups, self._vllm_config.num_speculative_tokens)
         intercept(kv_cache_manager, "reset_prefix_cache", self._reset_prefix_cache)
+        for sibling in self._siblings:
+            for method in "request_finished", "request_finished_all_groups":
+                if sibling is not self and hasattr(sibling, method):
+                    intercept(sibling, method, self._finish_in_sibling)
 
     def on_new_request(self, request: Any) -> None:
         self._tracker.arrive()
@@ -187,11 +201,14 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, Any]:
         self._clock.stop(request)
+        tracked, tracker = self._tracker.requests.get(request.request_id), self.request_trackers.get(request.request_id)
+        has_run = tracker and tracker.num_scheduled_tokens
+        if has_run or (tracked and tracked.loaded_tokens):
+            self._kept.add(request)
         self._tracker.finish(request)
-        tracker = self.request_trackers.get(request.request_id)
         awaits_stores, parameters = super().request_finished(request, block_ids)
         # If it was parked, vLLM frees it when its load ends, and would die of a second report.
-        if awaits_stores and not (tracker and tracker.num_scheduled_tokens):
+        if awaits_stores and not has_run:
             self._never_ran.add(request.request_id)
             return False, parameters
         return awaits_stores, parameters
@@ -262,9 +279,14 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
         with deferred_blocks_freed(scheduler := self._tracker.engines_scheduler):
-            # Beside another connector, a request that has ended may be keeping its blocks for that one.
-            release_parked(self._tracker, () if self._has_siblings else scheduler.requests)
+            ours = [request.request_id for request in self._kept - self._kept_for_sibling]
+            release_parked(self._tracker, ours if self._siblings else scheduler.requests)
             return self._tracker.reset_prefix_cache(reset)
+
+    def _finish_in_sibling(self, finish: Callable[..., tuple[bool, Any]], request: Any, *args: Any) -> tuple[bool, Any]:
+        if (result := finish(request, *args))[0]:
+            self._kept_for_sibling.add(request)
+        return result
 
     # Worker side.
 

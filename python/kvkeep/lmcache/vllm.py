@@ -1,22 +1,18 @@
 """Our connector from vLLM to LMCache: `"kv_connector": "LMCacheConnector"` in this module."""
 
-from typing import TYPE_CHECKING
+from dataclasses import replace
 
 from ..vllm.engine import RELEASE
+from ..vllm.untested import StandIn
 from . import installed_release
 
-_RELEASES = (RELEASE, installed_release())
 
-# Under other releases, the real connector's imports could fail.
-if TYPE_CHECKING or all(release.is_tested for release in _RELEASES):
-    from .salted import LMCacheConnector
-else:
-    from ..vllm.untested import StandIn
-
-    class LMCacheConnector(StandIn):
-        releases = _RELEASES
-        real_module = "kvkeep.lmcache.salted"
-        option = "kvkeep.try_release"
+class LMCacheConnector(StandIn):
+    # LMCache 0.5.7 imports a name that vLLM 0.36 has dropped.
+    releases = (replace(RELEASE, engine="LMCache under vLLM", newest="0.35"), installed_release())
+    real_module = "kvkeep.lmcache.salted"
+    option = "kvkeep.try_release"
 
 
-__all__ = ["LMCacheConnector"]
+if all(release.is_tested for release in LMCacheConnector.releases):
+    LMCacheConnector = LMCacheConnector.real()  # type: ignore[misc]

@@ -58,11 +58,6 @@ class Holds:
         references = Counter(block.block_id for hold in self._holds.values() for block in hold.blocks)
         return sum(self._pool.blocks[number].ref_cnt == count for number, count in references.items())
 
-    def are_all_that_is_in_use(self) -> bool:
-        # The null block is always in use.
-        in_use: int = self._pool.num_gpu_blocks - 1 - self._pool.get_num_free_blocks()
-        return 0 < in_use == self.count_held_alone()
-
     def release_all(self) -> None:
         """Call it only once no worker reads any of them. The workers' reports still follow."""
         for hold in self._holds.values():

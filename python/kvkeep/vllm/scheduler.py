@@ -299,9 +299,9 @@ class Scheduler:
 
     def _reset_prefix_cache(self, reset: Callable[[], bool]) -> bool:
         """vLLM resets its cache only if no block is in use."""
-        with deferred_blocks_freed(self._tracker.engines_scheduler):
+        with deferred_blocks_freed(scheduler := self._tracker.engines_scheduler):
             release_parked(self._tracker, self._loading)
-            if self._barrier is not None and self._holds.are_all_that_is_in_use():
+            if self._barrier is not None and self._holds and not scheduler.running:
                 self._barrier.wait()
                 self._holds.release_all()
             is_reset = self._tracker.reset_prefix_cache(reset)

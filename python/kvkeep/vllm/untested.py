@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import functools
 import importlib
 from typing import Any, ClassVar
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 
+from ..adapter.errors import log
 from ..adapter.releases import OPTION, Release
 from .uncached import Uncached
 
@@ -22,16 +24,21 @@ class StandIn(Uncached):
     def __new__(cls, vllm_config: Any, role: Any, kv_cache_config: Any) -> Any:
         options = vllm_config.kv_transfer_config.kv_connector_extra_config
         verdicts = [release.admit(options, cls.option) for release in cls.releases]
-        return cls._real()(vllm_config, role, kv_cache_config) if all(verdicts) else super().__new__(cls)
+        return cls.real()(vllm_config, role, kv_cache_config) if all(verdicts) else super().__new__(cls)
 
     @classmethod
-    def _real(cls) -> Any:
-        return getattr(importlib.import_module(cls.real_module), cls.__name__)
+    @functools.cache
+    def real(cls) -> Any:
+        try:
+            return getattr(importlib.import_module(cls.real_module), cls.__name__)
+        except ImportError as error:
+            log.error("kvkeep: RUNNING WITHOUT THE CACHE, as these releases don't fit together: %s", error)
+            return Uncached
 
     @classmethod
     def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> Any:
         """Only the real connector reports any."""
-        return cls._real().build_kv_connector_stats(data) if data else None
+        return cls.real().build_kv_connector_stats(data) if data else None
 
     @classmethod
     def _is_tried(cls, config: Any) -> bool:
@@ -43,7 +50,7 @@ class StandIn(Uncached):
 def _forward_if_tried(name: str) -> Any:
     def method(cls: type[StandIn], *args: Any, **kwargs: Any) -> Any:
         is_tried = any(map(cls._is_tried, [*args, *kwargs.values()]))
-        return getattr(cls._real() if is_tried else super(StandIn, cls), name)(*args, **kwargs)
+        return getattr(cls.real() if is_tried else super(StandIn, cls), name)(*args, **kwargs)
 
     return classmethod(method)
 
