@@ -1,14 +1,20 @@
 # B378: three simulated runs end with calls that are `UNAVAILABLE`
 
-Open. **Found by** long runs of the simulator (model-run) at d9104f2: two of 100,000 seeds, and one of 100,000 with `--turn-back`. None had a wrong value.
+**Found by** long runs of the simulator (model-run) at d9104f2: two of 100,000 seeds, and one of 100,000 with `--turn-back`. None had a wrong value.
+All three were traced on 6b3d1a5, before any change could move them.
 
-| Seed | How it shows | Likely cause, from the replay's log |
-|---|---|---|
-| 421659 with `--turn-back`, and 446187 | The audit's last put is `UNAVAILABLE` | It is made about when a dead disk turns dormant and is forgotten, and may have waited for that disk |
-| 473463 | Some of the audit's gets don't hit, which it reports as a loss | They are answered `Offline`. The only node can't read its index, and mounts again every few seconds |
+## Seeds 446187, and 421659 with `--turn-back`: the product was wrong
 
-Neither cause is confirmed, so it is not known whether the product or the audit is wrong. No fix was tried, and the audit is unchanged.
+The audit's last put timed out. In both, a disk had died for good and the others were full. Every reserve got `Later` for over 4 s, and nothing was evicted.
+In 446187 the first eviction came only after the dead disk had turned dormant, and the client's next try would have come after its deadline.
 
-With `--emptied`, 10 of 15,000 seeds failed at 1ce9edc. Two were traced, and looked like gaps in the oracle. Seed 11655, "saved with no record", is unexplained. The script does not run those.
+Placement waited for the room of a silent disk, so that a node's blip would evict nothing (B174). That wait lasted for the whole lease of 10 s, which is twice a put's
+default deadline. So one dead node with free room stopped all puts for 10 s.
 
-**Script.** `tests/known_bugs/cluster/simulated_runs_end_unavailable.py`
+## Seed 473463: the audit was wrong
+
+Six gets were `Offline`, which the audit reported as a loss. A trial read of an unreadable index block took 273 ms to fail. A drive rests for twenty times as long as a
+failed trial took, so the next was due after the audit's gets, which came 3 s after the drive had mended. The earlier guess, that the node kept mounting again, named a symptom.
+
+The rest is intended: it keeps a slow bad sector from taking the drive's time (B99). So the audit now waits until no node says that it is resting, within its usual 20 s,
+and then demands the same hits. With only that change the seed passed.

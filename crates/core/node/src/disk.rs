@@ -6,7 +6,7 @@ use std::{
     sync::{Mutex, MutexGuard},
 };
 
-use kvkeep_protocol::Extent;
+use kvkeep_protocol::{Extent, limits::BLOCK_BYTES};
 
 /// A file of fixed size. A write may be lost or torn until a later `sync` succeeds.
 pub trait Disk {
@@ -28,11 +28,25 @@ pub trait Disk {
     fn zero(&self, extent: Extent) -> io::Result<()> {
         self.write_zeros(extent)
     }
-    /// [`Disk::zero`] for a disk that has no quicker way.
+    /// [`Disk::zero`] for a disk that has no quicker way. Writes wear a drive and reads don't, so it leaves zeros alone.
     fn write_zeros(&self, extent: Extent) -> io::Result<()> {
-        let zeros = vec![0; extent.length.min(1 << 20) as usize];
-        let mut starts = (extent.offset..extent.end()).step_by(1 << 20);
-        starts.try_for_each(|at| self.write_at(at, &zeros[..zeros.len().min((extent.end() - at) as usize)]))
+        const PIECE_BYTES: usize = 1 << 20;
+        let zeros = vec![0; PIECE_BYTES.min(extent.length as usize)];
+        let mut found = zeros.clone();
+        for mut at in (extent.offset..extent.end()).step_by(PIECE_BYTES) {
+            let found = &mut found[..PIECE_BYTES.min((extent.end() - at) as usize)];
+            let is_read = self.read_at(at, found).is_ok();
+            let blocks = found.chunks(BLOCK_BYTES as usize);
+            let blocks = Vec::from_iter(blocks.map(|block| (block.len(), is_read && *block == zeros[..block.len()])));
+            for run in blocks.chunk_by(|(_, one), (_, next)| one == next) {
+                let (length, is_zero) = (run.iter().map(|(length, _)| length).sum(), run[0].1);
+                if !is_zero {
+                    self.write_at(at, &zeros[..length])?;
+                }
+                at += length as u64;
+            }
+        }
+        Ok(())
     }
 }
 

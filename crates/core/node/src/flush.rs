@@ -127,7 +127,9 @@ impl Node {
             || ((lazy_due || covers_writes) && self.superblock != self.flusher.durable))
             .then(|| Superblock { sequence: self.superblock.sequence + 1, ..self.superblock.clone() });
 
-        let erasing = self.begin_erasing();
+        // The erasure may be what fails, and the primary must not wait for it.
+        let is_awaited = !self.fence_is_durable() || is_mark_due;
+        let erasing = if is_awaited && self.monitor.is_failing() { None } else { self.begin_erasing() };
         let mut writes = self.copies.take_dirty(self.superblock.index_offset());
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);

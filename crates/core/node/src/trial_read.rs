@@ -59,6 +59,8 @@ pub(crate) struct Trials {
     /// The primary has said that no record needs the unread blocks of the index.
     pub may_clear_index: bool,
     is_running: bool,
+    /// Which block the trials try beside the usual ones. It stays while the drive works, and otherwise roams over all of it.
+    roamed: u64,
     rested: Time,
     /// The hidden copies that have become readable since the last report. The primary may not have logged that.
     recovered: BTreeMap<ExtentGeneration, Extent>,
@@ -136,7 +138,9 @@ pub struct TrialRead {
 
 impl TrialRead {
     pub fn run(&mut self, disk: &impl Disk) {
-        let can_read = |&offset: &u64| disk.read_at(offset, &mut [0; BLOCK_BYTES as usize]).is_ok();
+        // A file that was cut short still has a last block.
+        let last = disk.size().map_or(u64::MAX, |size| (size / BLOCK_BYTES).saturating_sub(1) * BLOCK_BYTES);
+        let can_read = |&offset: &u64| disk.read_at(offset.min(last), &mut [0; BLOCK_BYTES as usize]).is_ok();
         self.drive_works = [0, BLOCK_BYTES].iter().any(can_read) && self.samples.iter().any(can_read);
         let read = |(suspect, range): &(Suspect, Extent)| {
             let is_of_index = matches!(suspect, Suspect::IndexBlock(_));
@@ -165,14 +169,23 @@ impl Node {
         is_wanted && !trials.is_running
     }
 
+    /// Whether hidden copies wait for the drive's rest after a slow failure to end.
+    pub fn is_resting_from_trials(&self, now: Time) -> bool {
+        self.trials.rested > now + RETRY_GAP && !self.trials.queue.is_empty()
+    }
+
     pub fn begin_trial_read(&mut self, now: Time) -> Option<TrialRead> {
         if !self.wants_trial_read(now) {
             return None;
         }
         // The last block tells a dead drive from a bad patch under the few objects of an empty one.
-        let mut samples = vec![self.geometry().data.end() - BLOCK_BYTES];
+        let bodies = self.geometry().data;
+        let mut samples = vec![bodies.end() - BLOCK_BYTES];
         samples.extend(self.copies.sample(SAMPLES).map(|entry| entry.extents[0].offset));
         let trials = &mut self.trials;
+        // Counting with reversed bits halves the gaps between the blocks that have been tried.
+        let block = (u128::from(trials.roamed.reverse_bits()) * u128::from(bodies.length / BLOCK_BYTES)) >> u64::BITS;
+        samples.push(bodies.offset + block as u64 * BLOCK_BYTES);
         (trials.is_drive_in_doubt, trials.is_running) = (false, true);
         let suspects = trials.due(now).take(SUSPECTS_PER_TRIAL).map(|case| (case.suspect, case.range)).collect();
         let clears_index = trials.may_clear_index;
@@ -184,6 +197,7 @@ impl Node {
         self.monitor.is_unreadable = !trial.drive_works;
         if !trial.drive_works {
             self.trials.rested = now + RETRY_GAP;
+            self.trials.roamed += 1;
             return;
         }
         if let Some(&(failed, _)) = trial.suspects.get(trial.recovered.len()) {

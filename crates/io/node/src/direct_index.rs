@@ -96,6 +96,6 @@ impl Disk for DirectIndex<'_> {
     }
 
     fn zero(&self, extent: Extent) -> io::Result<()> {
-        self.buffered.zero(extent)
+        if self.buffered.zero_unwritten(extent)? { Ok(()) } else { self.write_zeros(extent) }
     }
 }

@@ -66,6 +66,21 @@ impl Descriptor<'_> {
     fn fallocate(&self, flags: FallocateFlags, offset: u64, length: u64) -> rustix::io::Result<()> {
         self.call(|file| retry_on_intr(|| rustix::fs::fallocate(file, flags, offset, length)))
     }
+
+    /// Has the file system or the device zero this range without writing it. Gives false if it can't.
+    pub fn zero_unwritten(&self, Extent { offset, length }: Extent) -> io::Result<bool> {
+        use rustix::io::Errno;
+        // XFS frees the range first, and a file system that is full might not give it back.
+        if !is_device(self.file)? && self.call(|file| check_room(file, length)).is_err() {
+            return Ok(false);
+        }
+        // A file that was cut short must stay so.
+        match self.fallocate(FallocateFlags::ZERO_RANGE | FallocateFlags::KEEP_SIZE, offset, length) {
+            // A device refuses parts of its sectors.
+            Err(Errno::OPNOTSUPP | Errno::INVAL | Errno::NOSPC | Errno::DQUOT) => Ok(false),
+            outcome => Ok(outcome.map(|()| true)?),
+        }
+    }
 }
 
 impl DiskFile {
@@ -350,14 +365,6 @@ impl Disk for Descriptor<'_> {
 
     fn pause(&self) {
         thread::sleep(Duration::from_millis(100));
-    }
-
-    fn zero(&self, extent: Extent) -> io::Result<()> {
-        match self.fallocate(FallocateFlags::ZERO_RANGE, extent.offset, extent.length) {
-            // A hole would give up space that is reserved. A device refuses parts of its sectors.
-            Err(rustix::io::Errno::OPNOTSUPP | rustix::io::Errno::INVAL) => self.write_zeros(extent),
-            outcome => Ok(outcome?),
-        }
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {

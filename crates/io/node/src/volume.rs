@@ -174,8 +174,9 @@ impl Volume {
     fn flush<'a>(&'a self, mut state: Locked<'a>) -> Locked<'a> {
         let Some(flush) = state.node.begin_flush(self.now()) else { return state };
         drop(state);
-        let outcome =
-            flush.run(&self.file.index()).map_err(DiskProblem::Io).and_then(|()| self.file.check_still_there());
+        let ran = flush.run(&self.file.index()).map_err(DiskProblem::Io);
+        // A cut may be why it failed, and that outlasts any other failure.
+        let outcome = self.file.check_still_there().and(ran);
         if let Err(error) = &outcome {
             tracing::warn!(path = %self.path.display(), %error, "a disk sync failed");
         }

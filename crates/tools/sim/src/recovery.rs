@@ -46,6 +46,14 @@ impl World {
             self.ask_primary(AdminRequest::Drain { namespace, on: false });
         }
 
+        // A drive that was slow to fail a read rests for twenty times as long before it is tried again.
+        let is_resting = |world: &World| {
+            world
+                .nodes
+                .iter()
+                .any(|(&host, it)| it.node.as_ref().is_some_and(|it| it.is_resting_from_trials(world.clock(host))))
+        };
+        self.wait_until("no drive rests", |world| !is_resting(world))?;
         // Long enough for a time to live, and for the puts that a purge waits for.
         self.run_for(AFTERMATH);
         if !self.oracle.is_forked() {

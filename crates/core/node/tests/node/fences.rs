@@ -271,3 +271,41 @@ fn an_erasure_stops_a_write_that_is_all_that_it_still_waits_for() {
     assert_eq!(rig.write_chunk(&mut stalled_writer, &stalled, 0), Err(Refusal::Fenced));
     assert_eq!(rig.write_chunk(&mut later_writer, &later, 0), Ok(()));
 }
+
+fn order_erasure(rig: &mut Rig) -> NodeMessage {
+    let below = rig.grant(0, 100).grant.generation;
+    rig.order(NodeOrder::Erase { below, purges: vec![(TENANT, below)], spared: Vec::new() });
+    NodeMessage::Erased(below)
+}
+
+#[test]
+fn an_erasure_writes_only_where_bytes_are_left() {
+    let mut rig = Rig::open(16 << 20);
+    for block in [7, 3000] {
+        let extent = rig.put(block, 100).grant.extents[0];
+        let erased = order_erasure(&mut rig);
+        let disk = Partial::whole(&rig.disk);
+        flush_to(&mut rig.node, rig.now, &disk);
+        assert!(disk.written.get() < 32 << 10, "{} bytes were written", disk.written.get());
+        rig.flush();
+        assert!(rig.sent().contains(&erased));
+        assert!(rig.disk.image()[extent.offset as usize..extent.end() as usize].iter().all(|&byte| byte == 0));
+    }
+}
+
+#[test]
+fn an_erasure_that_keeps_failing_does_not_keep_the_disk_from_its_next_primary() {
+    let mut rig = Rig::open(8 << 20);
+    let erased = order_erasure(&mut rig);
+    let flush_with_bad_end = |rig: &mut Rig| {
+        rig.pass(5000);
+        flush_to(&mut rig.node, rig.now, &Partial { working: 0..7 << 20, ..Partial::whole(&rig.disk) });
+    };
+    flush_with_bad_end(&mut rig);
+    rig.epoch.0 += 1;
+    rig.announce();
+    rig.fence();
+    flush_with_bad_end(&mut rig);
+    rig.order(NodeOrder::Open { epoch: rig.epoch, mount: rig.mount });
+    assert!(rig.node.is_open() && !rig.sent().contains(&erased));
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_node::{BUFFER_BYTES, Config, Effect, MemoryDisk, Node, WriteId, Writer};
+use kvkeep_node::{BUFFER_BYTES, Config, Disk, Effect, MemoryDisk, Node, WriteId, Writer};
 use kvkeep_protocol::{
     control::{Announce, FromMaster, ToMaster},
     data::{ChunkHeader, Grant, GrantKey, Read, Refusal, TransferId, Write, WriteReply},
@@ -25,6 +25,58 @@ pub struct Rig {
     pub done: Vec<(WriteId, WriteReply)>,
     sent: Vec<NodeMessage>,
     counter: u64,
+}
+
+/// A disk of which only a part works. It counts the bytes that are written.
+pub struct Partial<'a> {
+    pub disk: &'a MemoryDisk,
+    pub size: u64,
+    /// Beside the superblocks.
+    pub working: std::ops::Range<u64>,
+    pub written: std::cell::Cell<usize>,
+}
+
+impl<'a> Partial<'a> {
+    pub fn whole(disk: &'a MemoryDisk) -> Self {
+        Self { disk, size: disk.size().unwrap(), working: 0..u64::MAX, written: 0.into() }
+    }
+
+    fn check(&self, offset: u64, length: usize) -> std::io::Result<()> {
+        let end = offset + length as u64;
+        let works = end <= 8192 || self.working.start <= offset && end <= self.working.end.min(self.size);
+        works.then_some(()).ok_or(std::io::ErrorKind::Other.into())
+    }
+}
+
+impl Disk for Partial<'_> {
+    fn size(&self) -> std::io::Result<u64> {
+        Ok(self.size)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> std::io::Result<()> {
+        self.check(offset, buffer.len()).and_then(|()| self.disk.read_at(offset, buffer))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> std::io::Result<()> {
+        self.written.set(self.written.get() + bytes.len());
+        self.check(offset, bytes.len()).and_then(|()| self.disk.write_at(offset, bytes))
+    }
+
+    fn sync(&self) -> std::io::Result<()> {
+        self.disk.sync()
+    }
+
+    fn allocate(&self, size: u64) -> std::io::Result<()> {
+        self.disk.allocate(size)
+    }
+}
+
+/// Runs the flushes that are due on another view of the disk.
+pub fn flush_to(node: &mut Node, now: Time, disk: &impl Disk) {
+    while let Some(flush) = node.begin_flush(now) {
+        let succeeded = flush.run(disk).is_ok();
+        node.finish_flush(now, flush, succeeded);
+    }
 }
 
 pub fn config() -> Config {

@@ -346,3 +346,27 @@ fn a_listed_copy_that_cannot_be_read_keeps_no_erasure_from_ending() {
     assert_eq!(erase(&mut rig, vec![listed]), (true, true));
     assert!(rig.get(&saved[39]).is_ok());
 }
+
+#[test]
+fn a_drive_is_dead_only_while_none_of_it_can_be_read() {
+    const MIB: u64 = 1 << 20;
+    // The file is cut short before the only object, or a quarter of the drive works, or none of it.
+    for (size, working, seconds, health) in [
+        (MIB / 2, 0..u64::MAX, 1, Health::Good),
+        (8 * MIB, 2 * MIB..4 * MIB, 8, Health::Good),
+        (8 * MIB, 0..0, 8, Health::Failed),
+    ] {
+        let mut rig = Rig::open(8 * MIB);
+        let saved = rig.put(1500, 100);
+        spoil(&rig, std::slice::from_ref(&saved));
+        assert!(rig.get(&saved).is_err());
+        for second in 1..30 {
+            while let Some(mut trial) = rig.node.begin_trial_read(rig.now) {
+                trial.run(&Partial { size, working: working.clone(), ..Partial::whole(&rig.disk) });
+                rig.node.finish_trial_read(rig.now, trial);
+            }
+            assert!(second < seconds || rig.node.health(rig.now) == health, "{working:?} after {second} s");
+            rig.pass(1000);
+        }
+    }
+}

@@ -2,15 +2,18 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     process::Command,
 };
 
-use kvkeep_node_server::{DiskConfig, DiskState, Node};
+use kvkeep_node_server::{Config, DiskConfig, DiskState, Node};
 use kvkeep_protocol::{
+    Generations, TenantId,
     data::Refusal,
-    mount::{Mark, NodeOrder},
+    footprint,
+    mount::{Mark, NodeMessage, NodeOrder},
 };
 use tempfile::tempdir;
 
@@ -247,6 +250,73 @@ fn no_write_lengthens_a_file_that_was_cut_short() {
     File::options().write(true).open(&path).unwrap().set_len(cut).unwrap();
     assert_eq!(rig.connect().write(&beyond, &body(&beyond)), Err(Refusal::DiskFailed));
     assert_eq!(fs::metadata(&path).unwrap().len(), cut);
+}
+
+/// Orders an erasure of all that has been granted so far.
+fn purge(rig: &mut Rig, purged: TenantId) -> NodeMessage {
+    let below = rig.grant(0, 100).grant.generation;
+    rig.order(NodeOrder::Erase { below, purges: vec![(purged, below)], spared: Vec::new() });
+    NodeMessage::Erased(below)
+}
+
+/// Has a new primary fence and open the disk.
+fn fail_over(rig: &mut Rig) {
+    rig.mark.epoch.0 += 1;
+    rig.fence_and_open();
+}
+
+#[test]
+fn a_file_that_was_cut_short_stays_so_through_a_purge_and_serves_under_the_next_primary() {
+    for (dir, has_grown) in [false, true].into_iter().flat_map(|it| both_kinds().map(|dir| (dir, it))) {
+        let path = dir.path().join("disk");
+        if has_grown {
+            // Its index then lies at the end, beyond the cut.
+            Node::start(Config {
+                disks: vec![DiskConfig { path: path.clone(), size: Some(16 << 20) }],
+                ..config(&path, vec![])
+            })
+            .unwrap();
+        }
+        let mut rig = Rig::open(&path);
+        let (intact, later) = (rig.put(0, 100), rig.grant(1 << 20, 100));
+        File::options().write(true).open(&path).unwrap().set_len(12 << 20).unwrap();
+        purge(&mut rig, TenantId::of("other"));
+        assert_eq!(rig.connect().write(&later, &body(&later)), Err(Refusal::DiskFailed));
+        fail_over(&mut rig);
+        assert_eq!((rig.get(&intact), fs::metadata(&path).unwrap().len()), (Ok(()), 12 << 20));
+    }
+}
+
+#[test]
+#[ignore = "needs root, loop devices and mkfs.xfs"]
+fn as_root_a_purge_erases_on_a_file_system_that_has_filled() {
+    for mkfs in ["mkfs.ext4", "mkfs.xfs"] {
+        let (dir, scratch) = (tempdir().unwrap(), tempdir().unwrap());
+        let image = scratch.path().join("image");
+        File::create(&image).unwrap().set_len(320 << 20).unwrap();
+        run(Command::new(mkfs).arg("-q").arg(&image));
+        run(Command::new("mount").arg("-oloop").args([&image, dir.path()]));
+        let _unmount = Undo(&["umount", "--lazy"], dir.path().to_owned());
+        let path = dir.path().join("disk");
+        let mut rig = Rig::open(&path);
+        let saved = Vec::from_iter((0..500).map(|at| rig.put(at * footprint(40_000), 40_000)));
+        let (kept, released): (Vec<_>, Vec<_>) = saved.into_iter().partition(|it| it.grant.generation.0 % 2 == 0);
+        rig.order(NodeOrder::Release(Generations(released.iter().map(|it| it.grant.generation).collect())));
+        for filler in ["a", "b", "c"].into_iter().filter_map(|name| File::create(dir.path().join(name)).ok()) {
+            [1 << 20, 4096].into_iter().for_each(|piece| while (&filler).write_all(&vec![0; piece]).is_ok() {});
+            run(Command::new("sync").arg("-f").arg(dir.path()));
+        }
+
+        let erased = purge(&mut rig, TenantId::of("other"));
+        assert_eq!(rig.next_message(), erased);
+        let file = fs::read(&path).unwrap();
+        for extent in released.iter().flat_map(|it| &it.grant.extents) {
+            assert!(file[extent.offset as usize..extent.end() as usize].iter().all(|&byte| byte == 0));
+        }
+        fail_over(&mut rig);
+        kept.iter().for_each(|write| assert_eq!(rig.get(write), Ok(())));
+        rig.put(0, 40_000);
+    }
 }
 
 #[test]

@@ -132,11 +132,17 @@ impl Rig {
         let mut rig = Self { node, mark, orders, messages, data_offset: 0, counter: 0 };
         let NodeMessage::Mount(mount) = rig.next_message() else { panic!("a node mounts first") };
         rig.data_offset = mount.disk.geometry.data.offset;
-        rig.order(NodeOrder::Fence { mark, mount: MountGeneration(1), key: KEY });
-        assert!(matches!(rig.next_message(), NodeMessage::Fenced { .. }));
-        rig.order(NodeOrder::Open { epoch: mark.epoch, mount: MountGeneration(1) });
+        rig.fence_and_open();
         wait_until(|| rig.node.disks()[0].state == DiskState::Open);
         rig
+    }
+
+    pub fn fence_and_open(&self) {
+        self.order(NodeOrder::Fence { mark: self.mark, mount: MountGeneration(1), key: KEY });
+        assert!(matches!(self.next_message(), NodeMessage::Fenced { .. }));
+        self.order(NodeOrder::Open { epoch: self.mark.epoch, mount: MountGeneration(1) });
+        self.order(NodeOrder::Ping(0));
+        assert_eq!(self.next_message(), NodeMessage::Pong(0));
     }
 
     pub fn order(&self, order: NodeOrder) {
