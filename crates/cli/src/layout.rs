@@ -1,4 +1,4 @@
-//! The ports and sizes that `kvkeep up` chose, kept so that it can resume.
+//! The name, ports and sizes that `kvkeep up` chose, kept so that it can resume.
 //!
 //! Invariant: a master's port never changes, because its address is its name among the others.
 
@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use kvkeep_cluster::{Cluster, Port, Spec};
+use kvkeep_protocol::ClusterName;
 use kvkeep_units::parse_size;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,8 @@ pub struct Args {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Layout {
     version: u64,
+    /// Where an earlier release made the cluster, this is learned from its masters.
+    name: Option<String>,
     disk_size: u64,
     /// Zero for free ports.
     base_port: u16,
@@ -81,7 +84,9 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     if earlier.is_none() {
         layout.write(&path)?;
     }
-    let spec = Spec { masters: masters.len(), nodes: nodes.len(), disk_size: layout.disk_size, ..Spec::default() };
+    let name = layout.name.as_deref().map(str::parse).transpose().with_context(|| format!("in {}", path.display()))?;
+    let spec =
+        Spec { name, masters: masters.len(), nodes: nodes.len(), disk_size: layout.disk_size, ..Spec::default() };
     let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
     Ok((Cluster::plan_in(&args.dir, spec, masters, nodes)?, growth))
 }
@@ -90,7 +95,7 @@ impl Growth {
     /// Call it when a start has ended, either way.
     pub fn record(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let sizes: Vec<_> = cluster.nodes.iter().map(|node| Some(fs::metadata(&node.data).ok()?.len())).collect();
-        let mut layout = self.asked.clone();
+        let mut layout = Layout { name: cluster.spec.name.map(|name| name.to_string()), ..self.asked.clone() };
         let made = sizes.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         layout.nodes.truncate(made.max(self.recorded.nodes.len()));
         if layout.disk_size > self.recorded.disk_size && sizes.iter().flatten().any(|size| *size < layout.disk_size) {
@@ -138,6 +143,7 @@ impl Layout {
     fn new(args: &Args) -> Self {
         Self {
             version: VERSION,
+            name: (!has_data(&args.dir)).then(|| ClusterName(rand::random()).to_string()),
             disk_size: args.disk_size.unwrap_or(1 << 30),
             base_port: args.base_port.unwrap_or(USUAL_BASE_PORT),
             masters: vec![0; args.masters.unwrap_or(3).into()],

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, slice, thread, time::Instant};
 
 use anyhow::{Context, bail};
-use kvkeep_net::{Admin, AdminError};
+use kvkeep_net::AdminError;
 use kvkeep_protocol::{
     Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
@@ -120,7 +120,7 @@ fn votes(status: &ClusterStatus, address: &Address) -> bool {
 /// The masters that stay may be away while those that leave serve. Each is asked alone, since most may not exist.
 fn rule_out_service(args: &OperatorArgs, leaving: &[Address]) -> anyhow::Result<()> {
     for address in leaving {
-        let mut admin = Admin::connect(&args.connect.security.security(), slice::from_ref(address))?;
+        let mut admin = args.connect.admin_at(slice::from_ref(address))?;
         match admin.status(args.timeout / 4) {
             Ok(status) if status.primary.is_some() && votes(&status, address) => bail!(
                 "{address} is serving, but the masters that would stay lead to no primary, so deleting it would stop the \

@@ -67,7 +67,7 @@ pub struct GetArgs {
 
 impl KeyArgs {
     fn client(&self) -> anyhow::Result<Client> {
-        let mut config = Config::new(self.connect.masters.iter().cloned(), &self.tenant);
+        let mut config = Config::from_list(self.connect.masters()?, &self.tenant);
         config.credentials = self.connect.security.credentials.clone();
         Ok(Client::new(config)?.with_timeout(self.timeout))
     }

@@ -42,7 +42,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let trouble = why_no_primary(&status.waiting_for);
             (status, Some(trouble))
         }
-        Err(error @ AdminError::Unreachable) => (unreachable(&args.connect.masters), Some(error.to_string())),
+        Err(error @ AdminError::Unreachable) => {
+            (unreachable(&args.connect.masters()?.addresses), Some(error.to_string()))
+        }
         Err(error) => return Err(explain(error)),
     };
     let printed = if args.json { output::json(&status) } else { output::line(render(&status)).map_err(Into::into) };
@@ -75,7 +77,7 @@ fn render(status: &ClusterStatus) -> String {
     let header = |names: &str| names.split(' ').map(str::to_owned).collect::<Vec<_>>();
     let mut parts = Vec::new();
     if let Some(cluster) = status.cluster {
-        parts.push(format!("cluster {cluster}, epoch {}, {} objects", status.epoch, status.objects));
+        parts.push(format!("cluster {}, epoch {}, {} objects", cluster.name(), status.epoch, status.objects));
         let capacity = status.namespaces.iter().map(|disk| disk.capacity).sum();
         let (used, ratio) = (status.used, compression(status.uncompressed, status.used));
         let fullness = format!("{} of {} used ({})", size(used), size(capacity), percent(used, capacity));

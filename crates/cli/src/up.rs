@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
+use kvkeep_protocol::ClusterId;
 use serde_json::json;
 
 pub use crate::layout::Args;
@@ -85,6 +86,9 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
         }
         thread::sleep(Duration::from_millis(20));
     }
+    if cluster.spec.name.is_none() {
+        cluster.spec.name = admin.status(PATIENCE)?.cluster.map(ClusterId::name);
+    }
     drop(admin);
     growth.record(cluster)?;
     output::replace_file(description, &describe(cluster)?)?;
@@ -117,5 +121,6 @@ fn describe(cluster: &Cluster) -> anyhow::Result<Vec<u8>> {
     };
     let masters = cluster.masters.iter().map(|process| entry("master", process));
     let processes: Vec<_> = masters.chain(cluster.nodes.iter().map(|process| entry("node", process))).collect();
-    Ok(serde_json::to_vec_pretty(&json!({"masters": cluster.addresses(), "processes": processes}))?)
+    let name = cluster.spec.name.map(|name| name.to_string());
+    Ok(serde_json::to_vec_pretty(&json!({"name": name, "masters": cluster.addresses(), "processes": processes}))?)
 }

@@ -117,9 +117,14 @@ impl Client {
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
-        let masters = masters.iter().map(|master| address(master)).collect::<PyResult<Vec<_>>>()?;
-        let mut config =
-            Config { timeout: request::seconds("timeout", timeout)?, credentials, ..Config::new(masters, tenant) };
+        let parts = masters.iter().map(|master| master.parse()).collect::<Result<Vec<_>, _>>();
+        let masters = parts.and_then(|parts| kvkeep::MasterList::join(&parts));
+        let masters = masters.map_err(|error| ConfigError::new_err(error.to_string()))?;
+        let mut config = Config {
+            timeout: request::seconds("timeout", timeout)?,
+            credentials,
+            ..Config::from_list(masters, tenant)
+        };
         if let Some(streams) = streams {
             (config.settings.streams, config.settings.streams_per_node) = (streams, streams.div_ceil(2));
         }

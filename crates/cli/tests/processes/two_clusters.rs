@@ -1,6 +1,7 @@
 //! An address or a folder of one cluster turns up in another.
 
 use kvkeep::{Cause, Client, Config, Disk};
+use kvkeep_cluster::Cluster;
 use kvkeep_net::Admin;
 use kvkeep_protocol::Address;
 
@@ -17,6 +18,47 @@ fn pair() -> Result<(Rig, Rig, Objects)> {
     }
     theirs.wait_ready()?;
     Ok((ours, theirs, objects))
+}
+
+fn named(name: &str, spec: Spec) -> Spec {
+    Spec { name: Some(name.parse().unwrap()), ..spec }
+}
+
+#[track_caller]
+fn is_disputed(objects: &Objects, config: Config) -> Result<()> {
+    let client = Client::new(config)?.with_timeout(BRIEFLY);
+    eventually("the cause to be named", || {
+        let answers = objects.try_get(&client)?;
+        assert_eq!(count(&answers, Status::Unavailable), objects.len());
+        Ok(answers[0].cause == Some(Cause::Disputed))
+    })
+}
+
+#[track_caller]
+fn hits_all(objects: &Objects, config: Config) -> Result<()> {
+    assert_eq!(objects.hits(&Client::new(config)?)?.len(), objects.len());
+    Ok(())
+}
+
+/// Starts a cluster, and saves these objects in it.
+fn holding(mut cluster: Cluster, objects: &Objects) -> Result<Cluster> {
+    cluster.start_all()?;
+    cluster.wait_ready()?;
+    objects.put(&Client::new(cluster.client_config(TENANT))?)?;
+    Ok(cluster)
+}
+
+fn with_tls(spec: Spec) -> Spec {
+    Spec { tenants: vec![TENANT.into()], ..spec }
+}
+
+/// Gives a cluster that has yet to start the very files of another.
+fn share_credentials(from: &Cluster, with: &Cluster) -> Result<()> {
+    for file in std::fs::read_dir(from.credentials().unwrap())? {
+        let file = file?;
+        std::fs::copy(file.path(), with.credentials().unwrap().join(file.file_name()))?;
+    }
+    Ok(())
 }
 
 fn flag(addresses: &[Address]) -> String {
@@ -109,6 +151,121 @@ fn masters_that_wait_to_make_a_cluster_lead_no_client_to_another() -> Result<()>
     theirs.finish()
 }
 
+#[test]
+fn a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to() -> Result<()> {
+    let objects = Objects::new("shared", 20, &[KB]);
+    let mut ours = holding(Cluster::plan(named("ours", as_shipped(1, 1)))?, &objects)?;
+    let mut theirs = holding(Cluster::plan(spec(1))?, &objects.version(7))?;
+    let list = |addresses: &[Address]| format!("ours@{}", flag(addresses));
+    let config = |addresses: &[Address]| Config::from_list(list(addresses).parse().unwrap(), TENANT);
+
+    hits_all(&objects, config(&[theirs.addresses(), ours.addresses()].concat()))?;
+    let only_theirs = &theirs.addresses()[..1];
+    is_disputed(&objects, config(only_theirs))?;
+    let ran = kvkeep(["purge", TENANT, "--masters", &list(only_theirs), "--timeout", "2s"]);
+    assert!(ran.code != Some(0) && ran.error.contains(only_theirs[0].as_str()), "{ran:?}");
+
+    // The address of our only voter goes to their cluster, while our client runs and a new node starts.
+    let running = Client::new(ours.client_config(TENANT))?;
+    assert_eq!(objects.hits(&running)?.len(), objects.len());
+    ours.masters[0].kill();
+    let squatter = theirs.plan_master()?;
+    let (planned, address) = (theirs.masters[squatter].address.to_string(), ours.masters[0].address.clone());
+    for word in &mut theirs.masters[squatter].argv {
+        *word = word.to_string_lossy().replace(&planned, address.as_str()).into();
+    }
+    theirs.masters[squatter].start()?;
+    kvkeep(["masters", "add", address.as_str(), "--masters", &flag(only_theirs), "--timeout", "60s"]).succeeds();
+    let node = ours.plan_node()?;
+    ours.nodes[node].start()?;
+    is_disputed(&objects, ours.client_config(TENANT))?;
+    assert_eq!(count(&objects.try_get(&running.with_timeout(7 * BRIEFLY))?, Status::Unavailable), objects.len());
+    assert_eq!(theirs.status()?.namespaces.len(), 1);
+    hits_all(&objects.version(7), Config::new(only_theirs.to_vec(), TENANT))?;
+
+    theirs.masters[squatter].kill();
+    ours.masters[0].start()?;
+    ours.wait_ready()?;
+    assert_eq!(objects.hits(&running)?.len(), objects.len());
+    Ok(())
+}
+
+#[test]
+fn the_name_in_a_credential_makes_any_one_master_enough() -> Result<()> {
+    let objects = Objects::new("kept", 20, &[KB]);
+    let mut cluster = holding(Cluster::plan(with_tls(spec(1)))?, &objects)?;
+    let credentials = cluster.credentials().unwrap();
+    let change = |cluster: &Cluster, verb, master: usize| {
+        let (address, list) = (cluster.masters[master].address.as_str(), cluster.masters_flag());
+        let flags = ["--masters", &list, "--credentials", credentials.to_str().unwrap(), "--timeout", "60s"];
+        kvkeep([&["masters", verb, address], &flags[..]].concat()).succeeds();
+    };
+    for old in 0..2 {
+        change(&cluster, "remove", old);
+        cluster.masters[old].kill();
+    }
+    hits_all(&objects, cluster.client_config(TENANT))?;
+
+    let new = cluster.plan_master()?;
+    cluster.masters[new].start()?;
+    change(&cluster, "add", new);
+    change(&cluster, "remove", 2);
+    cluster.masters[2].kill();
+    hits_all(&objects, cluster.client_config(TENANT))
+}
+
+#[test]
+fn two_clusters_that_share_an_authority_are_told_apart_by_their_names() -> Result<()> {
+    let objects = Objects::new("shared", 20, &[KB]);
+    let mut ours = holding(Cluster::plan(with_tls(as_shipped(1, 1)))?, &objects)?;
+    let theirs = Cluster::plan(named("theirs", with_tls(spec(1))))?;
+    share_credentials(&ours, &theirs)?;
+    let theirs = holding(theirs, &objects.version(7))?;
+
+    let both = [ours.addresses(), theirs.addresses()].concat();
+    hits_all(&objects, Config { masters: both.clone(), ..ours.client_config(TENANT) })?;
+    hits_all(&objects.version(7), Config { masters: both.clone(), ..theirs.client_config(TENANT) })?;
+    is_disputed(&objects, Config { masters: ours.addresses(), ..theirs.client_config(TENANT) })?;
+    ours.masters[0].kill();
+    is_disputed(&objects, Config { masters: both, ..ours.client_config(TENANT) })
+}
+
+#[test]
+fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
+    let objects = Objects::new("shared", 20, &[KB]);
+    let ours = holding(Cluster::plan(with_tls(spec(1)))?, &objects)?;
+    let theirs = Cluster::plan(with_tls(as_shipped(1, 1)))?;
+    share_credentials(&ours, &theirs)?;
+    let mut theirs = holding(theirs, &objects.version(7))?;
+
+    let mixed =
+        Config { masters: [&ours.addresses()[..1], &theirs.addresses()].concat(), ..ours.client_config(TENANT) };
+    is_disputed(&objects, mixed.clone())?;
+    let client = Client::new(mixed)?;
+    assert_eq!(count(&objects.try_get(&client.with_timeout(BRIEFLY))?, Status::Unavailable), objects.len());
+    theirs.masters[0].kill();
+    assert_eq!(objects.hits(&client)?.len(), objects.len());
+    Ok(())
+}
+
+#[test]
+fn a_master_does_not_start_on_the_folder_of_a_cluster_with_another_name() -> Result<()> {
+    let objects = Objects::new("kept", 5, &[KB]);
+    let mut cluster = holding(Cluster::plan(as_shipped(1, 1))?, &objects)?;
+    let (own, plain) = (cluster.status()?.cluster.unwrap().name(), cluster.masters_flag());
+    cluster.masters[0].kill();
+    let data = cluster.masters[0].data.to_str().unwrap();
+    let ran = kvkeep(["master", "--dir", data, "--listen", &plain, "--masters", &format!("other@{plain}")]);
+    ran.fails(1, &format!("{own}@"));
+
+    // The name that it was given at random is a name like any other.
+    let listed = cluster.masters[0].argv.iter().position(|word| word == "--masters").unwrap() + 1;
+    cluster.masters[0].argv[listed] = format!("{own}@{plain}").into();
+    cluster.masters[0].start()?;
+    cluster.wait_ready()?;
+    hits_all(&objects, Config { cluster_name: Some(own), ..cluster.client_config(TENANT) })
+}
+
 /// As the Helm chart does it.
 #[test]
 fn a_sole_master_grows_by_masters_that_were_not_told_to_join() -> Result<()> {
@@ -128,7 +285,7 @@ fn a_sole_master_grows_by_masters_that_were_not_told_to_join() -> Result<()> {
 
 #[test]
 fn the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed() -> Result<()> {
-    let mut rig = Rig::new(1)?;
+    let mut rig = Rig::with(named("ours", spec(1)))?;
     let lost = &rig.roles()?[..2];
     lost.iter().for_each(|&master| rig.masters[master].kill());
     eventually("the loss to show", || {
@@ -139,7 +296,7 @@ fn the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed(
         rig.run(&["masters", "remove", rig.masters[master].address.as_str()]).succeeds();
     }
     let objects = rig.put("later", 20, &[KB])?;
-    assert_eq!(objects.hits(&Client::new(Config::new(rig.addresses(), TENANT))?)?.len(), objects.len());
+    assert_eq!(objects.hits(&Client::new(rig.client_config(TENANT))?)?.len(), objects.len());
     Ok(())
 }
 
@@ -164,8 +321,8 @@ fn removed_masters_do_not_vouch_for_the_cluster_that_had_them() -> Result<()> {
 }
 
 #[test]
-fn masters_that_are_down_are_known_as_members_by_their_other_names() -> Result<()> {
-    let mut rig = Rig::new(1)?;
+fn a_master_is_found_by_another_host_name_while_the_others_are_down() -> Result<()> {
+    let mut rig = Rig::with(named("ours", spec(1)))?;
     let [primary, standby, _] = rig.roles()?;
     let cluster = rig.status()?.cluster;
     rig.masters[standby].freeze();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 pub use bytes::Bytes;
 use kvkeep_protocol::{
-    Address, ClusterId,
+    Address, ClusterId, ClusterName,
     admin::{MasterStatus, Problem},
 };
 
@@ -16,6 +16,8 @@ pub struct Config {
     pub me: Address,
     /// The masters that create the cluster, `me` included. Once the log holds a membership, that counts instead.
     pub masters: Vec<Address>,
+    /// The name of the cluster that they create. By default, a random one.
+    pub name: Option<ClusterName>,
     /// Never create a cluster: wait to be added to one.
     pub join: bool,
     pub timings: Timings,
@@ -37,6 +39,7 @@ impl Config {
         Self {
             me,
             masters,
+            name: None,
             join: false,
             timings: Timings::default(),
             snapshot_after_bytes: 64 << 20,

@@ -1,15 +1,17 @@
 //! Which cluster a client, command or node belongs to, and which masters it dials.
 //!
 //! An address may come to lead to another cluster, so neither the first master to answer nor the highest epoch decides.
+//!
+//! - A process that was given a name believes any master of that name, and no other.
+//! - One without a name believes the cluster that most of its addresses are masters of.
+//! - Two clusters of one name are both refused, except by a node whose disks belong to one of them.
+//!
 //! Invariant: once bound, only that cluster's masters add or take away an address.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Address, ClusterId, Epoch,
+    Address, ClusterId, ClusterName, Epoch,
     control::Announce,
     probe::{self, Guard},
 };
@@ -22,9 +24,13 @@ pub enum Word {
     Awaited,
     /// Still awaited, after longer than a healthy master takes.
     Late,
-    /// The dial failed, or the master there has no cluster yet.
+    /// The dial failed.
     Nothing,
+    /// The master there has no cluster yet.
+    Empty,
     Names(ClusterId),
+    /// The handshake found another name there.
+    OtherName(ClusterName),
 }
 
 /// Why there is no cluster to listen to, though some have answered.
@@ -38,43 +44,46 @@ pub struct Dispute {
 
 #[derive(Default)]
 pub struct Binding {
+    name: Option<ClusterName>,
     /// The addresses given, each with the one that its master advertises.
     seeds: BTreeMap<Address, Option<Address>>,
     words: BTreeMap<Address, Word>,
-    cluster: Option<ClusterId>,
-    /// Most of the seeds, or a disk, have named `cluster`. Otherwise it was only the sole one to answer.
+    /// The masters that the one at each address counts as its cluster's.
+    rosters: BTreeMap<Address, BTreeSet<Address>>,
+    chosen: Option<ClusterId>,
+    /// Most of the seeds, or a disk, have named `chosen`. Otherwise it was only the sole one to answer.
     is_firm: bool,
+    /// Another cluster that this process could mean is answering.
+    has_rival: bool,
     members: BTreeSet<Address>,
     voters: BTreeSet<Address>,
     members_epoch: Epoch,
-    /// The masters, present or left behind, that the one at each address has listed, before there was a cluster to believe.
-    hearsay: BTreeMap<Address, BTreeSet<Address>>,
-    /// The addresses of masters that wait to be added to a cluster. An empty one that counts itself a voter has its own.
-    newcomers: BTreeSet<Address>,
-    /// The caller is adding a master, so any empty one waits for that.
+    /// The caller is adding a master, so it expects empty ones.
     is_growing: bool,
-    /// What names have resolved to, since a seed may be another name for a member.
-    places: BTreeMap<Address, Vec<SocketAddr>>,
 }
 
 impl Binding {
-    pub fn new(seeds: &[Address]) -> Self {
-        Self { seeds: seeds.iter().map(|seed| (seed.clone(), None)).collect(), ..Self::default() }
+    pub fn new(name: Option<ClusterName>, seeds: &[Address]) -> Self {
+        let name = name.filter(|_| !probe::broken(Guard::ClusterName));
+        Self { name, seeds: seeds.iter().map(|seed| (seed.clone(), None)).collect(), ..Self::default() }
     }
 
     /// For an operator who adds a master, and so knows why some are empty.
-    pub fn for_growth(seeds: &[Address]) -> Self {
-        Self { is_growing: true, ..Self::new(seeds) }
+    pub fn for_growth(self) -> Self {
+        Self { is_growing: true, ..self }
     }
 
-    /// The one cluster to listen to. There is none while most of the seeds contradict a choice that was made without them.
+    /// The one cluster to listen to.
     pub fn cluster(&self) -> Option<ClusterId> {
-        self.cluster.filter(|&ours| self.is_firm || self.most_of(self.seeds.keys()).is_none_or(|most| most == ours))
+        self.chosen.filter(|_| !self.has_rival)
     }
 
     /// The seeds, for ever, and the members that no seed reaches.
     pub fn to_dial(&self) -> BTreeSet<&Address> {
-        let leads_elsewhere = |seed| self.named_at(seed).is_some_and(|named| Some(named) != self.cluster);
+        let leads_elsewhere = |seed| match self.word(seed) {
+            Word::Names(named) => Some(named) != self.chosen,
+            word => matches!(word, Word::OtherName(_)),
+        };
         let is_reached = |member| self.aliases(member).any(|seed| !leads_elsewhere(seed));
         self.seeds.keys().chain(self.members.iter().filter(|member| !is_reached(member))).collect()
     }
@@ -82,44 +91,19 @@ impl Binding {
     /// Call [`Self::review`] next.
     pub fn heard(&mut self, dialled: &Address, word: Word) {
         self.words.insert(dialled.clone(), word);
-        self.newcomers.remove(dialled);
     }
 
     /// As [`Self::heard`].
     pub fn announced(&mut self, dialled: &Address, announce: &Announce) {
-        self.heard(dialled, announce.cluster.map_or(Word::Nothing, Word::Names));
+        self.heard(dialled, announce.cluster.map_or(Word::Empty, Word::Names));
+        self.rosters.insert(dialled.clone(), announce.masters.iter().take(MAX_MEMBERS).cloned().collect());
         if probe::broken(Guard::OneCluster) && announce.cluster.is_some() {
-            (self.cluster, self.is_firm) = (announce.cluster, true);
+            (self.chosen, self.is_firm) = (announce.cluster, true);
         }
-        if self.cluster.is_none() {
-            self.hearsay.remove(dialled);
-            if announce.cluster.is_none() && (announce.voters.is_empty() || self.is_growing) {
-                self.newcomers.insert(dialled.clone());
-            }
-            // A master that waits to join knows where the others are.
-            let listed = match announce.cluster {
-                None => &mut self.members,
-                Some(_) => self.hearsay.entry(dialled.clone()).or_default(),
-            };
-            add(listed, &announce.masters);
-            add(listed, &announce.left_behind);
+        // A master that waits to join knows where the others are.
+        if self.chosen.is_none() && announce.cluster.is_none() {
+            add(&mut self.members, &announce.masters);
         }
-    }
-
-    /// The names that may show a silent seed to be a member. Answer each with [`Self::resolved`].
-    pub fn to_resolve(&self) -> BTreeSet<&Address> {
-        let mut names = BTreeSet::from_iter(self.strangers().filter(|seed| self.word(seed) != Word::Awaited));
-        if self.cluster.is_some() || names.is_empty() || self.listed().next().is_none() {
-            return BTreeSet::new();
-        }
-        names.extend(self.listed());
-        names.retain(|name| !self.places.contains_key(name));
-        names
-    }
-
-    /// As [`Self::heard`]. A name that does not resolve has no places.
-    pub fn resolved(&mut self, name: Address, places: Vec<SocketAddr>) {
-        self.places.insert(name, places);
     }
 
     /// The name by which the other masters know the one at this address.
@@ -156,92 +140,95 @@ impl Binding {
     pub fn review(&mut self, own: &BTreeSet<ClusterId>) {
         let dialled: BTreeSet<_> = self.to_dial().into_iter().cloned().collect();
         self.words.retain(|address, _| dialled.contains(address));
-        self.hearsay.retain(|address, _| dialled.contains(address));
-        let only_own = own.first().copied().filter(|own_id| own.len() == 1 && self.named().contains(own_id));
-        let chosen = only_own.or_else(|| match self.cluster {
+        self.rosters.retain(|address, _| dialled.contains(address));
+        let (answering, most) = (self.answering(), self.most_of(self.seeds.keys()));
+        let only_own = own.first().copied().filter(|own_id| own.len() == 1 && answering.contains(own_id));
+        let chosen = only_own.or_else(|| match self.chosen {
             None => self.first_choice(own),
             Some(ours) => self.successor(ours).or(Some(ours)),
         });
-        if chosen != self.cluster {
-            self.cluster = chosen;
-            self.members_epoch = Epoch::default();
+        if chosen != self.chosen {
+            (self.chosen, self.members_epoch) = (chosen, Epoch::default());
         }
-        self.is_firm |= chosen.is_some() && [only_own, self.most_of(self.seeds.keys())].contains(&chosen);
+        let Some(ours) = chosen else { return };
+        self.is_firm |= [only_own, most].contains(&chosen);
+        let is_rival = |&other: &ClusterId| other.name() == ours.name() || !self.is_firm && most == Some(other);
+        self.has_rival = only_own.is_none() && answering.iter().filter(|&&other| other != ours).any(is_rival);
     }
 
     pub fn dispute(&self) -> Option<Dispute> {
-        let name = |(address, _)| Some(format!("{address} is of cluster {}", self.named_at(address)?));
-        let mut names: Vec<_> = self.words.iter().filter_map(name).collect();
-        if self.cluster().is_some() || names.is_empty() || !self.has_heard_all() || !self.to_resolve().is_empty() {
+        let describe = |(address, word): (&Address, &Word)| match word {
+            Word::Names(cluster) => Some(format!("{address} is of cluster {cluster}")),
+            Word::OtherName(name) => Some(format!("{address} is of a cluster named {name}")),
+            _ => None,
+        };
+        let mut parts: Vec<_> = self.words.iter().filter_map(describe).collect();
+        if self.cluster().is_some() || parts.is_empty() || !(self.has_rival || self.has_heard_all()) {
             return None;
         }
-        let is_conflict = self.cluster.is_some() || self.named().len() > 1;
-        if !is_conflict {
-            names.extend(
-                self.strangers().map(|seed| format!("{seed} is silent or empty, and no master of that cluster")),
-            );
-        }
-        Some(Dispute { text: names.join(", "), is_conflict })
+        let is_conflict = self.has_rival || self.answering().len() > 1;
+        let silent = self.strangers().filter(|seed| !matches!(self.word(seed), Word::Names(_) | Word::OtherName(_)));
+        parts.extend(silent.filter(|_| !is_conflict).map(|seed| format!("{seed} is silent or empty")));
+        parts.push(match self.name {
+            Some(name) if is_conflict => format!("and more than one of these is named {name}"),
+            Some(name) => format!("and the one that is meant is named {name}"),
+            None => "and no name was given, as in NAME@HOST:PORT".into(),
+        });
+        Some(Dispute { text: parts.join(", "), is_conflict })
     }
 
     fn first_choice(&self, own: &BTreeSet<ClusterId>) -> Option<ClusterId> {
-        let may_be_ours = |cluster: &ClusterId| own.is_empty() || own.contains(cluster);
-        let named = self.named();
-        let is_few = |count| 2 * count < self.seeds.len();
-        // Beside a silent seed, a newcomer may be waiting for that one's cluster.
-        let unexplained = self.strangers().filter(|seed| !self.newcomers.contains(seed)).count();
-        let knows_the_seeds =
-            unexplained == 0 || is_few(if self.is_growing { unexplained } else { self.strangers().count() });
-        let is_unopposed = named.len() == 1 && self.has_heard_all() && knows_the_seeds;
-        let sole = named.first().copied().filter(|sole| is_unopposed && may_be_ours(sole));
-        // A majority against a disk stops it, so every address first has its chance to speak for that disk.
-        self.most_of(self.seeds.keys()).filter(|most| may_be_ours(most) || self.has_heard_all()).or(sole)
+        let most = self.most_of(self.seeds.keys());
+        // Any address may yet show a rival, or speak for a disk, which another cluster would stop.
+        if !self.has_heard_all() {
+            return most.filter(|most| own.is_empty() || own.contains(most));
+        }
+        let answering = self.answering();
+        let sole = answering.first().copied().filter(|_| answering.len() == 1);
+        let has_most_seeds = 2 * self.strangers().count() < self.seeds.len();
+        most.or(sole.filter(|sole| match own.iter().any(|own| own.name() == sole.name()) {
+            true => has_most_seeds,
+            false => self.name.is_some() || own.is_empty() && has_most_seeds,
+        }))
     }
 
     /// The cluster that has been made anew where this one was.
     fn successor(&self, ours: ClusterId) -> Option<ClusterId> {
-        let may_answer = |address: &Address| match self.word(address) {
-            Word::Awaited | Word::Late => true,
-            word => word == Word::Names(ours),
-        };
         let dialled = self.to_dial();
-        let mut ways = self.members.iter().flat_map(|member| self.aliases(member).chain([member]));
-        if ways.any(|way| dialled.contains(way) && may_answer(way)) {
+        let ways = self.members.iter().flat_map(|member| self.aliases(member).chain([member]));
+        let ways = Vec::from_iter(ways.filter(|way| dialled.contains(way)));
+        if ways.iter().any(|way| [Word::Awaited, Word::Late, Word::Names(ours)].contains(&self.word(way))) {
             return None;
         }
+        let namesake = ways.iter().filter_map(|way| self.cluster_at(way)).find(|it| it.name() == ours.name());
         let by_seeds = self.most_of(self.seeds.keys()).filter(|_| !self.is_firm || self.voters.is_empty());
-        self.most_of(self.voters.iter()).or(by_seeds)
+        namesake.or(self.most_of(self.voters.iter())).or(by_seeds)
     }
 
-    /// A frozen master costs no long wait if those that have answered count it as theirs.
+    /// A frozen master costs no long wait if there is a name to go by, or those that have answered count it as theirs.
     fn has_heard_all(&self) -> bool {
         self.to_dial().into_iter().all(|address| match self.word(address) {
             Word::Awaited => false,
-            Word::Late => self.is_listed(address),
-            Word::Nothing | Word::Names(_) => true,
+            Word::Late => self.name.is_some() || self.is_listed(address),
+            _ => true,
         })
     }
 
-    /// The members of the clusters that are answering.
-    fn listed(&self) -> impl Iterator<Item = &Address> {
-        self.hearsay.iter().filter(|(teller, _)| self.named_at(teller).is_some()).flat_map(|(_, members)| members)
-    }
-
     fn is_listed(&self, address: &Address) -> bool {
-        let places = |name| self.places.get(name).into_iter().flatten();
-        self.listed().any(|member| member == address || places(member).any(|at| places(address).any(|it| it == at)))
+        self.rosters.iter().any(|(teller, roster)| self.cluster_at(teller).is_some() && roster.contains(address))
     }
 
-    /// The seeds that name no cluster, and that no cluster counts as its own. They speak against the one that answers.
+    /// The seeds that are no masters of a cluster that is answering.
     fn strangers(&self) -> impl Iterator<Item = &Address> {
-        self.seeds.keys().filter(|seed| self.named_at(seed).is_none() && !self.is_listed(seed))
+        let is_expected = |seed| self.is_listed(seed) || self.is_growing && self.word(seed) == Word::Empty;
+        self.seeds.keys().filter(move |seed| self.cluster_at(seed).is_none() && !is_expected(seed))
     }
 
     fn most_of<'a>(&'a self, addresses: impl Iterator<Item = &'a Address>) -> Option<ClusterId> {
-        let vote = |address| [address].into_iter().chain(self.aliases(address)).find_map(|way| self.named_at(way));
+        let vote = |address| [address].into_iter().chain(self.aliases(address)).find_map(|way| self.cluster_at(way));
         let votes: Vec<_> = addresses.map(vote).collect();
         let has_most = |cluster: &ClusterId| 2 * votes.iter().filter(|&&it| it == Some(*cluster)).count() > votes.len();
-        self.named().into_iter().find(has_most)
+        self.answering().into_iter().find(has_most)
     }
 
     /// The seeds that have led to this member.
@@ -249,12 +236,14 @@ impl Binding {
         self.seeds.iter().filter(move |(_, advertised)| advertised.as_ref() == Some(member)).map(|(seed, _)| seed)
     }
 
-    fn named(&self) -> BTreeSet<ClusterId> {
-        self.words.keys().filter_map(|address| self.named_at(address)).collect()
+    fn answering(&self) -> BTreeSet<ClusterId> {
+        self.words.keys().filter_map(|address| self.cluster_at(address)).collect()
     }
 
-    fn named_at(&self, address: &Address) -> Option<ClusterId> {
-        if let Word::Names(cluster) = self.word(address) { Some(cluster) } else { None }
+    /// A cluster of another name than the one that was given counts as none.
+    fn cluster_at(&self, address: &Address) -> Option<ClusterId> {
+        let Word::Names(cluster) = self.word(address) else { return None };
+        self.name.is_none_or(|name| name == cluster.name()).then_some(cluster)
     }
 }
 

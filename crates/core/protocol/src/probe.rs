@@ -67,6 +67,8 @@ pub enum Guard {
     PeersAreHints,
     /// Broken: a process listens to whichever cluster has spoken last.
     OneCluster,
+    /// Broken: a process ignores the cluster's name that it was given, and goes by most of its addresses.
+    ClusterName,
 }
 
 #[cfg(not(feature = "probes"))]

@@ -3,19 +3,19 @@
 use std::collections::BTreeSet;
 
 use kvkeep_protocol::{
-    Address, ClusterId, Epoch,
+    Address, ClusterId, Epoch, MasterList,
     binding::{Binding, Word},
     control::Announce,
 };
 
-const OURS: u128 = 1;
-const THEIRS: u128 = 2;
+const OURS: u128 = 7 << 64 | 1;
+const THEIRS: u128 = 8 << 64 | 2;
+/// Another cluster of our name.
+const NAMESAKE: u128 = 7 << 64 | 3;
 
 struct Process {
     binding: Binding,
     disks: BTreeSet<ClusterId>,
-    /// By the masters that it meets.
-    left_behind: Vec<Address>,
 }
 
 fn addresses(letters: &str) -> Vec<Address> {
@@ -24,7 +24,11 @@ fn addresses(letters: &str) -> Vec<Address> {
 
 impl Process {
     fn given(seeds: &str) -> Self {
-        Self { binding: Binding::new(&addresses(seeds)), disks: BTreeSet::new(), left_behind: Vec::new() }
+        Self { binding: Binding::new(None, &addresses(seeds)), disks: BTreeSet::new() }
+    }
+
+    fn named(seeds: &str) -> Self {
+        Self { binding: Binding::new(Some(ClusterId::from(OURS).name()), &addresses(seeds)), ..Self::given(seeds) }
     }
 
     fn with_disk(seeds: &str) -> Self {
@@ -48,7 +52,7 @@ impl Process {
                 sender,
                 masters: addresses(members),
                 voters: addresses(voters),
-                left_behind: self.left_behind.clone(),
+                left_behind: Vec::new(),
                 ticket: None,
                 abstains: false,
             };
@@ -62,16 +66,6 @@ impl Process {
     fn hears(&mut self, masters: &str, word: Word) -> &mut Self {
         for master in addresses(masters) {
             self.binding.heard(&master, word);
-            self.binding.review(&self.disks);
-        }
-        self
-    }
-
-    /// A capital letter is another name for the small one.
-    fn resolves(&mut self) -> &mut Self {
-        for name in Vec::from_iter(self.binding.to_resolve().into_iter().cloned()) {
-            let port = name.as_str().as_bytes()[0].to_ascii_lowercase();
-            self.binding.resolved(name, vec![([127, 0, 0, 1], port.into()).into()]);
             self.binding.review(&self.disks);
         }
         self
@@ -126,50 +120,104 @@ fn a_frozen_master_is_not_waited_for_if_the_one_that_answers_knows_it() {
 fn a_cluster_that_knows_few_of_the_addresses_is_not_joined_for_being_the_only_one_to_answer() {
     let mut client = Process::given("abc");
     client.hears("ab", Word::Nothing).meets("c", THEIRS, "cxy").is_in(None);
-    assert_eq!(client.binding.dispute(), None, "they may be other names for its members");
-    let dispute = client.resolves().is_in(None).binding.dispute().unwrap();
+    let dispute = client.binding.dispute().unwrap();
     assert!(dispute.text.contains("c is of cluster") && dispute.text.contains("b is silent") && !dispute.is_conflict);
     client.meets("a", OURS, "abd").is_in(None).meets("b", OURS, "abd").is_in(OURS);
 
     // What a master has listed goes with it.
     let mut client = Process::given("abc");
-    client.meets("c", OURS, "abc").meets("c", THEIRS, "cxy").hears("ab", Word::Nothing).resolves().is_in(None);
+    client.meets("c", OURS, "abc").meets("c", THEIRS, "cxy").hears("ab", Word::Nothing).is_in(None);
 }
 
 #[test]
 fn half_of_the_addresses_are_too_few() {
-    Process::given("ax").hears("a", Word::Nothing).meets("x", THEIRS, "xyz").resolves().is_in(None);
-    Process::given("abxy").hears("ab", Word::Nothing).meets("xy", THEIRS, "xyz").resolves().is_in(None);
+    Process::given("ax").hears("a", Word::Nothing).meets("x", THEIRS, "xyz").is_in(None);
+    Process::given("abxy").hears("ab", Word::Nothing).meets("xy", THEIRS, "xyz").is_in(None);
     Process::given("abcx").hears("cx", Word::Nothing).meets("ab", OURS, "abc").is_in(OURS);
 }
 
 #[test]
-fn one_removed_master_or_other_names_for_the_members_stop_no_start() {
-    let mut client = Process { left_behind: addresses("a"), ..Process::given("ab") };
-    client.hears("a", Word::Nothing).meets("b", OURS, "bcd").is_in(OURS);
+fn one_removed_master_stops_no_start() {
     Process::given("abc").hears("ab", Word::Nothing).meets("c", OURS, "bcd").is_in(OURS);
-    Process::given("ABc").hears("AB", Word::Nothing).meets("c", OURS, "abc").resolves().is_in(OURS);
-    Process::given("aB").meets("a", OURS, "abc").hears("B", Word::Late).is_in(None).resolves().is_in(OURS);
-    Process::given("aX").meets("a", THEIRS, "abc").hears("X", Word::Late).resolves().is_in(None);
 }
 
 #[test]
-fn a_sole_master_is_joined_beside_two_that_wait_to_be_added() {
-    Process::given("abc").meets("a", OURS, "a").meets_joiners("bc", "abc").is_in(OURS);
+fn masters_that_wait_to_be_added_vouch_for_no_cluster() {
+    Process::given("abc").meets("a", THEIRS, "a").meets_joiners("bc", "abc").is_in(None);
+    Process::named("abc").meets("a", THEIRS, "a").meets_joiners("bc", "abc").is_in(None);
+    Process::named("abc").meets("a", OURS, "a").meets_joiners("bc", "abc").is_in(OURS);
 }
 
 #[test]
 fn an_operator_who_adds_a_master_expects_empty_ones() {
-    let adding = |seeds| Process { binding: Binding::for_growth(&addresses(seeds)), ..Process::given(seeds) };
+    let adding = |seeds| Process { binding: Process::given(seeds).binding.for_growth(), ..Process::given(seeds) };
     adding("abcde").meets("a", OURS, "a").meets("bcd", None, "abcde").hears("e", Word::Nothing).is_in(OURS);
-    adding("abc").meets("c", THEIRS, "c").hears("ab", Word::Nothing).resolves().is_in(None);
+    adding("abc").meets("c", THEIRS, "c").hears("ab", Word::Nothing).is_in(None);
 }
 
 #[test]
-fn masters_that_a_recovery_left_behind_do_not_speak_against_it() {
-    let told_of = |left_behind| Process { left_behind: addresses(left_behind), ..Process::given("abc") };
-    told_of("ab").hears("ab", Word::Nothing).meets("c", OURS, "c").is_in(OURS);
-    told_of("xy").hears("ab", Word::Nothing).meets("c", THEIRS, "c").resolves().is_in(None);
+fn any_master_of_the_name_will_do() {
+    Process::named("abc").hears("ab", Word::Nothing).meets("c", OURS, "c").is_in(OURS);
+    Process::named("abc").hears("ab", Word::Late).meets("c", OURS, "xyz").is_in(OURS);
+    Process::named("abc").meets("ab", THEIRS, "ab").is_in(None).meets("c", OURS, "cd").is_in(OURS).dials("abcd");
+    let other = Word::OtherName(ClusterId::from(THEIRS).name());
+    Process::named("abc").hears("ab", other).meets("c", OURS, "c").is_in(OURS);
+}
+
+#[test]
+fn no_master_of_another_name_will_do() {
+    let mut client = Process::named("a");
+    let dispute = client.meets("a", THEIRS, "axy").is_in(None).dials("a").binding.dispute().unwrap();
+    assert!(dispute.text.contains("a is of cluster") && dispute.text.contains("named 0000000000000007"));
+    assert!(!dispute.is_conflict);
+    client.meets("a", OURS, "a").is_in(OURS).meets("a", THEIRS, "a").is_in(OURS).dials("a");
+    Process { disks: [OURS.into()].into(), ..Process::named("abc") }.meets("abc", THEIRS, "abc").is_in(None);
+}
+
+#[test]
+fn two_clusters_of_one_name_are_both_refused() {
+    for start in [Process::named, Process::given] {
+        start("abc").meets("c", NAMESAKE, "abc").is_in(None).meets("ab", OURS, "abc").is_in(None);
+        let mut client = start("abc");
+        client.meets("ab", OURS, "abc").is_in(OURS).meets("c", NAMESAKE, "abc").is_in(None);
+        assert!(client.binding.dispute().unwrap().is_conflict);
+        client.hears("c", Word::Nothing).is_in(OURS).meets("c", NAMESAKE, "abc").is_in(None);
+        client.hears("ab", Word::Nothing).is_in(NAMESAKE);
+    }
+}
+
+#[test]
+fn a_namesake_is_followed_only_at_a_members_address() {
+    let mut client = Process::named("abx");
+    client.meets("ab", OURS, "ab").hears("ab", Word::Nothing).meets("x", NAMESAKE, "x").is_in(None);
+    client.meets("a", NAMESAKE, "ax").is_in(NAMESAKE);
+}
+
+#[test]
+fn a_disk_keeps_to_its_own_cluster_beside_a_namesake() {
+    let node = || Process { disks: [OURS.into()].into(), ..Process::named("abc") };
+    node().meets("ab", NAMESAKE, "abc").is_in(None).meets("c", OURS, "abc").is_in(OURS);
+    node().hears("ab", Word::Nothing).meets("c", NAMESAKE, "c").is_in(None);
+    node().hears("ab", Word::Nothing).meets("c", NAMESAKE, "abc").is_in(NAMESAKE);
+}
+
+#[test]
+fn a_list_may_carry_one_name() {
+    let parse = |text: &str| text.parse::<MasterList>().map_err(|error| error.to_string());
+    let list = parse("prod@a:1, b:2").unwrap();
+    // Clusters' ids hold this digest, so it must never change.
+    assert_eq!(list.to_string(), "af7f83c3b4df6b29@a:1,b:2");
+    for same in [&list.to_string(), "a:1,prod@b:2", "prod@a:1,prod@b:2"] {
+        assert_eq!(parse(same).unwrap(), list);
+    }
+    let id = ClusterId::new(list.name, [9; 16]);
+    assert_eq!(parse(&format!("{id}@a:1,b:2")).unwrap(), list);
+    assert_eq!(parse("a:1").unwrap().name, None);
+    for (bad, named) in
+        [("x@a:1,y@b:2", "two"), ("@a:1", "name"), ("a b@a:1", "name"), ("x@", "address"), ("x@y@a:1", "address")]
+    {
+        assert!(parse(bad).unwrap_err().contains(named), "{bad}");
+    }
 }
 
 #[test]
@@ -179,9 +227,9 @@ fn empty_masters_do_not_vouch_for_a_cluster_that_does_not_know_them() {
         client.meets("c", THEIRS, "c");
         client
     };
-    beside_theirs().meets("ab", None, "abc").resolves().is_in(None);
-    beside_theirs().hears("a", Word::Nothing).meets("b", None, "abc").resolves().is_in(None);
-    beside_theirs().hears("a", Word::Nothing).meets_joiners("b", "abc").resolves().is_in(None);
+    beside_theirs().meets("ab", None, "abc").is_in(None);
+    beside_theirs().hears("a", Word::Nothing).meets("b", None, "abc").is_in(None);
+    beside_theirs().hears("a", Word::Nothing).meets_joiners("b", "abc").is_in(None);
     Process::given("abc").meets("ab", None, "abc").meets("c", OURS, "abc").is_in(OURS);
 }
 

@@ -74,7 +74,7 @@ impl Client {
         if config.settings.streams == 0 || config.settings.streams_per_node == 0 {
             return Err(Error::Config("a client needs at least one stream".into()));
         }
-        let security = Security::new(config.credentials.as_deref());
+        let security = Security::new(config.credentials.as_deref()).with_cluster_name(config.cluster_name);
         let endpoint = Endpoint::new(&security, Role::Tenant(config.tenant.clone()))?;
         let threads = Threads::start("kvkeep-lane", config.settings.streams)?;
         let open = |cache| Local::open(cache, &config, threads.handle().clone());

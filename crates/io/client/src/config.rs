@@ -3,12 +3,14 @@
 use std::{path::PathBuf, time::Duration};
 
 use kvkeep_client_core::Settings;
-use kvkeep_protocol::Address;
+use kvkeep_protocol::{Address, ClusterName, MasterList};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Any of the masters. The client learns of the others from them.
     pub masters: Vec<Address>,
+    /// Only masters of this name are believed. By default, the name in the credential.
+    pub cluster_name: Option<ClusterName>,
     pub tenant: String,
     /// The deadline of a whole call.
     pub timeout: Duration,
@@ -25,6 +27,7 @@ impl Config {
     pub fn new(masters: impl IntoIterator<Item = Address>, tenant: &str) -> Self {
         Self {
             masters: masters.into_iter().collect(),
+            cluster_name: None,
             tenant: tenant.to_owned(),
             timeout: Self::DEFAULT_TIMEOUT,
             credentials: None,
@@ -32,6 +35,11 @@ impl Config {
             local_cache: None,
             settings: Settings::default(),
         }
+    }
+
+    /// For a list such as `"prod@a:7100,b:7100".parse()?`, which may name the cluster.
+    pub fn from_list(masters: MasterList, tenant: &str) -> Self {
+        Self { cluster_name: masters.name, ..Self::new(masters.addresses, tenant) }
     }
 
     pub(crate) fn served_cache(&self) -> Option<&LocalCache> {

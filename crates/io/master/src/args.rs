@@ -6,7 +6,7 @@ use anyhow::ensure;
 use kvkeep_consensus::{MAX_MASTERS, Timings};
 use kvkeep_master::Config;
 use kvkeep_net::SecurityArgs;
-use kvkeep_protocol::{Address, limits::SILENT_AFTER};
+use kvkeep_protocol::{Address, MasterList, limits::SILENT_AFTER};
 use kvkeep_units::{parse_duration, parse_size};
 
 #[derive(Debug, clap::Args)]
@@ -20,9 +20,10 @@ pub struct Args {
     /// The address that others reach this master at, which is also its name. By default, --listen.
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<Address>,
-    /// Every master's advertised address, this one's included. By default, this one alone.
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    pub masters: Vec<Address>,
+    /// Every master's advertised address, this one's included, after the cluster's name unless the credential has it. By
+    /// default, this one alone.
+    #[arg(long, value_name = "[NAME@]HOST:PORT,...")]
+    pub masters: Vec<MasterList>,
     /// Never create a cluster, but wait to be added to one.
     #[arg(long)]
     pub join: bool,
@@ -70,13 +71,14 @@ impl Args {
             !wildcard && !me.as_str().ends_with(":0"),
             "others can't reach {me}: give this master's address with --advertise"
         );
-        let masters = if self.masters.is_empty() { vec![me.clone()] } else { self.masters.clone() };
+        let MasterList { name, addresses } = MasterList::join(&self.masters)?;
+        let masters = if addresses.is_empty() { vec![me.clone()] } else { addresses };
         ensure!(masters.contains(me), "--masters must include this master's own address, {me}, spelled the same way");
         ensure!(masters.iter().collect::<BTreeSet<_>>().len() == masters.len(), "--masters names an address twice");
         ensure!(masters.len() <= MAX_MASTERS, "--masters may name at most {MAX_MASTERS} masters");
 
         let mut group = kvkeep_consensus::Config::new(me.clone(), masters);
-        group.join = self.join;
+        (group.name, group.join) = (name, self.join);
         group.snapshot_after_bytes = self.snapshot_after.unwrap_or(group.snapshot_after_bytes);
         ensure!(group.snapshot_after_bytes > 0, "--snapshot-after must be over 0");
         if let Some(election) = self.election_timeout {
@@ -119,6 +121,8 @@ mod tests {
             ("--listen 127.0.0.1:0", "--advertise"),
             ("--listen a:1 --masters b:1,c:1", "own address, a:1"),
             ("--listen a:1 --masters a:1,a:1", "twice"),
+            ("--listen a:1 --masters x@a:1 --masters y@b:1", "two different clusters"),
+            ("--listen a:1 --masters @a:1", "not a cluster's name"),
             ("--election-timeout 1ms", "--election-timeout"),
             ("--lease 100ms", "--lease"),
             ("--max-records 0", "--max-records"),

@@ -110,13 +110,15 @@ fn start_runtime((name, threads): (&str, usize)) -> io::Result<Runtime> {
 
 async fn serve(
     args: Args,
-    config: Config,
+    mut config: Config,
     threads: Threads,
     events: Events,
     io: &Handle,
     peer: &Handle,
 ) -> anyhow::Result<Infallible> {
-    let endpoint = Endpoint::new(&args.security.security(), Role::Master(config.consensus.me.clone()))?;
+    let security = args.security.security().with_cluster_name(config.consensus.name);
+    let endpoint = Endpoint::new(&security, Role::Master(config.consensus.me.clone()))?;
+    config.consensus.name = endpoint.given_name();
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;
     socket.set_nonblocking(true)?;
@@ -150,6 +152,13 @@ async fn serve(
         peer_connections: Default::default(),
     };
     if let Some(cluster) = driver.master.announced().cluster {
+        if let Some(given) = endpoint.given_name().filter(|&given| given != cluster.name()) {
+            let own = cluster.name();
+            anyhow::bail!(
+                "the data directory belongs to the cluster named {own}, but --masters or the credential names {given}. If the \
+                 directory is the right one, list the masters as {own}@HOST:PORT,... or run `kvkeep credentials renew --cluster {own}`"
+            );
+        }
         endpoint.set_cluster(cluster);
     }
     let relay = Relay::new(peers.clone());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, RequestId,
+    Address, ClusterId, ConnectionId, MasterList, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
     binding::{Binding, Dispute},
     control::{FromMaster, PrimaryFinder, ToMaster},
@@ -48,21 +48,34 @@ pub enum AdminError {
 /// The flags of every command that talks to a running cluster.
 #[derive(Clone, Debug, clap::Args)]
 pub struct ConnectArgs {
-    /// The masters' addresses. One that is up is enough to find the rest.
-    #[arg(long, env = "KVKEEP_MASTERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
-    pub masters: Vec<Address>,
+    /// The masters' addresses, after the cluster's name unless the credential has it. One that is up is enough.
+    #[arg(long, env = "KVKEEP_MASTERS", value_name = "[NAME@]HOST:PORT,...", required = true)]
+    masters: Vec<MasterList>,
     #[command(flatten)]
     pub security: SecurityArgs,
 }
 
 impl ConnectArgs {
+    pub fn masters(&self) -> Result<MasterList, Error> {
+        Ok(MasterList::join(&self.masters)?)
+    }
+
     pub fn admin(&self) -> Result<Admin, Error> {
-        Admin::connect(&self.security.security(), &self.masters)
+        self.admin_at(&self.masters()?.addresses)
+    }
+
+    /// Dials these addresses in place of the list's.
+    pub fn admin_at(&self, masters: &[Address]) -> Result<Admin, Error> {
+        Admin::connect(&self.named_security()?, masters)
     }
 
     /// For adding a master. Most of the addresses may then lead to empty ones.
     pub fn admin_for_growth(&self) -> Result<Admin, Error> {
-        Admin::start(&self.security.security(), Binding::for_growth(&self.masters))
+        Admin::start(&self.named_security()?, &self.masters()?.addresses, Binding::for_growth)
+    }
+
+    fn named_security(&self) -> Result<Security, Error> {
+        Ok(self.security.security().with_cluster_name(self.masters()?.name))
     }
 }
 
@@ -82,12 +95,13 @@ pub struct Admin {
 impl Admin {
     /// Starts dialling, and returns at once.
     pub fn connect(security: &Security, masters: &[Address]) -> Result<Self, Error> {
-        Self::start(security, Binding::new(masters))
+        Self::start(security, masters, |binding| binding)
     }
 
-    fn start(security: &Security, binding: Binding) -> Result<Self, Error> {
+    fn start(security: &Security, masters: &[Address], adapt: fn(Binding) -> Binding) -> Result<Self, Error> {
         let (sender, events) = mpsc::sync_channel(QUEUED_EVENTS);
         let endpoint = Endpoint::new(security, Role::Operator)?;
+        let binding = adapt(Binding::new(endpoint.given_name(), masters));
         let links = MasterLinks::start_with(endpoint.clone(), binding, Default::default, move |_, event| {
             drop(sender.send(event))
         })?;
@@ -106,10 +120,11 @@ impl Admin {
     }
 
     /// The cluster of the master at this address, if it answers and that is not the one that has been asked so far.
-    pub fn other_cluster_at(&self, master: &Address) -> Result<Option<ClusterId>, Error> {
+    pub fn other_cluster_at(&self, master: &Address) -> Result<Option<String>, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(self.endpoint.in_cluster(self.cluster).dial(master, Target::Master)) {
-            Err(Error::Rejected(Rejection::Cluster { listener, .. })) => Ok(Some(listener)),
+            Err(Error::Rejected(Rejection::Cluster { listener, .. })) => Ok(Some(listener.to_string())),
+            Err(Error::Rejected(Rejection::Name { listener, .. })) => Ok(Some(listener.to_string())),
             _ => Ok(None),
         }
     }

@@ -11,6 +11,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use kvkeep_protocol::ClusterName;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -18,7 +19,7 @@ use rcgen::{
 
 use crate::{
     Error, Holder,
-    tls::{COUNT_LINE, EXPIRY_LINE, FILE_HEADER, FILE_VERSION, parse, read_file},
+    tls::{COUNT_LINE, EXPIRY_LINE, FILE_HEADER, FILE_VERSION, NAME_LINE, cluster_name, parse, read_file},
 };
 
 const CURRENT: &str = "authority.pem";
@@ -64,7 +65,18 @@ pub struct Authority {
 
 impl Authority {
     /// Makes an authority in `dir`, and files for the fixed roles and `tenants`, whose paths it returns. It replaces nothing.
+    /// They are for a new cluster, with a random name.
     pub fn create(dir: &Path, valid_for: Duration, tenants: &[Holder]) -> Result<Vec<PathBuf>, Error> {
+        Self::create_for(ClusterName(rand::random()), dir, valid_for, tenants)
+    }
+
+    /// As [`Self::create`], for the cluster of this name.
+    pub fn create_for(
+        cluster: ClusterName,
+        dir: &Path,
+        valid_for: Duration,
+        tenants: &[Holder],
+    ) -> Result<Vec<PathBuf>, Error> {
         let authority = Self::at(dir, valid_for)?;
         DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(|error| authority.fail(error))?;
         let holders = [&Holder::FIXED, tenants].concat();
@@ -72,7 +84,7 @@ impl Authority {
         if let Some(name) = names.find(|name| authority.has(name)) {
             return Err(authority.fail(format!("{name} is already there, and is left as it is")));
         }
-        authority.make_key(CURRENT)?;
+        authority.make_key(CURRENT, Some(cluster))?;
         // The folder's own name must last too. Its parent need not be readable.
         fs::File::open(dir.join(".."))
             .map_or(Ok(()), |parent| parent.sync_all())
@@ -104,7 +116,8 @@ impl Authority {
         // The Prometheus Operator takes a file as a list of authorities only if its first block is a certificate.
         let other = [NEXT, PREVIOUS].into_iter().find(|name| self.has(name));
         let trusted = Vec::from_iter([CURRENT].into_iter().chain(other));
-        let mut text = format!("{EXPIRY_LINE}{expires}\n{COUNT_LINE}{}\n{certificate}{key}", trusted.len());
+        let mut text = name_line(self.cluster_name()?);
+        text += &format!("{EXPIRY_LINE}{expires}\n{COUNT_LINE}{}\n{certificate}{key}", trusted.len());
         for name in trusted {
             let secret = self.read(name)?;
             // The key comes first, and stays here.
@@ -112,6 +125,20 @@ impl Authority {
             text += &secret[public..];
         }
         self.write(&holder.file_name(), &text)
+    }
+
+    /// Names the cluster in all that is issued from now on.
+    pub fn set_cluster_name(&self, cluster: ClusterName) -> Result<(), Error> {
+        for file in [NEXT, CURRENT].into_iter().filter(|file| self.has(file)) {
+            let text = self.read(file)?;
+            let keys = text.find("-----BEGIN").ok_or_else(|| self.fail(format!("{file} is damaged")))?;
+            self.write(file, &(name_line(Some(cluster)) + &text[keys..]))?;
+        }
+        Ok(())
+    }
+
+    fn cluster_name(&self) -> Result<Option<ClusterName>, Error> {
+        cluster_name(&self.read(CURRENT)?).map_err(|problem| self.fail(problem))
     }
 
     /// Issues the files of the fixed roles, and of every tenant in the folder, afresh. It returns their paths.
@@ -145,7 +172,7 @@ impl Authority {
         self.write(UNFINISHED, step.name())?;
         let path = |name| self.dir.join(name);
         match step {
-            Trust => self.make_key(NEXT)?,
+            Trust => self.make_key(NEXT, self.cluster_name()?)?,
             Switch => {
                 self.write(PREVIOUS, self.read(CURRENT)?.split_once('\n').unwrap_or_default().1)?;
                 fs::rename(path(NEXT), path(CURRENT)).map_err(|error| self.fail(error))?;
@@ -155,10 +182,10 @@ impl Authority {
         self.renew()
     }
 
-    fn make_key(&self, name: &str) -> Result<(), Error> {
+    fn make_key(&self, name: &str, cluster: Option<ClusterName>) -> Result<(), Error> {
         let key = KeyPair::generate_for(KEY_KIND).map_err(|error| self.fail(error))?;
         let certificate = authority_params(&key).self_signed(&key).map_err(|error| self.fail(error))?;
-        self.write(name, &(key.serialize_pem() + &certificate.pem())).map(drop)
+        self.write(name, &(name_line(cluster) + &key.serialize_pem() + &certificate.pem())).map(drop)
     }
 
     fn has(&self, name: &str) -> bool {
@@ -197,6 +224,10 @@ pub fn fingerprint(path: &Path) -> Result<String, Error> {
     let mut hasher = blake3::Hasher::new();
     certificates.iter().for_each(|certificate| _ = hasher.update(certificate));
     Ok(hasher.finalize().to_hex()[..32].to_owned())
+}
+
+fn name_line(cluster: Option<ClusterName>) -> String {
+    cluster.map(|name| format!("{NAME_LINE}{name}\n")).unwrap_or_default()
 }
 
 fn params(name: String, expires: SystemTime) -> CertificateParams {

@@ -8,7 +8,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_host::after_predecessor;
-use kvkeep_protocol::{Address, ClusterId, Principal, TenantId, limits::MAX_TENANT_BYTES};
+use kvkeep_protocol::{Address, ClusterId, ClusterName, Principal, TenantId, limits::MAX_TENANT_BYTES};
 use socket2::{Domain, Socket, Type};
 
 use crate::{Error, Security, link::Budgets, tls::Keyring, web::WebServer};
@@ -64,6 +64,7 @@ pub struct Endpoint {
     pub(crate) plaintext_bodies: bool,
     pub(crate) budgets: Arc<Budgets>,
     pub(crate) web: Arc<OnceLock<WebServer>>,
+    given_name: Option<ClusterName>,
     cluster: Arc<OnceLock<ClusterId>>,
 }
 
@@ -75,6 +76,7 @@ impl Endpoint {
         let plaintext_bodies = security.plaintext_bodies;
         Ok(Self {
             role,
+            given_name: security.cluster_name.or_else(|| keyring.as_ref()?.current().cluster_name),
             keyring: keyring.map(Arc::new),
             plaintext_bodies,
             budgets: Arc::default(),
@@ -85,6 +87,15 @@ impl Endpoint {
 
     pub fn role(&self) -> &Role {
         &self.role
+    }
+
+    /// The cluster's name, if the list of masters or the credential gave it as this process started.
+    pub fn given_name(&self) -> Option<ClusterName> {
+        self.given_name
+    }
+
+    pub(crate) fn cluster_name(&self) -> Option<ClusterName> {
+        self.cluster().map(ClusterId::name).or(self.given_name)
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {

@@ -7,7 +7,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    ClusterId,
+    BadList, ClusterId, ClusterName,
     frame::{FrameError, WIRE_VERSION},
     limits::MAX_TENANT_BYTES,
 };
@@ -24,6 +24,8 @@ pub enum Error {
     Web,
     #[error("can't use the credentials at {}: {problem}", unless_secret(path))]
     Credentials { path: PathBuf, problem: String },
+    #[error(transparent)]
+    Masters(#[from] BadList),
     #[error("a tenant's name must be 1 to {MAX_TENANT_BYTES} bytes, not {0}")]
     TenantName(usize),
     #[error("can't listen on {0}: the port is in use")]
@@ -71,6 +73,8 @@ pub enum Rejection {
     WrongPeer(String),
     #[error("the peer is at its limit of connections")]
     Full,
+    #[error("the dialling end belongs to a cluster named {dialler}, and the listening end to one named {listener}")]
+    Name { dialler: ClusterName, listener: ClusterName },
 }
 
 impl Rejection {
@@ -83,7 +87,7 @@ impl Rejection {
         match self {
             Self::NotKvkeep => "not_kvkeep",
             Self::Version(_) => "version",
-            Self::Cluster { .. } => "cluster",
+            Self::Cluster { .. } | Self::Name { .. } => "cluster",
             Self::Credential(_) => "credential",
             Self::WrongPeer(_) => "wrong_peer",
             Self::Full => "full",

@@ -11,7 +11,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    ClusterId, Principal, TenantId,
+    ClusterId, ClusterName, Principal, TenantId,
     frame::{self, PREFIX_BYTES, WIRE_VERSION},
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -57,6 +57,8 @@ struct Hello {
     service: Service,
     role: Role,
     cluster: Option<ClusterId>,
+    /// An end that has no cluster yet may know this much.
+    name: Option<ClusterName>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -93,7 +95,8 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         Target::Data(_) => Service::Data,
         Target::Tunnel => Service::Tunnel,
     };
-    let sent = send(&mut transport, &Hello { service, role: own.role.clone(), cluster: own.cluster() }).await;
+    let hello = Hello { service, role: own.role.clone(), cluster: own.cluster(), name: own.cluster_name() };
+    let sent = send(&mut transport, &hello).await;
     // A listener that refused our certificate may have closed already, and its alert says more than a broken pipe.
     let welcome = receive::<Result<Welcome, Rejection>>(&mut transport).await??;
     sent?;
@@ -154,6 +157,11 @@ fn admit(own: &Endpoint, service: Service, hello: &Hello) -> Result<(), Rejectio
         && dialler != listener
     {
         return Err(Rejection::Cluster { dialler, listener });
+    }
+    if let (Some(dialler), Some(listener)) = (hello.name, own.cluster_name())
+        && dialler != listener
+    {
+        return Err(Rejection::Name { dialler, listener });
     }
     let wrong = |why: &str| Err(Rejection::WrongPeer(why.into()));
     match (service, hello.service, &own.role, &hello.role) {

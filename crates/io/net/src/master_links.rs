@@ -90,7 +90,8 @@ impl MasterLinks {
         own: impl Fn() -> BTreeSet<ClusterId> + Send + 'static,
         sink: impl FnMut(&LinkSender, LinkEvent) + Send + 'static,
     ) -> io::Result<Self> {
-        Self::start_with(endpoint, Binding::new(masters), own, sink)
+        let binding = Binding::new(endpoint.given_name(), masters);
+        Self::start_with(endpoint, binding, own, sink)
     }
 
     pub(crate) fn start_with(

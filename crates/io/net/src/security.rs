@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use kvkeep_protocol::ClusterName;
+
 /// The flags that every command shares.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SecurityArgs {
@@ -21,12 +23,18 @@ impl SecurityArgs {
 pub struct Security {
     pub(crate) credentials: Option<PathBuf>,
     pub(crate) plaintext_bodies: bool,
+    pub(crate) cluster_name: Option<ClusterName>,
 }
 
 impl Security {
     /// The path is read by [`Endpoint::new`](crate::Endpoint::new), and again whenever the file changes.
     pub fn new(credentials: Option<&Path>) -> Self {
-        Self { credentials: credentials.map(Path::to_owned), plaintext_bodies: false }
+        Self { credentials: credentials.map(Path::to_owned), ..Self::default() }
+    }
+
+    /// The name from a list of masters. It comes before the credential's, so that two clusters can share credentials.
+    pub fn with_cluster_name(self, cluster_name: Option<ClusterName>) -> Self {
+        Self { cluster_name, ..self }
     }
 
     /// Data connections that this process accepts leave TLS once both ends are authenticated.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use kvkeep_net::{Endpoint, Role, SecurityArgs};
-use kvkeep_protocol::{Address, limits::HEARTBEAT};
+use kvkeep_protocol::{Address, MasterList, limits::HEARTBEAT};
 use kvkeep_units::parse_size;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -26,9 +26,9 @@ pub struct Args {
     /// The size of each disk, such as 1GiB. A smaller one is grown [default for a block device: all of it]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     disk_size: Option<u64>,
-    /// The masters' addresses.
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
-    masters: Vec<Address>,
+    /// The masters' addresses, after the cluster's name unless the credential has it.
+    #[arg(long, value_name = "[NAME@]HOST:PORT,...", required = true)]
+    masters: Vec<MasterList>,
     /// Where to listen. Anywhere but loopback needs credentials.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7110")]
     listen: Address,
@@ -81,7 +81,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
 
-    let endpoint = Endpoint::new(&args.security.security().with_plaintext_bodies(args.plaintext_bodies), Role::Node)?;
+    let masters = MasterList::join(&args.masters)?;
+    let security = args.security.security().with_plaintext_bodies(args.plaintext_bodies);
+    let endpoint = Endpoint::new(&security.with_cluster_name(masters.name), Role::Node)?;
     // Before the node listens, or a first request for its health would be taken for a bad handshake.
     let started = Arc::new(OnceLock::<Weak<Node>>::new());
     let watched = started.clone();
@@ -95,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let node = Arc::new(Node::start(Config {
         local_cache: None,
         endpoint: endpoint.clone(),
-        masters: args.masters,
+        masters: masters.addresses,
         disks: args.disks.into_iter().map(|path| DiskConfig { path, size: args.disk_size }).collect(),
         listen: Some(args.listen.to_string()),
         advertise: args.advertise,

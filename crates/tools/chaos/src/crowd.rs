@@ -127,9 +127,10 @@ impl Keys {
 
 pub fn run(args: &Args) -> Result<Report> {
     catch_interrupts()?;
+    let masters = args.connect.masters()?;
     let connect = |tenant| {
         let credentials = args.connect.security.credentials.clone();
-        Client::new(Config { timeout: TIMEOUT, credentials, ..Config::new(args.connect.masters.clone(), tenant) })
+        Client::new(Config { timeout: TIMEOUT, credentials, ..Config::from_list(masters.clone(), tenant) })
     };
     let (reader, writer, keys) = (connect(&args.tenant)?, connect(&args.put_tenant)?, Keys(rand::random()));
     let stored = Vec::from_iter(0..STORED);

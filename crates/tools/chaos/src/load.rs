@@ -105,7 +105,7 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn connect(args: &Args, tenant: usize) -> Result<Client> {
-    let mut config = Config::new(args.connect.masters.clone(), &args.tenants[tenant]);
+    let mut config = Config::from_list(args.connect.masters()?, &args.tenants[tenant]);
     config.timeout = TIMEOUT;
     config.credentials = args.connect.security.credentials.clone();
     config.disk = args.disk.as_ref().filter(|_| tenant == 0).map(|path| Disk {

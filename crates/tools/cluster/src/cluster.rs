@@ -10,13 +10,15 @@ use std::{
 
 use anyhow::{Context, bail};
 use kvkeep_net::{Authority, Holder, Security};
-use kvkeep_protocol::{Address, Epoch, MountGeneration, NamespaceId};
+use kvkeep_protocol::{Address, ClusterName, Epoch, MasterList, MountGeneration, NamespaceId};
 use tempfile::TempDir;
 
 use crate::{Network, Port, Process, Topology, process::GRACE, program};
 
 #[derive(Clone, Debug)]
 pub struct Spec {
+    /// Goes in each process's list of masters.
+    pub name: Option<ClusterName>,
     pub masters: usize,
     pub nodes: usize,
     pub disks_per_node: usize,
@@ -37,6 +39,7 @@ impl Default for Spec {
     fn default() -> Self {
         let (scratch, master_args, node_args, tenants, topology) = Default::default();
         Self {
+            name: None,
             masters: 3,
             nodes: 4,
             disks_per_node: 1,
@@ -137,7 +140,7 @@ impl Cluster {
     fn push_master(&mut self, port: Port, masters: &[Address]) {
         let name = format!("master-{}", self.masters.len());
         let data = self.dir.join(&name);
-        let mut argv = command_line("master", &port, masters);
+        let mut argv = command_line("master", &port, &self.list(masters));
         argv.extend(["--dir".into(), data.clone().into()]);
         argv.extend(self.spec.master_args.clone());
         self.masters.push(Process::new(name, port, data, argv));
@@ -145,7 +148,7 @@ impl Cluster {
 
     fn push_node(&mut self, port: Port) {
         let (name, disks) = (format!("node-{}", self.nodes.len()), self.disks(self.nodes.len()));
-        let mut argv = command_line("node", &port, &self.addresses());
+        let mut argv = command_line("node", &port, &self.masters_flag());
         argv.extend(["--host", &name, "--disk-size", &self.spec.disk_size.to_string()].map(OsString::from));
         argv.extend(disks.iter().flat_map(|disk| ["--disk".into(), disk.into()]));
         argv.extend(self.spec.node_args.clone());
@@ -167,7 +170,7 @@ impl Cluster {
     }
 
     pub fn security(&self) -> Security {
-        Security::new(self.credentials().as_deref())
+        Security::new(self.credentials().as_deref()).with_cluster_name(self.spec.name)
     }
 
     /// The masters' addresses.
@@ -177,7 +180,11 @@ impl Cluster {
 
     /// The masters' addresses, as `--masters` takes them.
     pub fn masters_flag(&self) -> String {
-        join(&self.addresses())
+        self.list(&self.addresses())
+    }
+
+    fn list(&self, masters: &[Address]) -> String {
+        MasterList { name: self.spec.name, addresses: masters.to_vec() }.to_string()
     }
 
     pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
@@ -220,13 +227,9 @@ impl Cluster {
     }
 }
 
-fn command_line(role: &str, port: &Port, masters: &[Address]) -> Vec<OsString> {
-    let (listen, masters) = (port.address(), join(masters));
-    let flags = [role, "--listen", listen.as_str(), "--masters", &masters];
+fn command_line(role: &str, port: &Port, masters: &str) -> Vec<OsString> {
+    let listen = port.address();
+    let flags = [role, "--listen", listen.as_str(), "--masters", masters];
     let launcher = port.machine().into_iter().flat_map(|machine| machine.launcher());
     launcher.chain([program().into()]).chain(flags.map(OsString::from)).collect()
-}
-
-fn join(addresses: &[Address]) -> String {
-    addresses.iter().map(Address::as_str).collect::<Vec<_>>().join(",")
 }

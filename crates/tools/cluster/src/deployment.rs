@@ -122,7 +122,11 @@ impl std::ops::Deref for OnMachine<'_> {
 
 impl Cluster {
     pub fn client_config(&self, tenant: &str) -> Config {
-        Config { credentials: self.credentials(), ..Config::new(self.addresses(), tenant) }
+        Config {
+            credentials: self.credentials(),
+            cluster_name: self.spec.name,
+            ..Config::new(self.addresses(), tenant)
+        }
     }
 
     /// Where the client of this number runs. `None` on loopback.

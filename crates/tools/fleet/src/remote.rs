@@ -19,8 +19,8 @@ use crate::{Kind, Step, Steps, Stream, Tally, Worker, count, ledger::Ledger, rat
 /// It fills, offers traffic and verifies, in that order, each if asked to.
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {
-    #[arg(long, env = "KVKEEP_MASTERS", value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
-    masters: Vec<Address>,
+    #[arg(long, env = "KVKEEP_MASTERS", value_name = "[NAME@]HOST:PORT,...", required = true)]
+    masters: Vec<kvkeep::MasterList>,
     /// The tenant's file from `kvkeep credentials`, or the folder that holds it.
     #[arg(long, env = "KVKEEP_CREDENTIALS", value_name = "PATH")]
     credentials: Option<PathBuf>,
@@ -108,7 +108,8 @@ const LATEST_START_S: u64 = 86_400;
 pub fn load(args: LoadArgs) -> Result<()> {
     ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
     ensure!(args.listen.is_none() || args.clients == 1, "--listen needs --clients 1");
-    Worker::check_room(args.clients, args.masters.len())?;
+    let masters = kvkeep::MasterList::join(&args.masters)?;
+    Worker::check_room(args.clients, masters.addresses.len())?;
     let config = |client| Config {
         timeout: args.timeout,
         credentials: args.credentials.clone(),
@@ -116,7 +117,7 @@ pub fn load(args: LoadArgs) -> Result<()> {
             listen: args.listen.clone(),
             ..Disk::new(dir.join(format!("{}-{client}.disk", args.worker)), args.lend_size)
         }),
-        ..Config::new(args.masters.clone(), &args.tenant)
+        ..Config::from_list(masters.clone(), &args.tenant)
     };
     let mut worker = Worker::new((0..args.clients).map(config).collect(), Ledger::read(&args.ledger, args.worker)?)?;
     worker.working_set = args.working_set.unwrap_or(u64::MAX);

@@ -18,7 +18,7 @@ use anyhow::ensure;
 use kvkeep_cluster::{Bodies, Cluster, Deployment, Network, Spec, usage};
 use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::{
-    Address, footprint,
+    footprint,
     limits::{MAX_BATCH, MAX_OBJECT_BYTES},
 };
 use kvkeep_units::{parse_duration, parse_size};
@@ -60,9 +60,9 @@ pub struct Args {
     #[arg(long, value_parser = parse_size, default_value = "256MiB")]
     ram_cache: u64,
     /// Measure this running cluster instead. CPU time then covers only the clients.
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", conflicts_with_all = ["dir", "nodes", "ram_cache"])]
+    #[arg(long, value_name = "[NAME@]HOST:PORT,...", conflicts_with_all = ["dir", "nodes", "ram_cache"])]
     #[arg(conflicts_with_all = Deployment::NEED_OWN_CLUSTER)]
-    masters: Vec<Address>,
+    masters: Vec<kvkeep::MasterList>,
     /// The deadline of one batch.
     #[arg(long, value_parser = parse_duration, default_value = "30s")]
     timeout: Duration,

@@ -46,11 +46,14 @@ pub fn object_count(args: &Args, size: u64) -> usize {
 
 impl<'a> Workload<'a> {
     pub fn new(args: &Args, size: u64, cluster: Option<&'a Cluster>, bodies: &'a Bodies) -> anyhow::Result<Self> {
-        let (masters, credentials) = match cluster {
-            Some(cluster) => (cluster.addresses(), cluster.credentials()),
-            None => (args.masters.clone(), args.security.credentials.clone()),
+        let config = match cluster {
+            Some(cluster) => cluster.client_config(&args.tenant),
+            None => Config {
+                credentials: args.security.credentials.clone(),
+                ..Config::from_list(kvkeep::MasterList::join(&args.masters)?, &args.tenant)
+            },
         };
-        let config = Config { timeout: args.timeout, credentials, ..Config::new(masters, &args.tenant) };
+        let config = Config { timeout: args.timeout, ..config };
         let (objects, batch) = (object_count(args, size), usize::from(args.batch));
         let batches = ((args.round_size / size) as usize).min(objects / args.most_clients()) / batch;
         let lane = |number| {

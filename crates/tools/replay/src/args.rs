@@ -6,7 +6,6 @@ use anyhow::ensure;
 use clap::value_parser;
 use kvkeep_cluster::Deployment;
 use kvkeep_net::SecurityArgs;
-use kvkeep_protocol::Address;
 use kvkeep_traffic::{Generator, Kind, Request, Shape, TimeUnit, read_trace};
 use kvkeep_units::{parse_duration, parse_size};
 
@@ -130,9 +129,9 @@ pub struct Args {
     pub deployment: Deployment,
 
     /// Replay against these masters. The blocks that it saves evict others
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', help_heading = EXISTING)]
+    #[arg(long, value_name = "[NAME@]HOST:PORT,...", help_heading = EXISTING)]
     #[arg(conflicts_with_all = Deployment::NEED_OWN_CLUSTER)]
-    pub masters: Vec<Address>,
+    pub masters: Vec<kvkeep::MasterList>,
     #[arg(long, env = "KVKEEP_TENANT", default_value = "replay", help_heading = EXISTING)]
     pub tenant: String,
     /// The size of the LRU cache to compare with [default: that of the open disks]

@@ -139,15 +139,18 @@ fn capacity(args: &Args, own: Option<&ClusterStatus>) -> Result<u64> {
             Ok(args.disk_size * u64::from(args.nodes) * u64::from(args.deployment.disks_per_node))
         }
         None => {
-            let status = Admin::connect(&args.security.security(), &args.masters)?.status(ADMIN_TIMEOUT);
+            let kvkeep::MasterList { name, addresses } = kvkeep::MasterList::join(&args.masters)?;
+            let status =
+                Admin::connect(&args.security.security().with_cluster_name(name), &addresses)?.status(ADMIN_TIMEOUT);
             open(&status.context("cannot learn the cluster's size, which --capacity can state instead")?)
         }
     }
 }
 
 fn connect(args: &Args, cluster: Option<&Cluster>) -> Result<Vec<Box<dyn Store>>> {
+    let masters = kvkeep::MasterList::join(&args.masters)?;
     let config = cluster.map_or_else(
-        || Config { credentials: args.security.credentials.clone(), ..Config::new(args.masters.clone(), &args.tenant) },
+        || Config { credentials: args.security.credentials.clone(), ..Config::from_list(masters, &args.tenant) },
         |cluster| cluster.client_config(&args.tenant),
     );
     let strikes_node = args.fault.is_some_and(|fault| !fault.hits_primary());

@@ -44,7 +44,7 @@ impl Open {
 
 impl World {
     pub fn start_dialler(&mut self, host: HostId) {
-        let binding = Binding::new(&Vec::from_iter(self.master_hosts().map(address)));
+        let binding = Binding::new(self.cluster_name(), &Vec::from_iter(self.master_hosts().map(address)));
         let (cluster, dialled, open) = Default::default();
         self.diallers.insert(host, Dialler { binding, cluster, dialled, open });
         self.review(host);

@@ -67,6 +67,7 @@ pub struct Running {
 impl World {
     pub fn start_master(&mut self, host: HostId) {
         let mut consensus = kvkeep_consensus::Config::new(address(host), self.master_hosts().map(address).collect());
+        consensus.name = self.cluster_name();
         consensus.snapshot_after_bytes = self.plan.snapshot_after_bytes;
         consensus.timings.demote_silent = self.plan.demote_silent;
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;

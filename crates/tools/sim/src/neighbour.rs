@@ -1,5 +1,6 @@
 //! A second cluster that serves at the same time, with the same tenants and keys and other values. It is a world of its
-//! own. Under half of the masters' addresses lead to its masters now and then, and nothing of ours may go over to it.
+//! own. Some of the masters' addresses lead to its masters now and then, and nothing of ours may go over to it. If our
+//! processes have our cluster's name, that may be all of the addresses. Otherwise it is under half.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,7 +9,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ConnectionId,
+    Address, ClusterName, ConnectionId,
     control::{FromMaster, ToMaster},
     data::DataRequest,
     mount::NodeMessage,
@@ -44,7 +45,7 @@ impl Neighbour {
     /// Gives its masters their names in our world.
     fn rename(&self, message: &mut FromMaster) {
         let FromMaster::Announce(it) = message else { return };
-        for name in it.masters.iter_mut().chain(&mut it.voters).chain(&mut it.left_behind).chain([&mut it.sender]) {
+        for name in it.masters.iter_mut().chain(&mut it.voters).chain([&mut it.sender]) {
             if !(self.advertises_ours && self.shared.contains(&host_at(name))) {
                 *name = format!("next:{}", host_at(name)).as_str().into();
             }
@@ -58,6 +59,11 @@ pub fn next_door(id: ConnectionId) -> Option<ConnectionId> {
 }
 
 impl World {
+    /// The name that our processes are given.
+    pub fn cluster_name(&self) -> Option<ClusterName> {
+        (self.plan.has_neighbour && self.plan.seed % 2 == 1).then_some(ClusterName(*b"our name"))
+    }
+
     pub fn found_neighbour(&mut self) {
         // Its elections take its epoch past ours, and its emptied masters name no cluster.
         let faults = vec![Fault::Kill, Fault::CutOffPrimary, Fault::EmptyMaster];
@@ -67,7 +73,11 @@ impl World {
             world.boot();
             world.run_for(HEAD_START);
         });
-        let shared = self.master_hosts().choose_multiple(&mut self.rng, (self.plan.masters - 1) / 2);
+        let count = match self.cluster_name() {
+            Some(_) => self.rng.random_range(1..=self.plan.masters),
+            None => (self.plan.masters - 1) / 2,
+        };
+        let shared = self.master_hosts().choose_multiple(&mut self.rng, count);
         let (is_in_the_way, advertises_ours) = self.rng.random();
         tracing::info!(?shared, is_in_the_way, advertises_ours);
         let visits = BTreeMap::new();

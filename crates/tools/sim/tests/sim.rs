@@ -100,10 +100,19 @@ fn beside_a_second_cluster_no_client_or_disk_goes_over_to_it() {
 
 #[test]
 fn listening_to_any_cluster_is_caught() {
+    going_next_door_is_caught(Guard::OneCluster);
+}
+
+#[test]
+fn ignoring_the_clusters_name_is_caught() {
+    going_next_door_is_caught(Guard::ClusterName);
+}
+
+fn going_next_door_is_caught(guard: Guard) {
     let plan = |seed| aimed(seed, &[Fault::Kill]).with_neighbour();
     for harm in ["was served another cluster's bytes", "asked another cluster for a mount"] {
         let is_caught = |&seed: &u64| {
-            let violation = run(plan(seed), &[Guard::OneCluster]).violation;
+            let violation = run(plan(seed), &[guard]).violation;
             violation.is_some_and(|violation| violation.detail.contains(harm))
         };
         let seed = (0..400).into_par_iter().find_first(is_caught).expect(harm);

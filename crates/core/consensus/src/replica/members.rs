@@ -72,7 +72,7 @@ impl Consensus {
             return None;
         }
         let current = logged.unwrap_or_else(|| Membership {
-            cluster: self.cluster.unwrap_or_else(|| ClusterId(self.rng.random())),
+            cluster: self.cluster.unwrap_or_else(|| ClusterId::new(self.config.name, self.rng.random())),
             voters: self.config.masters.iter().cloned().collect(),
             ..Membership::default()
         });

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{LinkEvent, LinkSender};
-use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection, socket};
+use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 /// Without a primary, which is then found within a quarter of a second.
@@ -62,7 +62,6 @@ struct State {
     cluster: Option<ClusterId>,
     dispute: Option<Dispute>,
     dials: BTreeMap<Address, AbortHandle>,
-    resolving: BTreeSet<Address>,
     /// The addresses whose last dial found a mistake in the set-up.
     rejections: BTreeMap<Address, Rejection>,
     open: BTreeMap<ConnectionId, Open>,
@@ -174,12 +173,6 @@ impl Dialler {
         std::future::pending().await
     }
 
-    async fn resolve(self: Rc<Self>, name: Address) {
-        let places = timeout(HANDSHAKE_TIMEOUT, socket::resolve(&name)).await.ok().and_then(Result::ok);
-        self.state.borrow_mut().binding.resolved(name, places.unwrap_or_default());
-        self.review();
-    }
-
     /// Dials once, and serves the link until it ends.
     async fn dial(self: &Rc<Self>, address: &Address, backoff: &mut Duration) {
         let endpoint = self.endpoint.in_cluster(self.state.borrow().cluster);
@@ -205,6 +198,10 @@ impl Dialler {
                     *backoff = REJECTED_BACKOFF;
                 }
                 Word::Names(listener)
+            }
+            Err(Error::Rejected(Rejection::Name { listener, .. })) => {
+                *backoff = REJECTED_BACKOFF;
+                Word::OtherName(listener)
             }
             Err(Error::Rejected(rejection)) => {
                 if earlier.as_ref() != Some(&rejection) {
@@ -322,10 +319,7 @@ impl Dialler {
         self.close_other_clusters_links();
         self.report_dispute();
         self.pass_on_held();
-        let State { binding, dials, resolving, rejections, .. } = &mut *self.state.borrow_mut();
-        for name in binding.to_resolve().into_iter().filter(|&name| resolving.insert(name.clone())) {
-            spawn_local(self.clone().resolve(name.clone()));
-        }
+        let State { binding, dials, rejections, .. } = &mut *self.state.borrow_mut();
         let wanted = binding.to_dial();
         dials.extract_if(.., |address, _| !wanted.contains(address)).for_each(|(_, task)| task.abort());
         rejections.retain(|address, _| wanted.contains(address));
@@ -348,7 +342,7 @@ impl Dialler {
         drop(state);
         going.into_iter().for_each(|connection| self.close(connection));
         if let Some(left) = earlier.filter(|_| cluster != earlier) {
-            tracing::warn!(cluster = %left, "leaving a cluster, since most of the masters' addresses lead to another");
+            tracing::warn!(cluster = %left, "leaving a cluster, since the masters' addresses lead to another");
             self.hurry.notify_waiters();
         }
     }
