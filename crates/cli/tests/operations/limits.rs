@@ -21,9 +21,9 @@ use kvkeep_test_peer::Peer;
 use crate::support::*;
 
 /// Tenant `a`'s handshake with a master.
-const GREETING: &[u8] = b"KVKEEP\x05\0\0\x08\0\0\0\0\0\x01\0\0\0a\0";
+const GREETING: &[u8] = b"KVKEEP\x06\0\0\x09\0\0\0\0\0\x01\0\0\0a\0\0";
 /// The same with a node.
-const NODE_GREETING: &[u8] = b"KVKEEP\x05\0\0\x08\0\0\0\x01\0\x01\0\0\0a\0";
+const NODE_GREETING: &[u8] = b"KVKEEP\x06\0\0\x09\0\0\0\x01\0\x01\0\0\0a\0\0";
 
 /// One master and one node, each under this `ulimit`.
 fn limited(ulimit: &str) -> Site {
@@ -89,7 +89,7 @@ fn what_is_past_a_limit_is_refused_and_harms_no_one_else() {
     }
     for server in [master, node] {
         // A newer peer is told this build's version, and nothing more.
-        assert_eq!(last_words(raw_peer(server, b"KVKEEP\x01\0\0")), b"KVKEEP\x05\0\0");
+        assert_eq!(last_words(raw_peer(server, b"KVKEEP\x01\0\0")), b"KVKEEP\x06\0\0");
     }
     assert!(holds(&client, &longest));
 }
