@@ -179,10 +179,14 @@ class Client:
         return leading_hits(self._run(Request(Kind.PREFETCH, keys, (), timeout)))
 
     def origins(
-        self, keys: Sequence[Key], *, prefix: bool = False, timeout: float | None = None
+        self, keys: Sequence[Key], *, prefix: bool = False, readers: int = 1, timeout: float | None = None
     ) -> list[Origin | None]:
-        """Where each key would be loaded from. With `prefix`, `None` from the first gap on. It is not a use."""
-        answers = self._native.run(Request(Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS, keys, (), timeout))
+        """Where each key would be loaded from. With `prefix`, `None` from the first gap on. It is not a use.
+
+        In the cluster's hit rate, a miss counts once for each of the `readers` that would have loaded it.
+        """
+        kind = Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS
+        answers = self._native.run(Request(kind, keys, (), timeout, readers=readers))
         noted(to_results(answers))
         return to_origins(answers)
 

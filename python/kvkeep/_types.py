@@ -83,6 +83,7 @@ class Request(NamedTuple):
     copies: int = 1
     ttl: float | None = None
     pin: bool = False
+    readers: int = 1
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]

@@ -147,6 +147,16 @@ def test_nothing_is_stored_on_top_of_blocks_that_were_emptied_beside_a_running_r
         engine.assert_loads(prompt, chunks)
 
 
+@pytest.mark.parametrize(
+    ("params", "chunks"),
+    [({"max_offload_tokens": 0}, 0), ({"lmcache.skip_save": True}, 0), ({"lmcache.max_offload_tokens": CHUNK}, 1)],
+)
+def test_a_request_stores_no_more_than_it_allows(engine, params, chunks):
+    engine.ask(prompt := tokens(next(SEEDS), 600), extra_args={"kv_transfer_params": params})
+    engine.assert_loads(prompt, chunks)
+    engine.assert_loads(prompt, 2)
+
+
 def test_a_hit_that_vllm_discards_does_not_count_as_computed(engine):
     prompt = engine.cached_prompt(300) + tokens(next(SEEDS), 1300)
     with engine.queueing():

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import torch
 from harness import PATIENT, assert_feeds_the_dashboard, tiny_model, tokens, wait_for
+from hit_rate import assert_counted
 from router import Router
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
 
@@ -38,9 +39,12 @@ def pair(cluster, folder):
 
 
 class TestFullAttention:
-    def test_a_second_server_hits(self, pair):
+    def test_a_second_server_hits(self, pair, cluster):
         a, b = pair
         b.assert_hit(prompt := tokens(0, LENGTH), a.fill(prompt))
+        # It has more pages than SGLang moves in one batch.
+        a.fill(tokens(100, 140 * PAGE), pages=140)
+        assert_counted(cluster, loaded=HIT // PAGE, missed=HIT // PAGE + 139)
         wait_for(lambda: b.count("loaded_objects") == b.count("hit_objects") == HIT // PAGE, "the metrics")
         assert min(b.count("loaded_bytes"), b.count("load_seconds"), a.count("saved_bytes")) > 0
         assert_feeds_the_dashboard(b.call("/metrics"))

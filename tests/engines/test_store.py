@@ -14,12 +14,12 @@ from watched_cluster import WatchedCluster
 
 from kvkeep import Origin, last_cause
 from kvkeep._local_cluster import KVKEEP
-from kvkeep.adapter.costs import GRACE_S, Costs
+from kvkeep.adapter.costs import GRACE_S, Costs, ends_to_weigh, local_head, sizes_of
 from kvkeep.adapter.counters import counters
 from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.adapter.load_clock import LoadClock, Measurement
 from kvkeep.adapter.settings import Settings
-from kvkeep.adapter.store import Store, hits_of
+from kvkeep.adapter.store import Store
 
 KEYS = Keyspace().chain(range(3), 1)
 BODIES = [os.urandom(1000) for _ in KEYS]
@@ -137,14 +137,13 @@ def test_a_trace_is_read_by_bench_policy_and_gives_no_key_away(connect, dead_opt
 
 
 def test_a_slow_link_loses_to_recomputing_until_it_recovers(connect, cluster):
-    store = connect({"masters": cluster.masters, "tenant": "link"})
+    store = connect({"masters": cluster.masters, "tenant": "link", "lookup_timeout": 10})
     assert store.save(KEYS, BODIES, soon()) == 3
     store.costs.computed(1000, 1.0)
-    hits = hits_of(KEYS, 1000, store.match(KEYS))
-    assert store.load_timeout(hits, tokens=1000) == 1 + GRACE_S
+    assert (store.worth_loading(KEYS, 1000, 500), store.costs.load_timeout(1000)) == (3, 1 + GRACE_S)
     store.costs.loaded(from_nodes(3000), 5.0)
-    assert store.load_timeout(hits, tokens=1000) is None
-    wait_for(lambda: store.load_timeout(hits, tokens=1000), "the link to be measured again")
+    assert store.worth_loading(KEYS, 1000, 500) == 0
+    wait_for(lambda: store.worth_loading(KEYS, 1000, 500) == 3, "the link to be measured again")
 
 
 def from_nodes(size):
@@ -156,9 +155,9 @@ def test_one_late_load_is_enough_to_stop_loading():
     costs.computed(1000, 1.0)
     for _ in range(100):
         costs.loaded(from_nodes(50e6), 0.01)
-    assert costs.pays_to_load(1000, from_nodes(50e6), Counter())
+    assert costs.best_load({1000: from_nodes(50e6)}, Counter())
     costs.loaded(from_nodes(2e6), 1.0)
-    assert not costs.pays_to_load(1000, from_nodes(50e6), Counter())
+    assert not costs.best_load({1000: from_nodes(50e6)}, Counter())
 
 
 def test_each_origin_has_its_own_rate_and_queue():
@@ -167,9 +166,20 @@ def test_each_origin_has_its_own_rate_and_queue():
     costs.loaded(local, 0.1)
     costs.loaded(local + from_nodes(1e6), 0.6)
     assert (costs.load_seconds(Origin.LOCAL, 1e9), costs.load_seconds(Origin.NODE, 1e6)) == pytest.approx((0.1, 0.5))
-    assert costs.pays_to_load(1000, local, queued=from_nodes(1e9))
-    assert costs.pays_to_load(1000, local + from_nodes(1e6), Counter())
-    assert not costs.pays_to_load(1000, local + from_nodes(2e6), Counter())
+    assert costs.best_load({1000: local}, queued=from_nodes(1e9))
+    assert costs.best_load({1000: local + from_nodes(1e6)}, Counter())
+    assert not costs.best_load({1000: local + from_nodes(2e6)}, Counter())
+
+
+def test_as_much_is_loaded_as_pays():
+    """An 8B model on an H200. A tenth of the prefix lies behind a link of 0.25 GB/s."""
+    costs, origins = Costs(Settings.parse({"masters": "127.0.0.1:1"})), [Origin.LOCAL] * 225 + [Origin.NODE] * 25
+    costs.computed(32_000, 1.34)
+    costs.loaded(Counter({Origin.LOCAL: 20e9}), 1)
+    costs.loaded(from_nodes(0.25e9), 1)
+    ends = ends_to_weigh(range(1, 251), local_head(origins))
+    loads = {128 * end: sizes_of(origins[:end], 16 << 20) for end in ends}
+    assert [costs.best_load(loads, Counter(), wait) for wait in (0, 1, 2)] == [28_800, 29_952, 32_000]
 
 
 def test_loads_side_by_side_count_their_time_once_for_each_origin(monkeypatch):

@@ -11,6 +11,7 @@ import signal
 import pytest
 import vllm_models as models
 from harness import PATIENT, Vllm, assert_same, byte_tokenizer, tokens, wait_for
+from hit_rate import assert_counted
 
 FLAGS = ("--dtype", "float32", "--no-enable-prefix-caching")
 CHUNKS = 6
@@ -56,6 +57,25 @@ def assert_recovers(server, prompt, expected):
         return loaded == CHUNKS * 128
 
     wait_for(hits, "a full hit")
+
+
+def test_status_gives_the_true_hit_rate(cluster, server):
+    """This comes first, as it counts from the cluster's start. A request for one token also puts a marker."""
+    for _ in range(7):
+        server.complete(prompt_of(2), max_tokens=1)
+    prompt, _, _ = save(cluster, server, chunks=2)
+    assert server.ask(prompt + prompt_of(1))[1] == 2 * 128
+    assert_counted(cluster, loaded=2, missed=8 * 2 + 1)
+
+
+def test_a_request_that_asks_not_to_be_stored_is_not(cluster, server):
+    server.settle()
+    prompt, before = prompt_of(CHUNKS), cluster.objects()
+    expected = server.complete(prompt, kv_transfer_params={"max_offload_tokens": 0})
+    server.settle()
+    assert cluster.objects() <= before
+    assert server.ask(prompt)[1] == 0
+    assert_recovers(server, prompt, expected)
 
 
 def test_a_second_process_hits(cluster, server):

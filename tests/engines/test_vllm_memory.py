@@ -45,7 +45,7 @@ class Engine:
             **{"skip_tokenizer_init": True, "dtype": "bfloat16", "enforce_eager": True, "max_model_len": 1024},
             **{"kv_cache_memory_bytes": 256 << 20, "num_gpu_blocks_override": BLOCKS, "async_scheduling": False},
             worker_extension_cls="vllm_kernels.Extension",
-            kv_transfer_config=connector({"masters": cluster.masters, **PATIENT, "timeout": 600}),
+            kv_transfer_config=connector({"masters": cluster.masters, **PATIENT, "timeout": 600, "model_id": "m"}),
         )
         self.core = self.llm.llm_engine.engine_core.engine_core
         self.step = self.llm.llm_engine.step

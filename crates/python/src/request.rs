@@ -39,7 +39,7 @@ pub enum Kind {
 
 /// `kvkeep._types.Request`.
 #[derive(FromPyObject)]
-pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
+pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
 
 /// Converted in `prepare`, which can name the argument that has the wrong type.
 type Any<'py> = Bound<'py, PyAny>;
@@ -69,12 +69,13 @@ impl Request<'_> {
         held: &mut Held,
     ) -> PyResult<(kvkeep::Client, Operation<'static>)> {
         let began = Instant::now();
-        let Self(kind, keys, buffers, timeout, copies, ttl, pin) = self;
+        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers) = self;
         let timeout: Option<f64> =
             timeout.extract().map_err(|_| mistyped("timeout", "a number of seconds", timeout))?;
         let copies: i64 = copies.extract().map_err(|_| mistyped("copies", "an int", copies))?;
         let ttl: Option<f64> = ttl.extract().map_err(|_| mistyped("ttl", "a number of seconds", ttl))?;
         let pin: bool = pin.extract().map_err(|_| mistyped("pin", "True or False", pin))?;
+        let readers: u16 = readers.extract().map_err(|_| mistyped("readers", "an int from 0 to 65535", readers))?;
         let keys = self::keys(keys)?;
         let access = if matches!(kind, Kind::Get | Kind::LoadPrefix) { Access::Write } else { Access::Read };
         let buffers = buffers.try_iter()?.map(|item| held.slices(&item?, access)).collect::<PyResult<Vec<_>>>()?;
@@ -90,8 +91,8 @@ impl Request<'_> {
             Kind::ExistsLocally => Operation::exists_locally(&keys),
             Kind::Exists => Operation::exists(&keys),
             Kind::MatchPrefix => Operation::match_prefix(&keys),
-            Kind::Origins => Operation::origins(&keys, false),
-            Kind::PrefixOrigins => Operation::origins(&keys, true),
+            Kind::Origins => Operation::origins_for(readers, &keys, false),
+            Kind::PrefixOrigins => Operation::origins_for(readers, &keys, true),
             Kind::Prefetch => Operation::prefetch(&keys),
             Kind::Remove => Operation::remove_many(&keys),
         };

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import threading
+from bisect import bisect_right
 from collections import Counter
+from collections.abc import Mapping, Sequence
 from typing import TypeAlias
 
 from .. import Origin
@@ -13,6 +15,8 @@ from .settings import Settings
 GRACE_S = 0.025
 #: What a measurement's weight is multiplied by when the next one arrives.
 _DECAY = 0.8
+#: How many lengths of a prefix are compared.
+_MOST_WEIGHED = 16
 
 #: Bytes, by where they come from.
 Sizes: TypeAlias = Counter[Origin]
@@ -78,16 +82,38 @@ class Costs:
         wait = min(GRACE_S + (self._hit_share.get() or 0) * tokens * per_token, self._settings.lookup_timeout)
         return wait if min(self._lookup_seconds) < wait else 0.0
 
-    def load_timeout(self, tokens: int) -> float:
-        """The seconds that a load which saves `tokens` may take."""
+    def load_timeout(self, tokens: int, wait: float = 0) -> float:
+        """The seconds that a load which saves `tokens` may take, if its request can't run for `wait` anyway."""
         per_token = self._seconds_per_token.get()
         if per_token is None or "timeout" in self._settings.given:
             return self._settings.timeout
-        return min(GRACE_S + tokens * per_token, self._settings.timeout)
+        return min(GRACE_S + wait + tokens * per_token, self._settings.timeout)
 
-    def pays_to_load(self, tokens: int, sizes: Sizes, queued: Sizes) -> bool:
-        """Whether a load would be done in time. It waits only behind the `queued` bytes of its own origins."""
-        if self._seconds_per_token.get() is None or "timeout" in self._settings.given:
-            return True
-        seconds = sum(self.load_seconds(origin, size + queued[origin]) for origin, size in sizes.items())
-        return seconds <= self.load_timeout(tokens)
+    def best_load(self, loads: Mapping[int, Sizes], queued: Sizes, wait: float = 0) -> int | None:
+        """Of `loads`, by the tokens that each saves, the one that gains the most time. None if none gains any.
+
+        A load waits only behind the `queued` bytes of its own origins. The longest is taken if it is nearly as good.
+        """
+        per_token, longest = self._seconds_per_token.get(), max(loads)
+        if per_token is None or "timeout" in self._settings.given:
+            return longest
+        gains: dict[int | None, float] = {None: 0}
+        for tokens, sizes in loads.items():
+            seconds = sum(self.load_seconds(origin, size + queued[origin]) for origin, size in sizes.items())
+            if seconds <= self.load_timeout(tokens, wait):
+                gains[tokens] = tokens * per_token - max(0, seconds - wait) + GRACE_S * (tokens == longest)
+        return max(gains, key=gains.__getitem__)
+
+
+def sizes_of(origins: Sequence[Origin], object_bytes: int) -> Sizes:
+    return +Counter({origin: origins.count(origin) * object_bytes for origin in Origin})
+
+
+def local_head(origins: Sequence[Origin]) -> int:
+    """How many leading objects the local cache holds."""
+    return [*origins, Origin.NODE].index(Origin.NODE)
+
+
+def ends_to_weigh(ends: Sequence[int], local_end: int) -> set[int]:
+    """A few of the rising `ends` of a prefix: the last, others evenly spaced, and the last up to `local_end`."""
+    return {*ends[:: -1 - len(ends) // _MOST_WEIGHED], *ends[: bisect_right(ends, local_end)][-1:]}

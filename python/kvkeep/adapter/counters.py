@@ -17,7 +17,7 @@ SERIES = {
     "node_bytes": "Those that came from nodes.",
     "load_seconds": "Seconds during which a load was under way, summed over the workers.",
     "failed_loads": "Objects that were found and did not arrive in time.",
-    "declined_loads": "Hits that were recomputed, because that was measured to be quicker.",
+    "declined_loads": "Hits that were recomputed, or whose tail was, because that was measured to be quicker.",
     "prefetched_objects": "Objects that were in the local cache after a router had asked for them.",
     "saved_objects": "Objects saved, or found saved already.",
     "saved_bytes": "Bytes saved.",

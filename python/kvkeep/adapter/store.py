@@ -8,7 +8,7 @@ import os
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import zip_longest
@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from .. import Buffer, ClosedError, CredentialError, Origin, Prefix, RefusedError, Status, last_cause
 from .._native import size_of
-from .costs import Costs, Sizes
+from .costs import Costs, Sizes, ends_to_weigh, local_head, sizes_of
 from .counters import counters
 from .errors import log, never_raises
 from .identity import Keyspace, Unsupported
@@ -24,7 +24,7 @@ from .load_clock import LoadClock
 from .settings import Settings
 from .trace import Trace
 
-__all__ = ["Hit", "Settings", "Store", "hits_of", "log", "never_raises", "sizes_of", "stored"]
+__all__ = ["Hit", "Settings", "Store", "hits_of", "log", "never_raises", "stored"]
 
 _LOOKUP_THREADS = 8
 #: How long the start waits for the masters, which covers an election.
@@ -46,16 +46,9 @@ class Hit(NamedTuple):
     origin: Origin
 
 
-def hits_of(keys: Sequence[bytes], object_bytes: int, origins: Sequence[Origin]) -> list[Hit]:
+def hits_of(keys: Sequence[bytes], object_bytes: int, origins: Sequence[Origin]) -> Iterator[Hit]:
     """The leading `keys`, as `Store.match` found them."""
-    return [Hit(key, object_bytes, origin) for key, origin in zip(keys, origins, strict=False)]
-
-
-def sizes_of(hits: Sequence[Hit]) -> Sizes:
-    sizes: Sizes = Counter()
-    for hit in hits:
-        sizes[hit.origin] += hit.size
-    return sizes
+    return (Hit(key, object_bytes, origin) for key, origin in zip(keys, origins, strict=False))
 
 
 class Store:
@@ -132,56 +125,57 @@ class Store:
         if self._trace:
             self._trace.record(keys)
 
-    def match(self, keys: Sequence[bytes], tokens: int | None = None) -> list[Origin]:
+    def match(self, keys: Sequence[bytes], asked_at: float | None = None, readers: int = 0) -> list[Origin]:
         """Where each of the leading keys that are cached would be loaded from.
 
-        With `tokens`, the length of the prompt, it waits only as long as `Costs.lookup_wait` advises.
+        Its lookup began at `asked_at`, by `time.monotonic`. A prompt's misses must count once in the hit rate, so only
+        one match of it has `readers`: the number of workers that would load each object.
         """
-        if tokens is None:
-            return self.match_since(keys, time.monotonic())
-        try:
-            return self.start_match(keys).result(self.costs.lookup_wait(tokens))
-        except TimeoutError:
-            return []
-
-    def start_match(self, keys: Sequence[bytes]) -> Future[list[Origin]]:
-        return self._threads.submit(self.match_since, keys, time.monotonic())
-
-    def match_since(self, keys: Sequence[bytes], asked_at: float) -> list[Origin]:
-        """A match that is part of a lookup which began at `asked_at`, by `time.monotonic`."""
         if not keys:
             return []
-        origins = self._ask_origins(keys, asked_at + self.settings.lookup_timeout, prefix=True)
+        asked_at = asked_at or time.monotonic()
+        origins = self._ask_origins(keys, asked_at + self.settings.lookup_timeout, readers, prefix=True)
         found = list(filter(None, origins or ()))
         if origins is not None:
             self.costs.looked_up(len(keys), len(found), time.monotonic() - asked_at)
         counters.add(queried_objects=len(keys), hit_objects=len(found), failed_lookups=origins is None)
         return found
 
-    def origins(self, keys: Sequence[bytes]) -> list[Origin | None]:
+    def start_match(self, keys: Sequence[bytes], readers: int = 0) -> Future[list[Origin]]:
+        return self._threads.submit(self.match, keys, time.monotonic(), readers)
+
+    def worth_loading(self, keys: Sequence[bytes], object_bytes: int, object_tokens: int) -> int:
+        """How many of a prompt's leading keys to load. It waits only as long as `Costs.lookup_wait` advises."""
+        try:
+            origins = self.start_match(keys, readers=1).result(self.costs.lookup_wait(len(keys) * object_tokens))
+        except TimeoutError:
+            return 0
+        ends = ends_to_weigh(range(1, len(origins) + 1), local_head(origins))
+        loads = {end * object_tokens: sizes_of(origins[:end], object_bytes) for end in ends}
+        return (self.choose_load(loads, hits_of(keys, object_bytes, origins)) or 0) // object_tokens if loads else 0
+
+    def origins(self, keys: Sequence[bytes], readers: int = 0) -> list[Origin | None]:
         """Where each key would be loaded from, for objects that form no prefix."""
         deadline = time.monotonic() + self.settings.lookup_timeout
-        return self._ask_origins(keys, deadline, prefix=False) or [None] * len(keys)
+        return self._ask_origins(keys, deadline, readers, prefix=False) or [None] * len(keys)
 
     def exists(self, keys: Sequence[bytes]) -> list[bool]:
         return [origin is not None for origin in self.origins(keys)]
 
-    def load_timeout(self, hits: Sequence[Hit], tokens: int, queued: Sizes | None = None) -> float | None:
-        """The seconds that a load of `hits` may take, if it saves `tokens`. None says to recompute instead.
-
-        `queued` is the bytes of the loads under way.
-        """
-        sizes, queued = sizes_of(hits), queued or Counter()
-        if self.costs.pays_to_load(tokens, sizes, queued):
-            return self.costs.load_timeout(tokens)
-        counters.add(declined_loads=1)
-        # Nothing else would show that the slow origin has recovered.
-        slowest = max(sizes, key=lambda origin: self.costs.load_seconds(origin, sizes[origin] + queued[origin]))
-        with self._lock:
-            if not queued[slowest] and time.monotonic() >= self._next_sample:
-                self._next_sample = float("inf")
-                self._threads.submit(self._sample, [hit for hit in hits if hit.origin is slowest])
-        return None
+    def choose_load(
+        self, loads: Mapping[int, Sizes], hits: Iterable[Hit], queued: Sizes | None = None, wait: float = 0
+    ) -> int | None:
+        """As `Costs.best_load`. `hits` are the objects of the longest."""
+        sizes, queued = loads[max(loads)], queued or Counter()
+        if (tokens := self.costs.best_load(loads, queued, wait)) != max(loads):
+            counters.add(declined_loads=1)
+            # Nothing else would show that the slow origin has recovered.
+            slowest = max(sizes, key=lambda origin: self.costs.load_seconds(origin, sizes[origin] + queued[origin]))
+            with self._lock:
+                if not queued[slowest] and time.monotonic() >= self._next_sample:
+                    self._next_sample = float("inf")
+                    self._threads.submit(self._sample, [hit for hit in hits if hit.origin is slowest])
+        return tokens
 
     def exists_locally(self, keys: Sequence[bytes]) -> list[bool]:
         """Whether each key would be loaded from this machine's local cache."""
@@ -291,11 +285,13 @@ class Store:
             self._next_sample = began + (time.monotonic() - began) / _SAMPLE_SHARE
 
     @never_raises(None)
-    def _ask_origins(self, keys: Sequence[bytes], deadline: float, *, prefix: bool) -> list[Origin | None] | None:
+    def _ask_origins(
+        self, keys: Sequence[bytes], deadline: float, readers: int, *, prefix: bool
+    ) -> list[Origin | None] | None:
         """None if the masters did not answer."""
         if keys and self.available and (remaining := deadline - time.monotonic()) > 0:
             with self._surviving_refusal():
-                origins = self.client.origins(keys, prefix=prefix, timeout=remaining)
+                origins = self.client.origins(keys, prefix=prefix, readers=readers, timeout=remaining)
                 if any(origins) or not self._went_unanswered(deadline):
                     return origins
         return None
@@ -311,7 +307,7 @@ class Store:
 
     def _probe(self, timeout: float) -> str | None:
         """Why the masters did not answer, or None if they did."""
-        self.client.exists([b"kvkeep probe"], timeout=timeout)
+        self.client.origins([b"kvkeep probe"], readers=0, timeout=timeout)
         return last_cause()
 
     def _went_unanswered(self, deadline: float) -> bool:

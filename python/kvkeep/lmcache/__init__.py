@@ -24,7 +24,7 @@ from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.releases import Release
 from ..adapter.settings import Settings
-from ..adapter.store import Hit, Store, sizes_of, stored
+from ..adapter.store import Hit, Store, stored
 from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
 from .salts import PrefetchSalts, is_marked, without_path
@@ -105,12 +105,12 @@ class Connector:
             Hit(self._key(key), buffer.nbytes, self._origins.pop(key, Origin.NODE))
             for key, buffer in zip(keys, buffers, strict=False)
         ]
-        queued: Sizes = sum(list(self._loading.values()), Counter())
-        if (timeout := self._store.load_timeout(hits, self._hints.tokens(keys), queued)) is None:
+        tokens, sizes = self._hints.tokens(keys), sum((Counter({hit.origin: hit.size}) for hit in hits), Sizes())
+        if self._store.choose_load({tokens: sizes}, hits, sum(list(self._loading.values()), Sizes())) is None:
             return self._decline(keys)
-        timing = ExitStack()
+        timing, timeout = ExitStack(), self._store.costs.load_timeout(tokens)
         arrived = timing.enter_context(self._store.load_clock.timing())
-        self._loading[timing] = sizes_of(hits)
+        self._loading[timing] = sizes
 
         def judge(results: list[Result], origins: _Origins) -> tuple[bool, list[bool]]:
             del self._loading[timing]

@@ -21,7 +21,7 @@ from ..adapter.identity import Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
 from ..adapter.settings import Settings
-from ..adapter.store import Store, hits_of
+from ..adapter.store import Store
 from .backups import LONGEST_CALL_S
 from .events import can_publish, describe_pages, shard_of
 from .pools import Pool
@@ -77,9 +77,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         pool, earlier = self._pools[_KV], _earlier(extra_info)
         chain = pool.keys(keyspace, [*earlier, *keys])
         self._store.record(chain)
-        ours = chain[len(earlier) :]
-        hits = hits_of(ours, pool.page_bytes, self._store.match(ours, tokens=len(ours) * pool.page_tokens))
-        return len(hits) if hits and self._store.load_timeout(hits, len(hits) * pool.page_tokens) else 0
+        return self._store.worth_loading(chain[len(earlier) :], pool.page_bytes, pool.page_tokens)
 
     def batch_exists_v2(
         self, keys: list[str], pool_transfers: Sequence[Any] | None = None, extra_info: Any = None

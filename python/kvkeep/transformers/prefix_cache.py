@@ -18,7 +18,7 @@ from ..adapter.pages import Mover, Pages
 from ..adapter.probe import Reference, tolerance
 from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
-from ..adapter.store import Hit, Store, hits_of
+from ..adapter.store import Store
 from .guards import install_guards, restore_guards
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
@@ -62,14 +62,14 @@ class PrefixCache:
         restore_guards(self._state.entries)
         prompt = _tokens(input_ids)
         trial = self._state.trial()
-        hits = self._match(trial, prompt, salt)
+        keys = self._match(trial, prompt, salt)
         # Only a hit needs every weight read before the first token.
-        if hits and trial is not (trial := self._state.trial(thorough=True)):
-            hits = self._match(trial, prompt, salt)
+        if keys and trial is not (trial := self._state.trial(thorough=True)):
+            keys = self._match(trial, prompt, salt)
         past = TrackedCache(self._state, self._store.costs)
-        if not trial or not hits or not (timeout := self._store.load_timeout(hits, len(hits) * BLOCK_TOKENS)):
+        if not trial or not keys:
             return past
-        keys, deadline = [hit.key for hit in hits], time.monotonic() + timeout
+        deadline = time.monotonic() + self._store.costs.load_timeout(len(keys) * BLOCK_TOKENS)
         _, heads, _, head_size = trial.states[0].shape
         shape = len(trial.states) // 2, 2, heads, len(keys) * BLOCK_TOKENS, head_size
         state = torch.empty(shape, dtype=trial.stored_dtype, device=trial.states[0].device)
@@ -179,10 +179,10 @@ class PrefixCache:
     def _chain(self, trial: Trial, tokens: Sequence[int], salt: str) -> list[bytes]:
         return self._keyspace(trial).narrow(salt=salt).chain(tokens, BLOCK_TOKENS)
 
-    def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[Hit]:
+    def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[bytes]:
         keys = self._chain(trial, prompt[:-1], salt) if trial else []
         self._store.record(keys)
-        return hits_of(keys, trial.object_bytes, self._store.match(keys, tokens=len(prompt))) if trial else []
+        return keys[: self._store.worth_loading(keys, trial.object_bytes, BLOCK_TOKENS)] if trial else []
 
 
 def _check_salt(salt: object) -> None:

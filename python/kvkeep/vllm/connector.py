@@ -70,6 +70,10 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     def on_new_request(self, request: Any) -> None:
         self._scheduler.arrive(request)
 
+    def may_load_async(self, request: Any) -> bool:
+        """Every request then waits in one queue, in order. Those left out of it would be passed by each hit."""
+        return bool(self._kv_transfer_config.is_kv_consumer)
+
     def get_num_new_matched_tokens(self, request: Any, num_computed_tokens: int) -> tuple[int | None, bool]:
         tokens = self._scheduler.loadable_tokens(request, num_computed_tokens)
         return tokens, bool(tokens)

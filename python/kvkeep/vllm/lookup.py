@@ -9,11 +9,12 @@ from __future__ import annotations
 
 import itertools
 import time
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass, field
 
 from .. import Origin
-from ..adapter.costs import GRACE_S
+from ..adapter.costs import GRACE_S, local_head
 from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.store import Store
@@ -29,15 +30,21 @@ _SEARCH_CHUNKS = 64
 _MARKER_TTL_S = 120
 _MARKER_POLL_S = 0.002
 
+#: By group, the chunks that need no save, each with the farthest origin of its objects.
+_Stored = dict[int, dict[int, Origin]]
+
 
 @dataclass
 class Found:
-    #: The request can resume after this many chunks.
-    chunks: int = 0
+    #: The numbers of chunks after which the request is known to be able to resume, rising.
+    ends: Sequence[int] = ()
     #: The leading chunks that every full-attention group has, which may be more.
     attention_chunks: int = 0
-    #: By group, the chunks that need no save, each with the farthest origin of its objects.
-    stored: dict[int, dict[int, Origin]] = field(default_factory=dict)
+    stored: _Stored = field(default_factory=dict)
+
+    @property
+    def chunks(self) -> int:
+        return self.ends[-1] if self.ends else 0
 
 
 @dataclass
@@ -48,6 +55,8 @@ class Lookup:
     names: list[bytes]
     #: The most chunks after which the request could resume.
     most: int
+    #: How many workers would load each object. 0 keeps the prompt out of the cluster's hit rate.
+    readers: int = 0
     began: float = field(default_factory=time.monotonic)
     found: Future[Found | None] = field(default_factory=Future)
     #: Done when `found` is, and any marker has been put. It gives that marker's key.
@@ -109,7 +118,7 @@ class Lookups:
     @never_raises(None)
     def _prefetch(self, lookup: Lookup) -> None:
         deadline = lookup.began + self._store.timeout
-        if time.monotonic() >= deadline or not (resume := self._match(lookup, time.monotonic()).chunks):
+        if time.monotonic() >= deadline or not (resume := self._match(lookup, time.monotonic(), 0).chunks):
             return
         # A window or a state goes first: it is small, and without it the rest is of no use.
         for group in self._partial:
@@ -127,44 +136,57 @@ class Lookups:
         # The marker comes first. Sought later, it could be gone although the match came before the saves' end.
         markers = lookup.marker_keys() if awaits_peers else []
         is_being_saved = any(self._store.exists(markers))
-        found = self._match(lookup, lookup.began)
+        found = self._match(lookup, lookup.began, 0 if is_being_saved else lookup.readers)
         if found.chunks < lookup.most and is_being_saved:
             lookup.is_awaiting_peer = True
             deadline = lookup.began + self._store.timeout
             while any(self._store.exists(markers)) and time.monotonic() < deadline:
                 time.sleep(_MARKER_POLL_S)
-            found = self._match(lookup, time.monotonic())
+            found = self._match(lookup, time.monotonic(), lookup.readers)
         return found
 
-    def _match(self, lookup: Lookup, asked_at: float) -> Found:
+    def _match(self, lookup: Lookup, asked_at: float, readers: int) -> Found:
         """A chunk counts only if every group's and every worker's part is there, so one prefix match covers them."""
         chain = self._chain(lookup, len(lookup.names))
         objects_per_chunk = sum(len(lookup.shards[group.number]) for group in self._full)
-        origins = self._store.match_since(chain, asked_at)
+        origins = self._store.match(chain, asked_at, readers)
         matched = len(origins) // objects_per_chunk if self._full else len(lookup.names)
-        stored: dict[int, dict[int, Origin]] = {group.number: {} for group in (*self._full, *self._partial)}
+        stored: _Stored = {group.number: {} for group in (*self._full, *self._partial)}
         answers = iter(origins)
         for chunk, group in itertools.product(range(matched), self._full):
             stored[group.number][chunk] = max(next(answers) for _ in lookup.shards[group.number])
-        searched_from = resume = min(matched, lookup.most)
-        while resume and self._partial:
-            needed = {group.number: range(group.first_chunk_needed(resume), resume) for group in self._partial}
-            while searched_from > min(chunks.start for chunks in needed.values()):
-                batch = range(max(0, searched_from - _SEARCH_CHUNKS), searched_from)
-                self._note_stored(lookup, batch, stored)
-                searched_from = batch.start
-            if all(chunk in stored[group] for group, chunks in needed.items() for chunk in chunks):
-                break
-            resume -= 1
-        return Found(resume, min(matched, lookup.most) if self._full else 0, stored)
+        most = min(matched, lookup.most)
+        if not self._partial:
+            return Found(range(1, most + 1), most, stored)
+        # Windows and states are kept only here and there, so their absence is a miss only if there is nothing else.
+        longest = self._seek_end(lookup, most, stored, 0 if self._full else readers)
+        if self._full and (head := local_head(origins) // objects_per_chunk) < longest:
+            self._seek_end(lookup, head, stored, 0)
+        ends = [end for end in range(1, longest + 1) if self._can_resume(end, stored)]
+        return Found(ends, most if self._full else 0, stored)
 
-    def _note_stored(self, lookup: Lookup, chunks: range, stored: dict[int, dict[int, Origin]]) -> None:
+    def _seek_end(self, lookup: Lookup, most: int, stored: _Stored, readers: int) -> int:
+        """The most chunks, up to `most`, after which the request can resume."""
+        searched_from = most
+        for end in range(most, 0, -1):
+            while searched_from > min(group.first_chunk_needed(end) for group in self._partial):
+                batch = range(max(0, searched_from - _SEARCH_CHUNKS), searched_from)
+                self._note_stored(lookup, batch, stored, readers)
+                searched_from = batch.start
+            if self._can_resume(end, stored):
+                return end
+        return 0
+
+    def _can_resume(self, end: int, stored: _Stored) -> bool:
+        return all(chunk in stored[g.number] for g in self._partial for chunk in range(g.first_chunk_needed(end), end))
+
+    def _note_stored(self, lookup: Lookup, chunks: range, stored: _Stored, readers: int) -> None:
         wanted = [
             (group.number, chunk, keys)
             for group in self._partial
             for chunk, keys in zip(chunks, lookup.keys(group.number, chunks), strict=True)
         ]
-        answers = iter(self._store.origins([key for _, _, keys in wanted for key in keys]))
+        answers = iter(self._store.origins([key for _, _, keys in wanted for key in keys], readers))
         for group, chunk, keys in wanted:
             origins = [origin for _ in keys if (origin := next(answers))]
             if len(origins) == len(keys):

@@ -19,6 +19,9 @@ class Room:
         self._parked: dict[str, int] = {}
         self._has_refused = False
 
+    def __len__(self) -> int:
+        return len(self._parked)
+
     def fits(self, loaded_tokens: int, tokens: int) -> bool:
         """Whether a prompt of `tokens` may be parked until it can resume after `loaded_tokens`."""
         needed = sum(self._parked.values()) + self._most_blocks(loaded_tokens, tokens)

@@ -8,6 +8,7 @@ which covers only computed tokens, can't poison the store.
 from __future__ import annotations
 
 import time
+from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import wait
@@ -17,12 +18,12 @@ from typing import Any
 import vllm
 from vllm.v1.core.kv_cache_utils import get_block_hash
 
-from ..adapter.costs import Sizes
+from ..adapter.costs import Sizes, ends_to_weigh
 from ..adapter.counters import counters
 from ..adapter.errors import never_raises
 from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
-from ..adapter.store import Store, hits_of, sizes_of
+from ..adapter.store import Store
 from .barrier import finish_method
 from .engine import fewest_computed_tokens, wants_every_token
 from .events import Events
@@ -34,6 +35,8 @@ from .messages import Load, Plan, Report, Save, Transfer
 from .names import Names
 from .parking import deferred_blocks_freed, release_parked
 from .prefill_clock import PrefillClock
+from .prefixes import Prefixes
+from .queue_clock import QueueClock
 from .room import Room
 from .tracked import Tracked
 from .tracker import Tracker
@@ -54,6 +57,7 @@ class Scheduler:
         self._tracker = Tracker(config, settings.model_id, finish_method(settings), self._forget)
         self._weights, self._barrier = self._tracker.weights, self._tracker.barrier
         self._clock = PrefillClock(self._store.costs.computed)
+        self._queue = QueueClock()
         self._loading: dict[str, Sizes] = {}
         self._events: Events | None = None
         self._plan = Plan()
@@ -100,7 +104,7 @@ class Scheduler:
         is_handed_over = self._has_siblings and (request.kv_transfer_params or {}).get("do_remote_prefill")
         if lookup is None or not tracked.may_load or is_handed_over or wants_every_token(request):
             return 0
-        if (most_tokens := lookup.most * self._chunk_tokens - local_tokens) <= 0:
+        if (most_tokens := min(lookup.most * self._chunk_tokens - local_tokens, tracked.most_loaded_tokens)) <= 0:
             return 0
         if not self._await_lookup(lookup, most_tokens):
             return None
@@ -124,6 +128,7 @@ class Scheduler:
         self._tracker.note_step(step.num_scheduled_tokens)
         self._room.end_step(step.num_scheduled_tokens)
         self._clock.step(step.num_scheduled_tokens)
+        self._queue.step(started=len(step.scheduled_new_reqs))
         block_state = step.kv_connector_block_state
         for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
             if tracked := self._tracker.requests.get(request_id):
@@ -174,6 +179,8 @@ class Scheduler:
             return
         request = tracked.request
         tracked.lookup = self._lookup_of(tracked.names, request.num_tokens)
+        if self._loads_on and tracked.most_loaded_tokens and not wants_every_token(request):
+            tracked.lookup.readers = self._cache.kv_tp_replicas
         will_save = self._saves_on and tracked.savable_chunks(request.num_tokens) >= tracked.lookup.most
         self._lookups.start(tracked.lookup, awaits_peers=self._loads_on, is_prefill=will_save and _is_prefill(request))
         if not request.num_preemptions:
@@ -216,33 +223,31 @@ class Scheduler:
         return lookup.found.done() or time.monotonic() >= lookup.began + patience
 
     def _choose_load(self, tracked: Tracked, lookup: Lookup, found: Found) -> int | None:
-        if (tokens := found.chunks * self._chunk_tokens - tracked.local_tokens) <= 0:
+        chunk_tokens, local_tokens, tokens = self._chunk_tokens, tracked.local_tokens, tracked.request.num_tokens
+        first, last = local_tokens // chunk_tokens, (local_tokens + tracked.most_loaded_tokens) // chunk_tokens
+        if not (ends := found.ends[bisect_right(found.ends, first) : bisect_right(found.ends, last)]):
             return 0
-        if not self._room.fits(found.chunks * self._chunk_tokens, tracked.request.num_tokens):
+        if not self._room.fits(ends[-1] * chunk_tokens, tokens):
             return None
-        # All workers load at once, so the first stands for them, or the first that has the group.
-        hits = []
-        for group in self._groups:
-            first = max(group.first_chunk_needed(found.chunks), tracked.local_tokens // self._chunk_tokens)
-            worker = next(worker for worker in self._weights.workers.values() if group.number in worker.block_bytes)
-            chunks = range(first, found.chunks)
-            keys = [shard_keys[0] for shard_keys in lookup.keys(group.number, chunks)]
-            origins = [found.stored[group.number][chunk] for chunk in chunks]
-            hits += hits_of(keys, group.object_blocks * worker.block_bytes[group.number], origins)
-        timeout = self._store.load_timeout(hits, tokens, sum(self._loading.values(), Counter()))
-        if timeout is None:
-            tracked.may_load = False
+        hit = Prefixes(lookup, found, self._groups, self._weights.workers.values(), first)
+        loads = {end * chunk_tokens - local_tokens: hit.sizes(end) for end in ends_to_weigh(ends, hit.local_end)}
+        wait_s = self._queue.wait(ahead=len(self._room))
+        loaded = self._store.choose_load(loads, hit.hits(ends[-1]), sum(self._loading.values(), Counter()), wait_s)
+        if loaded != max(loads):
+            # vLLM asks again until it has blocks for the request.
+            tracked.most_loaded_tokens = loaded or 0
+        if loaded is None:
             return 0
-        tracked.load_sizes = sizes_of(hits)
-        tracked.load_timeout = timeout
-        return tokens
+        tracked.load_chunks, tracked.load_sizes = (local_tokens + loaded) // chunk_tokens, loads[loaded]
+        tracked.load_timeout = self._store.costs.load_timeout(loaded, wait_s)
+        return loaded if self._room.fits(local_tokens + loaded, tokens) else None
 
     @never_raises(None)
     def _plan_load(self, tracked: Tracked, tables: tuple[list[int], ...]) -> Load | None:
         # vLLM asks again after a load that failed at once, and would go on loading for ever.
         tracked.may_load = False
         chunks, rest = divmod(tracked.local_tokens + tracked.loaded_tokens, self._chunk_tokens)
-        if rest or not tracked.found or chunks != tracked.found.chunks:
+        if rest or chunks != tracked.load_chunks:
             return None
         names, transfers = tracked.names.first(chunks), []
         for group in self._groups:

@@ -37,6 +37,8 @@ class Tracked:
     foreign_block: int | None = None
 
     may_load: bool = True
+    #: The load that has been chosen: the chunks after which the request resumes, its bytes and its time.
+    load_chunks: int = 0
     load_sizes: Sizes = field(default_factory=Counter)
     load_timeout: float = 0
     #: Where the request will resume if its load succeeds. 0 once it has resumed.

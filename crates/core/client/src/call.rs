@@ -21,6 +21,8 @@ pub enum Call {
     Identify {
         keys: Vec<KeyDigest>,
         prefix: bool,
+        /// How many clients would load each key. Each counts its hit, so a miss counts this many times.
+        readers: u16,
     },
     /// The lookup of a prefix's load, whose reads follow as `ReadPrefix`.
     LocatePrefix {

@@ -28,7 +28,7 @@ pub(crate) const ON_TIME: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
     Existence,
-    Identity,
+    Identity { readers: u16 },
     Location,
     Bytes,
     Prefetch,
@@ -37,7 +37,16 @@ pub(crate) enum Goal {
 impl Goal {
     /// Whether the objects are about to be read.
     fn is_use(self) -> bool {
-        !matches!(self, Goal::Existence | Goal::Identity)
+        !matches!(self, Goal::Existence | Goal::Identity { .. })
+    }
+
+    /// How many times a miss counts in the hit rate. A prefetch's is counted by the load that follows it.
+    fn miss_weight(self) -> u16 {
+        match self {
+            Goal::Identity { readers } => readers,
+            Goal::Prefetch => 0,
+            Goal::Existence | Goal::Location | Goal::Bytes => 1,
+        }
     }
 }
 
@@ -167,7 +176,8 @@ impl Load {
         let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].location.is_some());
         let wait_ms = self.terms.millis_left(cx.now);
         let yields = first == self.slots.len() && cx.now - self.terms.began >= ON_TIME / 2;
-        let lookup = Lookup { keys, prefix: self.prefix, probe, asked: asked as u32, wait_ms, yields };
+        let asked = if self.goal == (Goal::Identity { readers: 0 }) { 0 } else { asked as u32 };
+        let lookup = Lookup { keys, prefix: self.prefix, probe, asked, wait_ms, yields };
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
     }
 
@@ -277,19 +287,19 @@ impl Load {
     fn outcome(&mut self, cx: &mut Context) -> Outcome {
         match self.goal {
             Goal::Bytes => cx.tally.loaded(cx.now, self.terms.began, self.prefix, self.asked, &self.slots),
-            Goal::Existence | Goal::Location => cx.tally.probed(cx.now, &self.slots),
-            Goal::Identity | Goal::Prefetch => {}
+            goal => cx.tally.probed(cx.now, &self.slots, goal.miss_weight()),
         }
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
         }
         if self.prefix
             && !self.goal.is_use()
+            && self.goal.miss_weight() > 0
             && let Some(found) = self.slots.iter().position(|slot| !slot.answer.is_some_and(|answer| answer.is_hit()))
         {
             cx.matches.note(self.slots[self.slots.len() - 1].key, found);
         }
-        if matches!((self.goal, self.prefix), (Goal::Identity | Goal::Prefetch, _) | (Goal::Location, true)) {
+        if matches!((self.goal, self.prefix), (Goal::Identity { .. } | Goal::Prefetch, _) | (Goal::Location, true)) {
             let identify = |slot: &mut Slot| {
                 let answer = slot.answer?;
                 Some(slot.location.take().filter(|_| answer.is_hit()).ok_or(answer))

@@ -113,7 +113,9 @@ impl Machine {
         let cluster = clusters.max_by_key(|&cluster| Some(cluster) != self.cx.cluster);
         let task: Box<dyn Task> = match call {
             Call::Exists { keys, prefix } => Box::new(Load::new(terms, Goal::Existence, prefix, keys, &[])),
-            Call::Identify { keys, prefix } => Box::new(Load::new(terms, Goal::Identity, prefix, keys, &[])),
+            Call::Identify { keys, prefix, readers } => {
+                Box::new(Load::new(terms, Goal::Identity { readers }, prefix, keys, &[]))
+            }
             Call::LocatePrefix { keys } => Box::new(Load::new(terms, Goal::Location, true, keys, &[])),
             Call::ReadPrefix { locations, capacities } => Box::new(Load::of_located(terms, locations, &capacities)),
             Call::Prefetch { keys } => Box::new(Load::new(terms, Goal::Prefetch, true, keys, &[])),

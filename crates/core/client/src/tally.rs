@@ -18,9 +18,9 @@ pub(crate) struct Tally {
 
 impl Tally {
     /// Counts a lookup that loads nothing. What it finds is counted by the load that follows it.
-    pub fn probed(&mut self, now: Time, slots: &[Slot]) {
+    pub fn probed(&mut self, now: Time, slots: &[Slot], weight: u16) {
         let missed = slots.iter().filter(|slot| !slot.answer.is_some_and(|answer| answer.is_hit()));
-        self.add(now, Outcomes { missed_blocks: missed.count() as u64, ..Outcomes::default() });
+        self.add(now, Outcomes { missed_blocks: missed.count() as u64 * u64::from(weight), ..Outcomes::default() });
     }
 
     /// Counts a load. Only its first `asked` slots can be misses, since a probe has counted the rest.

@@ -192,7 +192,7 @@ impl Driver {
         }
         let call = match call {
             // There is nowhere to put what it would fetch.
-            Call::Prefetch { keys } if state.local.is_none() => Call::Identify { keys, prefix: true },
+            Call::Prefetch { keys } if state.local.is_none() => Call::Identify { keys, prefix: true, readers: 0 },
             call => call,
         };
         let timeout = times.deadline.saturating_duration_since(Instant::now());

@@ -25,7 +25,7 @@ pub struct Operation<'a> {
 enum Kind {
     Exists { prefix: bool },
     ExistsLocally,
-    Origins { prefix: bool },
+    Origins { prefix: bool, readers: u16 },
     Locate,
     LocatePrefix,
     ReadPrefix { locations: Vec<Location>, times: Option<Times> },
@@ -66,7 +66,12 @@ impl<'a> Operation<'a> {
     }
 
     pub fn origins(keys: &[impl AsRef<[u8]>], prefix: bool) -> Self {
-        Self::new(Kind::Origins { prefix }, keys, Vec::new())
+        Self::origins_for(1, keys, prefix)
+    }
+
+    /// As `origins`, for keys that `readers` clients would each load. A miss counts that many times in the hit rate.
+    pub fn origins_for(readers: u16, keys: &[impl AsRef<[u8]>], prefix: bool) -> Self {
+        Self::new(Kind::Origins { prefix, readers }, keys, Vec::new())
     }
 
     pub fn locate_prefix(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -140,8 +145,8 @@ impl<'a> Operation<'a> {
         let sizes: Vec<_> = self.buffers.iter().map(|buffer| buffer.spans.len() as u64).collect();
         let call = match self.kind {
             Kind::Exists { prefix } => Call::Exists { keys, prefix },
-            Kind::ExistsLocally => Call::Identify { keys, prefix: false },
-            Kind::Origins { prefix } => Call::Identify { keys, prefix },
+            Kind::ExistsLocally => Call::Identify { keys, prefix: false, readers: 0 },
+            Kind::Origins { prefix, readers } => Call::Identify { keys, prefix, readers },
             Kind::LocatePrefix => Call::LocatePrefix { keys },
             Kind::ReadPrefix { locations, .. } => Call::ReadPrefix { locations, capacities: sizes },
             Kind::Prefetch => Call::Prefetch { keys },

@@ -1,5 +1,6 @@
 //! A client tells the primary what its calls got, in one message for many calls.
 
+use kvkeep_client_core::Call;
 use kvkeep_protocol::{
     objects::{Found, Reply, Request},
     outcomes::Outcomes,
@@ -35,6 +36,18 @@ fn a_block_that_waits_for_a_late_one_is_late_and_one_behind_a_gap_is_no_hit() {
         reports(&mut stage),
         [(0, Outcomes { found_bytes: 500, on_time_bytes: 100, node_bytes: 300, ..blocks })]
     );
+}
+
+#[test]
+fn a_lookup_of_origins_counts_its_misses_once_for_each_reader() {
+    for readers in [0, 1, 8] {
+        let mut stage = Stage::new();
+        stage.start(Call::Identify { keys: keys(4), prefix: true, readers });
+        stage.answer(Reply::Found(vec![hit(1, 100, &[1]), Found::Miss]));
+        stage.wait_ms(2000);
+        let missed: u64 = reports(&mut stage).iter().map(|(_, outcomes)| outcomes.missed_blocks).sum();
+        assert_eq!(missed, 3 * u64::from(readers));
+    }
 }
 
 #[test]

@@ -1,0 +1,128 @@
+"""How much of a request is loaded and saved: what it allows, and what pays. The model has sliding windows."""
+
+import contextlib
+import itertools
+import os
+
+import pytest
+from harness import PATIENT, connector, tokens, vllm_environment, wait_for
+
+os.environ |= vllm_environment(threads=1)
+
+import vllm_models as models
+from vllm import LLM, SamplingParams
+
+from kvkeep import Origin
+from kvkeep.adapter.costs import Costs
+from kvkeep.adapter.store import Store
+
+SEEDS = itertools.count()
+CHUNK = 128
+
+
+class Engine:
+    def __init__(self, model, options, **more):
+        self.llm = LLM(
+            str(model),
+            **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 1100},
+            **{"kv_cache_memory_bytes": 64 << 20, "block_size": 32, "async_scheduling": False},
+            **more,
+            kv_transfer_config=connector(options),
+        )
+        self.core = self.llm.llm_engine.engine_core.engine_core
+        self.scheduler = self.core.scheduler
+        self.ended = {}
+
+    def add(self, prompt, max_tokens=2, **params):
+        how = {"temperature": 0, "logprobs": 0, "ignore_eos": True, "extra_args": {"kv_transfer_params": params}}
+        sampling = SamplingParams(max_tokens=max_tokens, **how)
+        self.llm.llm_engine.add_request(name := str(next(SEEDS)), {"prompt_token_ids": prompt}, sampling)
+        return name
+
+    def step_until(self, condition):
+        def step():
+            self.ended |= {output.request_id: output for output in self.llm.llm_engine.step() if output.finished}
+            return condition()
+
+        wait_for(lambda: any(step() for _ in range(5)), "the engine")
+
+    def finish(self, name):
+        """The answer's log-probability, and the chunks that were loaded for it."""
+        self.step_until(lambda: not self.scheduler.has_requests())
+        assert self.llm.reset_prefix_cache()
+        output = self.ended[name]
+        return pytest.approx(output.outputs[0].cumulative_logprob, abs=1e-3), output.num_cached_tokens / CHUNK
+
+    def ask(self, prompt, **how):
+        return self.finish(self.add(prompt, **how))
+
+
+def prompt_of(chunks):
+    return tokens(next(SEEDS), chunks * CHUNK + 8)
+
+
+@pytest.fixture(scope="module")
+def far(cluster):
+    """Prompts that another machine has saved, with their answers."""
+    engine = Engine(models.gemma3(cluster.folder / "model"), {"masters": cluster.masters, **PATIENT})
+    saved = [(prompt, engine.ask(prompt)[0].expected) for prompt in map(prompt_of, [8] * 2)]
+    engine.core.shutdown()
+    return saved
+
+
+@pytest.fixture(scope="module")
+def engine(cluster, far):
+    local = {"local_cache": str(cluster.folder / "local"), "local_cache_size": "256MiB"}
+    engine = Engine(cluster.folder / "model", {"masters": cluster.masters, **PATIENT, **local})
+    yield engine
+    engine.core.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("params", "chunks"),
+    [
+        ({"max_offload_tokens": 0}, 0),
+        ({"max_offload_tokens": 2 * CHUNK - 1}, 1),
+        ({"max_offload_tokens": "0"}, 0),
+        ({"lmcache.skip_save": True}, 0),
+        ({"lmcache.max_offload_tokens": 2 * CHUNK}, 2),
+    ],
+)
+def test_a_request_stores_no_more_than_it_allows(engine, cluster, monkeypatch, params, chunks):
+    prompt, before, markers = prompt_of(3), cluster.objects(), []
+    monkeypatch.setattr(Store, "mark", lambda *arguments: markers.append(arguments))
+    engine.ask(prompt, max_tokens=1, **params)
+    assert markers == []
+    # One object for each of the three groups.
+    assert len(cluster.objects() - before) == 3 * chunks
+    score, loaded = engine.ask(prompt)
+    assert loaded == chunks
+    assert engine.ask(prompt, **params) == (score.expected, 3)
+
+
+def test_a_request_loads_no_more_than_it_allows(engine, far):
+    prompt, score = far.pop()
+    for params, chunks in ({"max_load_tokens": 0}, 0), ({"lmcache.skip_load": True}, 0), ({"max_load_tokens": 700}, 5):
+        assert engine.ask(prompt, **params) == (score, chunks)
+    assert engine.ask(prompt) == (score, 8)
+
+
+@contextlib.contextmanager
+def slow_link(engine, seconds_a_mb, seconds_a_chunk=1):
+    """As the adapter has measured it. The local cache takes no time."""
+    costs = engine.scheduler.connector._scheduler._store.costs
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(costs, "_settings", type(costs._settings).parse({"masters": "127.0.0.1:1", "lookup_timeout": 10}))
+        patch.setattr(costs._seconds_per_token, "get", lambda: seconds_a_chunk / CHUNK)
+        patch.setattr(Costs, "load_seconds", lambda _, origin, size: (origin is Origin.NODE) * size / 1e6 * seconds_a_mb)
+        # It would bring the rest into the local cache.
+        patch.setattr(Store, "_sample", lambda *arguments: None)
+        yield
+
+
+def test_a_local_head_is_loaded_and_its_slow_tail_is_computed(engine, far):
+    prompt, score = far.pop()
+    assert engine.ask(prompt[: 5 * CHUNK + 8])[1] == 5
+    with slow_link(engine, seconds_a_mb=100):
+        assert engine.ask(prompt) == (score, 5)
+    assert engine.ask(prompt) == (score, 8)
