@@ -114,7 +114,9 @@ def slow_link(engine, seconds_a_mb, seconds_a_chunk=1):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(costs, "_settings", type(costs._settings).parse({"masters": "127.0.0.1:1", "lookup_timeout": 10}))
         patch.setattr(costs._seconds_per_token, "get", lambda: seconds_a_chunk / CHUNK)
-        patch.setattr(Costs, "load_seconds", lambda _, origin, size: (origin is Origin.NODE) * size / 1e6 * seconds_a_mb)
+        patch.setattr(
+            Costs, "load_seconds", lambda _, origin, size: (origin is Origin.NODE) * size / 1e6 * seconds_a_mb
+        )
         # It would bring the rest into the local cache.
         patch.setattr(Store, "_sample", lambda *arguments: None)
         yield
