@@ -50,7 +50,7 @@ def runs(request, tmp_path_factory):
 
 
 def expected_to_fail(case):
-    return pytest.param(case, marks=pytest.mark.xfail(reason=case.split()[0], raises=BugShows))
+    return pytest.param(case, marks=pytest.mark.xfail(reason=case.split()[0], raises=BugShows, strict=True))
 
 
 @pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
