@@ -3,7 +3,8 @@
 use kvkeep_protocol::{Extent, Few, MountGeneration, NamespaceId, ObjectId};
 
 use crate::{
-    Catalog, Cause, Command, Mounted, Name, Namespace, NamespaceNumber, PolicyHint, Record, Slot, Taken, Tenant, Usage,
+    Catalog, Cause, Command, Mounted, Name, Namespace, NamespaceNumber, Pinned, PolicyHint, Record, Slot, Taken,
+    Tenant, Usage,
 };
 
 /// What a command did, in the order that it happened.
@@ -25,8 +26,8 @@ pub enum Change {
         hint: Option<PolicyHint>,
     },
     Removed(Removal),
-    /// A stored copy was pinned, perhaps not for the first time.
-    Pinned(Slot),
+    /// The pin on this key's object has begun, been renewed or ended.
+    Pin(Name),
     /// A copy of this key has become absent, or is back.
     AbsenceSet(Name),
     /// A `Save`, `AddCopy` or `MoveCopy` has been decided.
@@ -86,6 +87,7 @@ impl Usage {
         self.extents += more.extents;
         self.expiring += more.expiring;
         self.replicated += more.replicated;
+        self.pinned.count(more.pinned, |sum, more| sum + more);
     }
 
     pub(crate) fn count(&mut self, record: &Record, step: fn(u64, u64) -> u64) {
@@ -95,6 +97,9 @@ impl Usage {
         self.extents = step(self.extents, record.extent_count());
         self.expiring = step(self.expiring, (record.terms().expires_unix_s != 0).into());
         self.replicated = step(self.replicated, (record.terms().copies > 1).into());
+        if record.is_pinned() {
+            self.pinned.count(Pinned::of(record), step);
+        }
     }
 }
 
@@ -197,6 +202,7 @@ impl Catalog {
             }
         }
         changes.push(Change::Removed(removal));
+        self.unpin_if_gone(name, &record, changes);
         self.finish_forgetting(home, changes);
     }
 }

@@ -116,6 +116,7 @@ pub struct StorageOptions {
     /// Zero for never.
     pub expires_unix_s: u32,
     pub copies: u8,
+    /// Only earlier releases stored this. A pin is now a [`PinCommand::Pin`].
     pub pinned: bool,
 }
 
@@ -188,9 +189,7 @@ impl Command {
         match self {
             Command::Object(ObjectCommand::Drop { copies, .. })
             | Command::Disk(DiskCommand::SetAbsence { copies, .. }) => copies.len().max(1),
-            Command::Pin(PinCommand::Used { chain: keys, .. }) | Command::Pin(PinCommand::Pin { keys, .. }) => {
-                keys.len().max(1)
-            }
+            Command::Pin(PinCommand::Used { chain, .. }) => chain.len().max(1),
             _ => 1,
         }
     }

@@ -3,6 +3,7 @@
 //! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`], the count
 //! of evictions and the [`ClockLeads`] since version 2, the [`Absences`] and what each namespace has
 //! [given up](crate::Namespace::given_up_bytes) since version 4, [`Doubts::awaits_upgrade`] since version 6,
+//! the [pins](crate::pins) since version 8,
 //! and for each namespace its [`Mounted`] and then its records in [sections](crate::section), ended by a count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
@@ -23,7 +24,9 @@ use crate::{
     Catalog, ClockLeads, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, Record, RunAll, Slot,
     absence::Absences,
     history::History,
+    legacy::OldPins,
     pages::FrozenPage,
+    pins::Shards,
     run_in_turn,
     section::{self, SECTION_PAGES},
 };
@@ -94,6 +97,8 @@ pub struct Image {
     clock_leads: ClockLeads,
     absences: Absences,
     given_up: Vec<u64>,
+    old_pins: OldPins,
+    pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
 }
 
@@ -128,6 +133,7 @@ impl Image {
     ) -> io::Result<()> {
         const PARTS_AT_ONCE: usize = 16;
         self.write_preamble(out)?;
+        self.pins.write(out)?;
         let encode = |part| match part {
             Part::Start(mounted) => borsh::to_vec(&mounted).expect("writing to memory cannot fail"),
             Part::Section(pages) => section::encode_pages(&pages, &rank),
@@ -147,10 +153,10 @@ impl Image {
         }
     }
 
-    /// All that comes before the first namespace.
+    /// All that comes before the pins and the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
-        (&self.absences.0, &self.given_up, self.doubts.awaits_upgrade).serialize(out)
+        (&self.absences.0, &self.given_up, self.doubts.awaits_upgrade, &self.old_pins).serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -209,6 +215,8 @@ impl Catalog {
             clock_leads: self.clock_leads,
             absences: self.absences.clone(),
             given_up: self.namespaces().map(|(_, namespace)| namespace.given_up_bytes).collect(),
+            old_pins: self.old_pins.clone(),
+            pins: self.pins.shards.clone(),
             namespaces,
         }
     }

@@ -3,9 +3,9 @@
 //! Replaying a put takes a microsecond of one thread, and millions lie between two snapshots. An increment holds their
 //! outcome instead, which a start merges into the snapshot disk by disk, on all threads.
 //!
-//! Its contents are all that a [snapshot](crate::image) has before its first namespace, a list of every [`Mounted`], how
+//! Its contents are all that a [snapshot](crate::image) has before its first namespace, with only the pins that changed, a list of every [`Mounted`], how
 //! far the policy's clock has moved, and a count of disks. Each disk then has its id, the generations of the records
-//! that left it, since version 4 those of the records that were pinned, since version 5 those that became
+//! that left it, from version 4 to 7 those of the records that were pinned, since version 5 those that became
 //! [bereft](Record::is_bereft), since version 6 those that ceased to be, and [sections](crate::section) of the records that came, ended by a count of zero.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left. It may come back
@@ -21,7 +21,7 @@ use kvkeep_protocol::{Extent, ExtentGeneration, Few, NamespaceId};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Catalog, Change, Image, Mounted, NamespaceNumber, Paged, Record, Slot,
+    Catalog, Change, Image, Mounted, Name, NamespaceNumber, Paged, Record, Slot,
     load::Preamble,
     rows::PAGE_RECORDS,
     section::{self, SECTION_PAGES, Section},
@@ -34,7 +34,8 @@ pub struct Recorder {
     added: Paged<Added>,
     /// Each with how many had been added before it left.
     removed: Paged<(NamespaceId, ExtentGeneration, usize)>,
-    pinned: BTreeMap<NamespaceId, BTreeSet<ExtentGeneration>>,
+    /// The keys whose pins have changed.
+    pins: BTreeSet<Name>,
     /// Whether each is bereft now, of those for which that may have changed.
     bereft: BTreeMap<NamespaceId, BTreeMap<ExtentGeneration, bool>>,
 }
@@ -61,7 +62,7 @@ impl Recorder {
             ids: ids.collect(),
             added: Paged::default(),
             removed: Paged::default(),
-            pinned: BTreeMap::new(),
+            pins: BTreeSet::new(),
             bereft: BTreeMap::new(),
         }
     }
@@ -96,9 +97,7 @@ impl Recorder {
                     }
                 }
             }
-            Change::Pinned(slot) => {
-                self.pinned.entry(id(catalog.namespace_of(slot))).or_default().insert(catalog.record(slot).generation);
-            }
+            Change::Pin(name) => _ = self.pins.insert(name),
             Change::Mounted(number) => {
                 self.ids.resize(catalog.namespaces.len(), NamespaceId::default());
                 self.ids[number.0 as usize] = catalog.namespace(number).mounted.id;
@@ -116,9 +115,7 @@ impl Increment {
     /// `rank` is what the eviction policy knows of a record, and `ticks` is how far its clock moved during the changes.
     pub fn write(self, out: &mut impl Write, ticks: u32, rank: impl Fn(Slot) -> u32) -> io::Result<()> {
         let mut disks = BTreeMap::<NamespaceId, (FxHashMap<ExtentGeneration, usize>, Vec<&Added>)>::new();
-        disks.extend(
-            self.changes.pinned.keys().chain(self.changes.bereft.keys()).map(|&home| (home, Default::default())),
-        );
+        disks.extend(self.changes.bereft.keys().map(|&home| (home, Default::default())));
         for &(home, generation, added_before) in self.changes.removed.iter() {
             disks.entry(home).or_default().0.insert(generation, added_before);
         }
@@ -130,14 +127,14 @@ impl Increment {
         }
 
         self.rest.write_preamble(out)?;
+        Vec::from_iter(self.changes.pins.iter().map(|&name| (name, self.rest.pins.get(name)))).serialize(out)?;
         let mounts = Vec::from_iter(self.rest.namespaces.iter().map(|frozen| &frozen.mounted));
         (mounts, ticks, disks.len() as u32).serialize(out)?;
         for (id, (removed, added)) in disks {
-            let pinned = Vec::from_iter(self.changes.pinned.get(&id).into_iter().flatten());
             let flags = || self.changes.bereft.get(&id).into_iter().flatten();
             let [bereft, not_bereft] =
                 [true, false].map(|flag| Vec::from_iter(flags().filter(|it| *it.1 == flag).map(|it| it.0)));
-            (id, Vec::from_iter(removed.into_keys()), pinned, bereft, not_bereft).serialize(out)?;
+            (id, Vec::from_iter(removed.into_keys()), bereft, not_bereft).serialize(out)?;
             for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
                 let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
                 out.write_all(&section::encode(rows.len(), records))?;
@@ -172,7 +169,7 @@ impl StoredIncrement {
         let mut disks = Vec::new();
         for _ in 0..count {
             let (id, removed) = BorshDeserialize::deserialize_reader(input)?;
-            let pinned = if preamble.version >= 4 { Vec::deserialize_reader(input)? } else { Vec::new() };
+            let pinned = if (4..8).contains(&preamble.version) { Vec::deserialize_reader(input)? } else { Vec::new() };
             let bereft = if preamble.version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
             let not_bereft = if preamble.version >= 6 { Vec::deserialize_reader(input)? } else { Vec::new() };
             let mut added = Vec::new();

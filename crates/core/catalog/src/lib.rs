@@ -22,6 +22,7 @@ mod load;
 mod paged;
 mod pages;
 mod panel;
+mod pins;
 mod prefetch;
 mod record;
 mod reinstate;
@@ -57,6 +58,7 @@ pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
 pub use legacy::LegacyCommand;
 pub use load::{AgeRank, Ranks};
 pub use panel::{LEAST_HOSTS, Panel, Seats};
+pub use pins::{Pin, Pinned, Pins};
 pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
 pub use taken::Taken;
@@ -70,6 +72,7 @@ use crate::{
     history::History,
     image::FrozenTenants,
     index::Index,
+    legacy::OldPins,
     paged::Paged,
     pages::{PageList, Pages},
 };
@@ -136,6 +139,7 @@ pub struct Usage {
     pub expiring: u64,
     /// Records of objects that should have more than one copy.
     pub replicated: u64,
+    pub pinned: Pinned,
 }
 
 #[derive(Debug)]
@@ -197,6 +201,8 @@ pub struct Catalog {
     objects: u64,
     extra: Extra,
     evicted: u64,
+    pins: Pins,
+    old_pins: OldPins,
 }
 
 impl Catalog {
@@ -224,6 +230,8 @@ impl Catalog {
             objects: 0,
             extra: Extra::default(),
             evicted: 0,
+            pins: Pins::new(hash_seed),
+            old_pins: OldPins::default(),
         }
     }
 

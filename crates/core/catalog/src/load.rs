@@ -7,12 +7,13 @@
 use std::{
     collections::BTreeMap,
     io::{self, Read},
+    mem,
     sync::Arc,
 };
 
 use borsh::BorshDeserialize;
 use kvkeep_protocol::{
-    Extent, ExtentGeneration,
+    Extent, ExtentGeneration, KeyDigest,
     limits::MAX_DISK_BYTES,
     tasks::{join, map_all, shares},
 };
@@ -20,14 +21,16 @@ use kvkeep_space::Occupied;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    Catalog, ClockLeads, Doubts, Mounted, Namespace, NamespaceNumber, Record, RunAll, Slot, StoredIncrement,
+    Catalog, ClockLeads, Doubts, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot, StoredIncrement,
     TenantNumber, Usage,
     absence::Absences,
     command::{check_version, well_formed},
     image::{Additions, Header},
     increment::DiskChanges,
     index::{Index, IndexPart},
+    legacy::{OldPins, old_pin},
     pages::{FilledPage, PageFiller},
+    pins::StoredPins,
     record::{BEREFT, REINSTATED},
     rows::PAGE_RECORDS,
     section::{Row, Section},
@@ -40,6 +43,8 @@ const SECTIONS_AT_ONCE: usize = 32;
 #[derive(Debug, Default)]
 pub struct Ranks {
     by_page: Vec<Vec<u32>>,
+    /// What the records tell of [`OldPins`], until there is an index to find them by.
+    old_pins: Vec<(u16, KeyDigest, bool)>,
 }
 
 impl Ranks {
@@ -55,6 +60,7 @@ struct Decoded {
     pages: Vec<FilledPage>,
     ranks: Vec<Vec<u32>>,
     usage_by_tenant: FxHashMap<u16, Usage>,
+    old_pins: Vec<(u16, KeyDigest, bool)>,
 }
 
 /// Gives what a rank becomes after this many ticks of the eviction policy's clock.
@@ -71,6 +77,8 @@ pub(crate) struct Preamble {
     absences: Absences,
     /// In the order of the namespaces.
     given_up: Vec<u64>,
+    old_pins: OldPins,
+    pins: StoredPins,
 }
 
 /// The part of a snapshot that follows its preamble.
@@ -94,6 +102,8 @@ struct Decoder {
     /// Whether each is bereft after the last increment that names it.
     bereft: Vec<FxHashMap<ExtentGeneration, bool>>,
     age_rank: AgeRank,
+    /// Whether all of it is from before version 8.
+    has_old_pins: bool,
 }
 
 /// Zero for the snapshot, and then counting the increments.
@@ -140,12 +150,15 @@ impl Preamble {
             Absences(if version >= 5 { BTreeMap::deserialize_reader(input)?.into() } else { Arc::default() });
         let given_up = if version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
         doubts.awaits_upgrade = if version >= 7 { bool::deserialize_reader(input)? } else { version < 6 };
-        Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences, given_up })
+        let old_pins = if version >= 8 { OldPins::deserialize_reader(input)? } else { OldPins::default() };
+        // These come last, since a snapshot and an increment each write their own.
+        let pins = if version >= 8 { Vec::deserialize_reader(input)? } else { Vec::new() };
+        Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences, given_up, old_pins, pins })
     }
 
     /// Gives a catalog with no namespace, and the additions that wait for its namespaces.
     fn into_catalog(self, hash_seed: u64) -> io::Result<(Catalog, Additions)> {
-        let Self { header, mut additions, doubts, evicted, clock_leads, absences, .. } = self;
+        let Self { header, mut additions, doubts, evicted, clock_leads, absences, old_pins, .. } = self;
         let mut catalog = Catalog {
             position: header.position,
             history: header.history,
@@ -157,6 +170,7 @@ impl Preamble {
             evicted,
             clock_leads,
             absences,
+            old_pins,
             ..Catalog::new(hash_seed)
         };
         for (id, quota) in header.quotas {
@@ -198,12 +212,15 @@ impl Catalog {
         // All but the records comes from the last increment.
         let mut mounts = Vec::new();
         let mut changes = Vec::new();
+        let mut pins = vec![mem::take(&mut preamble.pins)];
         for increment in increments {
             preamble = increment.preamble;
+            pins.push(mem::take(&mut preamble.pins));
             mounts = increment.mounts;
             changes.push((increment.ticks, increment.disks));
         }
-        let given_up = std::mem::take(&mut preamble.given_up);
+        let has_old_pins = preamble.version < 8;
+        let given_up = mem::take(&mut preamble.given_up);
         let (mut catalog, additions) = preamble.into_catalog(hash_seed)?;
         for mounted in mounts {
             catalog.add_stored_namespace(mounted)?;
@@ -214,7 +231,7 @@ impl Catalog {
             let each = |(layer, list): (_, Vec<_>)| list.into_iter().map(move |generation| (generation, layer));
             lists.into_iter().rev().flat_map(each).collect()
         });
-        let decoder = Decoder { tenants: catalog.tenants.len(), removed, pinned, bereft, age_rank };
+        let decoder = Decoder { tenants: catalog.tenants.len(), removed, pinned, bereft, age_rank, has_old_pins };
         let mut ranks = catalog.read_records(sections, &decoder, ticks, run_all)?;
         let added = (0..).map(NamespaceNumber).zip(added);
         for decoded in map_all(run_all, added, |(home, sections)| decoder.decode(home, sections)) {
@@ -231,6 +248,10 @@ impl Catalog {
         }
         catalog.derive_all(run_all);
         catalog.count_all_extra(run_all);
+        catalog.load_pins(pins);
+        for (tenant, key, is_held) in mem::take(&mut ranks.old_pins) {
+            catalog.note_old_pin(Name { tenant: catalog.tenant(TenantNumber(tenant)).id, key }, is_held);
+        }
         Ok((catalog, ranks))
     }
 
@@ -293,6 +314,7 @@ impl Catalog {
             assert_eq!(number, ranks.by_page.len(), "a new catalog numbers its pages in order");
             ranks.by_page.push(page_ranks);
         }
+        ranks.old_pins.extend(section.old_pins);
         for (tenant, usage) in section.usage_by_tenant {
             namespace.usage.add(&usage);
             self.tenants[usize::from(tenant)].used += usage.bytes;
@@ -361,15 +383,14 @@ impl Decoder {
         let (removed, pinned) = (self.removed.get(home.0 as usize), self.pinned.get(home.0 as usize));
         let bereft = self.bereft.get(home.0 as usize);
         let mut filler = PageFiller::default();
-        let mut ranks = Vec::new();
+        let (mut ranks, mut old_pins) = (Vec::new(), Vec::new());
         let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
         for (section, layer, ticks) in sections {
             section.for_each_row(|row| {
                 if !self.is_possible(&row) {
                     return Err(invalid("an impossible record"));
                 }
-                let Row { tenant, identity, generation, mut terms, rank, extents } = row;
-                terms.pinned |= pinned.is_some_and(|pinned| pinned.contains(&generation));
+                let Row { tenant, identity, generation, terms, rank, extents } = row;
                 if removed.and_then(|removed| removed.get(&generation)).is_none_or(|&removed_in| removed_in <= layer) {
                     let record = Record::new(TenantNumber(tenant), identity, generation, terms)
                         .with_reinstated(terms.copies & REINSTATED != 0);
@@ -378,12 +399,17 @@ impl Decoder {
                     let record = filler.push(if is_bereft { record.bereft() } else { record.not_bereft() }, &extents);
                     usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);
                     ranks.push((self.age_rank)(rank, ticks));
+                    if self.has_old_pins {
+                        let is_later = pinned.is_some_and(|pinned| pinned.contains(&generation));
+                        let is_held = is_later.then_some(true).or(old_pin(terms.pinned, rank));
+                        old_pins.extend(is_held.map(|is_held| (tenant, identity.key, is_held)));
+                    }
                 }
                 Ok(())
             })?;
         }
         let ranks = ranks.chunks(PAGE_RECORDS).map(<[u32]>::to_vec).collect();
-        Ok(Decoded { home, pages: filler.finish(), ranks, usage_by_tenant })
+        Ok(Decoded { home, pages: filler.finish(), ranks, usage_by_tenant, old_pins })
     }
 
     #[inline]

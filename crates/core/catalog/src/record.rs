@@ -57,7 +57,7 @@ impl Record {
             expires_unix_s: terms.expires_unix_s,
             tenant,
             extent_count: 0,
-            copies_and_flags: terms.copies & COPIES | if terms.pinned { PINNED } else { 0 },
+            copies_and_flags: terms.copies & COPIES,
         }
     }
 
@@ -88,16 +88,21 @@ impl Record {
     }
 
     pub fn terms(&self) -> StorageOptions {
-        StorageOptions {
-            expires_unix_s: self.expires_unix_s,
-            copies: self.copies_and_flags & COPIES,
-            pinned: self.copies_and_flags & PINNED != 0,
-        }
+        StorageOptions { expires_unix_s: self.expires_unix_s, copies: self.copies_and_flags & COPIES, pinned: false }
     }
 
     /// How many copies its object should have.
     pub fn copies_asked(&self) -> usize {
         self.terms().copies.max(1).into()
+    }
+
+    /// Whether its object has a [`Pin`](crate::Pin).
+    pub fn is_pinned(&self) -> bool {
+        self.copies_and_flags & PINNED != 0
+    }
+
+    pub(crate) fn unpinned(self) -> Self {
+        Self { copies_and_flags: self.copies_and_flags & !PINNED, ..self }
     }
 
     pub(crate) fn pinned(self) -> Self {

@@ -14,7 +14,7 @@ use std::{
 use kvkeep_protocol::{
     Identity, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
     data::{DataRequest, Grant, Refusal, TransferId, Write},
-    limits::MAX_BATCH,
+    limits::{MAX_BATCH, MAX_LEADING},
     objects::{Committed, Link, NoRoom, Reply, Request, Reserve, Reserved, Wanted, Written},
     probe,
 };
@@ -38,6 +38,8 @@ const MAX_AVOIDED: usize = 32;
 pub(crate) struct Save {
     terms: Terms,
     options: PutOptions,
+    /// All keys of a prefix that is to be pinned, with those before the first block.
+    pinned_prefix: Vec<KeyDigest>,
     blocks: Vec<Block>,
     open: usize,
     /// Blocks that need a reservation. None does until the call is planned.
@@ -107,6 +109,7 @@ impl Save {
         Self {
             terms,
             options,
+            pinned_prefix: if prefix && options.pin { keys.to_vec() } else { Vec::new() },
             blocks: blocks.collect(),
             open: sizes.len(),
             waiting: BTreeSet::new(),
@@ -218,6 +221,7 @@ impl Save {
         indexes.sort_unstable();
         let whole_seconds = |ttl: Duration| ttl.as_nanos().div_ceil(1_000_000_000).max(1);
         let earlier_tries = indexes.iter().filter_map(|index| self.blocks[*index].granted);
+        let depth = (self.pinned_prefix.len() + indexes[indexes.len() - 1]).saturating_sub(self.blocks.len());
         let reserve = Reserve {
             objects: indexes.iter().map(|index| self.blocks[*index].wanted).collect(),
             copies: self.options.copies,
@@ -227,6 +231,7 @@ impl Save {
             hold_ms: self.terms.millis_left(cx.now),
             ttl_s: self.options.ttl.map_or(0, |ttl| whole_seconds(ttl).try_into().unwrap_or(u32::MAX)),
             pin: self.options.pin,
+            leading: self.pinned_prefix[..depth.min(MAX_LEADING)].to_vec(),
         };
         let id = cx.masters.ask(cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
         self.reserve = Some((id, indexes));

@@ -28,6 +28,7 @@ pub struct History {
     pub last: bool,
     /// It is the deepest block that the next turn is sure to include, so its key stands for its chain among the ghosts.
     pub tip: bool,
+    /// It is never a victim.
     pub pinned: bool,
 }
 

@@ -13,10 +13,10 @@ mod budget;
 mod ghosts;
 mod history;
 mod model;
-mod pins;
 mod policy;
 mod shadow;
 mod shared;
+mod size;
 mod table;
 mod view;
 
@@ -26,9 +26,8 @@ use kvkeep_protocol::KeyDigest;
 pub use budget::WriteBudget;
 pub use history::Rank;
 pub use kvkeep_catalog::Slot;
-pub use pins::{PIN_LIFETIME, PinBound, Pins};
 pub use policy::{End, Policy, Victims};
-pub use table::{Counted, LoadedQueues};
+pub use table::LoadedQueues;
 pub use view::View;
 
 /// The master's dense number for a set of copies that compete for the same space.
@@ -46,6 +45,7 @@ pub struct Save<'a> {
     pub depth: u32,
     /// Whether the last key is the last of its chain.
     pub ends_chain: bool,
+    /// Whether it asks for a pin, which puts it first among the saves.
     pub pinned: bool,
 }
 
@@ -65,13 +65,12 @@ pub struct Used {
     pub key: KeyDigest,
     pub slot: Slot,
     pub size: u32,
-    /// By its record. The pin may have ended since.
     pub is_pinned: bool,
 }
 
 impl Used {
     pub fn of(catalog: &Catalog, slot: Slot) -> Self {
         let record = catalog.record(slot);
-        Self { key: record.key, slot, size: record.size() as u32, is_pinned: record.terms().pinned }
+        Self { key: record.key, slot, size: record.size() as u32, is_pinned: record.is_pinned() }
     }
 }

@@ -4,7 +4,7 @@
 
 mod victims;
 
-use kvkeep_protocol::{Few, KeyDigest, Time, tasks::RunAll};
+use kvkeep_protocol::{Few, KeyDigest, tasks::RunAll};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 pub use victims::{End, Victims};
@@ -16,8 +16,8 @@ use crate::{
     ghosts::{Ghost, Ghosts},
     history::History,
     model::Model,
-    pins::{PinClock, Size},
     shadow::ShadowLru,
+    size::Size,
     table::{Entry, LoadedQueues, MAX_WALK, State, Table},
     view::{self, View},
 };
@@ -41,7 +41,6 @@ pub struct Policy {
     ghosts: Ghosts,
     model: Model,
     shadow: ShadowLru,
-    pin_clock: PinClock,
     rng: SmallRng,
     tick: u32,
     refitted: u32,
@@ -60,7 +59,6 @@ impl Policy {
             ghosts: Ghosts::default(),
             model: Model::new(),
             shadow: ShadowLru::new(),
-            pin_clock: PinClock::default(),
             rng: SmallRng::seed_from_u64(seed),
             tick: 0,
             refitted: 0,
@@ -100,14 +98,14 @@ impl Policy {
 
     /// Remembers a block that is not saved, so that it stands better if it is offered again. Nobody could reach the
     /// blocks after it, so decline those too.
-    pub fn decline(&mut self, now: Time, hint: &Hint) {
-        self.offer(now, hint);
+    pub fn decline(&mut self, hint: &Hint) {
+        self.offer(hint);
         self.remember(&hint.key, Ghost { history: hint.rank.history(), used: self.tick });
     }
 
     /// Stores the first copy of an object.
-    pub fn insert(&mut self, now: Time, slot: Slot, queue: Queue, bytes: u64, hint: &Hint) {
-        self.offer(now, hint);
+    pub fn insert(&mut self, slot: Slot, queue: Queue, bytes: u64, hint: &Hint) {
+        self.offer(hint);
         self.shadow.access(&hint.key, false, self.table.records());
         self.insert_copy(slot, queue, bytes, hint);
     }
@@ -177,8 +175,8 @@ impl Policy {
 
     /// Notes a read of consecutive blocks of one chain, head first, with each key's copies side by side. A chain that
     /// missed at its head is empty. Unknown slots are skipped.
-    pub fn touch_chain(&mut self, now: Time, chain: &[Used]) {
-        self.advance(now);
+    pub fn touch_chain(&mut self, chain: &[Used]) {
+        self.advance();
         let mut blocks = chain.chunk_by(|a, b| a.key == b.key);
         let mut parents: &[Used] = &[];
         while let Some(copies) = blocks.next() {
@@ -190,7 +188,7 @@ impl Policy {
                     self.shadow.access(&key, true, self.table.records());
                 }
                 let tip = history.tip && blocks.clone().nth(1).is_none();
-                self.table.update(slot, History { tip, pinned: self.is_pinned(entry), ..history.reused() }, self.tick);
+                self.table.update(slot, History { tip, ..history.reused() }, self.tick);
                 if entry.state() == State::Expendable {
                     self.table.set_state(slot, State::Live);
                 }
@@ -220,57 +218,11 @@ impl Policy {
         self.table.get(slot).history().uses == History::MAX_USES
     }
 
-    pub fn has_pin(&self, slot: Slot) -> bool {
-        self.table.stored(slot).is_some_and(|entry| self.is_pinned(entry))
-    }
-
-    /// Whether the block has a pin that a save asked for, and not only one from a block that follows it.
-    pub fn has_own_pin(&self, slot: Slot) -> bool {
-        self.has_pin(slot) && !self.table.get(slot).has_inherited_pin()
-    }
-
-    /// The slot's queue, if it has a pin.
-    pub fn queue_of_pin(&self, slot: Slot) -> Option<Queue> {
-        self.has_pin(slot).then(|| self.table.queue_of(slot, self.table.get(slot)))
-    }
-
-    /// Pins a block that is already stored, for a whole [`PIN_LIFETIME`](crate::PIN_LIFETIME).
-    pub fn pin(&mut self, now: Time, slot: Slot) {
-        // After a quiet spell the last tick is old, and a pin that bore it would lapse early.
-        if self.pin_clock.is_due(now) {
-            self.advance(now);
-        }
-        self.pin_from(slot, self.tick, false);
-    }
-
-    /// Says of a loaded block that no save asked for its pin.
-    pub fn mark_inherited(&mut self, slot: Slot) {
-        self.table.set_inherited(slot, true);
-    }
-
-    /// Pins a copy for as long as another is, unless it has as good a pin already.
-    pub fn pass_pin(&mut self, from: Slot, to: Slot) {
-        let pinned = |slot| self.table.stored(slot).filter(|&entry| self.is_pinned(entry));
-        if let Some(entry) = pinned(from)
-            && pinned(to).is_none_or(|own| own.has_inherited_pin() && !entry.has_inherited_pin())
-        {
-            self.pin_from(to, entry.used, entry.has_inherited_pin());
-        }
-    }
-
-    pub fn unpin(&mut self, slot: Slot) {
+    /// Unknown slots are skipped.
+    pub fn set_pin(&mut self, slot: Slot, pinned: bool) {
         if let Some(entry) = self.table.stored(slot) {
-            self.table.update(slot, History { pinned: false, ..entry.history() }, entry.used);
-        }
-    }
-
-    fn pin_from(&mut self, slot: Slot, used: u32, is_inherited: bool) {
-        if let Some(entry) = self.table.stored(slot) {
-            self.table.update(slot, History { pinned: true, ..entry.history() }, used);
-            self.table.set_inherited(slot, is_inherited);
-            if entry.state() == State::Expendable {
-                self.table.set_state(slot, State::Live);
-            }
+            self.table.update(slot, History { pinned, ..entry.history() }, entry.used);
+            self.table.set_state(slot, entry.state());
         }
     }
 
@@ -306,7 +258,7 @@ impl Policy {
     }
 
     fn vacate(&mut self, slot: Slot) {
-        for orphan in self.table.descendants(slot, MAX_WALK).iter().filter(|orphan| !orphan.entry.history().pinned) {
+        for orphan in self.table.descendants(slot, MAX_WALK) {
             self.table.set_state(orphan.slot, State::Expendable);
         }
         self.table.remove(slot);
@@ -321,12 +273,8 @@ impl Policy {
         self.tick.wrapping_sub(used)
     }
 
-    fn is_pinned(&self, entry: Entry) -> bool {
-        entry.history().pinned && !self.pin_clock.has_lapsed(self.tick, self.age(entry.used))
-    }
-
-    fn offer(&mut self, now: Time, hint: &Hint) {
-        self.advance(now);
+    fn offer(&mut self, hint: &Hint) {
+        self.advance();
         self.model.saw_offer(hint.rank.history());
         if !hint.rank.history().fresh
             && let Some(ghost) = self.ghosts.take(&hint.key)
@@ -359,8 +307,7 @@ impl Policy {
         }
     }
 
-    fn advance(&mut self, now: Time) {
-        self.pin_clock.advance(now, self.tick);
+    fn advance(&mut self) {
         self.tick = self.tick.wrapping_add(1);
         // A large cache yields plenty of evidence, so it looks less often.
         let records = self.table.records();
@@ -395,12 +342,11 @@ impl Policy {
         }
     }
 
-    /// Also tidies what time alone changes: a lapsed pin, and an age that would wrap.
+    /// Also caps an age that would wrap.
     fn count_waiting(&mut self, slot: Slot, entry: Entry, ticks: f64) {
         let age = self.age(entry.used);
         let ticks = f64::from(self.table.span()) * ticks;
         self.model.saw_waiting(entry.history(), age, ticks * weight(entry.history(), BLOCK_WEIGHT));
-        let history = History { pinned: self.is_pinned(entry), ..entry.history() };
-        self.table.update(slot, history, self.tick.wrapping_sub(age.min(MAX_AGE)));
+        self.table.update(slot, entry.history(), self.tick.wrapping_sub(age.min(MAX_AGE)));
     }
 }

@@ -5,28 +5,23 @@
 mod entries;
 mod links;
 
-use std::{
-    ops::{Add, Deref, Sub},
-    sync::atomic::Ordering::Relaxed,
-};
+use std::{ops::Deref, sync::atomic::Ordering::Relaxed};
 
 use entries::Cell;
 pub use entries::{Entries, MAX_WALK};
 use kvkeep_protocol::{Geometry, prefetch, tasks::RunAll};
 pub use links::Descendant;
 use links::{FORKED, Fork};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
-use crate::{Queue, Slot, history::History, pins::Size};
+use crate::{Queue, Slot, history::History, size::Size};
 
 const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
 const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2();
 const POSITION: u32 = (1 << POSITION_BITS) - 1;
-/// Between an entry's history and its queue. Set only beside a pin.
-const INHERITED: u32 = 1 << History::BITS;
-const QUEUE_SHIFT: u32 = History::BITS + 1;
-/// An entry has room for the numbers of the queues below this, about a million. The table keeps any other's apart.
+const QUEUE_SHIFT: u32 = History::BITS;
+/// An entry has room for the numbers of the queues below this, about two million. The table keeps any other's apart.
 const FAR_QUEUE: u32 = u32::MAX >> QUEUE_SHIFT;
 const STATE_SHIFT: u32 = POSITION_BITS + Size::BITS;
 
@@ -44,34 +39,7 @@ pub enum State {
 pub enum List {
     Unpinned,
     Pinned,
-    /// Pinned only because a pinned block follows.
-    Inherited,
     Expendable,
-}
-
-/// Which pins a sum is of.
-#[derive(Clone, Copy)]
-pub enum Counted {
-    All,
-    /// Not the inherited ones.
-    Asked,
-}
-
-/// By [`Counted`].
-#[derive(Clone, Copy, Default)]
-struct PinnedBytes([u64; 2]);
-
-impl PinnedBytes {
-    fn count(&mut self, entry: Entry, step: fn(u64, u64) -> u64) {
-        let sums = if entry.has_inherited_pin() { &mut self.0[..1] } else { &mut self.0[..] };
-        sums.iter_mut().for_each(|sum| *sum = step(*sum, entry.size().bytes()));
-    }
-}
-
-impl List {
-    fn is_pinned(self) -> bool {
-        matches!(self, Self::Pinned | Self::Inherited)
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -111,13 +79,8 @@ impl Entry {
         self.queue_and_history >> QUEUE_SHIFT
     }
 
-    pub fn has_inherited_pin(self) -> bool {
-        self.queue_and_history & INHERITED != 0
-    }
-
     pub fn list(self) -> Option<List> {
         match self.state() {
-            State::Live if self.has_inherited_pin() => Some(List::Inherited),
             State::Live => Some(if self.history().pinned { List::Pinned } else { List::Unpinned }),
             State::Expendable => Some(List::Expendable),
             State::Victim | State::Vacant => None,
@@ -137,24 +100,17 @@ pub struct Table {
     far_queues: FxHashMap<Slot, Queue>,
     vacant_fork: Option<u32>,
     records: usize,
-    pinned_bytes: PinnedBytes,
-    /// The queues whose pins may have changed since these were last taken.
-    changed_pins: FxHashSet<Queue>,
 }
 
 #[derive(Default)]
 struct Members {
-    lists: [Vec<Slot>; 4],
+    lists: [Vec<Slot>; 3],
     /// Victims too, which are in no list.
     records: usize,
-    pinned_bytes: PinnedBytes,
 }
 
 impl Members {
-    fn enlist(&mut self, entries: &Entries, slot: Slot, entry: Entry, list: List) {
-        if list.is_pinned() {
-            self.pinned_bytes.count(entry, u64::add);
-        }
+    fn enlist(&mut self, entries: &Entries, slot: Slot, list: List) {
         let slots = &mut self.lists[list as usize];
         if slots.len() == slots.capacity() {
             // Doubling would waste up to four bytes a record.
@@ -187,10 +143,6 @@ impl Table {
         self.records
     }
 
-    pub fn pinned_bytes(&self, queue: Queue, counted: Counted) -> u64 {
-        self.queues.get(queue.0 as usize).map_or(0, |members| members.pinned_bytes.0[counted as usize])
-    }
-
     /// Of a stored slot.
     #[inline]
     pub fn queue_of(&self, slot: Slot, entry: Entry) -> Queue {
@@ -209,14 +161,6 @@ impl Table {
 
     pub fn records_in(&self, queue: Queue) -> usize {
         self.queues[queue.0 as usize].records
-    }
-
-    pub fn all_pinned_bytes(&self, counted: Counted) -> u64 {
-        self.pinned_bytes.0[counted as usize]
-    }
-
-    pub fn take_changed_pins(&mut self) -> FxHashSet<Queue> {
-        std::mem::take(&mut self.changed_pins)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -263,7 +207,7 @@ impl Table {
     pub fn load(&self, queues: &mut LoadedQueues, slot: Slot, queue: Queue, entry: Entry) {
         self.cell(slot).replace(entry);
         let list = entry.list().expect("a loaded entry is live");
-        queues.0.entry(queue.0 as usize).or_default().enlist(&self.entries, slot, entry, list);
+        queues.0.entry(queue.0 as usize).or_default().enlist(&self.entries, slot, list);
     }
 
     /// They must be new to the table.
@@ -275,8 +219,6 @@ impl Table {
                 self.far_queues.extend(members.lists.iter().flatten().map(|&slot| (slot, Queue(queue as u32))));
             }
             self.records += members.records;
-            self.pinned_bytes.0.iter_mut().zip(members.pinned_bytes.0).for_each(|(sum, more)| *sum += more);
-            self.changed_pins.extend((members.pinned_bytes.0 != [0; 2]).then_some(Queue(queue as u32)));
             self.queues[queue] = members;
         }
     }
@@ -314,20 +256,14 @@ impl Table {
     /// The slot must be stored, as for all the calls below.
     pub fn update(&mut self, slot: Slot, history: History, used: u32) {
         let old = self.get(slot);
-        let inherited = if history.pinned { old.queue_and_history & INHERITED } else { 0 };
-        let queue_and_history = old.queue_bits() << QUEUE_SHIFT | inherited | history.pack();
+        let queue_and_history = old.queue_bits() << QUEUE_SHIFT | history.pack();
         self.replace(slot, Entry { used, queue_and_history, ..old });
     }
 
-    /// Says whether the slot's pin, if it has one, is inherited.
-    pub fn set_inherited(&mut self, slot: Slot, is_inherited: bool) {
-        let old = self.get(slot);
-        let inherited = if is_inherited && old.history().pinned { INHERITED } else { 0 };
-        self.replace(slot, Entry { queue_and_history: old.queue_and_history & !INHERITED | inherited, ..old });
-    }
-
+    /// A pinned block is never expendable, and is live instead.
     pub fn set_state(&mut self, slot: Slot, state: State) {
         let old = self.get(slot);
+        let state = if state == State::Expendable && old.history().pinned { State::Live } else { state };
         let state_size_position = (state as u32) << STATE_SHIFT | old.state_size_position & ((1 << STATE_SHIFT) - 1);
         self.replace(slot, Entry { state_size_position, ..old });
     }
@@ -343,23 +279,13 @@ impl Table {
     }
 
     fn enlist(&mut self, slot: Slot, entry: Entry, list: List) {
-        if list.is_pinned() {
-            self.pinned_bytes.count(entry, u64::add);
-            self.changed_pins.insert(self.queue_of(slot, entry));
-        }
         let (members, entries) = self.members(slot, entry);
-        members.enlist(entries, slot, entry, list);
+        members.enlist(entries, slot, list);
     }
 
     fn unlist(&mut self, slot: Slot, entry: Entry, list: List) {
         let queue = self.queue_of(slot, entry);
-        let members = &mut self.queues[queue.0 as usize];
-        if list.is_pinned() {
-            members.pinned_bytes.count(entry, u64::sub);
-            self.pinned_bytes.count(entry, u64::sub);
-            self.changed_pins.insert(queue);
-        }
-        let slots = &mut members.lists[list as usize];
+        let slots = &mut self.queues[queue.0 as usize].lists[list as usize];
         slots.swap_remove(entry.position());
         if let Some(&moved) = slots.get(entry.position()) {
             set_position(&self.entries, moved, entry.position());

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, iter, ops::Range, time::Duration};
 
-use kvkeep_eviction::{Hint, PIN_LIFETIME, PinBound, Policy, Queue, Rank, Save, Slot, WriteBudget};
+use kvkeep_eviction::{Hint, Policy, Queue, Rank, Save, Slot, WriteBudget};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 use proptest::{collection::vec, prelude::*};
 
@@ -17,9 +17,7 @@ fn used(block: u32, slot: Slot) -> kvkeep_eviction::Used {
     kvkeep_eviction::Used { key: key(block), slot, size: BYTES as u32, is_pinned: false }
 }
 
-/// As a primary does, with room for 50 pinned blocks.
-fn pop(policy: &mut Policy, now: Time, queues: &[Queue]) -> Option<Slot> {
-    policy.limit_pins(now, queues, PinBound::Bytes(56 * BYTES), |_| true);
+fn pop(policy: &mut Policy, queues: &[Queue]) -> Option<Slot> {
     policy.victims(queues, |_| false).next()
 }
 
@@ -40,7 +38,7 @@ impl Cache {
     }
 
     fn evict(&mut self) -> u32 {
-        let slot = pop(&mut self.policy, self.now, &[QUEUE]).unwrap();
+        let slot = self.policy.victims(&[QUEUE], |_| false).next().unwrap();
         let block = self.slots[slot.0 as usize].take().unwrap();
         self.stored.remove(&block);
         [&mut self.policy, &mut self.standby].into_iter().for_each(|policy| policy.evicted(slot, &key(block)));
@@ -49,7 +47,7 @@ impl Cache {
 
     fn request(&mut self, chain: Range<u32>, pinned: bool) {
         let hits: Vec<_> = chain.clone().map_while(|block| Some(used(block, *self.stored.get(&block)?))).collect();
-        [&mut self.policy, &mut self.standby].into_iter().for_each(|policy| policy.touch_chain(self.now, &hits));
+        [&mut self.policy, &mut self.standby].into_iter().for_each(|policy| policy.touch_chain(&hits));
         let missing = chain.start + hits.len() as u32..chain.end;
         let keys: Vec<_> = missing.clone().map(key).collect();
         let save = Save {
@@ -67,7 +65,7 @@ impl Cache {
             let slot = Slot(self.slots.iter().position(Option::is_none).unwrap() as u32);
             let parent = (block > chain.start).then(|| self.stored.get(&(block - 1)).copied()).flatten();
             for policy in [&mut self.policy, &mut self.standby] {
-                policy.insert(self.now, slot, QUEUE, BYTES, &Hint { key: key(block), rank, parent });
+                policy.insert(slot, QUEUE, BYTES, &Hint { key: key(block), rank, parent });
             }
             self.slots[slot.0 as usize] = Some(block);
             assert_eq!(self.stored.insert(block, slot), None, "an orphan outlived its parent");
@@ -111,29 +109,29 @@ fn what_is_never_read_goes_oldest_first() {
 
 #[test]
 fn an_orphan_goes_before_anything_reachable_in_any_queue() {
-    let (mut policy, now) = (Policy::new(1), Time::default());
+    let mut policy = Policy::new(1);
     for slot in 0..100 {
         let parent = (slot > 96).then(|| Slot(slot - 1));
-        policy.insert(now, Slot(slot), Queue(slot % 2), BYTES, &Hint { key: key(slot), rank: Rank::default(), parent });
+        policy.insert(Slot(slot), Queue(slot % 2), BYTES, &Hint { key: key(slot), rank: Rank::default(), parent });
     }
     policy.remove(Slot(96), &key(96));
-    let victims = [1, 1, 0].map(|queue| pop(&mut policy, now, &[Queue(queue)]).unwrap());
+    let victims = [1, 1, 0].map(|queue| pop(&mut policy, &[Queue(queue)]).unwrap());
     assert_eq!(victims, [99, 97, 98].map(Slot));
 }
 
 #[test]
 fn every_branch_goes_before_the_block_that_it_forks_from() {
     for (seed, remove_root) in (0..20).flat_map(|seed| [(seed, false), (seed, true)]) {
-        let (mut policy, now) = (Policy::new(seed), Time::default());
+        let mut policy = Policy::new(seed);
         let parent = |slot: u32| (slot > 50).then(|| Slot(50 + (slot - 51) / 3));
         for slot in 0..150 {
-            policy.insert(now, Slot(slot), QUEUE, BYTES, &Hint { key: key(slot), rank: Rank(0), parent: parent(slot) });
+            policy.insert(Slot(slot), QUEUE, BYTES, &Hint { key: key(slot), rank: Rank(0), parent: parent(slot) });
         }
         if remove_root {
             policy.remove(Slot(50), &key(50));
         }
         let mut gone = Vec::new();
-        while let Some(victim) = pop(&mut policy, now, &[QUEUE]) {
+        while let Some(victim) = pop(&mut policy, &[QUEUE]) {
             assert!(parent(victim.0).is_none_or(|parent| !gone.contains(&parent)), "{victim:?} outlived its parent");
             policy.evicted(victim, &key(victim.0));
             gone.push(victim);
@@ -144,20 +142,14 @@ fn every_branch_goes_before_the_block_that_it_forks_from() {
 
 #[test]
 fn one_tenants_scan_spares_many_small_tenants() {
-    let (mut policy, now) = (Policy::new(1), Time::default());
+    let mut policy = Policy::new(1);
     let queues: Vec<_> = (0..=100).map(Queue).collect();
     for slot in 0..1000 {
-        policy.insert(
-            now,
-            Slot(slot),
-            Queue(slot.min(100)),
-            BYTES,
-            &Hint { key: key(slot), rank: Rank(0), parent: None },
-        );
+        policy.insert(Slot(slot), Queue(slot.min(100)), BYTES, &Hint { key: key(slot), rank: Rank(0), parent: None });
     }
-    (0..100).for_each(|slot| policy.touch_chain(now, &[used(slot, Slot(slot))]));
-    assert!((0..700).all(|_| pop(&mut policy, now, &queues).unwrap() >= Slot(100)));
-    assert_eq!(iter::from_fn(|| pop(&mut policy, now, &queues)).count(), 300);
+    (0..100).for_each(|slot| policy.touch_chain(&[used(slot, Slot(slot))]));
+    assert!((0..700).all(|_| pop(&mut policy, &queues).unwrap() >= Slot(100)));
+    assert_eq!(iter::from_fn(|| pop(&mut policy, &queues)).count(), 300);
 }
 
 #[test]
@@ -177,7 +169,7 @@ fn a_head_stays_while_only_its_tail_is_read() {
     let mut cache = Cache::new(20);
     cache.request(0..4, false);
     for block in 100..300 {
-        cache.policy.touch_chain(cache.now, &[used(3, cache.stored[&3])]);
+        cache.policy.touch_chain(&[used(3, cache.stored[&3])]);
         cache.scan(block..block + 1);
     }
     assert_eq!(cache.held(0..4), 4);
@@ -224,98 +216,16 @@ fn the_hot_set_survives_a_promotion_and_a_snapshot() {
 }
 
 #[test]
-fn a_pin_holds_until_it_lapses() {
+fn a_pin_holds_until_it_is_taken_off_and_never_spreads() {
     let mut cache = Cache::new(100);
     cache.request(0..10, true);
-    for minute in 1..30 {
-        cache.now = Time(Duration::from_secs(60 * u64::from(minute)));
-        cache.scan(minute * 100..minute * 100 + 100);
-    }
-    assert_eq!(cache.held(0..10), 10);
-    cache.now = Time(PIN_LIFETIME + Duration::from_secs(120));
+    cache.request(20..30, false);
+    cache.policy.set_pin(cache.stored[&29], true);
+    cache.scan(100..3000);
+    assert_eq!((cache.held(0..10), cache.held(20..29), cache.held(29..30)), (10, 0, 1));
+    (0..10).for_each(|block| cache.policy.set_pin(cache.stored[&block], false));
     cache.scan(10_000..10_200);
     assert_eq!(cache.held(0..10), 0);
-}
-
-#[test]
-fn a_pin_that_lapses_ends_none_that_is_still_read() {
-    let (mut policy, mut now) = (Policy::new(0), Time::default());
-    for block in 0..1000u32 {
-        let parent = block.checked_sub(1).filter(|_| block % 10 > 0).map(Slot);
-        policy.insert(now, Slot(block), QUEUE, BYTES, &Hint { key: key(block), rank: Rank(0).with_pin(true), parent });
-    }
-    // Each engine holds its prompt's head itself.
-    let ends = || (9..1000).step_by(10);
-    for _ in 0..35 {
-        now = now + Duration::from_secs(60);
-        ends().for_each(|block| policy.touch_chain(now, &[used(block, Slot(block))]));
-        policy.limit_pins(now, &[QUEUE], PinBound::Bytes(u64::MAX), |_| true);
-    }
-    assert_eq!(Vec::from_iter((0..1000).filter(|&block| policy.has_pin(Slot(block)))), Vec::from_iter(ends()));
-}
-
-#[test]
-fn a_block_that_inherits_a_pin_shortens_none() {
-    let (mut policy, minute) = (Policy::new(0), |minutes: u64| Time(Duration::from_secs(60 * minutes)));
-    for block in 0..3u32 {
-        let hint = Hint { key: key(block), rank: Rank(0).with_pin(block > 0), parent: block.checked_sub(1).map(Slot) };
-        policy.insert(minute(0), Slot(block), QUEUE, BYTES, &hint);
-    }
-    (1..20).for_each(|at| policy.touch_chain(minute(at), &[]));
-    policy.touch_chain(minute(20), &[0, 1].map(|block| used(block, Slot(block))));
-    assert_eq!(pop(&mut policy, minute(20), &[QUEUE]), None);
-    (21..40).for_each(|at| policy.touch_chain(minute(at), &[]));
-    assert_eq!([0, 1, 2].map(|block| policy.has_pin(Slot(block))), [true, true, false]);
-}
-
-#[test]
-fn a_pin_that_follows_a_quiet_spell_has_its_whole_lifetime() {
-    let minute = Duration::from_secs(60);
-    for quiet in [minute * 20, minute * 40] {
-        let (mut policy, hint) = (Policy::new(0), Hint { key: key(0), rank: Rank(0).with_pin(true), parent: None });
-        policy.insert(Time::default(), Slot(0), QUEUE, BYTES, &hint);
-        policy.pin(Time(quiet), Slot(0));
-        let mut has_pin_after = |time| {
-            policy.touch_chain(Time(quiet + time), &[]);
-            policy.has_pin(Slot(0))
-        };
-        assert_eq!([PIN_LIFETIME - minute, PIN_LIFETIME + 2 * minute].map(&mut has_pin_after), [true, false]);
-    }
-}
-
-#[test]
-fn pins_cannot_take_the_whole_cache() {
-    let mut cache = Cache::new(200);
-    (0..100).for_each(|chain| cache.request(chain * 5..chain * 5 + 5, true));
-    cache.scan(1000..3000);
-    assert!((35..=50).contains(&cache.held(0..500)), "{}", cache.held(0..500));
-}
-
-#[test]
-fn a_few_large_pins_cannot_take_the_space_of_many_small_blocks() {
-    const DISK: u64 = 2000 * BYTES;
-    let (mut policy, now) = (Policy::new(1), Time::default());
-    let (mut stored, mut used) = (BTreeMap::new(), 0);
-    for block in 0..30_000 {
-        // Large pins are a hundredth of the records and half of the bytes. Ten small ones come first.
-        let large = block % 100 == 99;
-        let (bytes, pinned) = (if large { 100 * BYTES } else { BYTES }, large || block < 10);
-        while used + bytes > DISK {
-            policy.limit_pins(now, &[QUEUE], PinBound::Bytes(DISK / 4), |_| true);
-            let victim = policy.victims(&[QUEUE], |_| false).next().unwrap();
-            policy.evicted(victim, &key(victim.0));
-            used -= stored.remove(&victim.0).unwrap();
-        }
-        let save = Save { keys: &[key(block)], parent: None, depth: 0, ends_chain: true, pinned };
-        let rank = policy.assess(&save)[0];
-        policy.insert(now, Slot(block), QUEUE, bytes, &Hint { key: key(block), rank, parent: None });
-        stored.insert(block, bytes);
-        used += bytes;
-    }
-    // What outlasts two diskfuls of other blocks is pinned.
-    let old = |blocks: &BTreeMap<u32, u64>| blocks.range(..30_000 - 4000).map(|(_, bytes)| bytes).sum::<u64>();
-    assert!(old(&stored) <= DISK / 4, "{} of {DISK}", old(&stored));
-    assert!(stored.range(..10).count() >= 5);
 }
 
 #[test]
@@ -334,7 +244,7 @@ fn a_budget_holds_and_favours_what_comes_back() {
             if budget.spend(now, cache.policy.standing(rank), 1) {
                 admitted[kind] += 1;
             } else {
-                cache.policy.decline(now, &hint);
+                cache.policy.decline(&hint);
             }
         }
     }
@@ -345,17 +255,14 @@ proptest! {
     /// Whatever the calls, rings of parents included, each stored slot is a victim once, and only of its own queue.
     #[test]
     fn any_calls_keep_the_queues_exact(calls in vec((0..10, 0..60u32, 0..60u32, any::<u32>()), 0..700)) {
-        let (mut policy, now) = (Policy::new(1), Time::default());
+        let mut policy = Policy::new(1);
         let mut model = BTreeMap::new();
         let pop = |policy: &mut Policy, model: &mut BTreeMap<Slot, (Queue, bool)>, queue| {
-            // The search itself pins blocks, for the sake of pinned descendants in the other queue.
-            let victim = (0..60).find_map(|_| {
-                policy.limit_pins(now, &[queue], PinBound::Bytes(0), |other| other == queue);
-                policy.victims(&[queue], |_| false).next()
-            });
+            let victim = policy.victims(&[queue], |_| false).next();
+            let is_pinned = |slot| policy.rank(slot).is_pinned();
             match victim {
-                Some(slot) => assert_eq!(model.insert(slot, (queue, true)), Some((queue, false))),
-                None => assert!(!model.values().any(|&state| state == (queue, false))),
+                Some(slot) => assert_eq!((model.insert(slot, (queue, true)), is_pinned(slot)), (Some((queue, false)), false)),
+                None => assert!(!model.iter().any(|(&slot, &state)| state == (queue, false) && !is_pinned(slot))),
             }
             victim.is_some()
         };
@@ -363,10 +270,10 @@ proptest! {
             let (slot, other, queue) = (Slot(first), Slot(second), Queue(bits >> 12 & 1));
             match call {
                 0..3 => {
-                    policy.insert(now, slot, queue, u64::from(bits), &Hint { key: key(first), rank: Rank(bits), parent: Some(other) });
+                    policy.insert(slot, queue, u64::from(bits), &Hint { key: key(first), rank: Rank(bits), parent: Some(other) });
                     model.insert(slot, (queue, false));
                 }
-                3 => policy.touch_chain(now, &[used(0, slot), used(bits & 1, other), used(2, slot)]),
+                3 => policy.touch_chain(&[used(0, slot), used(bits & 1, other), used(2, slot)]),
                 4 if bits & 1 == 0 => policy.adopt(slot, other),
                 4 => policy.hand_over(slot, other),
                 5 => drop(pop(&mut policy, &mut model, queue)),
@@ -374,13 +281,14 @@ proptest! {
                     policy.restore(slot);
                     model.entry(slot).and_modify(|state| state.1 = false);
                 }
-                9 => policy.pin(now, slot),
+                9 => policy.set_pin(slot, bits & 1 == 0),
                 _ => {
                     if call == 7 { policy.remove(slot, &key(first)) } else { policy.evicted(slot, &key(first)) }
                     model.remove(&slot);
                 }
             }
         }
+        (0..60).for_each(|slot| policy.set_pin(Slot(slot), false));
         for queue in [Queue(0), Queue(1)] {
             while pop(&mut policy, &mut model, queue) {}
         }
@@ -392,7 +300,7 @@ fn a_chain_of_thousands_of_blocks_goes_tail_first() {
     let mut policy = Policy::new(0);
     for slot in 0..3000u32 {
         let hint = Hint { key: key(slot), rank: Rank(0), parent: slot.checked_sub(1).map(Slot) };
-        policy.insert(Time::default(), Slot(slot), QUEUE, BYTES, &hint);
+        policy.insert(Slot(slot), QUEUE, BYTES, &hint);
     }
     for slot in (0..3000).rev() {
         assert_eq!(policy.victims(&[QUEUE], |_| false).next(), Some(Slot(slot)));

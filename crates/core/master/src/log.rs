@@ -112,7 +112,7 @@ impl Master {
 
     fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {
         // The primary noted each use when it happened.
-        if let (&Command::Pin(PinCommand::Used { tenant, ref chain, .. }), Role::Standby | Role::Promoting { .. }) =
+        if let (&Command::Pin(PinCommand::Used { tenant, ref chain }), Role::Standby | Role::Promoting { .. }) =
             (command, &self.role)
         {
             self.ranking.told(catalog, tenant, chain);

@@ -17,6 +17,8 @@ pub const REQUEST_WINDOW: usize = 2 * MAX_BATCH;
 pub const LOOKUP_WINDOW: usize = 16 * MAX_BATCH;
 /// A master drops a lookup that it has not answered in this time.
 pub const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(1);
+/// Blocks before those of a save that it can pin along with its own: 256 KiB of keys.
+pub const MAX_LEADING: usize = 16 * MAX_BATCH;
 pub const MAX_COPIES: usize = 8;
 /// Extents of one copy.
 pub const MAX_EXTENTS: usize = 64;

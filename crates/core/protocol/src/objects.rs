@@ -154,13 +154,15 @@ pub struct Reserve {
     /// Zero for no limit.
     pub ttl_s: u32,
     pub pin: bool,
+    /// For a pin, the keys of the prefix that come before the last object, head first. They are pinned too.
+    pub leading: Vec<KeyDigest>,
 }
 
 impl Reserve {
     /// A first try at one copy of each object, on any disk, with no time to live and no pin.
     pub fn new(objects: Vec<Wanted>, hold_ms: u32) -> Self {
         let (avoid, given_up) = (Vec::new(), Vec::new());
-        Self { objects, copies: 1, own_disk: None, avoid, given_up, hold_ms, ttl_s: 0, pin: false }
+        Self { objects, copies: 1, own_disk: None, avoid, given_up, hold_ms, ttl_s: 0, pin: false, leading: Vec::new() }
     }
 }
 

@@ -237,8 +237,7 @@ impl Host {
         let objects: Vec<_> = (0..blocks).map(block).collect();
         self.saves.insert(request, (disk, objects.iter().map(|wanted| wanted.identity).collect()));
         let (own_disk, avoid) = (Some(self.disks[disk].id), Vec::new());
-        let reserve =
-            Reserve { objects, copies: 1, own_disk, avoid, given_up: Vec::new(), hold_ms: 5000, ttl_s: 0, pin: false };
+        let reserve = Reserve { own_disk, avoid, ..Reserve::new(objects, 5000) };
         self.ask(links, request, Request::Reserve(reserve));
     }
 

@@ -54,6 +54,7 @@ impl Draw {
             hold_ms: self.or(50) as u32,
             ttl_s: self.or(0) as u32,
             pin: self.0.random_bool(0.1),
+            leading: Vec::new(),
         }
     }
 

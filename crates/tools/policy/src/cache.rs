@@ -127,7 +127,7 @@ impl Cache {
                 Some(Used { key: digest(block), slot: *self.index.get(&block)?, size: 0, is_pinned: false })
             })
             .collect();
-        self.policy.touch_chain(now, &hits);
+        self.policy.touch_chain(&hits);
         self.save(now, chain, &hits, bytes);
         self.trim();
         hits.len()
@@ -156,7 +156,7 @@ impl Cache {
         for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
             let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
             if let Some(&slot) = self.index.get(&block) {
-                self.policy.touch_chain(now, &[Used { key, slot, size: 0, is_pinned: false }]);
+                self.policy.touch_chain(&[Used { key, slot, size: 0, is_pinned: false }]);
                 continue;
             }
             let disk = self.place(&mut stripe, bytes);
@@ -168,7 +168,7 @@ impl Cache {
                 declining = !budget.spend(now, self.policy.standing(rank), bytes);
             }
             if declining {
-                self.policy.decline(now, &hint);
+                self.policy.decline(&hint);
                 self.counts.declined += 1;
             } else if let Some(extents) = self.reserve(disk, bytes) {
                 let parent = depth.checked_sub(1).map(|depth| chain[depth]);
@@ -178,7 +178,7 @@ impl Cache {
             }
         }
         for (record, hint) in granted {
-            self.commit(now, record, hint);
+            self.commit(record, hint);
         }
     }
 
@@ -215,7 +215,7 @@ impl Cache {
         Some(extents)
     }
 
-    fn commit(&mut self, now: Time, record: Record, hint: Hint) {
+    fn commit(&mut self, record: Record, hint: Hint) {
         // A trace may name one block twice in a chain.
         if self.contains(record.block) {
             return self.release(record);
@@ -226,7 +226,7 @@ impl Cache {
         });
         let parent = record.parent.and_then(|parent| self.index.get(&parent).copied());
         let bytes = record.extents.iter().map(|extent| extent.length).sum();
-        self.policy.insert(now, slot, Queue(record.disk as u32), bytes, &Hint { parent, ..hint });
+        self.policy.insert(slot, Queue(record.disk as u32), bytes, &Hint { parent, ..hint });
         self.index.insert(record.block, slot);
         self.records[slot.0 as usize] = Some(record);
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, Used};
-use kvkeep_protocol::{Extent, KeyDigest, Time, footprint, limits::MAX_EXTENTS};
+use kvkeep_protocol::{Extent, KeyDigest, footprint, limits::MAX_EXTENTS};
 use kvkeep_space::FreeMap;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use serde::Serialize;
@@ -46,7 +46,6 @@ pub fn measure(records: u32, seed: u64) -> Vec<Row> {
 }
 
 fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
-    let now = Time::default();
     let queues = records.div_ceil(DISK_RECORDS);
     let queue_of = |slot: Slot| Queue(slot.0 % queues);
     let save = |policy: &mut Policy, rng: &mut SmallRng, slots: &[Slot]| {
@@ -54,7 +53,7 @@ fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
         let ranks = policy.assess(&Save { keys: &keys, parent: None, depth: 0, ends_chain: true, pinned: false });
         let mut parent = None;
         for ((&slot, key), rank) in slots.iter().zip(keys).zip(ranks) {
-            policy.insert(now, slot, queue_of(slot), MEAN_BYTES, &Hint { key, rank, parent: parent.replace(slot) });
+            policy.insert(slot, queue_of(slot), MEAN_BYTES, &Hint { key, rank, parent: parent.replace(slot) });
         }
     };
     // After long churn, a chain's slots lie anywhere.
@@ -72,7 +71,7 @@ fn policy(records: u32, rng: &mut SmallRng) -> [Row; 3] {
             size: 0,
             is_pinned: false,
         });
-        policy.touch_chain(now, &chain.collect::<Vec<_>>());
+        policy.touch_chain(&chain.collect::<Vec<_>>());
     });
     let replace = time("evict a block and save another", CHAINS_TIMED, CHAIN, |_| {
         let victims: [_; CHAIN] = std::array::from_fn(|_| {

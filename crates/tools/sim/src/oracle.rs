@@ -258,7 +258,7 @@ impl Oracle {
             let mut extents = Vec::from_iter(catalog.image().into_extents().flatten());
             extents.sort_unstable_by_key(|extent| (extent.namespace, extent.offset));
             let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
-            let is_pinned = |&&name: &&Name| catalog.holder(name).is_some_and(|record| record.terms().pinned);
+            let is_pinned = |&&name: &&Name| catalog.holder(name).is_some_and(|record| record.is_pinned());
             let pinned = Vec::from_iter(self.tenures.keys().filter(is_pinned).copied());
             (extents, disks, pinned, catalog.tenants().to_vec(), catalog.objects())
         };

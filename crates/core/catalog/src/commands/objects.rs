@@ -112,6 +112,9 @@ impl Catalog {
                 self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), &place.extents);
             changes.push(Change::Inserted { slot, hint: Some(save.hint) });
         }
+        if save.terms.pinned {
+            self.note_old_pin(name, true);
+        }
         Some(())
     }
 

@@ -3,14 +3,14 @@
 //! Invariant: a block is chosen together with every branch that follows it, on whichever disks that lies. Those blocks
 //! are *expendable*: they go tail first, and before any other block, unless they are read meanwhile.
 
-use kvkeep_protocol::{Time, probe};
+use kvkeep_protocol::probe;
 use rand::Rng;
 
 use super::{MAX_WALK, Policy};
 use crate::{
-    PinBound, Pins, Queue, Slot,
+    Queue, Slot,
     history::History,
-    table::{Counted, Descendant, Entry, List, State},
+    table::{Descendant, Entry, List, State},
 };
 
 /// Each look is two cache misses. One sample gives several victims, which then come from the worst few percent.
@@ -26,7 +26,6 @@ const ATTEMPTS: usize = 8;
 const MAX_SKIPPED: usize = 16_384;
 /// The longest chain that is sure to go tail first, which bounds the work of one choice.
 const MAX_CHAIN: usize = 16_384;
-const PINNED: u32 = u32::MAX;
 
 /// How much a block deserves its space: its level in the model, and within a level, how recently it was used.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,8 +95,7 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
                 continue;
             }
             attempts += 1;
-            let gained = self.policy.inherit_from_descendants(slot, value, &descendants);
-            if gained.is_none_or(|level| level != PINNED && attempts >= ATTEMPTS) {
+            if !self.policy.inherit_from_descendants(slot, value, &descendants) || attempts >= ATTEMPTS {
                 self.policy.choose(self.queues, slot, value, &descendants);
             }
         }
@@ -175,106 +173,9 @@ impl Policy {
     pub fn expected_hits(&self, slot: Slot) -> Option<f64> {
         let entry = self.table.get(slot);
         match entry.state() {
-            State::Live if !self.is_pinned(entry) => Some(f32::from_bits(self.value(entry).level).into()),
+            State::Live if !entry.history().pinned => Some(f32::from_bits(self.value(entry).level).into()),
             State::Expendable => Some(0.0),
             _ => None,
-        }
-    }
-
-    /// Roughly, as sizes are rounded.
-    pub fn pinned_bytes(&self, queues: &[Queue], counted: Counted) -> u64 {
-        queues.iter().map(|&queue| self.table.pinned_bytes(queue, counted)).sum()
-    }
-
-    /// The same for all queues.
-    pub fn all_pinned_bytes(&self, counted: Counted) -> u64 {
-        self.table.all_pinned_bytes(counted)
-    }
-
-    fn pinned_records(&self, queue: Queue, counted: Counted) -> u64 {
-        let count = |list| self.table.list(queue, list).len() as u64;
-        match counted {
-            Counted::All => count(List::Pinned) + count(List::Inherited),
-            Counted::Asked => count(List::Pinned),
-        }
-    }
-
-    /// The pins of each queue in which they may have changed since the last call.
-    pub fn take_changed_pins(&mut self) -> impl Iterator<Item = (Queue, Pins)> {
-        self.table.take_changed_pins().into_iter().map(|queue| {
-            let [records, asked_records] = [Counted::All, Counted::Asked].map(|it| self.pinned_records(queue, it));
-            (queue, Pins { bytes: self.table.pinned_bytes(queue, Counted::All), records, asked_records })
-        })
-    }
-
-    /// Whether these queues hold nothing that a search for victims could give.
-    pub fn is_all_pinned(&self, queues: &[Queue]) -> bool {
-        let is_empty = |list| queues.iter().all(|&queue| self.table.list(queue, list).is_empty());
-        is_empty(List::Unpinned) && is_empty(List::Expendable)
-    }
-
-    /// Unpins blocks whose pin has lapsed, and then others until the queues keep to the `bound`. It works
-    /// by samples, and does a bounded share of that at each call. No pin is lifted in a queue that is not `within_bound`,
-    /// and none that was asked for unless those alone pass the bound.
-    pub fn limit_pins(&mut self, now: Time, queues: &[Queue], bound: PinBound, within_bound: impl Fn(Queue) -> bool) {
-        self.limit_inherited_pins(now, queues, bound, &within_bound);
-        self.limit_list(queues, List::Pinned, bound, within_bound);
-    }
-
-    /// The same, but it ends no pin that was asked for.
-    pub fn limit_inherited_pins(
-        &mut self,
-        now: Time,
-        queues: &[Queue],
-        bound: PinBound,
-        within_bound: impl Fn(Queue) -> bool,
-    ) {
-        self.pin_clock.advance(now, self.tick);
-        self.limit_list(queues, List::Inherited, bound, within_bound);
-    }
-
-    fn limit_list(&mut self, queues: &[Queue], list: List, bound: PinBound, within_bound: impl Fn(Queue) -> bool) {
-        let counted = if list == List::Inherited { Counted::All } else { Counted::Asked };
-        let may_lift = |queue, entry: Entry| within_bound(queue) && (list == List::Pinned || entry.has_inherited_pin());
-        for _ in 0..MAX_WALK {
-            let sample = self.sample(queues, list).into_iter();
-            let size = |entry: Entry| matches!(bound, PinBound::Bytes(_)).then(|| entry.size().bytes());
-            let cost = |entry: Entry| (!self.is_pinned(entry), size(entry), self.age(entry.used));
-            let Some((slot, entry)) = sample.max_by_key(|&(_, entry)| cost(entry)) else { return };
-            if !self.is_pinned(entry) {
-                for later in self.table.descendants(slot, MAX_WALK) {
-                    if !self.is_pinned(later.entry) {
-                        self.unpin(later.slot);
-                    }
-                }
-            } else if self.is_past(queues, bound, counted) {
-                self.lift_descendants(slot, may_lift);
-            } else {
-                return;
-            }
-            self.unpin(slot);
-        }
-    }
-
-    fn is_past(&self, queues: &[Queue], bound: PinBound, counted: Counted) -> bool {
-        match bound {
-            PinBound::Bytes(most) => self.pinned_bytes(queues, counted) > most,
-            PinBound::Records(most) => queues.iter().map(|&it| self.pinned_records(it, counted)).sum::<u64>() > most,
-        }
-    }
-
-    /// A pinned descendant would pin the block again. One whose pin may not be lifted keeps it, and is unlinked instead.
-    fn lift_descendants(&mut self, slot: Slot, may_lift: impl Fn(Queue, Entry) -> bool) {
-        let mut is_unlinked = Vec::new();
-        for Descendant { slot, entry, parent } in self.table.descendants(slot, MAX_WALK) {
-            let follows_unlinked = parent.is_some_and(|parent| is_unlinked[parent]);
-            let keeps_pin = self.is_pinned(entry) && !may_lift(self.table.queue_of(slot, entry), entry);
-            is_unlinked.push(follows_unlinked || keeps_pin);
-            match (follows_unlinked, keeps_pin) {
-                (true, _) => {}
-                (false, true) => self.table.leave_siblings(slot),
-                (false, false) => self.unpin(slot),
-            }
         }
     }
 
@@ -291,7 +192,7 @@ impl Policy {
         }
         let blocks: usize = queues.iter().map(|&queue| self.table.list(queue, List::Unpinned).len()).sum();
         let victims_left = (blocks / BLOCKS_PER_VICTIM).clamp(1, VICTIMS_PER_SAMPLE);
-        let sample = self.sample(queues, List::Unpinned).into_iter();
+        let sample = self.sample(queues).into_iter();
         let mut sample: Vec<_> = sample.map(|(slot, entry)| (self.value(entry), slot, entry.used)).collect();
         if sample.len() > victims_left {
             sample.select_nth_unstable(victims_left);
@@ -311,7 +212,7 @@ impl Policy {
         let blocks: usize = queues.iter().map(|&queue| self.table.list(queue, List::Unpinned).len()).sum();
         let is_equal = |&earlier: &Slot| {
             let entry = self.table.get(earlier);
-            entry.state() == State::Live && self.value(entry).level <= value.level.saturating_add(CLEARLY_MORE)
+            entry.list() == Some(List::Unpinned) && self.value(entry).level <= value.level.saturating_add(CLEARLY_MORE)
         };
         self.branch(slot).take(blocks / SAMPLE).take_while(is_equal).last().unwrap_or(slot)
     }
@@ -339,25 +240,21 @@ impl Policy {
     pub(super) fn is_worthless(&self, history: History) -> bool {
         // The model has seen too little of the very youngest ages to judge by them.
         let age = self.table.records() as u32 / 4;
-        history.last
-            && !history.pinned
-            && !self.shadow.is_winning()
-            && self.model.level(history, age) < self.victim_level
+        history.last && !self.shadow.is_winning() && self.model.level(history, age) < self.victim_level
     }
 
     fn value(&self, entry: Entry) -> Value {
         let age = self.age(entry.used);
-        let level = match (self.is_pinned(entry), self.shadow.is_winning()) {
-            (true, _) => PINNED,
-            (false, true) => (1.0 / (age as f32 + 1.0)).to_bits(),
-            (false, false) => self.model.level(entry.history(), age),
+        let level = match self.shadow.is_winning() {
+            true => (1.0 / (age as f32 + 1.0)).to_bits(),
+            false => self.model.level(entry.history(), age),
         };
         Value::new(level, age)
     }
 
-    /// Random members of this list of these queues, or all if they are few.
-    fn sample(&mut self, queues: &[Queue], list: List) -> Vec<(Slot, Entry)> {
-        let lists = queues.iter().map(|&queue| self.table.list(queue, list));
+    /// Random unpinned, live blocks of these queues, or all if they are few.
+    fn sample(&mut self, queues: &[Queue]) -> Vec<(Slot, Entry)> {
+        let lists = queues.iter().map(|&queue| self.table.list(queue, List::Unpinned));
         let total: usize = lists.clone().map(<[Slot]>::len).sum();
         let count = SAMPLE.min(total);
         self.looks += count;
@@ -379,22 +276,17 @@ impl Policy {
     }
 
     /// A block is worth as much as any that depends on it. That matters when an engine holds a prompt's head itself,
-    /// and reads or saves only the rest. Gives the block's new level, if it gained.
-    fn inherit_from_descendants(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) -> Option<u32> {
-        // Of several pins, the one that will lapse last.
-        let values = descendants.iter().map(|descendant| self.value(descendant.entry));
-        let ranks = values.map(|it| (it.level, (it.level == PINNED).then_some(it.recency)));
-        let ((level, _), index) =
-            ranks.zip(0..).max().filter(|&((level, _), _)| level > value.level.saturating_add(CLEARLY_MORE))?;
+    /// and reads or saves only the rest. Says whether the block gained.
+    fn inherit_from_descendants(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) -> bool {
+        let levels = descendants.iter().map(|descendant| self.value(descendant.entry).level);
+        let best = levels.zip(0..).max().filter(|&(level, _)| level > value.level.saturating_add(CLEARLY_MORE));
+        let Some((_, index)) = best else { return false };
         let Descendant { entry: best, parent, .. } = descendants[index];
         let between = std::iter::successors(parent, |&index| descendants[index].parent);
-        for heir in between.map(|index| descendants[index].slot).chain([slot]) {
-            if self.has_own_pin(heir) {
-                continue;
-            }
-            self.table.update(heir, History { tip: self.table.get(heir).history().tip, ..best.history() }, best.used);
-            self.table.set_inherited(heir, true);
+        for slot in between.map(|index| descendants[index].slot).chain([slot]) {
+            let History { tip, pinned, .. } = self.table.get(slot).history();
+            self.table.update(slot, History { tip, pinned, ..best.history() }, best.used);
         }
-        Some(level)
+        true
     }
 }

@@ -118,7 +118,7 @@ impl Table {
         self.set_before(entry.child, to.0);
     }
 
-    pub fn leave_siblings(&mut self, slot: Slot) {
+    pub(super) fn leave_siblings(&mut self, slot: Slot) {
         let Fork { before, older } = self.links(self.get(slot));
         self.redirect(before, slot, older);
         self.set_before(older, before);
@@ -174,7 +174,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::{Queue, history::History, pins::Size, table::List};
+    use crate::{Queue, history::History, size::Size, table::List};
 
     proptest! {
         #[test]

@@ -29,7 +29,7 @@ use kvkeep_protocol::{
 };
 
 use self::{
-    found::{Found, cannot_open, disk_of, is_served, move_pin},
+    found::{Found, cannot_open, disk_of, is_served},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
     moves::Moves,
     rescue::Rescues,
@@ -148,7 +148,7 @@ impl Copies {
         self.audit_due = true;
     }
 
-    /// A disk has opened, so the stand-ins for its copies are surplus. Or one is hidden, so its pins pass to the spares.
+    /// A disk has opened, so the stand-ins for its copies are surplus.
     pub fn trim_soon(&mut self) {
         self.trim_due = true;
     }
@@ -245,14 +245,13 @@ impl Copies {
         self.postponed.drain(..).for_each(|name| self.unchecked.push_front(name));
     }
 
-    /// Goes over some objects with extra copies, after a disk has come or gone. It moves their pins, and drops what is surplus.
+    /// Goes over some objects with extra copies, after a disk has come back, and drops what is surplus.
     pub fn trim(&mut self, cx: &mut Context, parts: &mut Parts) {
         if self.untrimmed.is_empty() && mem::take(&mut self.trim_due) {
             self.untrimmed.extend(cx.catalog.keys_with_extra_copies());
         }
         for name in self.untrimmed.split_off(self.untrimmed.len().saturating_sub(CHECKS_PER_FLUSH)) {
             let Some(record) = cx.catalog.holder(name) else { continue };
-            move_pin(cx, parts.namespaces, record);
             if !parts.evictions.has_spare(name) {
                 let found = Found::of(cx.catalog, parts.namespaces, name);
                 found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
@@ -345,7 +344,6 @@ impl Copies {
             let holding_up_a_drain = found.lacking.iter().filter(|slot| found.draining.contains(slot));
             self.awaiting_originals.extend(holding_up_a_drain.map(|&slot| catalog.namespace_of(slot)));
         }
-        move_pin(cx, parts.namespaces, record);
         found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
         if found.lasting.len() >= record.copies_asked() || catalog.is_dead(record) {
             self.gate.forget(name);
@@ -472,7 +470,6 @@ impl Copies {
         probe::reached("master: made a further copy");
         cx.out.totals.copied += 1;
         let was_move = self.moved_keys.remove(&name);
-        cx.catalog.holder(name).into_iter().for_each(|record| move_pin(cx, parts.namespaces, record));
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
         if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name).is_none() {

@@ -31,6 +31,7 @@ use self::{
     disks::{drives::Drives, leases::Leases, mounts::Mounts, opening::Openings},
     handover::Handover,
     history::{removals::Removals, roll_call::RollCall, witnesses::Witnesses},
+    pinning::Pins,
     purges::Purges,
     reads::Reads,
     room::{
@@ -63,6 +64,7 @@ pub(crate) struct Primary {
     admission: Admission,
     reservations: Reservations,
     evictions: Evictions,
+    pins: Pins,
     copies: Copies,
     relief: Relief,
     sweeps: Sweeps,
@@ -100,6 +102,7 @@ impl Primary {
             admission: Admission::default(),
             reservations: Reservations::new(hash_seed),
             evictions: Evictions::new(hash_seed),
+            pins: Pins::default(),
             copies: Copies::new(now),
             relief: Relief::default(),
             sweeps: Sweeps::new(catalog),
@@ -121,6 +124,7 @@ impl Primary {
     /// Clients need no answer: they ask again when the next primary announces itself.
     pub fn resign(&mut self, cx: &mut Context) {
         self.evictions.restore_victims(cx);
+        self.pins.resign(cx);
         let waiting = self.admin.callers().chain(self.handover.caller()).chain(self.reads.operators());
         for caller in waiting.chain(self.witnesses.operators()) {
             cx.out.answer(caller, AdminReply::NotPrimary);
@@ -141,7 +145,10 @@ impl Primary {
 
     /// Tells the eviction policy what lookups have hit.
     pub fn used(&mut self, cx: &mut Context, hits: &Hits) {
-        hits.chains().for_each(|(tenant, chain)| cx.ranking.used(tenant, chain));
+        for (tenant, chain) in hits.chains() {
+            cx.ranking.used(tenant, chain);
+            self.pins.read(cx, &mut self.reservations, tenant, chain);
+        }
         hits.missed.iter().for_each(|missed| cx.ranking.misses.missed(cx.catalog, missed));
     }
 

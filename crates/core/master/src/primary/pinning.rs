@@ -1,34 +1,348 @@
-//! A save with `pin` pins the keys that are already stored, and says that they exist only once the log has the pin.
+//! Pins. An object is pinned exactly when the log says so, with its chain.
+//!
+//! A save with `pin` pins its blocks and those that lead to them, head first, while they fit the [`bounds`]. The rest is saved
+//! unpinned. Each pin has an end, which reads move on. The log also says when a pin [ends](ending).
+//!
+//! Invariant: no eviction follows its object's pin in the log. For that the policy hears of a pin as soon as it is granted,
+//! and the pin is proposed behind the victims that were chosen before then.
 
-use kvkeep_catalog::{Command, Held, PinCommand};
+mod bounds;
+mod ending;
+
+use std::{cell::LazyCell, collections::BTreeMap, mem, time::Duration};
+
+use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Save, Slot};
+use kvkeep_eviction::Used;
 use kvkeep_protocol::{
-    TenantId,
-    objects::{Reserve, Reserved},
+    KeyDigest, ObjectId, TenantId, Time,
+    objects::{Reserve, Reserved, Wanted},
 };
+use rustc_hash::FxHashSet;
 
-use super::room::eviction::Evictions;
+use self::bounds::{Bound, Bounds, Charges, Room};
+use super::{barriers::Barriers, room::reservations::Reservations};
 use crate::context::Context;
 
-/// `held` is what the request's keys hold. A key that is pinned already is pinned again, since its pin may have lapsed.
-/// One that is being evicted has to be saved anew.
-pub(super) fn pin_stored(
-    cx: &mut Context,
-    evictions: &Evictions,
+/// A pin lasts at least this long after its block was last read or pinned.
+const LIFETIME_S: u32 = 30 * 60;
+/// Its end is set this much later still, so that reads need to move it only once in this time.
+const RENEWAL_S: u32 = 2 * 60;
+/// The ends of a chain that is read over and over are looked at once in this time.
+const READ_PERIOD_S: u32 = 10;
+/// A block that was told to ask again keeps its room among the pins for this long.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Pins {
+    /// Granted, and not yet applied.
+    promises: BTreeMap<Name, Promise>,
+    /// What those will hold.
+    promised: BTreeMap<Bound, Room>,
+    unproposed: Vec<(Name, Command)>,
+    in_log: Barriers<Vec<Name>>,
+    /// The pins whose ends are in the log, in order of name.
+    ending: Barriers<Vec<Name>>,
+    /// The last pinned block of each chain that was read in this period.
+    read: FxHashSet<Slot>,
+    next_period_unix_s: u32,
+    has_taken_over: bool,
+}
+
+struct Promise {
+    follows: Option<KeyDigest>,
+    charges: Charges,
+    /// For a block that is not stored yet. It is kept until then, and while a put has its key.
+    awaited_until: Option<Time>,
+}
+
+/// A block of a chain that is to be pinned.
+struct Block {
+    name: Name,
+    follows: Option<KeyDigest>,
+    /// The disk that its save's worker lends.
+    own_disk: Option<NamespaceNumber>,
+    /// The footprint and the copies that it asked for, if it was told to ask again.
+    waiting: Option<(u64, u8)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Pinned,
+    /// Its pin goes into the log with its save.
+    Promised,
+    InLog,
+    /// It does not fit, or a block before it did not.
+    Unpinned,
+    Missing,
+}
+
+fn new_end(unix_s: u32) -> u32 {
+    unix_s.saturating_add(LIFETIME_S + RENEWAL_S)
+}
+
+/// Logs a save. If it was promised a pin, that goes into the same entry, so that no failover parts them.
+pub(super) fn log_save(cx: &mut Context, save: &mut Save) {
+    let (is_pinned, entry) = (mem::take(&mut save.terms.pinned), cx.out.open_entry());
+    save.append_to(entry);
+    if is_pinned {
+        let (name, object) = (Name { tenant: save.tenant, key: save.identity.key }, save.identity.object);
+        let pin = PinCommand::Pin { name, object, follows: save.hint.parent, end_unix_s: new_end(cx.unix_s) };
+        Command::Pin(pin).append_to(entry);
+    }
+}
+
+/// Blocks that follow each other, from the head of their chain or from some way along it.
+fn in_order(
     tenant: TenantId,
-    request: &Reserve,
-    held: &Held,
-    answers: &mut [Reserved],
-) {
-    let mut keys = Vec::new();
-    for (at, answer) in answers.iter_mut().enumerate().filter(|(_, answer)| **answer == Reserved::Exists) {
-        keys.push(request.objects[at].identity.key);
-        // At once, or it could be chosen for eviction before the log has the pin.
-        held.copies(at).iter().for_each(|&slot| cx.ranking.pin(cx.catalog, slot));
-        if held.copies(at).iter().any(|&slot| evictions.is_victim(slot) || !cx.catalog.record(slot).terms().pinned) {
-            *answer = Reserved::Later;
+    own_disk: Option<NamespaceNumber>,
+    keys: impl Iterator<Item = KeyDigest>,
+) -> impl Iterator<Item = Block> {
+    keys.scan(None, move |last, key| {
+        Some(Block { name: Name { tenant, key }, follows: last.replace(key), own_disk, waiting: None })
+    })
+}
+
+impl Pins {
+    /// Call with each answer to a reserve. A save with `pin` is told that a key exists only once the log has the pins up to there.
+    pub fn answer(
+        &mut self,
+        cx: &mut Context,
+        reservations: &mut Reservations,
+        tenant: TenantId,
+        request: &Reserve,
+        mut answers: &mut [Reserved],
+    ) {
+        let (pins, name) = (cx.catalog.pins(), |wanted: &Wanted| Name { tenant, key: wanted.identity.key });
+        if !request.pin && pins.held_by(tenant).records == 0 {
+            return;
+        }
+        let (bounds, own_disk) = (Bounds::lazy(cx), request.own_disk.and_then(|id| cx.catalog.namespace_number(id)));
+        let is_ahead =
+            |key: &KeyDigest| request.pin && request.objects.first().is_some_and(|first| first.identity.key != *key);
+        let leading = in_order(tenant, own_disk, request.leading.iter().copied().take_while(is_ahead));
+        let mut is_in_log = self.cover(cx, &bounds, reservations, leading).contains(&Outcome::InLog);
+        let follows = |wanted: &Wanted| wanted.link?.parent;
+        for chain in request.objects.chunk_by(|a, b| follows(b) == Some(a.identity.key)) {
+            let answers = answers.split_off_mut(..chain.len()).expect("each key has its answer");
+            // Any save renews the pins that it meets, and pins a lost block that a pinned one follows.
+            let is_due = |(wanted, answer): (&Wanted, &Reserved)| {
+                request.pin
+                    || pins.followers(name(wanted)) > 0
+                    || *answer == Reserved::Exists && pins.get(name(wanted)).is_some()
+            };
+            let Some(last) = chain.iter().zip(&*answers).rposition(is_due) else { continue };
+            let blocks = chain[..=last].iter().zip(&*answers).map(|(wanted, answer)| {
+                let waiting = (*answer == Reserved::Later).then_some((wanted.footprint, request.copies));
+                Block { name: name(wanted), follows: follows(wanted), own_disk, waiting }
+            });
+            let outcomes = self.cover(cx, &bounds, reservations, blocks);
+            for (answer, outcome) in answers.iter_mut().zip(outcomes).filter(|_| request.pin) {
+                is_in_log |= outcome == Outcome::InLog;
+                if is_in_log && *answer == Reserved::Exists {
+                    *answer = Reserved::Later;
+                }
+            }
         }
     }
-    if !keys.is_empty() {
-        cx.out.propose(&Command::Pin(PinCommand::Pin { tenant, keys }));
+
+    /// A client has read these copies of a chain's blocks, head first. That renews the chain as far as its last pin.
+    pub fn read(&mut self, cx: &mut Context, reservations: &mut Reservations, tenant: TenantId, chain: &[Used]) {
+        if let Some(last) = chain.iter().rposition(|copy| copy.is_pinned)
+            && self.read.insert(chain[last].slot)
+        {
+            let keys = chain[..=last].chunk_by(|a, b| a.key == b.key).map(|copies| copies[0].key);
+            self.cover(cx, &Bounds::lazy(cx), reservations, in_order(tenant, None, keys));
+        }
+    }
+
+    /// Pins these blocks, head first, until one does not fit. A block that is missing is passed over, as its engine may hold it.
+    fn cover<'a>(
+        &mut self,
+        cx: &mut Context,
+        bounds: &LazyCell<Bounds<'a>, impl FnOnce() -> Bounds<'a>>,
+        reservations: &mut Reservations,
+        blocks: impl Iterator<Item = Block>,
+    ) -> Vec<Outcome> {
+        let mut blocks = blocks.peekable();
+        let before = blocks.peek().and_then(|first| Some(Name { key: first.follows?, ..first.name }));
+        let mut is_cut = before.is_some_and(|name| {
+            let is_there = cx.catalog.live_holder(name).is_some() || reservations.get(name).is_some();
+            is_there && !self.is_pinned(cx.catalog, name) && !self.promises.contains_key(&name)
+        });
+        let each = |block| {
+            let outcome = self.cover_one(cx, bounds, reservations, block, is_cut);
+            is_cut = outcome == Outcome::Unpinned || is_cut && outcome == Outcome::Missing;
+            outcome
+        };
+        blocks.map(each).collect()
+    }
+
+    fn cover_one<'a>(
+        &mut self,
+        cx: &mut Context,
+        bounds: &LazyCell<Bounds<'a>, impl FnOnce() -> Bounds<'a>>,
+        reservations: &mut Reservations,
+        Block { name, follows, own_disk, waiting }: Block,
+        is_cut: bool,
+    ) -> Outcome {
+        let (catalog, put) = (cx.catalog, reservations.get(name));
+        let stored = catalog.live_holder(name).filter(|_| put.is_none());
+        if self.promises.get(&name).is_some_and(|it| it.awaited_until.is_none()) && stored.is_some() {
+            return Outcome::InLog;
+        }
+        if let Some((record, pin)) = stored.zip(catalog.pins().get(name)).filter(|_| self.is_pinned(catalog, name)) {
+            let is_linked = pin.follows.is_some() || follows.is_none_or(|key| !catalog.pins().may_follow(name, key));
+            if is_linked && pin.end_unix_s >= cx.unix_s.saturating_add(LIFETIME_S + READ_PERIOD_S) {
+                return Outcome::Pinned;
+            }
+            self.log(
+                cx,
+                name,
+                record.object,
+                Promise { follows, charges: Charges::default(), awaited_until: None },
+                new_end(cx.unix_s),
+            );
+            return Outcome::InLog;
+        }
+        let charges = match (put, stored, waiting) {
+            (Some(put), ..) => Charges::of(catalog, name.tenant, put.footprint(), put.homes(catalog).map(Some)),
+            (_, Some(_), _) => Charges::of_stored(catalog, catalog.copies(name)),
+            (.., Some((footprint, copies))) => {
+                let nodes = std::iter::repeat(None).take_while(|_| bounds.has_nodes());
+                Charges::of(
+                    catalog,
+                    name.tenant,
+                    footprint,
+                    own_disk.map(Some).into_iter().chain(nodes).take(copies.into()),
+                )
+            }
+            _ => return Outcome::Missing,
+        };
+        let charges = charges.with_own_disk(own_disk);
+        // A promise holds, since the blocks after it may have been pinned on the strength of it.
+        let was_promised = self.release(name).is_some();
+        let fits = |(&bound, &room): (&Bound, &Room)| {
+            bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
+        };
+        if !was_promised && (is_cut || !charges.0.iter().all(fits)) {
+            return Outcome::Unpinned;
+        }
+        if let Some(record) = stored {
+            self.log(cx, name, record.object, Promise { follows, charges, awaited_until: None }, new_end(cx.unix_s));
+            return Outcome::InLog;
+        }
+        reservations.pin(name);
+        self.promise(name, Promise { follows, charges, awaited_until: Some(cx.now + PATIENCE) });
+        Outcome::Promised
+    }
+
+    /// Whether it is, and the log holds nothing that ends it.
+    fn is_pinned(&self, catalog: &Catalog, name: Name) -> bool {
+        catalog.pins().get(name).is_some() && self.ending.iter().all(|names| names.binary_search(&name).is_err())
+    }
+
+    fn promise(&mut self, name: Name, promise: Promise) {
+        self.release(name);
+        for (&bound, &room) in &promise.charges.0 {
+            let sum = self.promised.entry(bound).or_default();
+            *sum = sum.plus(room);
+        }
+        self.promises.insert(name, promise);
+    }
+
+    fn release(&mut self, name: Name) -> Option<Promise> {
+        let promise = self.promises.remove(&name)?;
+        for (bound, &room) in &promise.charges.0 {
+            let left = self.promised.remove(bound).unwrap_or_default().less(room);
+            self.promised.extend((left != Room::NONE).then_some((*bound, left)));
+        }
+        Some(promise)
+    }
+
+    /// Pins a stored object.
+    fn log(&mut self, cx: &mut Context, name: Name, object: ObjectId, promise: Promise, end_unix_s: u32) {
+        cx.ranking.set_pin(cx.catalog, name, true);
+        self.unproposed
+            .push((name, Command::Pin(PinCommand::Pin { name, object, follows: promise.follows, end_unix_s })));
+        self.promise(name, promise);
+    }
+
+    /// The log has changed this key's pin.
+    pub fn changed(&mut self, cx: &mut Context, name: Name) {
+        match (cx.catalog.pins().get(name), self.promises.get(&name).map(|it| it.awaited_until)) {
+            (Some(_), Some(Some(_))) => _ = self.release(name),
+            (None, Some(None)) => cx.ranking.set_pin(cx.catalog, name, true),
+            _ => {}
+        }
+    }
+
+    pub fn passed(&mut self, cx: &mut Context, token: u64) {
+        self.ending.passed(token);
+        for name in self.in_log.passed(token).into_iter().flatten() {
+            if self.promises.get(&name).is_some_and(|it| it.awaited_until.is_none()) {
+                self.release(name);
+            }
+            cx.ranking.follow_pin(cx.catalog, name);
+        }
+    }
+
+    pub fn review(&mut self, cx: &mut Context, reservations: &Reservations) {
+        if cx.unix_s >= self.next_period_unix_s {
+            self.next_period_unix_s = cx.unix_s.saturating_add(READ_PERIOD_S);
+            self.read.clear();
+        }
+        let awaited = self.promises.iter().filter_map(|(&name, promise)| Some((name, promise.awaited_until?)));
+        for (name, until) in Vec::from_iter(awaited.filter(|&(name, _)| reservations.get(name).is_none())) {
+            // Its save was in the log before it was promised a pin, or another's save came first.
+            let stored = cx.catalog.live_holder(name);
+            if (stored.is_some() || until <= cx.now)
+                && let Some((promise, record)) = self.release(name).zip(stored)
+            {
+                self.log(cx, name, record.object, Promise { awaited_until: None, ..promise }, new_end(cx.unix_s));
+            }
+        }
+        if self.ending.len() == 0 {
+            let mut names = ending::due(cx, |name| self.promises.contains_key(&name));
+            names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
+            names.sort_unstable();
+            if !names.is_empty() {
+                self.ending.push(cx, names);
+            }
+        }
+    }
+
+    /// Call before this primary evicts anything. Pins what an earlier release had, whatever the bounds. If that passes one, those
+    /// that had probably lapsed end first.
+    pub fn take_over(&mut self, cx: &mut Context) {
+        let catalog = cx.catalog;
+        if mem::replace(&mut self.has_taken_over, true) || catalog.old_pins().next().is_none() {
+            return;
+        }
+        for (name, is_held) in catalog.old_pins() {
+            let Some(record) = catalog.holder(name) else { continue };
+            let end_unix_s = new_end(cx.time.latest_unix_s) - if is_held { 0 } else { RENEWAL_S };
+            self.log(
+                cx,
+                name,
+                record.object,
+                Promise { follows: None, charges: Charges::default(), awaited_until: None },
+                end_unix_s,
+            );
+        }
+        self.flush(cx);
+        cx.out.propose(&Command::Pin(PinCommand::ClearOldPins));
+    }
+
+    /// Call once every victim so far has been proposed.
+    pub fn flush(&mut self, cx: &mut Context) {
+        if !self.unproposed.is_empty() {
+            let names = self.unproposed.drain(..).map(|(name, pin)| (cx.out.propose(&pin), name).1).collect();
+            self.in_log.push(cx, names);
+        }
+    }
+
+    /// For a primary that steps down, since its pins may never commit.
+    pub fn resign(&self, cx: &mut Context) {
+        self.promises.keys().for_each(|&name| cx.ranking.follow_pin(cx.catalog, name));
     }
 }

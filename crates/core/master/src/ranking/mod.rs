@@ -5,9 +5,6 @@
 //! grants read the policy through a [`View`].
 
 mod notes;
-mod pin_quotas;
-mod pinned;
-mod pins;
 mod queues;
 mod ranker;
 mod read_log;
@@ -16,21 +13,17 @@ mod turn;
 use std::mem;
 
 use kvkeep_catalog::{
-    Catalog, Cause, Change, Command, Move, Name, PinCommand, PolicyHint, Ranks, Record, RunAll, Slot, TenantNumber,
+    Catalog, Cause, Change, Command, Move, Name, PinCommand, PolicyHint, Ranks, RunAll, Slot, TenantNumber,
 };
 use kvkeep_eviction::{End, Hint, Rank, Used, View};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
 
+use self::notes::{NewCopy, Note, Notes};
 pub use self::turn::{PolicyTurn, PolicyTurnDone};
 pub(crate) use self::{
-    notes::{Advice, Amount, Effort, Goal, Order, PinLimit},
+    notes::{Advice, Amount, Effort, Goal, Order},
     queues::Scope,
     ranker::Ranker,
-};
-use self::{
-    notes::{NewCopy, Note, Notes},
-    pinned::Pinned,
-    pins::PinHolders,
 };
 use crate::{Effect, misses::MissTracker};
 
@@ -47,7 +40,6 @@ const MAX_NOTES_FOR_PUTS: usize = 1 << 18;
 
 pub(crate) struct Ranking {
     pub view: View,
-    pub pinned: Pinned,
     pub misses: MissTracker,
     /// `None` during a turn.
     ranker: Option<Box<Ranker>>,
@@ -63,8 +55,6 @@ pub(crate) struct Ranking {
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The uses that should go into the log.
     news: Vec<Command>,
-    /// As the policy was last told.
-    pin_quotas: Vec<(TenantNumber, u64)>,
 }
 
 impl Ranking {
@@ -72,11 +62,8 @@ impl Ranking {
     pub fn new(seed: u64, catalog: &Catalog, ranks: &Ranks, run_all: RunAll) -> Self {
         let mut ranker = Box::new(Ranker::new(seed));
         ranker.load(catalog, ranks, run_all);
-        let mut pinned = Pinned::default();
-        ranker.refresh_pinned(&mut pinned);
         Self {
             view: ranker.policy.view(),
-            pinned,
             misses: MissTracker::default(),
             ranker: Some(ranker),
             notes: Notes::default(),
@@ -86,7 +73,6 @@ impl Ranking {
             early: KeyedHash::map(seed),
             newest: None,
             news: Vec::new(),
-            pin_quotas: Vec::new(),
         }
     }
 
@@ -146,7 +132,6 @@ impl Ranking {
         self.news.append(&mut ranker.read_log.unlogged);
         self.spare_notes = notes;
         ranker.policy.refresh(&mut self.view);
-        ranker.refresh_pinned(&mut self.pinned);
         ranker.policy.forget_looks();
         self.ranker = Some(ranker);
         Some(advice)
@@ -165,9 +150,8 @@ impl Ranking {
                 let others = || catalog.copies_in(record.tenant, record.key).filter(|&other| other != slot);
                 let copy = NewCopy::of(catalog, slot);
                 self.note(Note::Copied { copy, original: others().next() });
-                self.move_pin(catalog, record, |_| false);
             }
-            Change::Pinned(slot) => self.pin(catalog, slot),
+            Change::Pin(name) => self.follow_pin(catalog, name),
             // By now each of its copies has adopted one of its child's.
             Change::Stored(ref verdict) if verdict.accepted && !self.early.is_empty() => {
                 self.early.remove(&verdict.name.key);
@@ -179,10 +163,6 @@ impl Ranking {
                     removal.heir.filter(|&it| is_left(it) && catalog.namespace_of(it) == removal.namespace)
                 {
                     self.note(Note::Copied { copy: NewCopy::of(catalog, heir), original: Some(removal.slot) });
-                }
-                if removal.heir.is_some() {
-                    let holders = PinHolders::of(catalog, &removal.record, Some(removal.slot), |_| false);
-                    self.note(Note::PinMoved { holders, is_new: false });
                 }
                 self.newest = None;
                 let was_evicted = removal.cause == Cause::Evicted;
@@ -197,27 +177,13 @@ impl Ranking {
         }
     }
 
-    /// Pins a stored copy's object, or renews its pin.
-    pub fn pin(&mut self, catalog: &Catalog, slot: Slot) {
-        let record = catalog.record(slot);
-        self.note(match catalog.has_extra_copies(record) {
-            true => Note::PinMoved { holders: PinHolders::of(catalog, record, None, |_| false), is_new: true },
-            false => Note::Pinned(slot),
-        });
+    /// The primary calls this ahead of the log, and [`Self::follow_pin`] once the log has decided.
+    pub fn set_pin(&mut self, catalog: &Catalog, name: Name, is_pinned: bool) {
+        self.notes.all.extend(catalog.copies(name).map(|slot| Note::Pin { slot, is_pinned }));
     }
 
-    /// If the object is pinned, puts its pin on just the copies that it should cover. The record can't tell whether it is: before
-    /// version 4, only its rank told that a stored key had been pinned.
-    pub fn move_pin(&mut self, catalog: &Catalog, record: &Record, is_hidden: impl Fn(Slot) -> bool) {
-        self.note(Note::PinMoved { holders: PinHolders::of(catalog, record, None, is_hidden), is_new: false });
-    }
-
-    /// Names every tenant that has a quota, with the part of it that pins may hold.
-    pub fn set_pin_quotas(&mut self, parts: Vec<(TenantNumber, u64)>) {
-        if parts != self.pin_quotas {
-            self.note(Note::PinQuotas(parts.as_slice().into()));
-            self.pin_quotas = parts;
-        }
+    pub fn follow_pin(&mut self, catalog: &Catalog, name: Name) {
+        self.set_pin(catalog, name, catalog.pins().get(name).is_some());
     }
 
     /// The first copies of a chain's blocks are linked to each other, and so are the second.
@@ -231,7 +197,8 @@ impl Ranking {
             _ => copies(parent).nth(nth),
         });
         let copy = NewCopy::of(catalog, slot);
-        self.note(Note::Saved { copy, hint: Hint { key: record.key, rank: Rank(rank), parent }, is_first: nth == 0 });
+        let rank = Rank(rank).with_pin(record.is_pinned());
+        self.note(Note::Saved { copy, hint: Hint { key: record.key, rank, parent }, is_first: nth == 0 });
         self.newest = Some((record.tenant, record.key, slot));
         if !self.early.is_empty()
             && let Some(child) = self.early.get(&record.key).and_then(|&child| copies(child).nth(nth))
@@ -260,7 +227,7 @@ impl Ranking {
     /// Reads ahead for [`Self::told`].
     pub fn prefetch_told(&self, catalog: &Catalog, commands: &[Command]) {
         let uses = commands.iter().filter_map(|command| match command {
-            &Command::Pin(PinCommand::Used { tenant, ref chain, .. }) => {
+            &Command::Pin(PinCommand::Used { tenant, ref chain }) => {
                 Some(chain.iter().map(move |&key| Name { tenant, key }))
             }
             _ => None,
@@ -310,64 +277,5 @@ impl Ranking {
     /// The uses that should go into the log, for the standbys.
     pub fn take_news(&mut self) -> Vec<Command> {
         mem::take(&mut self.news)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kvkeep_catalog::{Allocation, CopyName, DiskCommand, ObjectCommand, Save, StorageOptions, TermCommand};
-    use kvkeep_protocol::{
-        Epoch, Extent, ExtentGeneration, Geometry, Identity, MountGeneration,
-        mount::{CopyId, Disk},
-        tasks::run_in_turn,
-    };
-
-    use super::*;
-
-    #[test]
-    fn a_pin_that_only_the_rank_holds_moves_with_its_object() {
-        let (name, object) = (Name { tenant: TenantId::of("acme"), key: 1.into() }, 2.into());
-        let generation = ExtentGeneration::new(Epoch(1), 1);
-        let place = |disk: u64| Allocation {
-            namespace: u128::from(disk).into(),
-            mount: MountGeneration(disk),
-            generation,
-            extents: [Extent { offset: 4096, length: 4096 }].into_iter().collect(),
-        };
-        let mut commands = vec![Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) })];
-        for Allocation { namespace, mount, .. } in [place(1), place(2)] {
-            let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
-            let disk = Disk { address: "node:1".into(), host: namespace.to_string(), geometry, write_budget: None };
-            commands.push(Command::Disk(DiskCommand::Mount {
-                namespace,
-                instance: 1.into(),
-                replaces: None,
-                disk,
-                owner: None,
-            }));
-            commands.push(Command::Disk(DiskCommand::Reported { namespace, mount }));
-        }
-        commands.push(Command::Object(ObjectCommand::Save(Save {
-            tenant: name.tenant,
-            identity: Identity { key: name.key, object, size: 100 },
-            replaces: None,
-            places: vec![place(1)].into(),
-            hint: PolicyHint { rank: Rank::default().with_pin(true).0, parent: None },
-            terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
-        })));
-        commands.push(Command::Object(ObjectCommand::AddCopy { name, object, place: place(2) }));
-        let copies = vec![CopyName { name, copy: CopyId { generation, object } }];
-        commands.push(Command::Object(ObjectCommand::Drop { namespace: 1.into(), cause: Cause::Surplus, copies }));
-
-        let mut catalog = Catalog::new(1);
-        let mut ranking = Ranking::new(0, &catalog, &Ranks::default(), run_in_turn);
-        for (position, command) in (1..).zip(commands) {
-            let mut changes = Vec::new();
-            catalog.apply(position, &command, &mut changes);
-            changes.iter().for_each(|change| ranking.observe(&catalog, change));
-        }
-        let [moved] = Vec::from_iter(catalog.copies(name))[..] else { panic!("it has not moved") };
-        assert_eq!(catalog.namespace(catalog.namespace_of(moved)).mounted.id, 2.into());
-        assert!(ranking.at_hand(Time::default()).policy.rank(moved).is_pinned());
     }
 }

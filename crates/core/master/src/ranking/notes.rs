@@ -4,7 +4,7 @@ use kvkeep_catalog::{Catalog, Move, NamespaceNumber, Record, Slot, TenantNumber}
 use kvkeep_eviction::{End, Hint, Used};
 use kvkeep_protocol::{Few, KeyDigest, TenantId, Time};
 
-use super::{Scope, pins::PinHolders};
+use super::Scope;
 
 /// Things that have happened, in order.
 #[derive(Default)]
@@ -45,14 +45,10 @@ pub(super) enum Note {
         heir: Option<Slot>,
         was_evicted: bool,
     },
-    Pinned(Slot),
-    /// An object's copies have changed, or it has more than were asked for and has been pinned.
-    PinMoved {
-        holders: PinHolders,
-        is_new: bool,
+    Pin {
+        slot: Slot,
+        is_pinned: bool,
     },
-    /// Every tenant that has a quota, with the part of it that pins may hold.
-    PinQuotas(Box<[(TenantNumber, u64)]>),
     Moved(Move),
     Declined(Hint),
     /// A chain of so many copies was used. The primary may pass that on to the standbys, and then gives the tenant.
@@ -76,14 +72,12 @@ pub(super) struct NewCopy {
     pub home: NamespaceNumber,
     pub tenant: TenantNumber,
     pub footprint: u32,
-    pub is_lent: bool,
 }
 
 impl NewCopy {
     pub fn of(catalog: &Catalog, slot: Slot) -> Self {
         let (home, record) = (catalog.namespace_of(slot), catalog.record(slot));
-        let is_lent = catalog.namespace(home).mounted.owner.is_some();
-        Self { slot, home, tenant: record.tenant, footprint: record.footprint() as u32, is_lent }
+        Self { slot, home, tenant: record.tenant, footprint: record.footprint() as u32 }
     }
 }
 
@@ -118,26 +112,6 @@ pub(crate) enum Effort {
     LastResort,
 }
 
-/// How much of a scope may stay pinned: bytes, but for `Records` and `records`. Only this, and time, ever ends a pin.
-#[derive(Clone, Copy)]
-pub(crate) enum PinLimit {
-    None,
-    LentDisk {
-        share: u64,
-        records: Option<u64>,
-    },
-    Quota(u64),
-    /// A chain lies on few disks, so one of a node's may hold more than its `share` while they all together do not.
-    NodesDisk {
-        share: u64,
-        together: u64,
-        records: Option<u64>,
-    },
-    /// It holds only once nothing else is left in the scope.
-    IfAllPinned(u64),
-    Records(u64),
-}
-
 /// A request for victims.
 pub(crate) struct Order {
     /// They compete as if they were one.
@@ -145,7 +119,6 @@ pub(crate) struct Order {
     pub goal: Goal,
     pub most_victims: usize,
     pub effort: Effort,
-    pub pins: PinLimit,
 }
 
 #[derive(Clone, Copy)]

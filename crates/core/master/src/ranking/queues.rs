@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{NamespaceNumber, TenantNumber};
 use kvkeep_eviction::Queue;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 /// Whose space is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -13,9 +13,9 @@ pub(crate) enum Scope {
     Cluster,
 }
 
-pub(super) type Pair = (NamespaceNumber, TenantNumber);
+type Pair = (NamespaceNumber, TenantNumber);
 
-pub(super) fn scopes((namespace, tenant): Pair) -> impl Iterator<Item = Scope> {
+fn scopes((namespace, tenant): Pair) -> impl Iterator<Item = Scope> {
     [Scope::Tenant(tenant), Scope::Namespace(namespace)].into_iter()
 }
 
@@ -26,11 +26,10 @@ pub(crate) struct Queues {
     /// By queue.
     pairs: Vec<Pair>,
     unused: Vec<Queue>,
-    lent: FxHashSet<Queue>,
 }
 
 impl Queues {
-    pub(super) fn of(&mut self, namespace: NamespaceNumber, tenant: TenantNumber, is_lent: bool) -> Queue {
+    pub(super) fn of(&mut self, namespace: NamespaceNumber, tenant: TenantNumber) -> Queue {
         let pair = (namespace, tenant);
         *self.by_pair.entry(pair).or_insert_with(|| {
             let queue = self.unused.pop().unwrap_or_else(|| {
@@ -41,7 +40,6 @@ impl Queues {
                 queue
             });
             self.pairs[queue.0 as usize] = pair;
-            self.lent.extend(is_lent.then_some(queue));
             scopes(pair).for_each(|scope| self.by_scope.entry(scope).or_default().push(queue));
             queue
         })
@@ -54,21 +52,7 @@ impl Queues {
         for scope in scopes(pair) {
             self.by_scope.entry(scope).or_default().retain(|&other| other != queue);
         }
-        self.lent.remove(&queue);
         self.unused.push(queue);
-    }
-
-    pub(super) fn on_lent_disks(&self) -> impl Iterator<Item = Queue> {
-        self.lent.iter().copied()
-    }
-
-    /// For an unused queue, its last.
-    pub(super) fn pair(&self, queue: Queue) -> Pair {
-        self.pairs[queue.0 as usize]
-    }
-
-    pub(super) fn is_lent(&self, queue: Queue) -> bool {
-        self.lent.contains(&queue)
     }
 
     pub fn within(&self, scope: Scope) -> &[Queue] {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Ranks, Slot};
-use kvkeep_eviction::{Counted, End, PinBound, Policy, Queue, Rank, Used};
+use kvkeep_eviction::{End, Policy, Rank, Used};
 use kvkeep_protocol::{
     TenantId, Time,
     tasks::{RunAll, map_all},
@@ -12,11 +12,8 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    Advice, Amount, Effort, Goal, Order, PinLimit, Scope,
+    Advice, Amount, Effort, Goal, Order, Scope,
     notes::{Note, Notes},
-    pin_quotas::PinQuotas,
-    pinned::Pinned,
-    pins::PinHolders,
     queues::Queues,
     read_log::ReadLog,
 };
@@ -36,7 +33,6 @@ pub(crate) struct Ranker {
     /// Saved since the last advice, and first to go or in a chain. They and their chains are passed over once, or their own
     /// commits would evict them.
     just_saved: FxHashSet<Slot>,
-    pin_quotas: PinQuotas,
     next_review: Time,
     pub(super) read_log: ReadLog,
 }
@@ -48,7 +44,6 @@ impl Ranker {
             queues: Queues::default(),
             growing: FxHashMap::default(),
             just_saved: FxHashSet::default(),
-            pin_quotas: PinQuotas::default(),
             next_review: Time::default(),
             read_log: ReadLog::default(),
         }
@@ -59,28 +54,15 @@ impl Ranker {
         self.policy.reserve(catalog.slot_limit(), run_all);
         let (policy, queues) = (&self.policy, Mutex::new(&mut self.queues));
         let load_disk = |home| {
-            let (mut known, is_lent) = (FxHashMap::default(), catalog.namespace(home).mounted.owner.is_some());
-            let mut queue = |tenant| *known.entry(tenant).or_insert_with(|| queues.lock().of(home, tenant, is_lent));
+            let mut known = FxHashMap::default();
+            let mut queue = |tenant| *known.entry(tenant).or_insert_with(|| queues.lock().of(home, tenant));
             let frozen = catalog.freeze(home);
-            let records = frozen.records();
-            let mut inherited = Vec::new();
-            let loaded = policy.load_queues(records.map(|(slot, record)| {
-                // A pin that only the rank has is inherited, or was put on a stored key before version 4.
-                let rank = Rank(ranks.of(slot));
-                inherited.extend((rank.is_pinned() && !record.terms().pinned).then_some(slot));
-                let is_covered = || {
-                    let had_pin = |copy| Rank(ranks.of(copy)).is_pinned();
-                    !catalog.has_extra_copies(record)
-                        || PinHolders::of(catalog, record, None, |_| false).covers(slot, had_pin)
-                };
-                let rank = if record.terms().pinned { rank.with_pin(is_covered()) } else { rank };
-                (slot, queue(record.tenant), record.footprint(), rank)
-            }));
-            (loaded, inherited)
+            policy.load_queues(frozen.records().map(|(slot, record)| {
+                (slot, queue(record.tenant), record.footprint(), Rank(ranks.of(slot)).with_pin(record.is_pinned()))
+            }))
         };
-        for (loaded, inherited) in map_all(run_all, catalog.namespaces().map(|(number, _)| number), load_disk) {
+        for loaded in map_all(run_all, catalog.namespaces().map(|(number, _)| number), load_disk) {
             self.policy.add_queues(loaded);
-            inherited.into_iter().for_each(|slot| self.policy.mark_inherited(slot));
         }
     }
 
@@ -119,29 +101,20 @@ impl Ranker {
     fn take_in_one(&mut self, now: Time, note: &Note, copies_read: &mut &[Used]) {
         match *note {
             Note::Saved { copy, ref hint, is_first } => {
-                let queue = self.queues.of(copy.home, copy.tenant, copy.is_lent);
+                let queue = self.queues.of(copy.home, copy.tenant);
                 if is_first {
-                    self.policy.insert(now, copy.slot, queue, copy.footprint.into(), hint);
+                    self.policy.insert(copy.slot, queue, copy.footprint.into(), hint);
                 } else {
                     self.policy.insert_copy(copy.slot, queue, copy.footprint.into(), hint);
-                }
-                if hint.rank.is_pinned() {
-                    self.pin_quotas.pinned(copy.tenant);
                 }
                 if hint.parent.is_some() || self.policy.expected_hits(copy.slot) == Some(0.0) {
                     self.just_saved.insert(copy.slot);
                 }
             }
             Note::Copied { copy, original } => {
-                // One that is loaded again, to take another's place, may have been passed its pin already.
-                let has_pin = self.policy.rank(copy.slot).is_pinned();
-                let has_own_pin = self.policy.has_own_pin(copy.slot);
-                let rank = original.map(|original| self.policy.rank(original).with_pin(has_pin));
-                let queue = self.queues.of(copy.home, copy.tenant, copy.is_lent);
+                let rank = original.map(|original| self.policy.rank(original));
+                let queue = self.queues.of(copy.home, copy.tenant);
                 self.policy.load(copy.slot, queue, copy.footprint.into(), rank.unwrap_or_default());
-                if !has_own_pin {
-                    self.policy.mark_inherited(copy.slot);
-                }
             }
             Note::Adopted { parent, child } => {
                 self.policy.adopt(parent, child);
@@ -162,20 +135,12 @@ impl Ranker {
                 }
                 self.move_ends(slot, None);
             }
-            Note::Pinned(slot) => {
-                self.policy.pin(now, slot);
-                self.count_pin(slot);
-            }
-            Note::PinMoved { ref holders, is_new } => {
-                holders.settle(now, &mut self.policy, is_new);
-                holders.slots().for_each(|slot| self.count_pin(slot));
-            }
-            Note::PinQuotas(ref parts) => self.pin_quotas.set(parts),
+            Note::Pin { slot, is_pinned } => self.policy.set_pin(slot, is_pinned),
             Note::Moved(moved) => {
                 self.policy.rename(moved.from, moved.to);
                 self.move_ends(moved.from, Some(moved.to));
             }
-            Note::Declined(ref hint) => self.policy.decline(now, hint),
+            Note::Declined(ref hint) => self.policy.decline(hint),
             Note::Read { copies, news_of } => {
                 let chain = copies_read.split_off(..copies as usize).expect("each read has its copies");
                 self.read(now, chain, news_of);
@@ -184,12 +149,6 @@ impl Ranker {
             Note::Grown(end) => _ = self.growing.remove(&end),
             Note::Restored(slot) => self.policy.restore(slot),
             Note::PutBack(slot) => self.policy.put_back(slot),
-        }
-    }
-
-    fn count_pin(&mut self, slot: Slot) {
-        if let Some(queue) = self.policy.queue_of_pin(slot) {
-            self.pin_quotas.pinned(self.queues.pair(queue).1);
         }
     }
 
@@ -204,7 +163,7 @@ impl Ranker {
     }
 
     fn read(&mut self, now: Time, chain: &[Used], news_of: Option<TenantId>) {
-        self.policy.touch_chain(now, chain);
+        self.policy.touch_chain(chain);
         if let Some(tenant) = news_of {
             self.read_log.consider(now, &self.policy, tenant, chain);
         }
@@ -212,7 +171,7 @@ impl Ranker {
 
     /// Gives enough victims for each order, if there are that many. The policy knows their sizes only roughly, so it
     /// may give a few more.
-    pub(super) fn advise(&mut self, now: Time, orders: impl Iterator<Item = Order>) -> Advice {
+    pub(super) fn advise(&mut self, orders: impl Iterator<Item = Order>) -> Advice {
         let (mut advice, mut queues, mut passed_over) = (Advice::default(), Vec::new(), Vec::new());
         let mut empty_draws = 0;
         for order in orders {
@@ -222,7 +181,6 @@ impl Ranker {
             }
             queues.clear();
             queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
-            limit_pins(&mut self.policy, &self.queues, &mut self.pin_quotas, now, &queues, order.pins);
             let is_growing = |end| match end {
                 _ if order.effort != Effort::Usual => false,
                 End::Joint(slot) => self.just_saved.contains(&slot),
@@ -255,58 +213,10 @@ impl Ranker {
         advice
     }
 
-    /// Unpins what is over the limit, and gives the bytes that stay pinned.
-    pub fn limit_pins(&mut self, now: Time, scope: Scope, limit: PinLimit) -> u64 {
-        let queues = self.queues.within(scope);
-        limit_pins(&mut self.policy, &self.queues, &mut self.pin_quotas, now, queues, limit);
-        self.policy.pinned_bytes(queues, Counted::All)
-    }
-
-    pub(super) fn refresh_pinned(&mut self, pinned: &mut Pinned) {
-        for (queue, pins) in self.policy.take_changed_pins() {
-            pinned.set(queue, self.queues.pair(queue), pins);
-        }
-    }
-
     /// The scope's unpinned copies, in the order to evict them. Each that is taken must be evicted or restored.
     pub fn victims(&mut self, scope: Scope, effort: Effort) -> impl Iterator<Item = Slot> {
         let growing = &self.growing;
         self.policy.victims(self.queues.within(scope), move |end| effort == Effort::Usual && growing.contains_key(&end))
-    }
-}
-
-fn limit_pins(policy: &mut Policy, all: &Queues, quotas: &mut PinQuotas, now: Time, queues: &[Queue], limit: PinLimit) {
-    let within_bound = |queue| match limit {
-        PinLimit::LentDisk { .. } => queues.contains(&queue),
-        PinLimit::NodesDisk { .. } => !all.is_lent(queue),
-        _ => true,
-    };
-    let bound = |policy: &Policy, counted, uncounted: u64| {
-        let pinned = policy.pinned_bytes(queues, counted);
-        PinBound::Bytes(match limit {
-            PinLimit::Records(most) => return PinBound::Records(most),
-            PinLimit::LentDisk { share: bytes, .. } | PinLimit::Quota(bytes) => bytes,
-            PinLimit::NodesDisk { share, together, .. } if pinned > share => {
-                let lent: u64 = all.on_lent_disks().map(|queue| policy.pinned_bytes(&[queue], counted)).sum();
-                match (policy.all_pinned_bytes(counted) - lent).saturating_sub(together + uncounted) {
-                    0 => u64::MAX,
-                    excess => share.max(pinned.saturating_sub(excess)),
-                }
-            }
-            PinLimit::IfAllPinned(bytes) if policy.is_all_pinned(queues) => bytes,
-            _ => u64::MAX,
-        })
-    };
-    if policy.pinned_bytes(queues, Counted::All) > policy.pinned_bytes(queues, Counted::Asked) {
-        policy.limit_inherited_pins(now, queues, bound(policy, Counted::All, 0), within_bound);
-    }
-    // What passes a tenant's own bound goes first. If that is too much for one call, the rest must not cost others their pins.
-    let would_lift =
-        matches!(limit, PinLimit::NodesDisk { .. }) && bound(policy, Counted::Asked, 0) != PinBound::Bytes(u64::MAX);
-    let left_over = if would_lift { quotas.lift(now, policy, all) } else { 0 };
-    policy.limit_pins(now, queues, bound(policy, Counted::Asked, left_over), within_bound);
-    if let PinLimit::LentDisk { records: Some(most), .. } | PinLimit::NodesDisk { records: Some(most), .. } = limit {
-        policy.limit_pins(now, queues, PinBound::Records(most), within_bound);
     }
 }
 
@@ -322,13 +232,7 @@ mod tests {
     fn tenants_that_have_come_and_gone_use_up_no_queues() {
         let (mut ranker, mut notes, slot) = (Ranker::new(0), Notes::default(), Slot(0));
         let copied = |disk, tenant| Note::Copied {
-            copy: NewCopy {
-                slot,
-                home: NamespaceNumber(disk),
-                tenant: TenantNumber(tenant),
-                footprint: 4096,
-                is_lent: false,
-            },
+            copy: NewCopy { slot, home: NamespaceNumber(disk), tenant: TenantNumber(tenant), footprint: 4096 },
             original: None,
         };
         for (disk, tenant) in (0..400).flat_map(|disk| (0..6000).map(move |tenant| (disk, tenant))) {
@@ -350,7 +254,7 @@ mod tests {
         for tenant in 0..TENANTS {
             notes.all.extend((0..DISKS).map(|disk| {
                 let (slot, home) = (Slot(u32::from(tenant) * DISKS + disk), NamespaceNumber(disk));
-                let copy = NewCopy { slot, home, tenant: TenantNumber(tenant), footprint: 4096, is_lent: false };
+                let copy = NewCopy { slot, home, tenant: TenantNumber(tenant), footprint: 4096 };
                 Note::Copied { copy, original: None }
             }));
             ranker.take_in(Time::default(), &mut notes);

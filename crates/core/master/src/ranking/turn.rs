@@ -28,14 +28,14 @@ pub struct PolicyTurnDone {
 impl PolicyTurn {
     pub fn run(mut self) -> PolicyTurnDone {
         self.ranker.take_in(self.now, &mut self.notes);
-        let advice = self.ranker.advise(self.now, self.orders.drain(..));
+        let advice = self.ranker.advise(self.orders.drain(..));
         PolicyTurnDone { turn: self, advice }
     }
 }
 
 impl Advice {
     /// Follows each victim through the removals and moves that the policy had not heard of. A slot is reused, so
-    /// without this another record would be evicted in a victim's place. Takes out, and gives, those that may have been
+    /// without this another record would be evicted in a victim's place. Takes out, and gives, those that have been
     /// pinned since.
     pub(super) fn catch_up(&mut self, since: &Notes) -> Vec<Slot> {
         if self.victims.is_empty() || since.all.is_empty() {
@@ -47,12 +47,8 @@ impl Advice {
             let (from, to) = match *note {
                 Note::Removed { slot, .. } => (slot, None),
                 Note::Moved(moved) => (moved.from, Some(moved.to)),
-                Note::Pinned(slot) => {
+                Note::Pin { slot, is_pinned: true } => {
                     pinned.extend(places.get(&slot).copied());
-                    continue;
-                }
-                Note::PinMoved { ref holders, .. } => {
-                    pinned.extend(holders.slots().filter_map(|slot| places.get(&slot).copied()));
                     continue;
                 }
                 _ => continue,

@@ -46,7 +46,9 @@ impl Saving {
     fn reserve(&mut self, stage: &mut Stage) {
         self.waiting.sort_unstable();
         let objects = self.waiting.iter().take(1024).map(|&depth| self.blocks[depth].objects[0]).collect();
-        let request = Request::Reserve(Reserve { objects, ..self.blocks[0].clone() });
+        let before = self.waiting.iter().take(1024).max().filter(|_| self.blocks[0].pin).map_or(0, |&depth| depth);
+        let leading = self.blocks[..before].iter().map(|block| block.objects[0].identity.key).collect();
+        let request = Request::Reserve(Reserve { objects, leading, ..self.blocks[0].clone() });
         let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
         let asked = Vec::from_iter(self.waiting.drain(..answers.len()));
         for (depth, answer) in asked.into_iter().zip(answers) {
@@ -427,13 +429,13 @@ fn frozen_saves_that_hold_every_record_stop_no_put() {
 #[test]
 fn a_long_chain_lifts_no_pins_that_lie_on_few_of_the_nodes() {
     for (seed, first_nodes) in (0..4).flat_map(|seed| [(seed, 1), (seed, 10)]) {
-        let (mut stage, mut rng) = (Stage::with_nodes(first_nodes), SmallRng::seed_from_u64(seed));
+        let (mut stage, mut rng) = (Stage::with_nodes(5 * first_nodes), SmallRng::seed_from_u64(seed));
         let pins = first_nodes * 56;
         for key in 0..pins {
-            let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+            let avoid = (first_nodes..5 * first_nodes).map(Into::into).collect();
+            let pinned = Reserve { pin: true, avoid, ..stage.wanted(key, SMALL) };
             stage.save(CLIENT, &pinned);
         }
-        (first_nodes..5 * first_nodes).for_each(|node| stage.add_node(node.into()));
         let blocks = 5 * first_nodes as usize * BLOCKS as usize;
         for _ in 0..2 {
             let keys = Vec::from_iter((0..blocks).map(|_| rng.random()));

@@ -1,5 +1,8 @@
-//! A pin that was confirmed outlasts restarts, gaps in its prefix, and spare copies.
+//! An object is pinned exactly when the log says so, with its chain.
 
+use std::ops::Range;
+
+use kvkeep_catalog::Name;
 use kvkeep_protocol::{ConnectionId, Principal, TenantId, admin::AdminRequest, objects::*};
 
 use crate::stage::*;
@@ -12,6 +15,34 @@ fn pin_stored(stage: &mut Stage, key: u128) {
     let request = pinned(stage, key);
     let answer = (0..2).map(|_| stage.reserve(CLIENT, &request)).find(|answer| *answer != Reserved::Later);
     assert_eq!(answer, Some(Reserved::Exists));
+}
+
+fn pin_all(stage: &mut Stage, client: ConnectionId, keys: Range<u128>, blocks: u64) {
+    for key in keys {
+        let request = Reserve { pin: true, ..stage.wanted(key, blocks * SMALL) };
+        stage.save(client, &request);
+    }
+}
+
+/// A cluster of this many nodes, in which these keys have been saved on the first, with `pin`.
+fn with_pins_on_first(nodes: u128, keys: Range<u128>, configure: fn(&mut kvkeep_master::Config)) -> Stage {
+    let mut stage = Stage::new(nodes, configure);
+    for key in keys {
+        let request = Reserve { avoid: (1..nodes).map(Into::into).collect(), ..pinned(&mut stage, key) };
+        stage.save(CLIENT, &request);
+    }
+    stage
+}
+
+fn pins(stage: &Stage, keys: Range<u128>) -> Vec<u128> {
+    let catalog = stage.master.catalog();
+    keys.filter(|&key| catalog.pins().get(Name { tenant: tenant(), key: key.into() }).is_some()).collect()
+}
+
+fn restart_from_snapshot(stage: &mut Stage) {
+    stage.master.snapshot_now();
+    stage.pass_ms(100);
+    stage.restart();
 }
 
 fn flood(stage: &mut Stage, puts: u128) {
@@ -115,19 +146,17 @@ fn a_pin_that_meets_an_eviction_is_kept_or_not_confirmed() {
         kept.extend(confirmed(&mut stage));
         stage.hold_log = false;
         stage.settle();
+        // No pin can be confirmed while the log is held.
+        (0..2).for_each(|_| kept.extend(confirmed(&mut stage)));
         assert!(!kept.is_empty());
+        assert!(kept.iter().all(|&key| pins(&stage, key..key + 1) == [key]));
         kept.into_iter().for_each(|key| assert_eq!(stage.hits(key..key + 1), 1, "{has_lapsed}, {evicts_first}"));
     }
 }
 
 #[test]
 fn pins_on_a_lent_disk_do_not_count_against_those_on_the_nodes() {
-    let mut stage = Stage::with_nodes(1);
-    for key in 0..40 {
-        let request = pinned(&mut stage, key);
-        stage.save(CLIENT, &request);
-    }
-    (1..4u128).for_each(|node| stage.add_node(node.into()));
+    let mut stage = with_pins_on_first(4, 0..40, |_| {});
     stage.lent.push(9.into());
     stage.add_disk(9.into(), 8 * BLOCKS * 4096, 1000);
     for key in 100..200 {
@@ -173,12 +202,7 @@ fn a_pinned_object_with_a_spare_outlasts_the_loss_of_either_node() {
 
 #[test]
 fn the_record_limit_lifts_no_pin_while_the_nodes_together_have_room_for_them() {
-    let mut stage = Stage::new(1, |config| config.max_records = 80);
-    for key in 0..50 {
-        let request = pinned(&mut stage, key);
-        stage.save(CLIENT, &request);
-    }
-    (1..8u128).for_each(|node| stage.add_node(node.into()));
+    let mut stage = with_pins_on_first(8, 0..50, |config| config.max_records = 80);
     flood(&mut stage, 2000);
     assert_eq!(stage.hits(0..50), 50);
 }
@@ -186,7 +210,9 @@ fn the_record_limit_lifts_no_pin_while_the_nodes_together_have_room_for_them() {
 /// Saves and pins the blocks of a chain from `depth` on, one at a time.
 fn pin_chain(stage: &mut Stage, keys: &[u128], depth: usize, copies: u8, own_disk: Option<u128>) {
     for depth in depth..keys.len() {
-        let mut block = Reserve { copies, own_disk: own_disk.map(Into::into), ..pinned(stage, keys[depth]) };
+        let leading = keys[..depth].iter().map(|&key| key.into()).collect();
+        let mut block = Reserve { copies, own_disk: own_disk.map(Into::into), leading, ..pinned(stage, keys[depth]) };
+        block.avoid.extend(stage.lent.iter().filter(|_| own_disk.is_none()));
         let parent = depth.checked_sub(1).map(|parent| keys[parent].into());
         block.objects[0].link = Some(Link { parent, depth: depth as u16, is_last: depth + 1 == keys.len() });
         stage.save(CLIENT, &block);
@@ -194,14 +220,16 @@ fn pin_chain(stage: &mut Stage, keys: &[u128], depth: usize, copies: u8, own_dis
 }
 
 #[test]
-fn a_lent_disk_lifts_no_pin_on_the_nodes() {
+fn a_lent_disk_keeps_to_its_own_bound_and_ends_no_pin_on_the_nodes() {
     for copies in [1, 2] {
         let mut stage = Stage::with_nodes(8);
         stage.lent.push(9.into());
         stage.add_node(9.into());
-        pin_chain(&mut stage, &Vec::from_iter(0..24), 0, copies, Some(9));
+        pin_chain(&mut stage, &Vec::from_iter(0..12), 0, copies, Some(9));
+        pin_chain(&mut stage, &Vec::from_iter(200..224), 0, copies, Some(9));
+        assert_eq!(pins(&stage, 200..224), [200, 201, 202, 203]);
         for talk in [100, 110] {
-            pin_chain(&mut stage, &Vec::from_iter((0..24).chain(talk..talk + 10)), 24, copies, None);
+            pin_chain(&mut stage, &Vec::from_iter((0..12).chain(talk..talk + 10)), 12, copies, None);
         }
         for key in 1000..1300 {
             let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
@@ -209,8 +237,7 @@ fn a_lent_disk_lifts_no_pin_on_the_nodes() {
         }
         assert!(stage.hits(1000..1300) >= 44, "the lent disk keeps to its own bound");
         flood(&mut stage, 3000);
-        assert_eq!(stage.hits(100..120), 20, "{copies}");
-        assert!(copies == 1 || stage.hits(0..24) == 24);
+        assert_eq!((stage.hits(0..12), stage.hits(100..120)), (12, 20), "{copies}");
     }
 }
 
@@ -234,8 +261,7 @@ fn the_record_limit_lifts_no_pin_beside_unpinned_objects_on_other_disks() {
 
 #[test]
 fn puts_pass_over_any_number_of_disks_that_are_full_of_pins() {
-    let mut stage = Stage::with_nodes(12);
-    (12..64u128).for_each(|node| stage.add_node(node.into()));
+    let mut stage = Stage::with_nodes(64);
     for key in 0..12 * BLOCKS as u128 {
         let request = Reserve { avoid: (12..64).map(Into::into).collect(), ..pinned(&mut stage, key) };
         stage.save(CLIENT, &request);
@@ -245,34 +271,21 @@ fn puts_pass_over_any_number_of_disks_that_are_full_of_pins() {
 }
 
 #[test]
-fn pins_that_lie_on_one_node_are_lifted_only_down_to_the_bound() {
-    let mut stage = Stage::with_nodes(1);
-    for key in 0..60 {
-        let request = pinned(&mut stage, key);
-        stage.save(CLIENT, &request);
-    }
-    (1..4u128).for_each(|node| stage.add_node(node.into()));
+fn pins_may_fill_one_node_and_take_exactly_a_quarter_of_all() {
+    let mut stage = with_pins_on_first(4, 0..60, |_| {});
+    pin_all(&mut stage, CLIENT, 60..100, 1);
     flood(&mut stage, 2000);
-    // From 21% to 30% of the four disks.
-    assert!((54..=76).contains(&stage.hits(0..60)), "{}", stage.hits(0..60));
+    assert_eq!((stage.hits(0..64), stage.hits(64..100)), (64, 0));
 }
 
 #[test]
 fn pins_leave_a_part_of_the_nodes_that_are_left_and_a_reboot_lifts_none() {
-    let mut stage = Stage::with_nodes(1);
-    let pin = |stage: &mut Stage, keys: std::ops::Range<u128>| {
-        for key in keys {
-            let request = pinned(stage, key);
-            stage.save(CLIENT, &request);
-        }
-    };
-    pin(&mut stage, 0..40);
-    (1..8u128).for_each(|node| stage.add_node(node.into()));
+    let mut stage = with_pins_on_first(8, 0..40, |_| {});
     (1..8).for_each(|node| stage.node(node).beating = false);
     stage.pass_ms(30_000);
     flood(&mut stage, 200);
     assert_eq!(stage.hits(0..40), 40);
-    pin(&mut stage, 100..300);
+    pin_all(&mut stage, CLIENT, 100..300, 1);
     (1000..1200).for_each(|key| _ = stage.put(key));
     assert!(stage.hits(1000..1200) >= 12 && stage.hits(0..300) >= 40);
 }
@@ -286,7 +299,7 @@ fn small_pins_leave_a_quarter_of_the_record_limit_to_others() {
         stage.save(CLIENT, &request);
     }
     flood(&mut stage, 1000);
-    assert_eq!((stage.hits(0..190), stage.hits(190..200), stage.hits(10_000..11_000)), (140, 10, 50));
+    assert_eq!((stage.hits(0..190), stage.hits(190..200), stage.hits(10_000..11_000)), (150, 0, 50));
 }
 
 #[test]
@@ -322,39 +335,22 @@ fn pin_last_block(stage: &mut Stage, keys: &[u128]) {
 }
 
 #[test]
-fn the_blocks_that_lead_to_a_pin_stay_while_pins_have_room_and_lift_none() {
-    for (chains, restarts) in [(2, false), (2, true), (10, false), (10, true)] {
+fn the_blocks_that_lead_to_a_pin_are_pinned_head_first_and_end_no_other() {
+    for restarts in [false, true] {
         let mut stage = Stage::with_nodes(4);
-        let pin_larger = |stage: &mut Stage| {
-            for key in 0..10 {
-                let request = Reserve { pin: true, ..stage.wanted(key, 3 * SMALL) };
-                stage.save(CLIENT, &request);
-            }
-        };
-        if !restarts {
-            pin_larger(&mut stage);
-        }
-        let chains = Vec::from_iter((1..=chains).map(|chain| chain * 100..chain * 100 + 10));
-        chains.iter().for_each(|chain| pin_last_block(&mut stage, &Vec::from_iter(chain.clone())));
+        pin_all(&mut stage, CLIENT, 0..10, 3);
+        (1..=10).for_each(|chain| pin_last_block(&mut stage, &Vec::from_iter(chain * 100..chain * 100 + 10)));
         if restarts {
-            (5000..6000).for_each(|key| _ = stage.put(key));
-            stage.master.snapshot_now();
-            stage.pass_ms(100);
-            stage.restart();
-            pin_larger(&mut stage);
+            restart_from_snapshot(&mut stage);
         }
         flood(&mut stage, 2000);
-        assert_eq!(stage.hits(0..10), 10, "{} {restarts}", chains.len());
-        assert!(chains.iter().all(|chain| stage.hits(chain.end - 1..chain.end) == 1));
-        let kept: usize = chains.iter().map(|chain| stage.hits(chain.clone())).sum();
-        // With the larger ones, that is at most 30% of the disks.
-        assert!(if chains.len() == 2 { kept == 20 } else { kept <= 46 }, "{kept}");
+        let kept = Vec::from_iter((0..2000).filter(|&key| stage.hits(key..key + 1) == 1));
+        assert_eq!(kept, Vec::from_iter([0..10, 100..110, 200..210, 300..310, 400..404].into_iter().flatten()));
     }
 }
 
 #[test]
-fn pins_past_their_part_of_a_quota_are_lifted_before_another_tenants() {
-    // In the larger cluster, that takes the policy more than one call.
+fn a_tenant_pins_a_quarter_of_its_quota_and_ends_none_of_anothers() {
     for (scale, pins_stored_keys) in [(1, false), (1, true), (20, false), (20, true)] {
         let (mut stage, greedy, other) = (Stage::with_nodes(0), ConnectionId(3), TenantId::of("greedy"));
         (0..4u128).for_each(|node| stage.add_disk(node.into(), scale as u64 * BLOCKS * 4096, 10_000));
@@ -377,12 +373,12 @@ fn pins_past_their_part_of_a_quota_are_lifted_before_another_tenants() {
         flood(&mut stage, 1000 * scale);
         let kept = (0..90 * scale).filter(|&key| matches!(stage.find_as(greedy, key), Found::Hit(_))).count();
         assert_eq!(stage.hits(0..8 * scale), 8 * scale as usize);
-        assert!((21..=30).contains(&(kept / scale as usize)), "{kept}");
+        assert_eq!(kept, 25 * scale as usize);
     }
 }
 
 #[test]
-fn the_record_limit_lifts_no_tenants_pins_for_those_that_another_has_inherited() {
+fn each_tenant_keeps_its_share_of_the_pinned_records_through_a_failover() {
     let (mut stage, second, other) =
         (Stage::new(0, |config| config.max_records = 300), ConnectionId(3), TenantId::of("second"));
     stage.add_disk(0.into(), 1 << 30, 1 << 16);
@@ -397,5 +393,133 @@ fn the_record_limit_lifts_no_tenants_pins_for_those_that_another_has_inherited()
         stage.save(second, &request);
         stage.pass_ms(10);
     }
-    assert_eq!((0..140).filter(|&key| matches!(stage.find_as(second, key), Found::Hit(_))).count(), 140);
+    // B409: a new primary lifted the oldest pins, whoever's they were.
+    stage.restart();
+    stage.master.connected(second, Principal::Tenant(other));
+    pin_all(&mut stage, second, 500..1000, 1);
+    // Three quarters of half the records.
+    assert_eq!((0..113).filter(|&key| matches!(stage.find_as(second, key), Found::Hit(_))).count(), 113);
+    assert_eq!((stage.hits(0..100), stage.master.catalog().pinned().records), (100, 213));
+}
+
+/// B408.
+#[test]
+fn a_prompt_past_the_bound_is_saved_and_keeps_its_head() {
+    let mut stage = Stage::with_nodes(1);
+    pin_chain(&mut stage, &Vec::from_iter(0..22), 0, 1, None);
+    assert_eq!(stage.hits(0..22), 22);
+    flood(&mut stage, 2000);
+    assert_eq!((stage.hits(0..16), stage.hits(16..22)), (16, 0));
+}
+
+/// B400.
+#[test]
+fn a_restart_revives_no_lapsed_pin() {
+    for from_snapshot in [false, true] {
+        let mut stage = Stage::with_nodes(1);
+        pin_all(&mut stage, CLIENT, 0..13, 1);
+        stage.pass_ms(30 * 60_000);
+        assert_eq!(pins(&stage, 0..13).len(), 13);
+        stage.pass_ms(3 * 60_000);
+        pin_all(&mut stage, CLIENT, 20..22, 6);
+        if from_snapshot {
+            restart_from_snapshot(&mut stage)
+        } else {
+            stage.restart()
+        }
+        flood(&mut stage, 2000);
+        assert_eq!((stage.hits(0..13), stage.hits(20..22)), (0, 2));
+    }
+}
+
+#[test]
+fn a_head_stays_pinned_while_its_tail_is_read_and_a_tail_lapses_while_only_its_head_is() {
+    let mut stage = Stage::with_nodes(2);
+    [0, 10].into_iter().for_each(|head| pin_chain(&mut stage, &Vec::from_iter(head..head + 10), 0, 1, None));
+    for minute in 0..35 {
+        stage.pass_ms(60_000);
+        assert_eq!((stage.hits(9..10), stage.hits(10..13)), (1, 3));
+        if minute == 20 {
+            restart_from_snapshot(&mut stage);
+        }
+    }
+    assert_eq!(pins(&stage, 0..20), Vec::from_iter(0..13));
+    stage.pass_ms(33 * 60_000);
+    assert_eq!(pins(&stage, 0..20), []);
+}
+
+#[test]
+fn a_lowered_quota_ends_the_oldest_pins_and_a_chains_from_its_tail() {
+    let mut stage = Stage::with_nodes(4);
+    for head in [0, 10, 20] {
+        pin_chain(&mut stage, &Vec::from_iter(head..head + 10), 0, 1, None);
+        stage.pass_ms(2000);
+    }
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(64 * 4096) });
+    stage.pass_ms(200);
+    assert_eq!(pins(&stage, 0..30), Vec::from_iter((10..16).chain(20..30)));
+    flood(&mut stage, 1000);
+    assert_eq!(stage.hits(0..30), 16);
+}
+
+#[test]
+fn a_pinned_prompt_keeps_its_head_through_a_drain() {
+    let mut stage = Stage::with_nodes(4);
+    (0..3).for_each(|chain| pin_last_block(&mut stage, &Vec::from_iter(chain * 10..chain * 10 + 10)));
+    (0..2u128).for_each(|node| _ = stage.admin(AdminRequest::Drain { namespace: node.into(), on: true }));
+    stage.pass_ms(20_000);
+    assert_eq!((stage.namespace(0).objects, stage.namespace(1).objects), (0, 0));
+    flood(&mut stage, 2000);
+    assert_eq!(stage.hits(0..30), 30);
+}
+
+#[test]
+fn a_lost_head_is_pinned_when_it_is_saved_again() {
+    let mut stage = Stage::with_nodes(1);
+    pin_chain(&mut stage, &[0, 1, 2], 0, 1, None);
+    let Found::Hit(stored) = stage.find(1) else { panic!() };
+    stage.try_ask(CLIENT, Request::Remove { key: 1.into(), object: Some(stored.object) });
+    assert_eq!(pins(&stage, 0..3), [0, 2]);
+    stage.put(1);
+    flood(&mut stage, 1000);
+    assert_eq!(stage.hits(0..3), 3);
+}
+
+#[test]
+fn saves_under_way_and_out_of_order_keep_to_the_bound_and_pin_the_head() {
+    let mut stage = Stage::with_nodes(1);
+    let granted = Vec::from_iter((0..30).map(|key: u128| {
+        let mut block = pinned(&mut stage, key);
+        block.objects[0].link =
+            Some(Link { parent: key.checked_sub(1).map(Into::into), depth: key as _, is_last: false });
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &block) else { panic!() };
+        (block, grants)
+    }));
+    granted.iter().rev().for_each(|(block, grants)| _ = stage.commit(CLIENT, block, grants));
+    assert_eq!(pins(&stage, 0..30), Vec::from_iter(0..16));
+}
+
+#[test]
+fn saves_that_are_given_up_leave_their_room_to_other_pins() {
+    let mut stage = Stage::with_nodes(1);
+    for key in 0..16 {
+        let request = pinned(&mut stage, key);
+        stage.reserve(CLIENT, &request);
+    }
+    stage.pass_ms(2000);
+    pin_all(&mut stage, CLIENT, 20..36, 1);
+    assert_eq!(pins(&stage, 0..40), Vec::from_iter(20..36));
+}
+
+#[test]
+fn keys_that_are_chained_in_a_ring_are_pinned_and_lapse() {
+    let mut stage = Stage::with_nodes(1);
+    (0..3).for_each(|key| _ = stage.put(key));
+    pin_chain(&mut stage, &[0, 0, 1, 2, 0, 1, 3], 6, 1, None);
+    let mut again = Reserve { leading: [2, 1, 0, 2].map(Into::into).into(), ..pinned(&mut stage, 1) };
+    again.objects[0].link = Some(Link { parent: Some(2.into()), depth: 4, is_last: true });
+    assert!((0..2).any(|_| stage.reserve(CLIENT, &again) == Reserved::Exists));
+    assert_eq!(pins(&stage, 0..4), [0, 1, 2, 3]);
+    stage.pass_ms(33 * 60_000);
+    assert_eq!(pins(&stage, 0..4), []);
 }

@@ -462,11 +462,11 @@ fn a_chain_is_saved_beside_pins_that_have_just_filled_the_index() {
 #[test]
 fn pins_may_fill_one_index_while_the_nodes_together_have_slots_for_them() {
     let mut stage = one_disk(100_000, 400, |_| {});
+    stage.add_disk(1.into(), 100_000 * 4096, 400);
     for key in 0..380 {
-        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        let pinned = Reserve { pin: true, avoid: vec![1.into()], ..stage.wanted(key, SMALL) };
         stage.save(CLIENT, &pinned);
     }
-    stage.add_disk(1.into(), 100_000 * 4096, 400);
     flood(&mut stage);
     assert_eq!(stage.hits(0..380), 380);
 }

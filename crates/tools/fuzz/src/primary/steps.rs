@@ -87,6 +87,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         hold_ms: draw.of(&[50, 1000, 30_000]),
         ttl_s: draw.of(&[0, 0, 0, 0, 0, 1]),
         pin: draw.0.random_ratio(1, 10),
+        leading: Vec::new(),
     };
     world.request(client, Request::Reserve(reserve));
 }

@@ -51,14 +51,6 @@ fn has_node_hosts(catalog: &Catalog, count: usize) -> bool {
     disks.filter(|it| hosts.insert(&it.disk.host)).take(count).count() == count
 }
 
-/// The log does not say which disks can't open, so the primary alone can pass their pins to the stand-ins.
-pub(super) fn move_pin(cx: &mut Context, namespaces: &Namespaces, record: &Record) {
-    let catalog = cx.catalog;
-    if catalog.has_extra_copies(record) {
-        cx.ranking.move_pin(catalog, record, |slot| cannot_open(&namespaces[catalog.namespace_of(slot)]));
-    }
-}
-
 impl Found {
     pub fn of(catalog: &Catalog, namespaces: &Namespaces, name: Name) -> Self {
         let mut found = Self::default();

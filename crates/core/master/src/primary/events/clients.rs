@@ -15,7 +15,6 @@ use crate::{
     primary::{
         Primary,
         history::seating::Seating,
-        pinning,
         reads::Read,
         room::{
             grants::{self, Granting, Reserving},
@@ -121,8 +120,8 @@ impl Primary {
         // One that has had its search must not stay first in line, or it could use up every turn's.
         let can_search = cx.ranking.is_at_hand();
         let mut reply = granting.answer(cx, &held);
-        if let (Reply::Reserved(answers), true) = (&mut reply, request.pin) {
-            pinning::pin_stored(cx, &self.evictions, tenant, request, &held, answers);
+        if let Reply::Reserved(answers) = &mut reply {
+            self.pins.answer(cx, &mut self.reservations, tenant, request, answers);
         }
         match reply {
             Reply::Reserved(answers) if !can_search && answers.iter().all(|it| *it == Reserved::Later) => {

@@ -35,7 +35,8 @@ impl Primary {
             Change::AbsenceSet(name) => self.copies.check(name),
             Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
-            Change::Promoted { .. } | Change::Inserted { .. } | Change::Pinned(_) => {}
+            Change::Pin(name) => self.pins.changed(cx, name),
+            Change::Promoted { .. } | Change::Inserted { .. } => {}
         }
     }
 
@@ -45,7 +46,6 @@ impl Primary {
         probe::reached("master: a namespace went dormant");
         self.openings.abandon(number);
         self.namespaces.reset(cx.now, number, mounted);
-        self.copies.trim_soon();
         if mounted.forgetting {
             self.sweeps.empty(mounted.id);
         }
@@ -90,6 +90,7 @@ impl Primary {
         self.reservations.passed(cx, &mut self.witnesses, token);
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
+        self.pins.passed(cx, token);
         self.openings.passed(token);
         self.witnesses.passed(cx, token);
         self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));

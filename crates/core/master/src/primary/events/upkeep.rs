@@ -38,6 +38,7 @@ impl Primary {
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
             self.evictions.review(cx);
+            self.pins.review(cx, &self.reservations);
             let ended = self.evictions.review_stalls(cx, self.reservations.iter());
             if !ended.is_empty() {
                 self.cancel_reservations(|reservation| ended.contains(&reservation.name()));
@@ -61,6 +62,7 @@ impl Primary {
             self.witnesses.disks_changed();
             self.copies.audit_soon();
         }
+        self.pins.take_over(cx);
         self.roll_call.note_mounts(cx, &self.namespaces);
         if !self.closed.is_empty() {
             let closed = mem::take(&mut self.closed);
@@ -82,6 +84,7 @@ impl Primary {
         }
         self.evict_ahead(cx);
         self.evictions.propose(cx, &mut self.namespaces);
+        self.pins.flush(cx);
         self.sweeps.review_expiry(cx);
         self.sweeps.advance(cx, self.copies.is_idle());
         for used in cx.ranking.take_news() {

@@ -11,7 +11,6 @@ mod crowds;
 mod growing;
 mod limits;
 mod line;
-mod pinned_slots;
 mod shares;
 mod surplus;
 mod windows;
@@ -19,8 +18,7 @@ mod windows;
 use std::{collections::BTreeSet, mem};
 
 use kvkeep_catalog::{
-    Catalog, Cause, Command, CopyName, Mounted, Move, NamespaceNumber, ObjectCommand, Record, Removal, Slot,
-    TenantNumber,
+    Catalog, Cause, Command, CopyName, Move, NamespaceNumber, ObjectCommand, Record, Removal, Slot, TenantNumber,
 };
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
@@ -33,19 +31,16 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub(in crate::primary) use self::{
     contiguous::{Cleared, REST_PER_RECORD},
     crowds::Crowd,
-    limits::{CLAIM_LIFETIME, Charge, most_pinned_records},
-    shares::Shares,
+    limits::{CLAIM_LIFETIME, Charge},
     windows::{Grid, TooFew},
 };
 use self::{growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
 pub(crate) use crate::ranking::{Amount, Effort};
 use crate::{
     context::Context,
-    ranking::{Advice, Goal, Order, PinLimit, Scope},
+    ranking::{Advice, Goal, Order, Scope},
 };
 
-/// Pins may hold one part in this many of the disks, or of a quota.
-pub(crate) const PINNED_PART: u64 = 4;
 const VICTIMS_PER_COMMAND: usize = 1024;
 
 pub(crate) struct Evictions {
@@ -69,33 +64,6 @@ pub(crate) struct Evictions {
     tenants_due: BTreeSet<TenantNumber>,
     record_search: RecordSearch,
     next_scan: Time,
-    /// What the pins on all of the nodes' disks may hold together, as of the last review.
-    nodes_pin_bytes: Option<u64>,
-}
-
-/// One that is only restarting is not.
-fn is_out_of_service(disk: &Mounted) -> bool {
-    disk.is_dormant() || disk.draining
-}
-
-fn pin_share(disk: &Mounted) -> u64 {
-    disk.disk.geometry.data.length / PINNED_PART
-}
-
-/// How much the pins on the nodes' disks may hold together.
-pub(crate) struct NodesPins {
-    /// Dormant and draining disks count, so that a reboot lifts no pin.
-    pub of_all: u64,
-    /// However many those are, a part of the others stays for puts.
-    pub in_service: u64,
-}
-
-impl NodesPins {
-    pub fn bounds(catalog: &Catalog) -> Self {
-        let disks = || catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
-        let in_service: u64 = disks().filter(|it| !is_out_of_service(it)).map(pin_share).sum();
-        Self { of_all: disks().map(pin_share).sum(), in_service: in_service * (PINNED_PART - 1) }
-    }
 }
 
 impl Evictions {
@@ -115,7 +83,6 @@ impl Evictions {
             tenants_due: BTreeSet::new(),
             record_search: RecordSearch::Drawn,
             next_scan: Time::default(),
-            nodes_pin_bytes: None,
         }
     }
 
@@ -158,13 +125,11 @@ impl Evictions {
     /// since [`Self::freeing`] does not count what has been ordered.
     fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
         if wanted != Amount::NONE {
-            let pins = self.pin_limit(cx, scope, wanted.extents > 0);
             cx.ranking.order(Order {
                 scopes: Few::from_elem(scope, 1),
                 goal: Goal::Room(wanted),
                 most_victims,
                 effort,
-                pins,
             });
         }
     }
@@ -218,9 +183,7 @@ impl Evictions {
         if wanted == Amount::NONE {
             return true;
         }
-        let pins = self.pin_limit(cx, scope, wanted.extents > 0);
         let ranker = cx.ranking.at_hand(cx.now);
-        ranker.limit_pins(cx.now, scope, pins);
         // The policy does not know of those that went with another copy, or for the sake of their place on the disk.
         let mut victims = ranker.victims(scope, effort).filter(|slot| !self.victims.contains(slot));
         let (mut chosen, mut missing) = (Vec::new(), wanted);
@@ -238,34 +201,6 @@ impl Evictions {
         missing == Amount::NONE
     }
 
-    fn pin_limit(&mut self, cx: &Context, scope: Scope, is_index_short: bool) -> PinLimit {
-        let catalog = cx.catalog;
-        let disk = match scope {
-            Scope::Namespace(number) | Scope::TenantOn(number, _) => &catalog.namespace(number).mounted,
-            Scope::Tenant(number) => {
-                return PinLimit::Quota(catalog.tenant(number).quota.unwrap_or(u64::MAX) / PINNED_PART);
-            }
-            Scope::Cluster => return PinLimit::None,
-        };
-        let (share, records) = (pin_share(disk), is_index_short.then(|| pinned_slots::bound(cx, scope)).flatten());
-        match disk.owner {
-            Some(_) => PinLimit::LentDisk { share, records },
-            None => PinLimit::NodesDisk { share, together: self.nodes_pin_bytes(cx), records },
-        }
-    }
-
-    /// The policy counts the pins on disks that are out of service too.
-    fn nodes_pin_bytes(&mut self, cx: &Context) -> u64 {
-        *self.nodes_pin_bytes.get_or_insert_with(|| {
-            let NodesPins { of_all, in_service } = NodesPins::bounds(cx.catalog);
-            let away =
-                cx.catalog.namespaces().filter(|(_, it)| it.mounted.owner.is_none() && is_out_of_service(&it.mounted));
-            let pinned_away: u64 =
-                away.map(|(number, _)| cx.ranking.pinned.within(Scope::Namespace(number)).bytes).sum();
-            of_all.min(in_service + pinned_away)
-        })
-    }
-
     /// A copy goes alone if it is on a lent disk, or is one more than was asked for. Any other takes its whole object, which
     /// would only be copied back.
     fn evict(&mut self, cx: &mut Context, slot: Slot) {
@@ -276,10 +211,7 @@ impl Evictions {
         let is_lent = catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some();
         let copies = || catalog.copies_in(record.tenant, record.key);
         let is_needed = || copies().filter(|copy| !self.victims.contains(copy)).count() <= record.copies_asked();
-        if record.terms().pinned && catalog.has_extra_copies(record) && is_needed() {
-            // It may be about to inherit the pin of a surplus copy that is being dropped.
-            cx.ranking.restore(slot);
-        } else if record.copies_asked() > 1 && !is_lent && is_needed() {
+        if record.copies_asked() > 1 && !is_lent && is_needed() {
             copies().for_each(|copy| self.add_victim(catalog, copy));
         } else {
             self.add_victim(catalog, slot);
@@ -339,7 +271,6 @@ impl Evictions {
     }
 
     pub fn review(&mut self, cx: &mut Context) {
-        self.nodes_pin_bytes = None;
         if self.record_search == RecordSearch::Resting {
             self.record_search = RecordSearch::Drawn;
         }

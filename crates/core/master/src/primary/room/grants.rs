@@ -14,7 +14,7 @@ use kvkeep_protocol::{
     ConnectionId, Few, Identity, KeyDigest, ObjectId, TenantId, Time,
     data::Grant,
     is_footprint,
-    limits::{MAX_COPIES, MAX_OBJECT_BYTES, MAX_RESERVATION},
+    limits::{MAX_COPIES, MAX_LEADING, MAX_OBJECT_BYTES, MAX_RESERVATION},
     objects::{Found, Reply, Reserve, Reserved, Wanted},
 };
 
@@ -96,6 +96,8 @@ pub(crate) fn mistake(cx: &Context, tenant: TenantId, request: &Reserve) -> Opti
         Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes"))
     } else if request.objects.iter().any(|wanted| !is_footprint(wanted.identity.size, wanted.footprint)) {
         Some("an object's footprint is whole blocks: at least one, and no more than it takes uncompressed".into())
+    } else if request.leading.len() > MAX_LEADING {
+        Some(format!("a put may name at most {MAX_LEADING} leading blocks"))
     } else if cx.catalog.tenants().len() >= MAX_TENANTS && cx.catalog.tenant_number(tenant).is_none() {
         Some(format!("the cluster already has {MAX_TENANTS} tenants"))
     } else {
@@ -310,7 +312,7 @@ impl Granting<'_> {
         self.evictions.charge(name, charge);
         let expires_unix_s =
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
-        let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: request.pin };
+        let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: false };
         let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
         let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places: Few::new(), hint, terms };
         self.reservations.insert(Reservation {

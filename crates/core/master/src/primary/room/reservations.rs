@@ -26,6 +26,7 @@ use crate::{
     primary::{
         barriers::Barriers,
         history::witnesses::{Answer, Witnesses},
+        pinning,
     },
     saving::SavingLog,
 };
@@ -96,7 +97,7 @@ impl Reservation {
             self.proposed.push(proposed);
             self.save.places.push(place);
         }
-        self.save.append_to(cx.out.open_entry());
+        pinning::log_save(cx, &mut self.save);
         cx.out.note_service(self.granted);
     }
 
@@ -158,6 +159,11 @@ impl Reservations {
         if let Some(reservation) = self.by_name.get_mut(&name) {
             reservation.next.take_if(|&mut it| it == next);
         }
+    }
+
+    /// Has the put of this key, if there is one, pinned along with its save.
+    pub fn pin(&mut self, name: Name) {
+        self.by_name.get_mut(&name).into_iter().for_each(|put| put.save.terms.pinned = true);
     }
 
     pub fn get(&self, name: Name) -> Option<&Reservation> {

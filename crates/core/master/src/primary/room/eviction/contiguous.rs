@@ -14,7 +14,7 @@ use super::{
     Evictions,
     windows::{CHOICES, Grid},
 };
-use crate::{context::Context, ranking::Scope};
+use crate::context::Context;
 
 /// A scan reads each of the disk's records in some 10 ns. Scans get a tenth of the master's time at most.
 pub(in crate::primary) const REST_PER_RECORD: Duration = Duration::from_nanos(100);
@@ -41,11 +41,10 @@ impl Evictions {
         bytes: u64,
         spares: impl Fn(&Record) -> bool,
     ) -> Cleared {
-        let (logged, scope) = (cx.catalog.namespace(home), Scope::Namespace(home));
-        let pins = self.pin_limit(cx, scope, false);
+        let logged = cx.catalog.namespace(home);
         let ranker = cx.ranking.at_hand(cx.now);
         let data = logged.mounted.disk.geometry.data;
-        if bytes + ranker.limit_pins(cx.now, scope, pins) > data.length {
+        if bytes + logged.usage.pinned.bytes > data.length {
             return Cleared::TooMuchPinned;
         }
         self.next_scan = self.next_scan.max(cx.now) + REST_PER_RECORD * logged.usage.records as u32;

@@ -10,10 +10,10 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use super::{Amount, Crowd, Effort, Evictions, PINNED_PART, Shares, line::Line};
+use super::{Amount, Crowd, Effort, Evictions, line::Line};
 use crate::{
     context::Context,
-    ranking::{Goal, Order, PinLimit, Scope},
+    ranking::{Goal, Order, Scope},
 };
 
 /// A millisecond or so of work, beside one more victim for each recent put. The rest waits for the policy's next turn.
@@ -134,11 +134,6 @@ fn most_records(cx: &Context) -> u64 {
 /// How many copies can be under way at the record limit.
 pub(super) fn records_in_hand(cx: &Context) -> u64 {
     most_records(cx) - record_line(cx)
-}
-
-/// Small pins may take every record and few bytes. They leave a part of a limit, or of a share of it, to the puts.
-pub(in crate::primary) fn most_pinned_records(records: u64) -> u64 {
-    records - records / PINNED_PART
 }
 
 fn record_line(cx: &Context) -> u64 {
@@ -303,13 +298,10 @@ impl Evictions {
     }
 
     pub(super) fn review_quotas(&mut self, cx: &mut Context) {
-        let mut pinned_parts = Vec::new();
         for (number, tenant) in (0..=u16::MAX).map(TenantNumber).zip(cx.catalog.tenants()) {
             let Some(quota) = tenant.quota else { continue };
             self.tenants_due.extend((tenant.used > quota).then_some(number));
-            pinned_parts.push((number, quota / PINNED_PART));
         }
-        cx.ranking.set_pin_quotas(pinned_parts);
     }
 
     /// Orders the evictions that the quotas and the record limit call for.
@@ -349,43 +341,22 @@ impl Evictions {
             return;
         }
         let search = self.record_search;
-        let order = |scopes, most_victims, pins| Order {
+        let order = |scopes, most_victims| Order {
             scopes,
             goal: Goal::RecordLimit,
             most_victims: most_victims as usize,
             effort: if search == RecordSearch::LastResort { Effort::LastResort } else { Effort::Usual },
-            pins,
         };
-        let is_short = search != RecordSearch::Drawn;
-        let most_pinned = most_pinned_records(cx.config.max_records);
-        let excess_pins = cx.ranking.pinned.within(Scope::Cluster).records.saturating_sub(most_pinned);
-        let whole = match self.over_share.of_records {
-            Some(number) => {
-                let (scope, tenant) = (Scope::Tenant(number), catalog.tenant(number));
-                let share = most_pinned_records(Shares::of(cx).records(tenant));
-                let (own, all) = (cx.ranking.pinned.within(scope), cx.ranking.pinned.within(Scope::Cluster));
-                // It gives up nothing for the pins that others have inherited.
-                let excess = (all.asked_records + own.records - own.asked_records).saturating_sub(most_pinned);
-                let pins = if excess > 0 && own.records > share {
-                    PinLimit::Records(share.max(own.records.saturating_sub(excess)))
-                } else if is_short {
-                    PinLimit::IfAllPinned(tenant.used / PINNED_PART)
-                } else {
-                    self.pin_limit(cx, scope, false)
-                };
-                Some((scope, pins))
-            }
-            None => (is_short || excess_pins > 0).then_some((Scope::Cluster, PinLimit::Records(most_pinned))),
-        };
-        if let Some((scope, pins)) = whole {
-            return cx.ranking.order(order(Few::from_elem(scope, 1), wanted, pins));
+        let everywhere = (search != RecordSearch::Drawn).then_some(Scope::Cluster);
+        if let Some(scope) = self.over_share.of_records.map(Scope::Tenant).or(everywhere) {
+            return cx.ranking.order(order(Few::from_elem(scope, 1), wanted));
         }
         for _ in 0..wanted.div_ceil(batch) {
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));
             let mut disks: Vec<_> = (0..DISKS_PER_BATCH).map(|_| draw()).collect();
             disks.sort_unstable();
             disks.dedup();
-            cx.ranking.order(order(disks.into_iter().map(Scope::Namespace).collect(), batch, PinLimit::None));
+            cx.ranking.order(order(disks.into_iter().map(Scope::Namespace).collect(), batch));
         }
     }
 }

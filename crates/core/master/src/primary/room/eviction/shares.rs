@@ -4,7 +4,6 @@
 //! gives up objects when they run short.
 
 use kvkeep_catalog::{Tenant, TenantNumber};
-use kvkeep_protocol::Geometry;
 
 use crate::context::Context;
 
@@ -16,15 +15,13 @@ pub(in crate::primary) struct OverShare {
 }
 
 /// What a byte of quota stands for.
-pub(in crate::primary) struct Shares {
-    /// Of all the nodes' bytes.
-    part: f64,
+struct Shares {
     slots: f64,
     records: f64,
 }
 
 impl Shares {
-    pub fn of(cx: &Context) -> Self {
+    fn of(cx: &Context) -> Self {
         let disks =
             cx.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none() && !it.is_dormant());
         let (mut bytes, mut slots) = (0.0, 0.0);
@@ -32,24 +29,8 @@ impl Shares {
             bytes += geometry.data.length as f64;
             slots += geometry.max_extents as f64;
         }
-        Self { part: 1.0 / bytes, slots: slots / bytes, records: cx.config.max_records as f64 / bytes }
+        Self { slots: slots / bytes, records: cx.config.max_records as f64 / bytes }
     }
-
-    pub fn records(&self, tenant: &Tenant) -> u64 {
-        for_quota(tenant, self.records)
-    }
-
-    pub fn slots(&self, tenant: &Tenant) -> u64 {
-        for_quota(tenant, self.slots)
-    }
-
-    pub fn slots_on(&self, tenant: &Tenant, disk: Geometry) -> u64 {
-        for_quota(tenant, self.part * disk.max_extents as f64)
-    }
-}
-
-fn for_quota(tenant: &Tenant, for_each_byte: f64) -> u64 {
-    tenant.quota.map_or(u64::MAX, |quota| (for_each_byte * quota as f64) as u64)
 }
 
 impl OverShare {

@@ -11,7 +11,7 @@ use super::capacity::Capacity;
 use crate::{
     context::Context,
     primary::room::{
-        eviction::{Evictions, PINNED_PART},
+        eviction::Evictions,
         placement::{NodeNumber, Placement, Prefer},
         reservations::Reservations,
     },
@@ -71,7 +71,7 @@ impl Chain {
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
         let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
 
-        let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0), depth: depth(head).into() };
+        let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0) };
         let (most_in_cache, most_on_own_disk) = (capacity.in_cache(at_most), capacity.on_own_disk());
         let size = (at_most > most_in_cache.min(most_on_own_disk)).then(|| {
             // The ancestors that can be found stand for the rest.
@@ -79,8 +79,12 @@ impl Chain {
             let bytes = u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint);
             // Its pinned ancestors are among the pins, whose room has been left out already.
             let is_on_a_node = |disk| cx.catalog.namespace(disk).mounted.owner.is_none();
-            let pinned = ancestors().take(MAX_ANCESTORS).filter(|it| it.2 && !request.pin && is_on_a_node(it.0));
-            let pinned = longest_chain(pinned.map(|it| it.1).sum()).min(most_in_cache / (PINNED_PART - 1));
+            let linked = ancestors().take(MAX_ANCESTORS).filter(|it| it.2 && is_on_a_node(it.0)).map(|it| it.1).sum();
+            // Links can be missing, but a save with `pin` names its whole chain.
+            let named = request.leading.iter().filter_map(|&key| cx.catalog.copies(Name { tenant, key }).next());
+            let named = named
+                .filter(|&slot| cx.catalog.record(slot).is_pinned() && is_on_a_node(cx.catalog.namespace_of(slot)));
+            let pinned = longest_chain(named.map(|slot| cx.catalog.record(slot).footprint()).sum::<u64>().max(linked));
             Size { bytes, most_in_cache: most_in_cache.saturating_add(pinned), most_on_own_disk }
         });
         Self { stripe: Stripe::new(width, earlier), size }
@@ -129,7 +133,7 @@ fn ancestors(
         // The policy may not have heard of the latest removals.
         let stored = stored.take_while(|&slot| catalog.is_occupied(slot));
         let stored = stored.map(|slot| {
-            (catalog.namespace_of(slot), catalog.record(slot).footprint(), cx.ranking.view.rank(slot).is_pinned())
+            (catalog.namespace_of(slot), catalog.record(slot).footprint(), catalog.record(slot).is_pinned())
         });
         reserved.into_iter().chain(stored)
     })

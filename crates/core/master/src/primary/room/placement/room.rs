@@ -151,9 +151,8 @@ pub(super) fn make_room(
 }
 
 fn is_mostly_pinned(cx: &Context, disk: NamespaceNumber) -> bool {
-    let (pins, geometry) =
-        (cx.ranking.pinned.within(Scope::Namespace(disk)), cx.catalog.namespace(disk).mounted.disk.geometry);
-    pins.bytes > geometry.data.length / 2 || pins.records > geometry.max_extents / 2
+    let (pins, geometry) = (cx.catalog.namespace(disk).usage.pinned, cx.catalog.namespace(disk).mounted.disk.geometry);
+    pins.bytes > geometry.data.length / 2 || pins.extents > geometry.max_extents / 2
 }
 
 /// That of the largest object, if the disk is empty.

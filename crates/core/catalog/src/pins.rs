@@ -1,0 +1,226 @@
+//! Which objects are pinned, until when, and which block each follows. Every copy of a pinned object has the flag in its
+//! record, and the rest is kept here, since few records have it.
+//!
+//! Invariant: a pin ends only with its object, or when no pinned block follows it. So a head's pin never ends before its
+//! tail's. No pin follows itself, however far back one looks, so each of them can end.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    io::{self, Write},
+    iter,
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::fast::FixedState;
+use kvkeep_protocol::{KeyDigest, TenantId};
+
+use crate::{Catalog, Change, Name, Record, Slot, TenantNumber};
+
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Pin {
+    /// When it lapses, unless a pinned block follows it then.
+    pub end_unix_s: u32,
+    /// The block before it in its prefix.
+    pub follows: Option<KeyDigest>,
+    footprint: u32,
+    copies: u8,
+}
+
+impl Pin {
+    /// What the copies that were asked for hold.
+    pub fn holds(&self) -> Pinned {
+        let records = self.copies.into();
+        Pinned { bytes: u64::from(self.footprint) * records, records, extents: records }
+    }
+}
+
+/// What some pinned copies hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Pinned {
+    pub bytes: u64,
+    pub records: u64,
+    /// Exact for a disk. Elsewhere a record counts as one.
+    pub extents: u64,
+}
+
+impl Pinned {
+    pub fn of(record: &Record) -> Self {
+        Self { bytes: record.footprint(), records: 1, extents: record.extent_count() }
+    }
+
+    pub fn count(&mut self, other: Self, step: fn(u64, u64) -> u64) {
+        self.bytes = step(self.bytes, other.bytes);
+        self.records = step(self.records, other.records);
+        self.extents = step(self.extents, other.extents);
+    }
+}
+
+/// An image shares these with the catalog, and a change copies only the one that it is in.
+#[derive(Clone, Debug)]
+pub(crate) struct Shards(Vec<Arc<BTreeMap<Name, Pin>>>);
+
+/// Pins as they are stored: all of them in a snapshot, and those that have changed in an increment.
+pub(crate) type StoredPins = Vec<(Name, Option<Pin>)>;
+
+impl Default for Shards {
+    fn default() -> Self {
+        Self(vec![Arc::default(); 1 << u8::BITS])
+    }
+}
+
+impl Shards {
+    fn number(name: Name) -> usize {
+        name.key.0.iter().fold(0, |all, byte| all ^ byte).into()
+    }
+
+    pub fn get(&self, name: Name) -> Option<&Pin> {
+        self.0[Self::number(name)].get(&name)
+    }
+
+    /// Writes them as [`StoredPins`].
+    pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
+        (self.0.iter().map(|shard| shard.len()).sum::<usize>() as u32).serialize(out)?;
+        self.0.iter().flat_map(|shard| shard.iter()).try_for_each(|(name, pin)| (name, Some(pin)).serialize(out))
+    }
+}
+
+#[derive(Debug)]
+pub struct Pins {
+    pub(crate) shards: Shards,
+    /// How many pinned blocks follow each key, which need not be stored.
+    followers: HashMap<Name, u32, FixedState>,
+    tenants: BTreeMap<TenantId, TenantPins>,
+    all: Pinned,
+}
+
+#[derive(Debug, Default)]
+struct TenantPins {
+    held: Pinned,
+    /// The pins that no other follows, by their ends.
+    tails: BTreeSet<(u32, KeyDigest)>,
+}
+
+impl Pins {
+    pub(crate) fn new(hash_seed: u64) -> Self {
+        let followers = HashMap::with_hasher(FixedState::with_seed(hash_seed));
+        Self { shards: Shards::default(), followers, tenants: BTreeMap::new(), all: Pinned::default() }
+    }
+
+    pub fn get(&self, name: Name) -> Option<&Pin> {
+        self.shards.get(name)
+    }
+
+    /// How many pinned blocks come right after this key.
+    pub fn followers(&self, name: Name) -> u32 {
+        self.followers.get(&name).copied().unwrap_or(0)
+    }
+
+    /// The tenants that have any pin, with what their pins hold.
+    pub fn tenants(&self) -> impl Iterator<Item = (TenantId, Pinned)> {
+        self.tenants.iter().map(|(&id, tenant)| (id, tenant.held))
+    }
+
+    pub fn held_by(&self, tenant: TenantId) -> Pinned {
+        self.tenants.get(&tenant).map(|it| it.held).unwrap_or_default()
+    }
+
+    /// The tenant's pins that no other follows, each after its end, the soonest first.
+    pub fn tails(&self, tenant: TenantId) -> impl Iterator<Item = (u32, KeyDigest)> {
+        self.tenants.get(&tenant).into_iter().flat_map(|it| it.tails.iter().copied())
+    }
+
+    /// This key and those before it, as far back as their pins tell.
+    pub fn leading_to(&self, name: Name) -> impl Iterator<Item = Name> {
+        iter::successors(Some(name), |&name| Some(Name { key: self.get(name)?.follows?, ..name }))
+    }
+
+    /// Whether this would close no ring.
+    pub fn may_follow(&self, name: Name, key: KeyDigest) -> bool {
+        key != name.key && (self.followers(name) == 0 || self.leading_to(Name { key, ..name }).all(|it| it != name))
+    }
+
+    fn set(&mut self, name: Name, new: Option<Pin>) {
+        let shard = Arc::make_mut(&mut self.shards.0[Shards::number(name)]);
+        let old = if let Some(pin) = new { shard.insert(name, pin) } else { shard.remove(&name) };
+        old.into_iter().for_each(|pin| self.count(name, pin, |sum, less| sum - less));
+        new.into_iter().for_each(|pin| self.count(name, pin, |sum, more| sum + more));
+        let parents = [old, new].map(|pin| Some(Name { key: pin?.follows?, ..name }));
+        for name in parents.into_iter().flatten().chain([name]) {
+            if let Some(&Pin { end_unix_s, .. }) = self.get(name) {
+                let is_tail = self.followers(name) == 0;
+                let (tails, entry) = (&mut self.tenants.entry(name.tenant).or_default().tails, (end_unix_s, name.key));
+                _ = if is_tail { tails.insert(entry) } else { tails.remove(&entry) };
+            }
+        }
+        if self.held_by(name.tenant).records == 0 {
+            self.tenants.remove(&name.tenant);
+        }
+    }
+
+    fn count(&mut self, name: Name, pin: Pin, step: fn(u64, u64) -> u64) {
+        let tenant = self.tenants.entry(name.tenant).or_default();
+        tenant.tails.remove(&(pin.end_unix_s, name.key));
+        tenant.held.count(pin.holds(), step);
+        self.all.count(pin.holds(), step);
+        if let Some(parent) = pin.follows.map(|key| Name { key, ..name }) {
+            match step(self.followers(parent).into(), 1) {
+                0 => self.followers.remove(&parent),
+                count => self.followers.insert(parent, count as u32),
+            };
+        }
+    }
+}
+
+impl Catalog {
+    pub fn pins(&self) -> &Pins {
+        &self.pins
+    }
+
+    /// What all pinned objects hold, in the copies that were asked for.
+    pub fn pinned(&self) -> Pinned {
+        self.pins.all
+    }
+
+    /// The same for one tenant.
+    pub fn pinned_by(&self, tenant: TenantNumber) -> Pinned {
+        self.pins.held_by(self.tenant(tenant).id)
+    }
+
+    /// Pins the object of this record. One that is pinned keeps the later end, and the block that it follows.
+    pub(crate) fn pin(&mut self, name: Name, record: Record, follows: Option<KeyDigest>, end_unix_s: u32) {
+        let new = Pin { end_unix_s, follows: None, footprint: record.footprint, copies: record.copies_asked() as u8 };
+        let old = self.pins.get(name).copied().unwrap_or(new);
+        let follows = old.follows.or_else(|| follows.filter(|&key| self.pins.may_follow(name, key)));
+        self.set_pin(name, Some(Pin { end_unix_s: end_unix_s.max(old.end_unix_s), follows, ..old }));
+    }
+
+    pub(crate) fn set_pin(&mut self, name: Name, pin: Option<Pin>) {
+        self.pins.set(name, pin);
+        let differs = |&slot: &Slot| self.record(slot).is_pinned() != pin.is_some();
+        for slot in Vec::from_iter(self.copies(name).filter(differs)) {
+            self.pages.flag(slot, if pin.is_some() { Record::pinned } else { Record::unpinned });
+            let (copy, home) = (Pinned::of(self.record(slot)), self.namespace_of(slot));
+            let step = if pin.is_some() { u64::saturating_add } else { u64::saturating_sub };
+            self.namespace_mut(home).usage.pinned.count(copy, step);
+        }
+    }
+
+    /// Call when a record has gone. The last of an object takes its pin along.
+    pub(crate) fn unpin_if_gone(&mut self, name: Name, record: &Record, changes: &mut Vec<Change>) {
+        self.forget_old_pin(name);
+        if record.is_pinned() && self.holder(name).is_none() {
+            self.set_pin(name, None);
+            changes.push(Change::Pin(name));
+        }
+    }
+
+    /// For a catalog whose records have just been read. `layers` are the snapshot's pins, and then each increment's.
+    pub(crate) fn load_pins(&mut self, layers: Vec<StoredPins>) {
+        for (name, pin) in BTreeMap::from_iter(layers.into_iter().flatten()) {
+            if let Some((pin, &record)) = pin.zip(self.holder(name)) {
+                self.pin(name, record, pin.follows, pin.end_unix_s);
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! How much pins may hold. Small objects use up records and index slots long before bytes, so each bound is on both.
+
+use std::{cell::LazyCell, collections::BTreeMap};
+
+use kvkeep_catalog::{Catalog, NamespaceNumber, Pinned, Slot};
+use kvkeep_protocol::{Geometry, TenantId};
+
+use crate::context::Context;
+
+/// Pins may have one part in this many of a disk or quota. They always leave such a part of anything to other puts.
+const PART: u64 = 4;
+
+/// In the order that they are enforced, so that no tenant loses a pin to another's excess.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Bound {
+    /// A quarter of its quota, and three quarters of the records and slots that the quota stands for.
+    Tenant(TenantId),
+    /// A quarter of its bytes, for what its own worker writes there. This one never ends a pin.
+    OwnDisk(NamespaceNumber),
+    /// Three quarters of its bytes and slots. Other workers' blocks and spares lie there by chance, and should cut no chain.
+    LentDisk(NamespaceNumber),
+    /// A quarter of the nodes' disks together, since a chain lies on few of them. Dormant and draining disks count, so that
+    /// a reboot ends no pin.
+    Nodes,
+    /// Three quarters of the bytes and slots of the others.
+    NodesInService,
+    /// Three quarters of the record limit.
+    Records,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Room {
+    pub bytes: u64,
+    pub records: u64,
+}
+
+impl Room {
+    pub const NONE: Self = Self { bytes: 0, records: 0 };
+
+    fn of_disk(geometry: Geometry) -> Self {
+        Self { bytes: geometry.data.length, records: geometry.max_extents }
+    }
+
+    fn held(pinned: Pinned) -> Self {
+        Self { bytes: pinned.bytes, records: pinned.extents }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self { bytes: self.bytes + other.bytes, records: self.records + other.records }
+    }
+
+    pub fn less(self, other: Self) -> Self {
+        Self { bytes: self.bytes.saturating_sub(other.bytes), records: self.records.saturating_sub(other.records) }
+    }
+}
+
+fn most_of(whole: u64) -> u64 {
+    whole - whole / PART
+}
+
+/// What pinning one object counts against each bound.
+#[derive(Default)]
+pub(super) struct Charges(pub BTreeMap<Bound, Room>);
+
+impl Charges {
+    /// `homes` has the disk of each copy, or `None` for one that is yet to be placed on a node.
+    pub fn of(
+        catalog: &Catalog,
+        tenant: TenantId,
+        bytes: u64,
+        homes: impl Iterator<Item = Option<NamespaceNumber>>,
+    ) -> Self {
+        let mut charges = Self::default();
+        for home in homes {
+            let on_disk: &[_] = match home.map(|number| (number, &catalog.namespace(number).mounted)) {
+                Some((number, disk)) if disk.owner.is_some() => &[Bound::LentDisk(number)],
+                Some((_, disk)) if disk.is_dormant() || disk.draining => &[Bound::Nodes],
+                _ => &[Bound::Nodes, Bound::NodesInService],
+            };
+            for &bound in on_disk.iter().chain(&[Bound::Tenant(tenant), Bound::Records]) {
+                let sum = charges.0.entry(bound).or_default();
+                *sum = sum.plus(Room { bytes, records: 1 });
+            }
+        }
+        charges
+    }
+
+    /// For a save whose worker lends this disk.
+    pub fn with_own_disk(mut self, own: Option<NamespaceNumber>) -> Self {
+        self.0.extend(own.and_then(|own| Some((Bound::OwnDisk(own), *self.0.get(&Bound::LentDisk(own))?))));
+        self
+    }
+
+    /// Of these copies of one object.
+    pub fn of_stored(catalog: &Catalog, copies: impl Iterator<Item = Slot>) -> Self {
+        let mut copies = copies.peekable();
+        let Some(record) = copies.peek().map(|&slot| catalog.record(slot)) else { return Self::default() };
+        let homes = copies.take(record.copies_asked()).map(|slot| Some(catalog.namespace_of(slot)));
+        Self::of(catalog, catalog.tenant(record.tenant).id, record.footprint(), homes)
+    }
+}
+
+/// The bounds as of one position in the log.
+pub(super) struct Bounds<'a> {
+    catalog: &'a Catalog,
+    max_records: u64,
+    nodes: Room,
+    in_service: Room,
+    held_in_service: Room,
+    held_on_nodes: Room,
+}
+
+impl<'a> Bounds<'a> {
+    /// It looks at every disk, and most requests never need it.
+    pub fn lazy(cx: &Context<'a>) -> LazyCell<Self, impl FnOnce() -> Self + use<'a>> {
+        let (catalog, max_records) = (cx.catalog, cx.config.max_records);
+        LazyCell::new(move || Self::of(catalog, max_records))
+    }
+
+    fn of(catalog: &'a Catalog, max_records: u64) -> Self {
+        let [mut nodes, mut in_service, mut held_in_service, mut held_on_lent] = [Room::NONE; 4];
+        for (_, disk) in catalog.namespaces() {
+            let (size, held) = (Room::of_disk(disk.mounted.disk.geometry), Room::held(disk.usage.pinned));
+            if disk.mounted.owner.is_some() {
+                held_on_lent = held_on_lent.plus(held);
+                continue;
+            }
+            nodes = nodes.plus(size);
+            if !disk.mounted.is_dormant() && !disk.mounted.draining {
+                (in_service, held_in_service) = (in_service.plus(size), held_in_service.plus(held));
+            }
+        }
+        // Not the sum over the nodes' disks, which would count spares and stand-ins.
+        let held_on_nodes = Room::held(catalog.pinned()).less(held_on_lent);
+        Self { catalog, max_records, nodes, in_service, held_in_service, held_on_nodes }
+    }
+
+    pub fn has_nodes(&self) -> bool {
+        self.in_service != Room::NONE
+    }
+
+    fn held(&self, bound: Bound) -> Room {
+        match bound {
+            Bound::Tenant(id) => Room::held(self.catalog.pins().held_by(id)),
+            Bound::OwnDisk(number) | Bound::LentDisk(number) => Room::held(self.catalog.namespace(number).usage.pinned),
+            Bound::Nodes => self.held_on_nodes,
+            Bound::NodesInService => self.held_in_service,
+            Bound::Records => Room::held(self.catalog.pinned()),
+        }
+    }
+
+    fn most(&self, bound: Bound) -> Room {
+        let (bytes, records) = match bound {
+            Bound::Tenant(id) => match self.catalog.tenant_number(id).and_then(|it| self.catalog.tenant(it).quota) {
+                Some(quota) => {
+                    let all = u128::from(self.max_records.min(self.nodes.records));
+                    let share = (all * u128::from(quota)).checked_div(self.nodes.bytes.into());
+                    (quota / PART, share.and_then(|it| it.try_into().ok()).unwrap_or(u64::MAX))
+                }
+                None => (u64::MAX, u64::MAX),
+            },
+            Bound::OwnDisk(number) => {
+                (self.catalog.namespace(number).mounted.disk.geometry.data.length / PART, u64::MAX)
+            }
+            Bound::LentDisk(number) => {
+                let size = Room::of_disk(self.catalog.namespace(number).mounted.disk.geometry);
+                (most_of(size.bytes), size.records)
+            }
+            Bound::Nodes => (self.nodes.bytes / PART, u64::MAX),
+            Bound::NodesInService => (most_of(self.in_service.bytes), self.in_service.records),
+            Bound::Records => (u64::MAX, self.max_records),
+        };
+        Room { bytes, records: most_of(records) }
+    }
+
+    pub fn has_room(&self, bound: Bound, more: Room) -> bool {
+        self.held(bound).plus(more).less(self.most(bound)) == Room::NONE
+    }
+
+    /// The first bound that is passed, and by how much. That happens when it shrinks, or when copies move.
+    pub fn first_excess(&self) -> Option<(Bound, Room)> {
+        let tenants = self.catalog.pins().tenants().map(|(id, _)| Bound::Tenant(id));
+        let lent = self.catalog.namespaces().filter(|(_, it)| it.mounted.owner.is_some());
+        let all = tenants.chain(lent.map(|(number, _)| Bound::LentDisk(number)));
+        all.chain([Bound::Nodes, Bound::NodesInService, Bound::Records]).find_map(|bound| {
+            Some((bound, self.held(bound).less(self.most(bound)))).filter(|&(_, excess)| excess != Room::NONE)
+        })
+    }
+}
