@@ -69,6 +69,9 @@ pub fn run(Args { action, dir, valid_for }: Args) -> anyhow::Result<()> {
     for path in written {
         writeln!(io::stdout(), "{}", path.display())?;
     }
-    eprintln!("Copy each file to its own holder alone. The authority's files never leave {}.", dir.display());
+    eprintln!(
+        "These files are for one cluster. Copy each to its own holder alone. The authority's files never leave {}.",
+        dir.display()
+    );
     Ok(())
 }

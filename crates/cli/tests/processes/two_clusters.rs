@@ -165,8 +165,8 @@ fn a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to() -> Result<()
     let ran = kvkeep(["purge", TENANT, "--masters", &list(only_theirs), "--timeout", "2s"]);
     assert!(ran.code != Some(0) && ran.error.contains(only_theirs[0].as_str()), "{ran:?}");
 
-    // The address of our only voter goes to their cluster, while our client runs and a new node starts.
-    let running = Client::new(ours.client_config(TENANT))?;
+    // The address of our only voter goes to their cluster, while a client with a plain list runs and a new node starts.
+    let running = Client::new(Config::new(ours.addresses(), TENANT))?;
     assert_eq!(objects.hits(&running)?.len(), objects.len());
     ours.masters[0].kill();
     let squatter = theirs.plan_master()?;
@@ -339,6 +339,35 @@ fn a_master_is_found_by_another_host_name_while_the_others_are_down() -> Result<
 }
 
 #[test]
+fn credentials_that_name_no_cluster_take_its_name_and_keep_it_through_a_rotation() -> Result<()> {
+    let cluster = Cluster::plan(with_tls(as_shipped(1, 1)))?;
+    let released = format!("{}/tests/fixtures/version-7.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = std::process::Command::new("tar");
+    assert!(tar.args(["-xzf", &released, "-C"]).arg(cluster.dir()).arg("credentials").status()?.success());
+    let dir = cluster.credentials().unwrap();
+    let credentials = |words: &[&str]| kvkeep([&["credentials", "--dir", dir.to_str().unwrap()], words].concat());
+    credentials(&["tenant", TENANT]).succeeds();
+    let objects = Objects::new("kept", 5, &[KB]);
+    let mut cluster = holding(cluster, &objects)?;
+
+    let dead = kvkeep_cluster::Port::free()?;
+    let stale =
+        Config { masters: [cluster.addresses(), vec![dead.address()]].concat(), ..cluster.client_config(TENANT) };
+    credentials(&["renew"]).succeeds();
+    hits_all(&objects, cluster.client_config(TENANT))?;
+    is_disputed(&objects, stale.clone())?;
+
+    credentials(&["rotate", "trust"]).succeeds();
+    credentials(&["renew", "--cluster", &cluster.status()?.cluster.unwrap().name().to_string()]).succeeds();
+    credentials(&["rotate", "switch"]).succeeds();
+    credentials(&["rotate", "retire"]).succeeds();
+    cluster.kill_all();
+    cluster.start_all()?;
+    cluster.wait_ready()?;
+    hits_all(&objects, stale)
+}
+
+#[test]
 fn a_master_on_another_clusters_folder_takes_no_client_and_stops_no_node() -> Result<()> {
     let (mut ours, mut theirs, objects) = pair()?;
     let [_, standby, _] = ours.roles()?;
@@ -365,7 +394,7 @@ fn a_master_on_another_clusters_folder_takes_no_client_and_stops_no_node() -> Re
 
 #[test]
 fn running_clients_follow_a_cluster_that_is_made_anew_and_read_nothing_of_the_old() -> Result<()> {
-    let mut rig = Rig::new(1)?;
+    let mut rig = Rig::with(named("ours", spec(1)))?;
     let old = rig.put("old", 5, &[KB])?;
     let location = rig.locate(&old.keys()[0])?;
     let disk = Some(Disk::new(rig.path("lent.disk"), 16 << 20));

@@ -68,6 +68,27 @@ fn is_alive(process: &Value) -> bool {
 const SMALL: [&str; 6] = ["--nodes", "2", "--disk-size", "16MiB", "--base-port", "0"];
 
 #[test]
+fn up_names_its_cluster_and_learns_the_name_of_one_that_an_earlier_release_made() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let up = Up::start(dir.path(), &["--masters", "1", "--nodes", "1", "--disk-size", "8MiB", "--base-port", "0"])?;
+    let name = up.description["name"].as_str().unwrap().to_owned();
+    let list = format!("{name}@{}", up.description["masters"][0].as_str().unwrap());
+    assert!(up.processes().iter().all(|process| process["argv"].as_array().unwrap().contains(&list.as_str().into())));
+    let objects = Objects::new("kept", 5, &[KB]);
+    objects.put(&up.client()?)?;
+    up.end(Signal::TERM)?;
+
+    let path = dir.path().join("layout.json");
+    let mut layout: Value = serde_json::from_slice(&fs::read(&path)?)?;
+    layout.as_object_mut().unwrap().remove("name").unwrap();
+    fs::write(&path, layout.to_string())?;
+    let up = Up::start(dir.path(), &[])?;
+    assert_eq!(up.description["name"], name);
+    assert_eq!(objects.hits(&Client::new(Config::from_list(list.parse()?, TENANT))?)?.len(), objects.len());
+    up.end(Signal::TERM).map(drop)
+}
+
+#[test]
 fn it_resumes_the_same_cluster_and_stops_frozen_children() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let up = Up::start(dir.path(), &SMALL)?;

@@ -3,7 +3,7 @@
 //! An address may come to lead to another cluster, so neither the first master to answer nor the highest epoch decides.
 //!
 //! - A process that was given a name believes any master of that name, and no other.
-//! - One without a name believes the cluster that most of its addresses are masters of.
+//! - One without a name believes the cluster that most of its addresses are masters of, and keeps to that one's name.
 //! - Two clusters of one name are both refused, except by a node whose disks belong to one of them.
 //!
 //! Invariant: once bound, only that cluster's masters add or take away an address.
@@ -56,7 +56,6 @@ pub struct Binding {
     /// Another cluster that this process could mean is answering.
     has_rival: bool,
     members: BTreeSet<Address>,
-    voters: BTreeSet<Address>,
     members_epoch: Epoch,
     /// The caller is adding a master, so it expects empty ones.
     is_growing: bool,
@@ -128,12 +127,8 @@ impl Binding {
         if let Some(epoch) = announce.leads.filter(|&epoch| epoch >= self.members_epoch) {
             self.members_epoch = epoch;
             self.members.clear();
-            self.voters.clear();
         }
         add(&mut self.members, &announce.masters);
-        if self.voters.is_empty() {
-            add(&mut self.voters, &announce.voters);
-        }
     }
 
     /// `own` are the clusters that this process's disks belong to.
@@ -141,7 +136,7 @@ impl Binding {
         let dialled: BTreeSet<_> = self.to_dial().into_iter().cloned().collect();
         self.words.retain(|address, _| dialled.contains(address));
         self.rosters.retain(|address, _| dialled.contains(address));
-        let (answering, most) = (self.answering(), self.most_of(self.seeds.keys()));
+        let (answering, most) = (self.answering(), self.at_most_seeds());
         let only_own = own.first().copied().filter(|own_id| own.len() == 1 && answering.contains(own_id));
         let chosen = only_own.or_else(|| match self.chosen {
             None => self.first_choice(own),
@@ -178,7 +173,7 @@ impl Binding {
     }
 
     fn first_choice(&self, own: &BTreeSet<ClusterId>) -> Option<ClusterId> {
-        let most = self.most_of(self.seeds.keys());
+        let most = self.at_most_seeds();
         // Any address may yet show a rival, or speak for a disk, which another cluster would stop.
         if !self.has_heard_all() {
             return most.filter(|most| own.is_empty() || own.contains(most));
@@ -192,7 +187,7 @@ impl Binding {
         }))
     }
 
-    /// The cluster that has been made anew where this one was.
+    /// Once none of our masters answers: the cluster that has been made anew in their place, or that corrects a guess.
     fn successor(&self, ours: ClusterId) -> Option<ClusterId> {
         let dialled = self.to_dial();
         let ways = self.members.iter().flat_map(|member| self.aliases(member).chain([member]));
@@ -200,9 +195,9 @@ impl Binding {
         if ways.iter().any(|way| [Word::Awaited, Word::Late, Word::Names(ours)].contains(&self.word(way))) {
             return None;
         }
-        let namesake = ways.iter().filter_map(|way| self.cluster_at(way)).find(|it| it.name() == ours.name());
-        let by_seeds = self.most_of(self.seeds.keys()).filter(|_| !self.is_firm || self.voters.is_empty());
-        namesake.or(self.most_of(self.voters.iter())).or(by_seeds)
+        let is_namesake = |other: &ClusterId| other.name() == ours.name();
+        let at_a_member = ways.iter().filter_map(|way| self.cluster_at(way)).find(is_namesake);
+        at_a_member.or(self.at_most_seeds().filter(|most| !self.is_firm || ways.is_empty() && is_namesake(most)))
     }
 
     /// A frozen master costs no long wait if there is a name to go by, or those that have answered count it as theirs.
@@ -224,11 +219,9 @@ impl Binding {
         self.seeds.keys().filter(move |seed| self.cluster_at(seed).is_none() && !is_expected(seed))
     }
 
-    fn most_of<'a>(&'a self, addresses: impl Iterator<Item = &'a Address>) -> Option<ClusterId> {
-        let vote = |address| [address].into_iter().chain(self.aliases(address)).find_map(|way| self.cluster_at(way));
-        let votes: Vec<_> = addresses.map(vote).collect();
-        let has_most = |cluster: &ClusterId| 2 * votes.iter().filter(|&&it| it == Some(*cluster)).count() > votes.len();
-        self.answering().into_iter().find(has_most)
+    fn at_most_seeds(&self) -> Option<ClusterId> {
+        let seeds_of = |cluster| self.seeds.keys().filter(|seed| self.cluster_at(seed) == Some(cluster)).count();
+        self.answering().into_iter().find(|&cluster| 2 * seeds_of(cluster) > self.seeds.len())
     }
 
     /// The seeds that have led to this member.

@@ -254,12 +254,14 @@ fn a_cluster_that_has_moved_is_kept_whoever_takes_its_old_addresses() {
 }
 
 #[test]
-fn a_cluster_made_anew_is_followed_once_no_old_member_answers() {
+fn a_cluster_made_anew_is_followed_once_no_old_member_answers_and_only_under_the_same_name() {
     let mut client = Process::given("a");
-    client.meets("a", OURS, "abc").meets("bc", OURS, "abc").meets("ab", THEIRS, "abd").is_in(OURS);
-    client.hears("c", Word::Awaited).is_in(OURS).hears("c", Word::Nothing).is_in(THEIRS);
-    client.meets("a", THEIRS, "abd").dials("abd");
+    client.meets("a", OURS, "abc").meets("bc", OURS, "abc").meets("ab", NAMESAKE, "abd").is_in(None);
+    client.hears("c", Word::Awaited).is_in(None).hears("c", Word::Nothing).is_in(NAMESAKE);
+    client.meets("a", NAMESAKE, "abd").dials("abd");
 
+    Process::given("a").meets("a", OURS, "a").meets("a", THEIRS, "axy").is_in(OURS).dials("a");
+    Process::given("abc").meets("abc", OURS, "abc").meets("abc", THEIRS, "abc").is_in(OURS);
     Process::given("abc").meets("abc", OURS, "abc").hears("ab", Word::Nothing).meets("c", THEIRS, "c").is_in(OURS);
 }
 
