@@ -15,6 +15,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Master rejoin](master-rejoin.md) | When may a restarted master vote? |
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
 | | [No guess drops data](no-guess-drops-data.md) | When is a disk gone, its holder dead, or an object's time over? |
+| | [Cluster name](cluster-name.md) | Which cluster does a process believe, when an address can lead to another? |
 | | [Security](security.md) | What do certificates name, and how are they rotated? |
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |
 | | [Master state](master-state.md) | How are 60 million records held, and snapshots taken without a pause? |

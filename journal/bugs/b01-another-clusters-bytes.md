@@ -30,14 +30,15 @@ which broke `recover` on moved masters that were still starting. They now wait o
 **The third fix.** One silent stranger of two addresses used to be allowed, as it might be a master that was removed. The cluster must now know
 more than half of the addresses (`half_of_the_addresses_are_too_few`). It costs a start whose list is just half unknown, as with one of two addresses mistyped, or [removed](b165-first-list-locked-out.md).
 
-**What is left, and why no rule can close it.** A process with no disk knows only its addresses and what they answer.
+**What no vote could close.** A process with no disk knew only its addresses and what they answered.
 
 - Given one address, it sees the same whether that leads to its own cluster or to another. One address must be enough, so it joins.
 - If its other addresses all lead to empty masters with `--join`, it sees the same as while a sole master's group grows.
 - If its other addresses are silent, and a recovered master was started with them, it sees the same as after its own cluster's recovery. This one is a choice: it keeps the first list working after `recover`.
 - A sole master's address that goes to another cluster's member looks like a cluster made anew, which a running client must follow.
 
-Only something that the process brings with it can tell these apart, and credentials from an authority of the cluster's own do.
+**The last fix** is [a name](../cluster-name.md) that the process brings with it. The last three cases are now refused without one too. `a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to` shows it,
+and the tests of the exceptions above went with them.
 
 **In the simulator,** emptied masters make a second cluster at the first one's addresses, and it must take no used disk. With `--neighbour` a second cluster serves at the same time, with an oracle of its own.
 Each process has the real `Binding`, under a copy of the dialler, which is socket code. `listening_to_any_cluster_is_caught` breaks the binding, and requires both a client that gets the other's bytes and a disk that goes over.

@@ -1,6 +1,7 @@
 # B165: removing two masters locks new clients out
 
-**Open.** `tests/known_bugs/cluster/first_list_after_a_shrink.py` and `old_and_new_masters_listed.py` show it. The second case worked in 70c00c5.
+**Fixed** by [the cluster's name](../cluster-name.md), with which any one master is enough. `the_name_in_a_credential_makes_any_one_master_enough` shows both cases.
+The rest of this entry is about lists without a name, which are still refused. The partial fix below is gone.
 
 **Found by** an independent test of the masters' fixes (model-run).
 
