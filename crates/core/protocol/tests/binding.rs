@@ -37,22 +37,13 @@ impl Process {
 
     /// Each of these masters says that it leads. The other cluster has the higher epoch.
     fn meets(&mut self, masters: &str, cluster: impl Into<Option<u128>>, members: &str) -> &mut Self {
-        self.is_told(masters, cluster.into(), members, members)
-    }
-
-    fn meets_joiners(&mut self, masters: &str, listed: &str) -> &mut Self {
-        self.is_told(masters, None, listed, "")
-    }
-
-    fn is_told(&mut self, masters: &str, cluster: Option<u128>, members: &str, voters: &str) -> &mut Self {
+        let cluster = cluster.into();
         for sender in addresses(masters) {
             let announce = Announce {
                 cluster: cluster.map(ClusterId::from),
                 leads: cluster.map(|cluster| Epoch(cluster as u32)),
                 sender,
                 masters: addresses(members),
-                voters: addresses(voters),
-                left_behind: Vec::new(),
                 ticket: None,
                 abstains: false,
             };
@@ -143,9 +134,9 @@ fn one_removed_master_stops_no_start() {
 
 #[test]
 fn masters_that_wait_to_be_added_vouch_for_no_cluster() {
-    Process::given("abc").meets("a", THEIRS, "a").meets_joiners("bc", "abc").is_in(None);
-    Process::named("abc").meets("a", THEIRS, "a").meets_joiners("bc", "abc").is_in(None);
-    Process::named("abc").meets("a", OURS, "a").meets_joiners("bc", "abc").is_in(OURS);
+    Process::given("abc").meets("a", THEIRS, "a").meets("bc", None, "abc").is_in(None);
+    Process::named("abc").meets("a", THEIRS, "a").meets("bc", None, "abc").is_in(None);
+    Process::named("abc").meets("a", OURS, "a").meets("bc", None, "abc").is_in(OURS);
 }
 
 #[test]
@@ -229,7 +220,6 @@ fn empty_masters_do_not_vouch_for_a_cluster_that_does_not_know_them() {
     };
     beside_theirs().meets("ab", None, "abc").is_in(None);
     beside_theirs().hears("a", Word::Nothing).meets("b", None, "abc").is_in(None);
-    beside_theirs().hears("a", Word::Nothing).meets_joiners("b", "abc").is_in(None);
     Process::given("abc").meets("ab", None, "abc").meets("c", OURS, "abc").is_in(OURS);
 }
 

@@ -43,9 +43,7 @@ impl Master {
             leads: Some(Epoch(epoch)),
             sender: self.address.clone(),
             masters,
-            left_behind: Vec::new(),
             ticket: None,
-            voters: Vec::new(),
             abstains: false,
         };
         assert!(link.sender.send(&FromMaster::Announce(announce)));
@@ -278,9 +276,7 @@ async fn a_tunnel_is_left_only_once_the_direct_link_is_up() {
         cluster: Some(1.into()),
         leads: None,
         sender: standby.address.clone(),
-        voters: masters.clone(),
         masters,
-        left_behind: Vec::new(),
         ticket: None,
         abstains: false,
     };
