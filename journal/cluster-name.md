@@ -32,7 +32,7 @@ Otherwise it would use whichever of two clusters with one name answered first, u
 
 A plain list must keep working, so one vote remains: more than half of the addresses must be masters of the cluster. These went: resolving
 host names to find aliases, masters that wait with `--join`, addresses left behind by a recovery, and the vote among the last voters.
-I had hoped to delete more. `binding.rs` lost only about a tenth of its lines, because released credentials have no name, and must be no less safe than before.
+I had hoped to delete more. `binding.rs` went only from 263 lines to 245, with the new rules, because released credentials have no name, and must be no less safe than before.
 
 At first a running process without a name still followed a majority of its voters' addresses to any new cluster, as it used to. That is
 B1 whenever the new cluster is someone else's, and it can be prevented. So such a process now keeps to the first name that it was sure of.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvkeep_catalog::{Catalog, Command, TermCommand};
 use kvkeep_consensus::{Config, Consensus};
 use kvkeep_protocol::{
-    Address, ConnectionId, Epoch, Principal, Time,
+    ConnectionId, Epoch, Principal, Time,
     control::{Announce, FromMaster},
 };
 use rand::Rng;

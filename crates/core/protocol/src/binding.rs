@@ -195,9 +195,9 @@ impl Binding {
         if ways.iter().any(|way| [Word::Awaited, Word::Late, Word::Names(ours)].contains(&self.word(way))) {
             return None;
         }
-        let is_namesake = |other: &ClusterId| other.name() == ours.name();
-        let at_a_member = ways.iter().filter_map(|way| self.cluster_at(way)).find(is_namesake);
-        at_a_member.or(self.at_most_seeds().filter(|most| !self.is_firm || ways.is_empty() && is_namesake(most)))
+        let namesake = ways.iter().filter_map(|way| self.cluster_at(way)).find(|other| other.name() == ours.name());
+        let was_a_guess = !self.is_firm || ways.is_empty();
+        namesake.or(self.at_most_seeds().filter(|_| was_a_guess))
     }
 
     /// A frozen master costs no long wait if there is a name to go by, or those that have answered count it as theirs.
