@@ -61,6 +61,19 @@ def prompt_of(chunks):
     return tokens(next(SEEDS), chunks * CHUNK + 8)
 
 
+@pytest.mark.parametrize("spare", [0, 1])
+def test_the_canary_takes_no_block_that_the_longest_request_needs(tmp_path, options, spare):
+    """This comes first, as a process has one connector at a time. vLLM keeps one block, and the request fills 35."""
+    engine = Engine(models.llama(tmp_path / "model"), options, num_gpu_blocks_override=36 + spare)
+    try:
+        assert engine.scheduler.kv_cache_manager.block_pool.get_num_free_blocks() == 35
+        score, _ = engine.ask(prompt := tokens(next(SEEDS), 1098))
+        again, loaded = engine.ask(prompt)
+        assert (again, loaded > 0) == (score.expected, True)
+    finally:
+        engine.core.shutdown()
+
+
 @pytest.fixture(scope="module")
 def far(cluster):
     """Prompts that another machine has saved, with their answers."""
