@@ -44,6 +44,7 @@ fn check_disk(path: &Path, as_json: bool) -> anyhow::Result<()> {
             "objects": audit.objects,
             "bytes": audit.object_bytes,
             "damaged_index_slots": audit.damaged_index_slots,
+            "zeroed_slots_tested": !audit.may_hide_zeroed_slots,
             "damaged_objects": audit.damaged_objects,
         }))?;
     } else {
@@ -57,6 +58,10 @@ fn check_disk(path: &Path, as_json: bool) -> anyhow::Result<()> {
     }
     let (objects, slots) = (audit.damaged_objects.len(), audit.damaged_index_slots);
     ensure!(audit.is_clean(), "{objects} objects and {slots} index slots are damaged; a node would serve the rest");
+    ensure!(
+        !audit.may_hide_zeroed_slots,
+        "no damage was found, but zeroed index slots could not be tested for, since the file's format is too old; start its node once, and check again"
+    );
     Ok(())
 }
 

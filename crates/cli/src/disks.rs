@@ -143,10 +143,6 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
                     disk.objects
                 ));
             }
-            _ if has("objects_lacking") => unreadable.push(format!(
-                "{id} lacks {} objects: it is damaged, or is an older copy that will drain when its original is started",
-                disk.objects
-            )),
             _ => {
                 // A node's objects never go to a lent disk.
                 let can_take = |it: &NamespaceStatus| it.owner.is_none() || it.owner == disk.owner;

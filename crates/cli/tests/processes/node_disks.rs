@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use kvkeep_cluster::{Cluster, PATIENCE, Process, damage};
 use kvkeep_protocol::{admin::ClusterStatus, limits::BLOCK_BYTES};
 
-use crate::support::*;
+use crate::{support::*, swapped_files::all_unavailable};
 
 const SIZES: [usize; 3] = [KB, 300 * KB, 40 * KB];
 /// The index follows the two superblocks.
@@ -116,7 +116,7 @@ fn an_older_copy_loses_just_what_was_put_since() -> Result<()> {
 
     rig.all_hit(&early)?;
     rig.all_hit(&elsewhere)?;
-    rig.all_miss(&lost)?;
+    all_unavailable(&rig, &lost)?;
     heals(&rig, &lost)?;
     load.end()?;
     rig.finish()
@@ -138,7 +138,7 @@ fn what_an_older_copy_lacks_returns_with_the_original() -> Result<()> {
     };
 
     run_on(&mut rig, &copy, &original)?;
-    rig.all_miss(&late)?;
+    all_unavailable(&rig, &late)?;
     removed.remove(&rig.client)?;
     replaced.version(1).put(&rig.client)?;
     rig.primary_process()?.restart()?;
@@ -148,7 +148,7 @@ fn what_an_older_copy_lacks_returns_with_the_original() -> Result<()> {
     rig.all_hit(&early)?;
     rig.all_hit(&late)?;
     rig.all_miss(&removed)?;
-    rig.all_miss(&replaced)?;
+    all_unavailable(&rig, &replaced.version(1))?;
 
     run_on(&mut rig, &copy, &original)?;
     rig.all_hit(&replaced.version(1))?;
@@ -192,20 +192,22 @@ fn a_clone_is_refused_however_often_it_starts_while_the_original_answers() -> Re
 }
 
 #[test]
-fn an_older_copy_displaces_no_original_that_is_frozen_or_down_until_that_is_forgotten() -> Result<()> {
+fn an_older_copy_joins_as_another_disk_and_displaces_no_original_that_is_frozen_or_down() -> Result<()> {
     let (mut rig, early, late) = with_clone()?;
     let (load, disk) = (Load::start(&rig)?, rig.disk_of(0)?.id);
     rig.nodes[0].freeze();
     rig.nodes[1].start()?;
-    ends_with_an_error(&mut rig.nodes[1], "older copy");
+    let other = rig.disk_of(1)?.id;
+    assert_ne!(other, disk);
+    rig.all_hit(&early)?;
     rig.nodes[0].wake();
     rig.all_hit(&late)?;
 
     rig.nodes[0].kill();
     rig.wait_state(disk, Dormant)?;
     rig.primary_process()?.restart()?;
-    rig.nodes[1].start()?;
-    ends_with_an_error(&mut rig.nodes[1], "older copy");
+    rig.nodes[1].restart()?;
+    assert_eq!(rig.disk_of(1)?.id, other);
     rig.nodes[0].start()?;
     rig.wait_state(disk, Open)?;
     rig.all_hit(&early)?;
@@ -215,8 +217,6 @@ fn an_older_copy_displaces_no_original_that_is_frozen_or_down_until_that_is_forg
     rig.nodes[0].kill();
     rig.wait_state(disk, Dormant)?;
     rig.run(&["forget", &disk.to_string()]).succeeds();
-    rig.nodes[1].start()?;
-    rig.disk_of(1)?;
     rig.all_miss(&late)?;
     heals(&rig, &late)?;
     rig.finish()

@@ -3,11 +3,10 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::Instant,
 };
 
 use kvkeep::{Client, Config, Disk, PutOptions};
-use kvkeep_cluster::{Cluster, PATIENCE};
+use kvkeep_cluster::{Cluster, damage};
 
 use crate::support::*;
 
@@ -22,6 +21,16 @@ fn swap(rig: &mut Rig, node: usize) -> Result<()> {
 
 fn back_up(rig: &Rig, node: usize) -> Result<()> {
     Ok(rig.nodes[node].save_copy(&rig.path(&format!("aside-{node}")))?)
+}
+
+fn twice(rig: &Rig) -> Client {
+    rig.client.with_options(PutOptions { copies: 2, ..PutOptions::default() })
+}
+
+/// Their only copies are in a file that is not in use.
+pub fn all_unavailable(rig: &Rig, objects: &Objects) -> Result<()> {
+    assert_eq!(count(&objects.try_get(&rig.client)?, Status::Unavailable), objects.len());
+    Ok(())
 }
 
 #[test]
@@ -39,23 +48,24 @@ fn a_restored_disk_keeps_what_was_only_moved_since_and_the_original_what_took_it
     assert!(totals.evicted == 0 && totals.copied > 0, "{totals:?}");
     removed.remove(&rig.client)?;
 
-    for restarts_masters in [false, true] {
-        for is_original in [false, true] {
-            swap(&mut rig, 0)?;
-            if restarts_masters {
-                rig.kill_all();
-            }
-            rig.revive()?;
-            rig.all_hit(&kept)?;
-            rig.all_miss(&removed)?;
-            if is_original {
-                rig.all_hit(&large)?
-            } else {
-                rig.all_miss(&large)?
-            }
-            assert_eq!(rig.client.remove(&given_up.keys()[0])?.status, Status::Miss);
-            rig.all_miss(&given_up)?;
+    for round in 0..4 {
+        swap(&mut rig, 0)?;
+        rig.revive()?;
+        if round >= 2 {
+            rig.disk_of(0)?;
+            rig.primary_process()?.restart()?;
         }
+        rig.all_hit(&kept)?;
+        rig.all_miss(&removed)?;
+        if round % 2 == 1 {
+            rig.all_hit(&large)?
+        } else {
+            all_unavailable(&rig, &large)?
+        }
+        if round == 0 {
+            given_up.remove(&rig.client)?;
+        }
+        rig.all_miss(&given_up)?;
     }
     rig.finish()
 }
@@ -65,7 +75,7 @@ fn the_originals_of_full_hosts_that_were_restored_in_turn_still_serve() -> Resul
     let mut rig = Rig::with(Spec { disk_size: 8 << 20, ..spec(2) })?;
     (0..2).try_for_each(|node| back_up(&rig, node))?;
     let objects = Objects::new("twice", 100, &[60 * KB]);
-    objects.put(&rig.client.with_options(PutOptions { copies: 2, ..PutOptions::default() }))?;
+    objects.put(&twice(&rig))?;
     let has_both =
         |rig: &Rig| Ok(objects.keys().iter().all(|key| rig.locate(key).is_ok_and(|it| it.copies.len() == 2)));
     for node in 0..2 {
@@ -73,10 +83,10 @@ fn the_originals_of_full_hosts_that_were_restored_in_turn_still_serve() -> Resul
         rig.revive()?;
         eventually("the repairs", || has_both(&rig))?;
     }
-    for restarts_masters in [false, true] {
+    for fails_over in [false, true] {
         (0..2).try_for_each(|node| swap(&mut rig, node))?;
-        if restarts_masters {
-            rig.kill_all();
+        if fails_over {
+            rig.primary_process()?.restart()?;
         }
         rig.revive()?;
         rig.all_hit(&objects)?;
@@ -119,39 +129,10 @@ impl Twins {
 }
 
 #[test]
-fn a_clone_joins_holes_for_a_large_object_that_the_original_hands_it() -> Result<()> {
-    let (mut rig, twins) = Twins::start(Spec { disk_size: 16 << 20, ..spec(1) })?;
-    let (clone, count) = (twins.clone, rig.disk_of(0)?.capacity as usize * 90 / 100 / 8192);
-    let small = rig.put("small", count, &[8000])?;
-    small.numbered((1..count).step_by(2)).remove(&rig.client)?;
-    let kept = small.numbered((0..count).step_by(2));
-    rig.nodes[0].save_copy(&rig.nodes[clone].data)?;
-    let large = rig.put("large", 1, &[4 * MB])?;
-    assert!(rig.status()?.totals.copied > 0, "objects were moved for it");
-
-    rig.nodes[0].kill();
-    twins.lead_to(&rig.nodes[clone].data)?;
-    rig.nodes[clone].start()?;
-    rig.disk_of(clone)?;
-    rig.all_miss(&large)?;
-    twins.lead_to(&rig.nodes[0].data)?;
-    rig.nodes[0].start()?;
-    assert_eq!(rig.nodes[0].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
-    [&kept, &large].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
-
-    rig.nodes[clone].kill();
-    rig.nodes[0].start()?;
-    rig.disk_of(0)?;
-    [&kept, &large].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
-    assert_eq!(rig.status()?.totals.evicted, 0);
-    rig.finish()
-}
-
-#[test]
-fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks() -> Result<()> {
+fn an_original_that_returns_after_an_older_clone_has_started_serves_beside_it() -> Result<()> {
     for is_restarted in [false, true] {
         let (mut rig, twins) = Twins::start(spec(1))?;
-        let clone = twins.clone;
+        let (clone, disk) = (twins.clone, rig.disk_of(0)?.id);
         let early = rig.put("early", 20, &[40 * KB])?;
         rig.nodes[0].save_copy(&rig.nodes[clone].data)?;
         let (late, removed) = (rig.put("late", 300, &[KB, 100 * KB])?, rig.put("removed", 20, &[KB])?);
@@ -164,8 +145,9 @@ fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks(
         }
         twins.lead_to(&rig.nodes[clone].data)?;
         rig.nodes[clone].start()?;
-        rig.disk_of(clone)?;
-        rig.all_miss(&late)?;
+        assert_ne!(rig.disk_of(clone)?.id, disk);
+        rig.all_hit(&early)?;
+        all_unavailable(&rig, &late)?;
         let meanwhile = rig.put("meanwhile", 20, &[40 * KB])?;
         twins.lead_to(&rig.nodes[0].data)?;
         if is_restarted {
@@ -173,69 +155,94 @@ fn an_original_that_returns_after_a_clone_has_taken_over_hands_it_what_it_lacks(
         } else {
             rig.nodes[0].wake()
         }
-        assert_eq!(rig.nodes[0].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
         [&early, &late, &meanwhile].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
         rig.all_miss(&removed)?;
-        assert_eq!(rig.disk_of(clone)?.objects, 340);
+        if is_restarted {
+            eventually("the surplus copies to go", || Ok(rig.disk_of(clone)?.objects == 20))?;
+        }
 
         rig.nodes[clone].kill();
-        rig.nodes[0].start()?;
-        rig.disk_of(0)?;
         [&early, &late].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
         rig.finish()?;
     }
     Ok(())
 }
 
+/// B354.
 #[test]
-fn an_original_that_starts_beside_a_silent_restored_copy_hands_it_what_it_lacks() -> Result<()> {
-    // The copy's lease outlasts its pause, however slow the machine.
-    let mut rig = Rig::with(Spec { master_args: ["--lease", "60s"].map(Into::into).into(), ..spec(1) })?;
-    back_up(&rig, 0)?;
-    let late = rig.put("late", 50, &[8 * KB])?;
-    swap(&mut rig, 0)?;
+fn originals_that_start_beside_restored_disks_serve_a_large_object_with_two_copies() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 16 << 20, ..spec(2) })?;
+    (0..2).try_for_each(|node| back_up(&rig, node))?;
+    let large = Objects::new("large", 1, &[9 * MB]);
+    large.put(&twice(&rig))?;
+    (0..2).try_for_each(|node| swap(&mut rig, node))?;
     rig.revive()?;
-    rig.all_miss(&late)?;
-    let meanwhile = rig.put("meanwhile", 5, &[8 * KB])?;
-
-    let original = rig.plan_node()?;
-    fs::rename(rig.path("aside-0"), &rig.nodes[original].data)?;
-    rig.nodes[0].freeze();
-    rig.nodes[original].start()?;
-    eventually("its refusal", || Ok(rig.nodes[original].log_tail(20).contains("has taken its place")))?;
-    rig.nodes[0].wake();
-    assert_eq!(rig.nodes[original].finish(Instant::now() + PATIENCE).and_then(|status| status.code()), Some(1));
-    let advice = rig.nodes[original].log_tail(20);
-    assert!(!advice.contains("forget") || advice.contains("which drops all its objects"), "{advice}");
-    [&late, &meanwhile].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+    all_unavailable(&rig, &large)?;
+    for node in 0..2 {
+        let original = rig.plan_node()?;
+        fs::rename(rig.path(&format!("aside-{node}")), &rig.nodes[original].data)?;
+        rig.nodes[original].start()?;
+        rig.all_hit(&large)?;
+    }
     rig.finish()
 }
 
+/// B410.
 #[test]
-fn a_lender_that_was_restored_in_place_puts_on_a_node_while_it_waits_out_the_lease() -> Result<()> {
+fn a_restore_just_as_the_other_host_freezes_for_good_costs_the_original_nothing() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 32 << 20, ..spec(2) })?;
+    back_up(&rig, 0)?;
+    let (large, frozen) = (Objects::new("large", 4, &[5 * MB]), rig.disk_of(1)?.id);
+    large.put(&twice(&rig))?;
+    rig.spec.disk_size = 4 << 20;
+    (0..2).try_for_each(|_| rig.plan_node().map(drop))?;
+    rig.revive()?;
+
+    swap(&mut rig, 0)?;
+    rig.nodes[1].freeze();
+    rig.nodes[0].start()?;
+    rig.disk_of(0)?;
+    rig.wait_state(frozen, Dormant)?;
+    rig.nodes[1].kill();
+    rig.run(&["forget", &frozen.to_string()]).succeeds();
+    swap(&mut rig, 0)?;
+    rig.nodes[0].start()?;
+    rig.all_hit(&large)?;
+    rig.finish()
+}
+
+/// B272.
+#[test]
+fn backups_from_before_a_drain_serve_each_object_that_they_hold_whole() -> Result<()> {
+    for order in [[1, 0], [0, 1]] {
+        let mut rig = Rig::new(2)?;
+        let disk = rig.disk_of(0)?.id;
+        let (moved, others) = rig.split(&rig.put("key", 100, &[4000])?, disk)?;
+        let (torn, whole) = (moved.chosen((0..).map(|at| at == 0)), moved.chosen((0..).map(|at| at > 0)));
+        (0..2).try_for_each(|node| back_up(&rig, node))?;
+        damage(&rig.path("aside-0"), rig.extents_of(&torn.keys()[0])?[0].offset + 100, 1)?;
+        rig.run(&["drain", &disk.to_string()]).succeeds();
+        rig.run(&["drain", &disk.to_string(), "--cancel"]).succeeds();
+        (0..2).try_for_each(|node| swap(&mut rig, node))?;
+        for node in order {
+            rig.nodes[node].start()?;
+            rig.disk_of(node)?;
+        }
+        assert_eq!(rig.disk_of(0)?.objects, whole.len() as u64);
+        [&whole, &others].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+
+        (0..2).try_for_each(|node| swap(&mut rig, node))?;
+        rig.revive()?;
+        [&moved, &others].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+        rig.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lender_that_was_restored_in_place_reads_and_puts_on_its_disk_at_once() -> Result<()> {
     // The lease outlasts a put's timeout.
     let rig = Rig::with(Spec { master_args: ["--lease", "60s"].map(Into::into).into(), ..spec(1) })?;
-    let [file, backup] = ["lent.disk", "backup"].map(|name| rig.path(name));
-    let lend = || {
-        let disk = Some(Disk::new(&file, (16 << 20) + (8 << 10)));
-        Client::new(Config { disk, ..Config::new(rig.addresses(), TENANT) })
-    };
-    let [early, late, new] = ["early", "late", "new"].map(|name| Objects::new(name, 5, &[KB]));
-    early.put(&lend()?)?;
-    fs::copy(&file, &backup)?;
-    late.put(&lend()?)?;
-    fs::rename(&backup, &file)?;
-
-    let answers = new.try_put(&lend()?)?;
-    assert!(answers.iter().all(|answer| answer.status == kvkeep::Status::Saved), "{answers:?}");
-    rig.all_hit(&new)?;
-    rig.finish()
-}
-
-#[test]
-fn a_lender_whose_file_lingers_puts_on_a_node() -> Result<()> {
-    // The holder's lease outlasts a put's timeout.
-    let rig = Rig::with(Spec { master_args: ["--lease", "15s"].map(Into::into).into(), ..spec(1) })?;
     let [file, backup, original] = ["lent.disk", "backup", "original"].map(|name| rig.path(name));
     let lend = |path: &Path| {
         let disk = Some(Disk::new(path, (16 << 20) + (8 << 10)));
@@ -247,15 +254,16 @@ fn a_lender_whose_file_lingers_puts_on_a_node() -> Result<()> {
     late.put(&lend(&file)?)?;
     fs::rename(&file, &original)?;
     fs::rename(&backup, &file)?;
-    let restored = lend(&file)?;
-    // They are unavailable until the restored copy has mounted.
-    rig.all_miss(&late)?;
-    drop(restored);
-    rig.lender("lent", 1)?.0.kill();
-    eventually("its silence", || Ok(rig.status()?.namespaces.iter().any(|disk| disk.silent)))?;
 
-    let answers = new.try_put(&lend(&original)?)?;
+    let restored = lend(&file)?;
+    let answers = new.try_put(&restored)?;
     assert!(answers.iter().all(|answer| answer.status == kvkeep::Status::Saved), "{answers:?}");
-    rig.all_hit(&new)?;
+    [&early, &new].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+    assert!(rig.status()?.namespaces.iter().any(|disk| disk.owner.is_some() && !disk.silent && disk.objects == 10));
+    all_unavailable(&rig, &late)?;
+
+    drop(restored);
+    let _original = lend(&original)?;
+    [&early, &late].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
     rig.finish()
 }

@@ -1,7 +1,7 @@
 //! The records whose copies their disks can't produce.
 //!
-//! Neither a read error nor a report proves that a copy is gone: the drive may recover, and the file may be an older copy
-//! of one that returns. So the record stays and keeps its range, no lookup names it, and a put replaces it.
+//! No read error proves that a copy is gone, since the drive may recover. So the record stays and keeps its range, no lookup
+//! names it, and a put replaces it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +17,7 @@ use crate::{Catalog, Change, CopyName, NamespaceNumber, Slot};
 pub enum Absence {
     /// The drive fails to read it, or its index entry. Its key is unavailable.
     Unreadable,
-    /// The file that is mounted does not hold it. Its key misses.
+    /// Only in the data of 6b3d1a5, until the next mount: another file of the disk may hold it.
     Lacking,
 }
 

@@ -1,20 +1,16 @@
-//! Putting back on record the copies that a returning file holds under other generations than the records name.
+//! Adoption: a copy that a file holds, and that has no record, gets one.
 //!
-//! Objects are moved and repaired, so an older or a displaced file may hold a key's present object in a range that no record
-//! has, or that a copy which this file lacks has. That one gives up its range. If it is its object's last record it stays, with no
-//! room, so that the file which has the copy can bring it back in the same way.
-//!
-//! Invariants: only the object that a key still holds is reinstated, so nothing removed comes back. A record with no room is
-//! always absent, and no copy is made or served from it.
+//! Invariant: only the object that a key still holds is adopted, so nothing removed comes back.
 
-use kvkeep_protocol::{Extent, ExtentGeneration, TenantId, mount::HeldCopy};
+use kvkeep_protocol::{Extent, ExtentGeneration, MountGeneration, NamespaceId, TenantId, mount::HeldCopy};
 
-use crate::{Absence, Catalog, Cause, Change, CopyName, Name, NamespaceNumber, Record, Slot, command::well_formed};
+use crate::{
+    Absence, Catalog, Cause, Change, CopyName, Mounted, Name, NamespaceNumber, Record, Slot, command::well_formed,
+};
 
 impl Catalog {
-    /// Whether the disk's file holds a key's present object in this copy, which would be as good as its records. Lacking
-    /// copies may still have its range.
-    pub fn is_worth_reinstating(&self, home: NamespaceNumber, held: &HeldCopy) -> bool {
+    /// Whether the disk's file holds a key's present object in this copy, which would be as good as its records.
+    pub fn may_adopt(&self, home: NamespaceNumber, held: &HeldCopy) -> bool {
         let (name, mounted) = (Name { tenant: held.tenant, key: held.identity.key }, &self.namespace(home).mounted);
         let Some(record) = self.live_holder(name).filter(|record| record.identity() == held.identity) else {
             return false;
@@ -41,16 +37,16 @@ impl Catalog {
             && (!self.is_early(slot) || disk_owner == own && self.is_early_on(own, generation))
     }
 
-    pub(crate) fn reinstate(&mut self, home: NamespaceNumber, held: &HeldCopy, changes: &mut Vec<Change>) {
+    pub(crate) fn adopt(&mut self, home: NamespaceNumber, held: &HeldCopy, changes: &mut Vec<Change>) {
         let name = Name { tenant: held.tenant, key: held.identity.key };
         let gives_way = |&slot: &Slot| self.namespace_of(slot) == home || self.record(slot).has_no_room();
         let earlier = Vec::from_iter(self.copies(name).filter(gives_way));
         let is_present = |&slot: &Slot| self.namespace_of(slot) == home && self.absence(slot) != Some(Absence::Lacking);
-        if self.is_worth_reinstating(home, held)
+        if self.may_adopt(home, held)
             && !earlier.iter().any(is_present)
             && !held.extents.iter().any(|&extent| self.namespace(home).occupied.overlaps(extent))
         {
-            let record = self.holder(name).expect("it is worth reinstating").with_reinstated(true);
+            let record = self.holder(name).expect("it may be adopted").with_reinstated(true);
             self.replace(home, record, held.generation, &held.extents, &earlier, changes);
         }
     }
@@ -66,6 +62,27 @@ impl Catalog {
         } else {
             self.replace(home, record, record.generation, &[], &[slot], changes);
             self.absences.set(id, record.generation, Some(Absence::Lacking));
+        }
+    }
+
+    /// The file that has them is then like any other whose records lie under a former id.
+    pub(crate) fn set_apart(&mut self, id: NamespaceId, unix_s: u32, changes: &mut Vec<Change>) {
+        let Some(home) = self.namespace_number(id).filter(|&it| !self.namespace(it).mounted.forgetting) else { return };
+        let frozen = self.freeze(home);
+        let lacking = frozen.records().filter(|&(slot, _)| self.absence(slot) == Some(Absence::Lacking));
+        let lacking = Vec::from_iter(lacking.map(|(slot, _)| slot));
+        let mount = MountGeneration(self.last_mount.0 + 1);
+        let id = u128::from_be_bytes(id.0).wrapping_add(u128::from(mount.0) << 96).into();
+        if lacking.is_empty() || self.namespace_number(id).is_some() {
+            return;
+        }
+        self.last_mount = mount;
+        let dormant_since_unix_s = Some(unix_s);
+        let apart = self.add_namespace(Mounted { id, mount, dormant_since_unix_s, draining: false, ..frozen.mounted });
+        changes.push(Change::Mounted(apart));
+        for slot in lacking {
+            let (record, extents) = (*self.record(slot), Vec::from_iter(self.extents(slot)));
+            self.replace(apart, record, record.generation, &extents, &[slot], changes);
         }
     }
 

@@ -29,8 +29,10 @@ pub struct Unapplied {
     shifts: BTreeMap<Name, Vec<Shift>>,
     purged: FxHashSet<TenantId>,
     clock_unix_s: u32,
-    /// The namespaces that go into quarantine, or are forgotten. A promotion quarantines all.
+    /// The namespaces that go into quarantine. A promotion quarantines all.
     mounted: Vec<NamespaceId>,
+    /// Those whose copies all go.
+    forgotten: Vec<NamespaceId>,
     promotes: bool,
     forgets: bool,
 }
@@ -47,9 +49,11 @@ impl Unapplied {
                 self.forgets = true
             }
             Command::Term(TermCommand::Promote { .. }) => self.promotes = true,
-            Command::Disk(DiskCommand::Mount { namespace, .. })
-            | Command::Disk(DiskCommand::Forget { namespace, .. })
-            | Command::Legacy(LegacyCommand::ForgetV4 { namespace, .. }) => self.mounted.push(namespace),
+            Command::Disk(DiskCommand::Mount { namespace, .. } | DiskCommand::SetApart { namespace, .. }) => {
+                self.mounted.push(namespace)
+            }
+            Command::Disk(DiskCommand::Forget { namespace, .. })
+            | Command::Legacy(LegacyCommand::ForgetV4 { namespace, .. }) => self.forgotten.push(namespace),
             Command::Object(ObjectCommand::AddCopy { name, object, ref place })
             | Command::Object(ObjectCommand::MoveCopy { name, object, ref place }) => {
                 self.shift(name, Shift::Written(object, place.clone()))
@@ -57,7 +61,10 @@ impl Unapplied {
             Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Surplus | Cause::MovedTo(_), .. }) => {
                 command.names(|name| self.shift(name, Shift::Dropped(namespace)))
             }
-            Command::Disk(DiskCommand::Reinstate { ref copy, .. }) => {
+            Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Forgotten, .. }) => {
+                command.names(|name| self.shift(name, Shift::Dropped(namespace)))
+            }
+            Command::Disk(DiskCommand::Adopt { ref copy, .. }) => {
                 _ = self.names.insert(Name { tenant: copy.tenant, key: copy.identity.key })
             }
             _ => command.names(|name| _ = self.names.insert(name)),
@@ -71,17 +78,21 @@ impl Unapplied {
     /// What to say of a key that none of these entries [may change](Self::may_change). Hot prefixes, drains and the joining
     /// of holes shift copies all the time. A hit stays true if it names one that is there whether or not they have committed.
     pub fn allow_for<'a>(
-        entries: impl Iterator<Item = &'a Self>,
+        entries: impl Iterator<Item = &'a Self> + Clone,
         name: Name,
         found: Found,
         locate: impl Fn(&Allocation) -> Option<CopyAt>,
     ) -> Found {
-        let shifts = Vec::from_iter(entries.filter_map(|entry| entry.shifts.get(&name)).flatten());
-        if shifts.is_empty() {
+        let shifts = Vec::from_iter(entries.clone().filter_map(|entry| entry.shifts.get(&name)).flatten());
+        let is_forgotten = |copy: &&CopyAt| entries.clone().any(|entry| entry.forgotten.contains(&copy.namespace));
+        let mut leaving = match &found {
+            Found::Hit(stored) => Vec::from_iter(stored.copies.iter().filter(is_forgotten).cloned()),
+            _ => Vec::new(),
+        };
+        if shifts.is_empty() && leaving.is_empty() {
             return found;
         }
         let Found::Hit(mut stored) = found else { return Found::Later };
-        let mut leaving = Vec::new();
         for shift in shifts {
             let disk = match shift {
                 Shift::Written(_, place) => place.namespace,
@@ -101,17 +112,22 @@ impl Unapplied {
 
     /// Whether this disk goes into quarantine with a new mount, or is forgotten.
     pub fn remounts(&self, disk: NamespaceId) -> bool {
-        self.mounted.contains(&disk)
+        self.mounted.contains(&disk) || self.forgotten.contains(&disk)
     }
 
     /// Whether the key, which now has these copies, may come to hold another object, lose a copy that it needs, or go into quarantine.
     pub fn may_change(&self, catalog: &Catalog, name: Name, copies: &[Slot]) -> bool {
+        let home = |slot| catalog.namespace(catalog.namespace_of(slot)).mounted.id;
+        let is_forgotten = |&slot: &Slot| !self.forgotten.is_empty() && self.forgotten.contains(&home(slot));
         let affects = |&slot: &Slot| {
-            let home = || catalog.namespace(catalog.namespace_of(slot)).mounted.id;
             self.promotes
                 || catalog.record(slot).terms().expired(self.clock_unix_s)
-                || !self.mounted.is_empty() && self.remounts(home())
+                || !self.mounted.is_empty() && self.mounted.contains(&home(slot))
         };
-        self.forgets || self.names.contains(&name) || self.purged.contains(&name.tenant) || copies.iter().any(affects)
+        self.forgets
+            || self.names.contains(&name)
+            || self.purged.contains(&name.tenant)
+            || copies.iter().any(affects)
+            || !copies.is_empty() && copies.iter().all(is_forgotten)
     }
 }

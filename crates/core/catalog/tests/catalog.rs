@@ -733,7 +733,7 @@ fn swap_file(generation: u64, lacking: &[&Save], holds: &[&Save]) -> Vec<Command
     let yields =
         lacking.iter().map(|save| Command::Disk(DiskCommand::YieldRoom { namespace, mount: at, copy: named(save) }));
     let puts_back =
-        holds.iter().map(|save| Command::Disk(DiskCommand::Reinstate { namespace, mount: at, copy: held(save) }));
+        holds.iter().map(|save| Command::Disk(DiskCommand::Adopt { namespace, mount: at, copy: held(save) }));
     [mount(generation.into(), Some(generation - 1)), hide].into_iter().chain(yields).chain(puts_back).collect()
 }
 
@@ -745,7 +745,7 @@ fn earlier(key: u128, blocks: &[u64]) -> Save {
 }
 
 #[test]
-fn only_a_keys_present_object_is_reinstated_and_only_into_vacant_room_before_the_report() {
+fn only_a_keys_present_object_is_adopted_and_only_into_vacant_room_before_the_report() {
     let (moved, old, other) = (save(11, &[5]), earlier(11, &[6]), save(12, &[7]));
     let outcome = |before: Vec<Command>, old: &Save| {
         let mut swapping = swap_file(2, &[&moved], &[old]);

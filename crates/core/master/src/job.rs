@@ -81,7 +81,7 @@ fn merge(frozen: &Frozen, mut report: Vec<ExtentGeneration>) -> Outcome {
     let mut report = report.into_iter().peekable();
     for (record, has_no_room) in records {
         unknown.extend(std::iter::from_fn(|| report.next_if(|&copy| copy < record)));
-        // A record with no room does not say where its copy is, so that has to be reinstated.
+        // A record with no room does not say where its copy is, and only the data of 6b3d1a5 has any.
         if has_no_room || report.next_if_eq(&record).is_none() && !probe::broken(Guard::ReportReplaces) {
             lacked.push(record);
         }

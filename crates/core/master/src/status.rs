@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Absence, Catalog, Namespace, TenantNumber};
+use kvkeep_catalog::{Catalog, Namespace, TenantNumber};
 use kvkeep_protocol::{
     NamespaceId, TenantId, Time,
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
@@ -79,7 +79,7 @@ impl Master {
         let departed = departed(catalog, self.time.unix_s);
         let mut namespaces = Vec::new();
         for (number, namespace) in catalog.namespaces() {
-            let mut status = logged_status(catalog, namespace, slices);
+            let mut status = logged_status(namespace, slices);
             status.departed = departed.contains(&status.id);
             status.ahead = catalog.doubts().lost.get(&status.owner) == Some(&status.id);
             if let Some(primary) = primary {
@@ -105,7 +105,7 @@ impl Master {
             epoch: catalog.epoch(),
             primary: group.primary.filter(serving),
             position: group.applied,
-            objects: catalog.objects().saturating_sub(catalog.namespaces().map(|(_, it)| lacking(catalog, it)).sum()),
+            objects: catalog.objects(),
             used: catalog.tenants().iter().map(|tenant| tenant.used).sum(),
             uncompressed: catalog.tenants().iter().map(|tenant| tenant.uncompressed).sum(),
             takeover: primary.and_then(|_| self.succession.takeover(self.time.unix_s, &masters, &problems)),
@@ -134,13 +134,8 @@ impl Master {
     }
 }
 
-/// These records are kept only in case another copy of the disk's file returns.
-fn lacking(catalog: &Catalog, namespace: &Namespace) -> u64 {
-    catalog.count_absent(namespace.mounted.id, Absence::Lacking)
-}
-
 /// As much as the log tells.
-fn logged_status(catalog: &Catalog, namespace: &Namespace, slices: u64) -> NamespaceStatus {
+fn logged_status(namespace: &Namespace, slices: u64) -> NamespaceStatus {
     let Namespace { mounted, usage, .. } = namespace;
     NamespaceStatus {
         state: match (mounted.is_dormant(), mounted.reported) {
@@ -151,8 +146,7 @@ fn logged_status(catalog: &Catalog, namespace: &Namespace, slices: u64) -> Names
         generation: mounted.mount,
         used: usage.bytes,
         uncompressed: usage.uncompressed,
-        // A drain waits for those too.
-        objects: usage.records - if mounted.draining { 0 } else { lacking(catalog, namespace) },
+        objects: usage.records,
         silent: mounted.is_dormant(),
         draining: mounted.draining,
         owner: mounted.owner,

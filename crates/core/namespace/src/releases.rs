@@ -26,6 +26,10 @@ impl Releases {
         self.queued.len() == self.batch
     }
 
+    pub fn cancel(&mut self) {
+        self.queued.clear();
+    }
+
     pub fn prefetch(&self) {
         self.queued.last().into_iter().for_each(kvkeep_protocol::prefetch);
     }

@@ -202,10 +202,7 @@ impl Namespaces {
             State::Quarantined(Some(occupancy)) => occupancy.freed.extend(&removal.extents),
             State::Quarantined(None) | State::Dormant => {}
         }
-        // The copy of a record with no room may just have been reinstated. If not, a report has seen to its release.
-        if !removal.record.has_no_room() {
-            self.release(removal.namespace, removal.record.generation);
-        }
+        self.release(removal.namespace, removal.record.generation);
     }
 
     /// The mistake that [`Guard::FreeAfterCommit`](kvkeep_protocol::probe::Guard) stands for. Does nothing unless a test has broken it.
@@ -223,6 +220,11 @@ impl Namespaces {
         if !matches!(namespace.state, State::Dormant) && namespace.releases.push(copy) {
             self.releases_due.push(number);
         }
+    }
+
+    /// Forgets those that have not been sent.
+    pub fn cancel_releases(&mut self, number: NamespaceNumber) {
+        self.at(number).releases.cancel();
     }
 
     /// A node is sent at most `window` copies before it has to answer.

@@ -14,6 +14,8 @@ pub struct Audit {
     pub objects: u64,
     pub object_bytes: u64,
     pub damaged_index_slots: u64,
+    /// Before version 3 a file did not count its written slots, so one that was zeroed passes for one that was never used.
+    pub may_hide_zeroed_slots: bool,
     /// Objects with a chunk that fails its checksum or can't be read. A crash leaves some, of puts never acknowledged.
     pub damaged_objects: Vec<ObjectId>,
 }
@@ -38,11 +40,12 @@ pub fn audit(disk: &impl Disk) -> Result<Audit, OpenError> {
         objects: copies.durable_count() as u64,
         object_bytes: copies.durable_from(0).map(|entry| entry.identity.size).sum(),
         damaged_index_slots: copies.damaged_at_start as u64,
+        may_hide_zeroed_slots: superblock.written_slots == 0 && superblock.used_slots > 0,
         damaged_objects: damaged.map(|entry| entry.identity.object).collect(),
     })
 }
 
-fn is_intact(disk: &impl Disk, entry: &Entry, buffer: &mut [u8]) -> bool {
+pub(crate) fn is_intact(disk: &impl Disk, entry: &Entry, buffer: &mut [u8]) -> bool {
     let pin = Pin::new(0, entry.extents.clone());
     let access = Access { generation: entry.generation, serial: 0, extents: entry.extents.clone(), writes: false };
     let reader = Reader::new(access, entry.identity);

@@ -35,7 +35,7 @@ pub(crate) struct Held {
 const NOBODY: ExtentGeneration = ExtentGeneration(0);
 
 pub(crate) struct Copies {
-    namespace: NamespaceId,
+    first_id: NamespaceId,
     /// Boxed, since a table is up to half empty, and is moved whole under the node's lock when it grows.
     held: FxHashMap<ExtentGeneration, Box<Held>>,
     owners: Ranges,
@@ -72,9 +72,9 @@ impl Copies {
         }
         let taken = held.values().flat_map(|held| held.slots.iter().copied()).chain(scan.unread.slots());
         let free = FreeSlots::excluding(superblock.slots, scan.used_slots, taken);
-        let (namespace, unread, not_durable) = (superblock.namespace, scan.unread, BTreeSet::new());
+        let (first_id, unread, not_durable) = (superblock.first_id(), scan.unread, BTreeSet::new());
         let damaged_at_start = scan.damaged.len() + unread.slots().count();
-        Self { namespace, held, owners, not_durable, free, slot_owners, dirty, unread, damaged_at_start }
+        Self { first_id, held, owners, not_durable, free, slot_owners, dirty, unread, damaged_at_start }
     }
 
     /// The first slot of each block of the index that has not been read yet.
@@ -172,6 +172,13 @@ impl Copies {
         self.held.keys().copied().max().unwrap_or_default()
     }
 
+    /// In rising order.
+    pub fn above(&self, generation: ExtentGeneration) -> Vec<ExtentGeneration> {
+        let mut later = Vec::from_iter(self.held.keys().copied().filter(|&copy| copy > generation));
+        later.sort_unstable();
+        later
+    }
+
     /// Up to `most` durable copies from this offset on, and where the next begins if there are more.
     pub fn report_page(&self, from: u64, most: usize) -> (Generations, Option<u64>) {
         let mut durable = self.durable_from(from);
@@ -200,7 +207,7 @@ impl Copies {
     pub fn mark_written(&mut self, generation: ExtentGeneration) {
         let held = self.held.get_mut(&generation).expect("the caller found it");
         held.stage = Stage::Written;
-        self.dirty.extend(held.slots.iter().copied().zip(held.entry.encode(self.namespace)));
+        self.dirty.extend(held.slots.iter().copied().zip(held.entry.encode(self.first_id)));
     }
 
     pub fn mark_durable(&mut self, generation: ExtentGeneration) {
@@ -239,7 +246,7 @@ impl Copies {
         }
         let Some(owner) = self.slot_owners.get(slot as usize) else { return [0; SLOT_BYTES] };
         let written = self.get(*owner).filter(|held| held.stage != Stage::Writing);
-        let mut parts = written.into_iter().flat_map(|held| held.slots.iter().zip(held.entry.encode(self.namespace)));
+        let mut parts = written.into_iter().flat_map(|held| held.slots.iter().zip(held.entry.encode(self.first_id)));
         parts.find(|(part, _)| **part == slot).map_or(CLEARED, |(_, bytes)| bytes)
     }
 

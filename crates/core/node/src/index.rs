@@ -169,7 +169,7 @@ impl Unread {
         (bytes, number): (&SlotBytes, u32),
         found: &mut impl FnMut(Entry, Box<[u32]>),
     ) -> bool {
-        let Some(slot) = StoredSlot::decode(superblock.namespace, bytes) else { return false };
+        let Some(slot) = StoredSlot::decode(superblock.first_id(), bytes) else { return false };
         match Entry::join(&[(slot, number)], superblock.geometry().data) {
             Some(entry) => found(entry, [number].into()),
             None => _ = self.parts.insert(number, *bytes),
@@ -179,7 +179,7 @@ impl Unread {
 
     /// Gives `found` the entries whose parts are all here. Once no block is left to read, returns the other parts' slots.
     pub fn join_parts(&mut self, superblock: &Superblock, found: &mut impl FnMut(Entry, Box<[u32]>)) -> Vec<u32> {
-        let decode = |(&number, bytes)| Some((StoredSlot::decode(superblock.namespace, bytes)?, number));
+        let decode = |(&number, bytes)| Some((StoredSlot::decode(superblock.first_id(), bytes)?, number));
         let mut parts = Vec::from_iter(self.parts.iter().filter_map(decode));
         parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.part, *number));
         for parts in parts.chunk_by(|(a, _), (b, _)| (a.generation, a.object) == (b.generation, b.object)) {

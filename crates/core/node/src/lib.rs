@@ -31,6 +31,7 @@ mod node;
 mod popularity;
 mod ranges;
 mod recovery;
+mod restored;
 mod salvage;
 mod schedule;
 mod session;

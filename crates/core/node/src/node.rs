@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, Epoch, ExtentGeneration, Geometry, InstanceId, NamespaceId, TenantId, Time,
+    Address, ClusterId, ConnectionId, ExtentGeneration, Geometry, InstanceId, NamespaceId, TenantId, Time,
     control::ToMaster,
     data::{Write, WriteReply},
     mount::{Health, Load, MountRefusal},
@@ -16,6 +16,7 @@ use crate::{
     flush::{Flusher, erase::Eraser},
     health::Monitor,
     popularity::Popularity,
+    restored,
     session::Session,
     store::Fence,
     superblock::Superblock,
@@ -89,26 +90,21 @@ pub struct Node {
 impl Node {
     /// Reads the superblock and the index, and no bodies. Writes nothing.
     pub fn open(disk: &impl Disk, config: Config) -> Result<Self, OpenError> {
-        let superblock = Superblock::read(disk)?;
+        let (superblock, has_both) = Superblock::read_either(disk)?;
         let copies = Copies::load(disk, &superblock);
         if copies.damaged_at_start > 0 {
             kvkeep_protocol::probe::reached("node: damaged index slots");
             metrics::counter!("kvkeep_node_damaged_index_slots_total").increment(copies.damaged_at_start as u64);
             tracing::warn!(namespace = %superblock.namespace, slots = copies.damaged_at_start, "index slots are damaged");
         }
-        let newest = match superblock.mark {
-            // Before version 3 only the index knew, and its damage may have hit anything up to the end of that epoch.
-            Some(mark) if superblock.newest == ExtentGeneration(0) && copies.damaged_at_start > 0 => {
-                ExtentGeneration::new(Epoch(mark.epoch.0.saturating_add(1)), 0)
-            }
-            _ => superblock.newest.max(copies.newest()),
-        };
+        let mut updated = superblock.clone();
+        let newest = restored::newest(&mut updated, has_both, &copies);
         Ok(Self {
-            session: Session::new(config.instance, superblock.mount),
+            session: Session::new(config.instance, superblock.mount, newest),
             flusher: Flusher::new(superblock.clone()),
             trials: Trials::of_index(superblock.index_offset(), copies.unread_blocks()),
             config,
-            superblock: Superblock { newest, ..superblock },
+            superblock: updated,
             copies,
             fence: None,
             pins: BTreeMap::new(),

@@ -9,7 +9,7 @@ use kvkeep_protocol::{
     control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     data::{GrantKey, Refusal, Write},
     limits::{HEARTBEAT, REPORT_PAGE},
-    mount::{CopyId, Disk, Mark, Mount, MountRefusal, NodeMessage, NodeOrder},
+    mount::{CopyId, Disk, Mark, Mount, MountRefusal, Newest, NodeMessage, NodeOrder},
     probe,
 };
 
@@ -33,10 +33,8 @@ pub(crate) struct Session {
     /// The index has entries that no report has listed, or is full of ones that no record names.
     owes_report: bool,
     is_displaced: bool,
-    /// Whether the primary has said `Linger` since the last `Mount`.
-    may_linger: bool,
-    /// Why it will stop once it is dismissed.
-    lingering: Option<Stopped>,
+    /// As the file was opened, until it has served.
+    newest: Newest,
     next_heartbeat: Time,
     next_afresh: Time,
     wall_clock: Option<(Duration, Time)>,
@@ -46,7 +44,7 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(instance: InstanceId, replaces: Option<MountGeneration>) -> Self {
+    pub fn new(instance: InstanceId, replaces: Option<MountGeneration>, newest: Newest) -> Self {
         Self {
             finder: PrimaryFinder::default(),
             primary: None,
@@ -56,8 +54,7 @@ impl Session {
             owes_fenced: false,
             owes_report: false,
             is_displaced: false,
-            may_linger: false,
-            lingering: None,
+            newest,
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
             wall_clock: None,
@@ -96,16 +93,9 @@ impl Node {
             // Keeping the beat stops a driver that ticks once a period, a little early, from skipping every other one.
             let on_the_beat = self.session.next_heartbeat + HEARTBEAT;
             self.session.next_heartbeat = if on_the_beat > now { on_the_beat } else { now + HEARTBEAT };
-            if self.is_lingering() {
-                self.send(NodeMessage::Lingering {
-                    address: self.config.address.clone(),
-                    newest: self.superblock.newest,
-                });
-            } else {
-                self.send(NodeMessage::Heartbeat(self.health(now), self.load));
-                self.report_unread();
-                self.say_if_leaderless();
-            }
+            self.send(NodeMessage::Heartbeat(self.health(now), self.load));
+            self.report_unread();
+            self.say_if_leaderless();
         }
         self.session.next_heartbeat
     }
@@ -195,10 +185,6 @@ impl Node {
     }
 
     fn mount(&mut self, now: Time) {
-        if self.is_lingering() {
-            return;
-        }
-        self.session.may_linger = false;
         self.send_wall_clock(now);
         self.session.settled = false;
         self.session.next_heartbeat = self.session.next_heartbeat.min(now + HEARTBEAT);
@@ -216,7 +202,7 @@ impl Node {
             disk,
             cluster: self.cluster(),
             seen,
-            newest: self.superblock.newest,
+            newest: self.session.newest.clone(),
             erased_below: self.superblock.erased_below,
             path,
             problems,
@@ -249,13 +235,7 @@ impl Node {
 
     fn on_order(&mut self, now: Time, connection: ConnectionId, order: NodeOrder) {
         match order {
-            NodeOrder::Linger => self.session.may_linger = true,
-            NodeOrder::Dismiss => self.session.lingering.into_iter().for_each(|why| self.stop(why)),
-            NodeOrder::Describe(copies) => {
-                let held = copies.0.into_iter().filter_map(|copy| self.copies.describe(copy));
-                self.send(NodeMessage::Described(held.collect()));
-            }
-            _ if self.is_lingering() => {}
+            NodeOrder::Describe { token, copies, verify } => self.describe(token, copies, verify),
             NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
             NodeOrder::SendReport { mount, from, page } => {
                 self.report(mount, from, (page as usize).clamp(1, REPORT_PAGE))
@@ -268,6 +248,7 @@ impl Node {
                 {
                     fence.open = true;
                     self.session.settled = true;
+                    self.session.newest = Newest::default();
                     self.repeat_trials_news();
                     tracing::info!(namespace = %self.namespace(), %epoch, %mount, objects = self.objects(), "open");
                 }
@@ -276,6 +257,7 @@ impl Node {
                 if let Some(fence) = self.fence.as_mut().filter(|fence| fence.mark.is_same_epoch(mark)) {
                     fence.raise_floor(oldest_grant);
                     self.raise_mark(mark);
+                    self.note_oldest_grant(oldest_grant);
                 }
             }
             NodeOrder::ClearUnread { mount } => self.clear_unread(mount),
@@ -367,10 +349,12 @@ impl Node {
                 self.session.replaces = Some(current);
                 self.mount(now);
             }
-            (MountRefusal::Held { current }, Some(fence)) if current > fence.mount => {
-                self.give_way(Stopped::Superseded)
+            (MountRefusal::Held { current }, Some(fence)) if current > fence.mount => self.stop(Stopped::Superseded),
+            (MountRefusal::OlderCopy, _) => {
+                self.take_new_id();
+                self.session.replaces = None;
+                self.mount(now);
             }
-            (MountRefusal::InUse | MountRefusal::OlderCopy, _) => self.give_way(Stopped::Refused(refusal)),
             // A later primary knows nothing of our mount if a recovery gave that up. Then we contend as a new instance does.
             (MountRefusal::Held { current }, Some(_)) if self.primary_epoch() > self.fence_epoch() => {
                 self.session.replaces = Some(current);
@@ -387,29 +371,10 @@ impl Node {
                 self.close();
             }
             (
-                MountRefusal::NotAllowed
-                | MountRefusal::Invalid
-                | MountRefusal::TooManyDisks
-                | MountRefusal::SmallerCopy,
+                MountRefusal::NotAllowed | MountRefusal::Invalid | MountRefusal::TooManyDisks | MountRefusal::InUse,
                 _,
             ) => self.stop(Stopped::Refused(refusal)),
         }
-    }
-
-    /// Another file with this disk's id has the mount.
-    fn give_way(&mut self, why: Stopped) {
-        if !self.session.may_linger {
-            return self.stop(why);
-        }
-        tracing::warn!(namespace = %self.namespace(), "a copy of this disk has taken its place, and is given what it lacks");
-        self.close();
-        self.fence = None;
-        self.session.lingering = Some(why);
-    }
-
-    /// Whether it has lost its mount for good, and only lets nodes copy from it.
-    pub fn is_lingering(&self) -> bool {
-        self.session.lingering.is_some() && self.stopped.is_none()
     }
 
     /// Serves nothing until the next `Open`.

@@ -163,10 +163,7 @@ impl Node {
         if read.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
-        // A lent disk's successor copies as its tenant.
-        let is_handing_over =
-            self.is_lingering() && (*principal == Principal::Node || self.config.only_tenant.is_some());
-        if !self.is_open() && !is_handing_over && !probe::broken(Guard::Quarantine) {
+        if !self.is_open() && !probe::broken(Guard::Quarantine) {
             return Err(Refusal::NotOpen);
         }
         let Some(held) = self.copies.get(generation) else {
@@ -261,6 +258,7 @@ impl Node {
             (entry.tenant, entry.identity.key, CopyId { generation: entry.generation, object: entry.identity.object });
         probe::reached("node: a corrupt copy");
         tracing::warn!(namespace = %self.namespace(), object = %copy.object, "dropped a corrupt copy");
+        self.note_whole_through(generation);
         self.trials.found_corrupt(tenant, key, copy);
         self.drop_copy(copy.generation, Refusal::Corrupt);
         self.report_lost(tenant, key, copy, true);

@@ -70,10 +70,15 @@ pub(crate) struct Superblock {
     pub grown_data_offset: Option<u64>,
     /// Every slot below this has been written, so zeros there are damage. Before version 3, padding reads as zero.
     pub written_slots: u32,
-    /// The highest generation that has been written here. It tells an older copy of the disk.
+    /// The highest generation that has been written here.
     pub newest: ExtentGeneration,
     /// The bound of the last erasure that has finished. Before version 4, padding reads as zero.
     pub erased_below: ExtentGeneration,
+    /// Every copy that was saved up to here has been written to this file. Before version 5 it is zero, and `newest` stands in.
+    pub whole_through: ExtentGeneration,
+    /// The file's first id and its last before this one. Both are zero until it has been found to be behind.
+    pub first: NamespaceId,
+    pub former: NamespaceId,
     /// The latest that a master has ordered. Before version 5, padding reads as none.
     pub recovery: Recovery,
 }
@@ -140,6 +145,11 @@ impl Superblock {
     }
 
     pub fn read(disk: &impl Disk) -> Result<Self, OpenError> {
+        Ok(Self::read_either(disk)?.0)
+    }
+
+    /// Also says whether both are sound.
+    pub fn read_either(disk: &impl Disk) -> Result<(Self, bool), OpenError> {
         let actual = disk.size()?;
         let mut blocks = vec![0; 2 * BLOCK];
         let length = actual.min(SUPERBLOCKS_BYTES);
@@ -152,7 +162,9 @@ impl Superblock {
         if (actual == 0 || actual == BLOCK_BYTES) && blocks.iter().all(|byte| *byte == 0) {
             return Err(OpenError::Unformatted);
         }
-        let current = match (Self::decode(&blocks[..BLOCK]), Self::decode(&blocks[BLOCK..])) {
+        let (first, second) = (Self::decode(&blocks[..BLOCK]), Self::decode(&blocks[BLOCK..]));
+        let has_both = first.is_ok() && second.is_ok();
+        let current = match (first, second) {
             // A later kvkeep may have written it, so the other superblock proves nothing.
             (Err(error @ OpenError::UnknownVersion(_)), _) | (_, Err(error @ OpenError::UnknownVersion(_))) => {
                 return Err(error);
@@ -169,7 +181,7 @@ impl Superblock {
         match current {
             Self { sequence: 0, .. } => Err(OpenError::Unformatted),
             Self { size, .. } if actual < size => Err(OpenError::Truncated { expected: size, actual }),
-            current => Ok(current),
+            current => Ok((current, has_both)),
         }
     }
 }

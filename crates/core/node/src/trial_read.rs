@@ -15,7 +15,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-use crate::{Disk, Node, index, store::Fence};
+use crate::{Disk, Node, index, restored::Verification, store::Fence};
 
 const SAMPLES: usize = 16;
 const SUSPECTS_PER_TRIAL: usize = 64;
@@ -58,6 +58,8 @@ pub(crate) struct Trials {
     pub is_drive_in_doubt: bool,
     /// The primary has said that no record needs the unread blocks of the index.
     pub may_clear_index: bool,
+    /// It goes with the next trial.
+    pub verification: Option<Verification>,
     is_running: bool,
     /// Which block the trials try beside the usual ones. It stays while the drive works, and otherwise roams over all of it.
     roamed: u64,
@@ -131,6 +133,7 @@ pub struct TrialRead {
     suspects: Vec<(Suspect, Extent)>,
     /// Writing a block afresh mends a bad sector. It is no part of a flush, since it may fail for ever.
     clears_index: bool,
+    verification: Option<Verification>,
     drive_works: bool,
     /// For each suspect before the first that failed again: its bytes, if it is of the index.
     recovered: Vec<Vec<u8>>,
@@ -153,6 +156,7 @@ impl TrialRead {
         };
         if self.drive_works {
             self.recovered = self.suspects.iter().map_while(read).collect();
+            self.verification.iter_mut().for_each(|verification| verification.run(disk));
         }
     }
 }
@@ -164,7 +168,9 @@ impl Node {
         let is_wanted = if self.monitor.is_unreadable {
             now >= trials.rested
         } else {
-            trials.is_drive_in_doubt || self.is_settled() && trials.due(now).next().is_some()
+            trials.is_drive_in_doubt
+                || trials.verification.is_some()
+                || self.is_settled() && trials.due(now).next().is_some()
         };
         is_wanted && !trials.is_running
     }
@@ -188,8 +194,16 @@ impl Node {
         samples.push(bodies.offset + block as u64 * BLOCK_BYTES);
         (trials.is_drive_in_doubt, trials.is_running) = (false, true);
         let suspects = trials.due(now).take(SUSPECTS_PER_TRIAL).map(|case| (case.suspect, case.range)).collect();
-        let clears_index = trials.may_clear_index;
-        Some(TrialRead { began: now, samples, suspects, clears_index, drive_works: false, recovered: Vec::new() })
+        let (clears_index, verification) = (trials.may_clear_index, trials.verification.take());
+        Some(TrialRead {
+            began: now,
+            samples,
+            suspects,
+            clears_index,
+            verification,
+            drive_works: false,
+            recovered: Vec::new(),
+        })
     }
 
     pub fn finish_trial_read(&mut self, now: Time, trial: TrialRead) {
@@ -198,8 +212,10 @@ impl Node {
         if !trial.drive_works {
             self.trials.rested = now + RETRY_GAP;
             self.trials.roamed += 1;
+            self.trials.verification = self.trials.verification.take().or(trial.verification);
             return;
         }
+        trial.verification.into_iter().for_each(|verification| self.verified(verification));
         if let Some(&(failed, _)) = trial.suspects.get(trial.recovered.len()) {
             self.trials.rested = self.trials.rested.max(now) + ((now - trial.began) * REST_FACTOR).min(LONGEST_REST);
             if let Some(case) = self.trials.remove(failed) {

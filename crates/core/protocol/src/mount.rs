@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Address, ClusterId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest,
-    MountGeneration, ObjectId, TenantId,
+    MountGeneration, NamespaceId, ObjectId, TenantId,
     data::{Grant, GrantKey},
     objects::CopyAt,
     problem::Problem,
@@ -47,7 +47,7 @@ pub enum NodeMessage {
         tenant: TenantId,
         key: KeyDigest,
         copy: CopyId,
-        /// It was read and has been dropped. One that is only absent may be in another file, or in an unread part of the index.
+        /// It was read and has been dropped. One that is only absent may be in an unread part of the index.
         is_corrupt: bool,
     },
     /// The outcome of a [`NodeOrder::Copy`].
@@ -95,15 +95,19 @@ pub enum NodeMessage {
         key: KeyDigest,
         copy: CopyId,
     },
-    /// Answers a [`NodeOrder::Describe`], with those of its copies that are durable.
-    Described(Vec<HeldCopy>),
-    /// In place of a heartbeat after a [`NodeOrder::Linger`], with what a [`Mount`] would say.
-    Lingering {
-        address: Address,
-        newest: ExtentGeneration,
-    },
+    Described(Described),
     /// In place of `Erased`, if ranges were spared for index entries that can't be read. They may hold purged bytes.
     ErasedInPart(ExtentGeneration),
+}
+
+/// Answers a [`NodeOrder::Describe`].
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Described {
+    pub token: u64,
+    /// The id that the file had before it was found to be behind, or zero.
+    pub former: NamespaceId,
+    /// Those that it holds, and that have passed if they were to be verified.
+    pub copies: Vec<HeldCopy>,
 }
 
 /// An entry of a disk's index.
@@ -181,12 +185,13 @@ pub enum NodeOrder {
     ClearUnread {
         mount: MountGeneration,
     },
-    /// Say what these copies are. They have no record but may be of objects that have, or the file that displaced this one lacks them.
-    Describe(Generations),
-    /// Comes before a refusal. The file that holds the mount may lack copies that this one has. So if the refusal is final, write
-    /// nothing more, and serve only `Describe` and the holder's copying until `Dismiss`.
-    Linger,
-    Dismiss,
+    /// Say what these copies are. They have no record, but may be of objects that have.
+    Describe {
+        token: u64,
+        copies: Generations,
+        /// Read each through first.
+        verify: bool,
+    },
 }
 
 /// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or
@@ -201,8 +206,7 @@ pub struct Mount {
     pub cluster: Option<ClusterId>,
     /// The latest mark that the node has seen.
     pub seen: Option<Mark>,
-    /// The highest generation that the disk has ever held. A record above it shows the disk to be an older copy.
-    pub newest: ExtentGeneration,
+    pub newest: Newest,
     /// The bound of the last [`NodeOrder::Erase`] that this very file has finished.
     pub erased_below: ExtentGeneration,
     /// The disk file's absolute path, which marks its mount point. It proves nothing, and serves only the status.
@@ -211,6 +215,26 @@ pub struct Mount {
     pub problems: Vec<Problem>,
     /// The release that the node runs.
     pub version: String,
+}
+
+/// The newest writes that a file has been given. Writes end out of order, so the highest generation alone would not tell.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Newest {
+    /// It was given every copy that was saved up to here. `None` if it has served since it was opened, or damage hides its age.
+    pub whole_through: Option<ExtentGeneration>,
+    /// The copies that it holds above that, in rising order.
+    pub later: Generations,
+}
+
+impl Newest {
+    pub fn is_whole_through(&self, generation: ExtentGeneration) -> bool {
+        self.whole_through.is_none_or(|through| generation <= through)
+    }
+
+    /// A file is behind if this is false for a live record.
+    pub fn includes(&self, generation: ExtentGeneration) -> bool {
+        self.is_whole_through(generation) || self.later.0.binary_search(&generation).is_ok()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -268,18 +292,9 @@ pub enum MountRefusal {
     /// Look for another master.
     #[error("this disk belongs to another cluster")]
     OtherCluster,
-    /// Stop for good.
-    #[error(
-        "it is an older copy: another file of this disk has saved objects since, so use that one; only if that is gone for \
-         good, put this copy in its place, or `kvkeep forget` the disk, which drops all its objects"
-    )]
+    /// Take a new id, and mount again.
+    #[error("it is an older copy: another file of this disk has saved objects since")]
     OlderCopy,
-    /// Stop for good.
-    #[error(
-        "it is a copy from before the disk grew, and has no room for the objects saved since; start the original, or give \
-         this copy the original's size so that it grows too, or `kvkeep forget` the disk, which drops all its objects"
-    )]
-    SmallerCopy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

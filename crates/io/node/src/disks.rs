@@ -30,7 +30,6 @@ use crate::{
 
 /// Dropping it stops the node and unlocks its disks. In a forked child it does nothing, and every disk reads as failed.
 pub struct Node {
-    namespaces: Vec<NamespaceId>,
     served: Arc<OnceLock<Served>>,
     host: String,
     fates: Arc<[Fate]>,
@@ -84,7 +83,7 @@ impl Stage {
 
 /// Of a disk and a copy of it, the one that was written last is served, whichever opens first.
 fn unless_duplicate(volumes: &Volumes, volume: Arc<Volume>) -> Result<Arc<Volume>, DiskProblem> {
-    if let Some(rival) = volumes.place_of(volume.namespace).and_then(|place| volumes.get(place)) {
+    if let Some(rival) = volumes.place_of(volume.namespace()).and_then(|place| volumes.get(place)) {
         let recency = volume.step(|node, _| node.recency());
         rival
             .step(|node, _| (node.recency() < recency).then(|| node.stop(Stopped::Outdated)))
@@ -133,14 +132,13 @@ impl Node {
             .collect();
         in_time.into_iter().for_each(|opened| settle(&stage, &fates, opened));
         let node = Self {
-            namespaces: fates.iter().filter_map(Fate::volume).map(|volume| volume.namespace).collect(),
             served: Arc::default(),
             host: config.host_label(),
             fates,
             process: process::id(),
             stage: Arc::new(Mutex::new(stage)),
         };
-        if node.namespaces.len() < node.fates.len() {
+        if node.volumes().count() < node.fates.len() {
             let (stage, fates) = (Arc::downgrade(&node.stage), node.fates.clone());
             thread::Builder::new().name("kvkeep-late".into()).spawn(move || settle_late(&stage, &fates, &late))?;
         }
@@ -168,9 +166,9 @@ impl Node {
         LocalDisks(self.served.clone())
     }
 
-    /// One for each disk that opened before [`Self::start`] returned, in the order given.
-    pub fn namespaces(&self) -> &[NamespaceId] {
-        &self.namespaces
+    /// Of the disks that have opened, in the order given. An older copy's changes as it mounts.
+    pub fn namespaces(&self) -> Vec<NamespaceId> {
+        self.volumes().map(|volume| volume.namespace()).collect()
     }
 
     /// Whether no disk can take a put, and waiting for a mount will not change that.

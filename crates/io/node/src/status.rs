@@ -22,13 +22,14 @@ pub enum DiskState {
     Open,
     /// Its I/O fails, or it does not answer. It recovers unaided.
     Failing,
-    /// The masters' addresses now lead to another cluster, and it waits for its own. Or another file has taken its place.
+    /// The masters' addresses now lead to another cluster, and it waits for its own.
     Displaced,
     Stopped(Stopped),
 }
 
 pub(crate) fn status(volume: &Volume) -> DiskStatus {
-    let status = |state, objects| DiskStatus { path: volume.path.clone(), namespace: volume.namespace, state, objects };
+    let status =
+        |state, objects| DiskStatus { path: volume.path.clone(), namespace: volume.namespace(), state, objects };
     // A lender's own thread asks this, and must outlive a bug in the node.
     if volume.is_broken() {
         return status(DiskState::Failing, 0);
@@ -36,7 +37,7 @@ pub(crate) fn status(volume: &Volume) -> DiskStatus {
     volume.step(|node, now| {
         let state = match node.stopped() {
             Some(why) => DiskState::Stopped(why),
-            None if node.is_displaced() || node.is_lingering() => DiskState::Displaced,
+            None if node.is_displaced() => DiskState::Displaced,
             None if !matches!(node.health(now), Health::Good | Health::Behind) => DiskState::Failing,
             None if node.is_open() => DiskState::Open,
             None => DiskState::Mounting,

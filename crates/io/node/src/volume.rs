@@ -31,7 +31,8 @@ pub(crate) type CopyQueue = mpsc::UnboundedSender<(NamespaceId, CopyOrder)>;
 pub(crate) type CopyOrders = mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>;
 
 pub(crate) struct Volume {
-    pub namespace: NamespaceId,
+    /// The id that it was opened with, and the one that it has taken since if it was behind. Reads ask with no lock.
+    ids: (NamespaceId, OnceLock<NamespaceId>),
     pub path: PathBuf,
     pub file: DiskFile,
     pub threads: Arc<DiskThreads>,
@@ -57,7 +58,7 @@ type Locked<'a> = MutexGuard<'a, State>;
 impl Volume {
     pub fn new(path: PathBuf, file: DiskFile, node: Node, threads: Arc<DiskThreads>, copies: CopyQueue) -> Self {
         Self {
-            namespace: node.namespace(),
+            ids: (node.namespace(), OnceLock::new()),
             path,
             file,
             threads,
@@ -69,6 +70,10 @@ impl Volume {
             flush_wanted: Condvar::new(),
             trial_read_wanted: Condvar::new(),
         }
+    }
+
+    pub fn namespace(&self) -> NamespaceId {
+        *self.ids.1.get().unwrap_or(&self.ids.0)
     }
 
     /// Runs an I/O of a body. A job takes its pin and gives it back itself, so a pin never waits for a peer.
@@ -87,13 +92,16 @@ impl Volume {
 
     /// Carries out the logic's effects. None blocks, and doing it under the lock keeps them in order.
     fn settle(&self, state: &mut State) {
+        if state.node.namespace() != self.ids.0 {
+            self.ids.1.get_or_init(|| state.node.namespace());
+        }
         for effect in state.node.take_effects() {
             match effect {
                 Effect::Send(connection, message) => {
                     self.links.get().map(|links| links.send(connection, &message));
                 }
                 Effect::WriteDone(id, reply) => _ = state.syncing.remove(&id).map(|waiter| waiter.send(reply)),
-                Effect::Copy(order) => _ = self.copies.send((self.namespace, order)),
+                Effect::Copy(order) => _ = self.copies.send((self.namespace(), order)),
             }
         }
         if state.waiting_for_change > 0 {

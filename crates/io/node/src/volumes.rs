@@ -33,7 +33,7 @@ impl Volumes {
     }
 
     pub fn fill(&self, place: usize, volume: Arc<Volume>) {
-        self.place_of(volume.namespace).inspect(|&rival| self.places[rival].is_displaced.store(true, Relaxed));
+        self.place_of(volume.namespace()).inspect(|&rival| self.places[rival].is_displaced.store(true, Relaxed));
         assert!(self.places[place].volume.set(volume).is_ok(), "a disk opens once");
     }
 
@@ -43,7 +43,8 @@ impl Volumes {
 
     pub fn place_of(&self, namespace: NamespaceId) -> Option<usize> {
         self.places.iter().position(|place| {
-            place.volume.get().is_some_and(|volume| volume.namespace == namespace) && !place.is_displaced.load(Relaxed)
+            place.volume.get().is_some_and(|volume| volume.namespace() == namespace)
+                && !place.is_displaced.load(Relaxed)
         })
     }
 

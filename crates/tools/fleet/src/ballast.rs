@@ -19,7 +19,7 @@ use kvkeep_protocol::{
     control::{FromMaster, PrimaryFinder, ToMaster},
     footprint,
     limits::{BLOCK_BYTES, HEARTBEAT},
-    mount::{self, Health, Mount, NodeMessage, NodeOrder},
+    mount::{self, Described, Health, Mount, NodeMessage, NodeOrder},
     objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, Wanted, Written},
 };
 use parking_lot::Mutex;
@@ -310,6 +310,9 @@ impl Disk {
             NodeOrder::Release(copies) => {
                 copies.0.iter().for_each(|copy| _ = self.copies.remove(copy));
                 None
+            }
+            NodeOrder::Describe { token, .. } => {
+                Some(NodeMessage::Described(Described { token, ..Described::default() }))
             }
             NodeOrder::Ping(ping) => Some(NodeMessage::Pong(ping)),
             NodeOrder::Witness(mark) => Some(NodeMessage::Witnessed(mark)),

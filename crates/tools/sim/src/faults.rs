@@ -54,6 +54,7 @@ faults! {
     EmptyDisk,
     /// A node runs on a new file for longer than a lease, and then its real disk is back at the same path.
     AbsentDisk,
+    /// A disk is restored from a backup. Half of the time its original is put back later.
     OldDisk,
     ClonedDisk,
     EmptyMaster,
@@ -227,10 +228,20 @@ impl World {
                 let image = if fault == Fault::OldDisk { backup? } else { Vec::new() };
                 self.bounce(host, false)?;
                 self.nodes.get_mut(&host)?.disk = FaultyDisk::with(image);
-                self.oracle.damaged(namespace);
+                if fault == Fault::EmptyDisk {
+                    self.oracle.damaged(namespace);
+                } else if self.rng.random() {
+                    let stand_in = self.disk(host);
+                    self.for_a_while(move |world| {
+                        if Rc::ptr_eq(&world.disk(host), &stand_in) {
+                            world.oracle.swapped(namespace);
+                            world.swap_disk(host, disk);
+                        }
+                    });
+                }
                 // The copy may be of a namespace that this host had before it was emptied.
                 if let Ok(Some(copy)) = kvkeep_node::inspect(&*self.disk(host)) {
-                    self.oracle.damaged(copy.namespace);
+                    self.oracle.swapped(copy.namespace);
                     if copy.cluster.is_none() {
                         self.clusters.unbound(copy.namespace);
                     }

@@ -10,7 +10,6 @@ mod clients;
 mod core_thread;
 mod dialler;
 mod faults;
-mod lingering;
 mod links;
 mod local_cache;
 mod lookups;

@@ -14,11 +14,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::{
-    Promise,
-    lingering::Leave,
-    world::{HostId, World, address},
-};
+use crate::world::{HostId, World, address};
 
 /// Twice what every key of both tenants and every put under way can take.
 const ROOMY_BYTES: u64 = 8 << 20;
@@ -69,7 +65,6 @@ pub struct NodeHost {
     pub node: Option<Node>,
     /// The last fence that it answered.
     pub fenced: (Epoch, MountGeneration),
-    pub leave: Leave,
     /// Writes that wait for a sync.
     pub unsynced: BTreeMap<WriteId, TransferId>,
 }
@@ -121,7 +116,6 @@ impl World {
     pub fn stop_node(&mut self, host: HostId, power_cut: bool) {
         let state = self.nodes.get_mut(&host).expect("it was up");
         state.node = None;
-        state.leave = Leave::None;
         state.unsynced.clear();
         if power_cut {
             let survival = self.rng.random();
@@ -163,14 +157,6 @@ impl World {
 
     /// `None` is the end of the connection.
     pub fn deliver_to_node(&mut self, host: HostId, connection: ConnectionId, message: Option<FromMaster>) {
-        let NodeHost { node, leave, .. } = self.nodes.get_mut(&host).expect("it is up");
-        match &message {
-            Some(FromMaster::Node(id, order)) if node.as_ref().is_some_and(|node| node.namespace() == *id) => {
-                leave.ordered(connection, order)
-            }
-            Some(FromMaster::Announce(_)) | None => leave.masters_changed(),
-            _ => {}
-        }
         self.drive_node(host, |node, now| match message {
             Some(message) => node.on_master(now, connection, message),
             None => node.on_closed(now, connection),
@@ -182,14 +168,12 @@ impl World {
         let state = self.nodes.get_mut(&host).expect("it is up");
         let node = state.node.as_mut().expect("it is up");
         if state.disk.misdirected.take() {
-            self.oracle.damaged(node.namespace());
+            self.oracle.miswritten(node.namespace());
         }
+        let former = node.namespace();
         let result = act(node, now);
-        if node.is_lingering() {
-            probe::reached("sim: a disk lingered");
-            if !state.leave.is_given() {
-                self.oracle.violate(Promise::Quarantine, format!("node {host} lingers without leave"));
-            }
+        if node.namespace() != former {
+            self.oracle.took_new_id(former, node.namespace());
         }
         self.carry_out_for_node(host, now);
         result
@@ -219,9 +203,6 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::Send(connection, message) => {
-                    if let ToMaster::Node(_, message) = &message {
-                        self.nodes.entry(host).or_default().leave.sent(connection, message);
-                    }
                     if let ToMaster::Node(namespace, NodeMessage::Report { mount, copies, .. }) = &message {
                         self.oracle.reported(*namespace, *mount, copies);
                     }

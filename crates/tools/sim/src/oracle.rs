@@ -103,6 +103,10 @@ struct DiskAccount {
     damaged: Moment,
     /// Two files have this id, so a write to one says nothing of the other.
     cloned: bool,
+    /// A file with this id may lack a write that nothing shows to be damaged.
+    may_be_behind: bool,
+    /// No write put these on record, so another file with this id may lack them and not be behind.
+    adopted: Vec<CopyId>,
     /// The bytes that have been unreadable at some time.
     unreadable: Vec<std::ops::Range<u64>>,
     reports: BTreeMap<MountGeneration, BTreeSet<ExtentGeneration>>,
@@ -195,6 +199,31 @@ impl Oracle {
 
     pub fn damaged(&mut self, namespace: NamespaceId) {
         self.disks.entry(namespace).or_default().damaged = self.moment();
+    }
+
+    pub fn miswritten(&mut self, namespace: NamespaceId) {
+        self.damaged(namespace);
+        self.disks.entry(namespace).or_default().may_be_behind = true;
+    }
+
+    /// Another file with this id is started. That excuses an old mark, and the loss of nothing that was written.
+    pub fn swapped(&mut self, namespace: NamespaceId) {
+        let disk = self.disks.entry(namespace).or_default();
+        (disk.may_be_behind, disk.damaged) = (true, disk.damaged.max(Moment(1)));
+        self.written.extend(disk.adopted.drain(..).map(|copy| ((namespace, copy), Moment(0))));
+    }
+
+    pub fn took_new_id(&mut self, former: NamespaceId, id: NamespaceId) {
+        let DiskAccount { damaged, cloned, may_be_behind, ref unreadable, .. } = *self.disks.entry(former).or_default();
+        let account = DiskAccount { damaged, unreadable: unreadable.clone(), ..DiskAccount::default() };
+        self.disks.insert(id, account);
+        self.require(cloned || may_be_behind, Promise::ReportReplaces, || {
+            format!("{former} was no copy, and took a new id")
+        });
+        let written = self.written.iter().filter(|((disk, _), _)| *disk == former);
+        self.written.extend(Vec::from_iter(written.map(|(&(_, copy), &moment)| ((id, copy), moment))));
+        let marks = self.grant_marks.iter().filter(|((disk, _), _)| *disk == former);
+        self.grant_marks.extend(Vec::from_iter(marks.map(|(&(_, copy), &mark)| ((id, copy), mark))));
     }
 
     pub fn unreadable(&mut self, namespace: NamespaceId, bytes: std::ops::Range<u64>) {
@@ -291,6 +320,10 @@ impl Oracle {
 
     fn observe(&mut self, command: &Command, change: Change) {
         match (change, command) {
+            (Change::Inserted { slot, .. }, &Command::Disk(DiskCommand::Adopt { namespace, .. })) => {
+                self.disks.entry(namespace).or_default().adopted.push(self.catalog.record(slot).copy_id());
+                self.inserted(slot);
+            }
             (Change::Inserted { slot, .. }, _) => self.inserted(slot),
             (Change::Removed(gone), _) => {
                 self.removed(&gone, matches!(command, Command::Object(ObjectCommand::Save(_))))
@@ -298,7 +331,7 @@ impl Oracle {
             (Change::Mounted(_), &Command::Disk(DiskCommand::Mount { namespace, .. }))
                 if self.disks.get(&namespace).is_some_and(|disk| disk.cloned) =>
             {
-                self.damaged(namespace);
+                self.swapped(namespace);
             }
             (Change::Reported(_), &Command::Disk(DiskCommand::Reported { namespace, mount })) => {
                 let disk = self.disks.entry(namespace).or_default();
@@ -318,10 +351,7 @@ impl Oracle {
                 &Command::Disk(DiskCommand::SetAbsence { namespace, absence: Some(absence), ref copies, .. }),
             ) => {
                 for named in copies.iter().filter(|named| named.name == name) {
-                    let has_cause = match absence {
-                        Absence::Lacking => self.may_be_gone((namespace, named.copy)),
-                        Absence::Unreadable => self.may_be_unreadable((namespace, named.copy)),
-                    };
+                    let has_cause = absence == Absence::Unreadable && self.may_be_unreadable((namespace, named.copy));
                     self.require(has_cause, Promise::NoLoss, || {
                         format!("{named:?} on {namespace} was called {absence:?} without cause")
                     });
@@ -353,12 +383,7 @@ impl Oracle {
         });
         self.witnessed(namespace, (copy.generation.epoch(), self.grant_marks[&(namespace, copy.generation)]));
         let (object, from) = (copy.object, self.moment());
-        // A record that gives up its room takes the place of its own. If it had expired, it may still not be read.
-        if self.copies.entry(object).or_default().insert((namespace, copy), true) == Some(true)
-            && self.catalog.extents(slot).next().is_none()
-        {
-            return;
-        }
+        self.copies.entry(object).or_default().insert((namespace, copy), true);
         let tenures = self.tenures.entry(name).or_default();
         let held = tenures.last().filter(|tenure| tenure.until.is_none()).map(|tenure| tenure.object);
         if held != Some(object) {
@@ -378,10 +403,7 @@ impl Oracle {
         let disk = self.disks.entry(namespace).or_default();
         gone.extents.iter().for_each(|extent| _ = disk.extents.remove(&extent.offset));
         let copies = self.copies.entry(copy.object).or_default();
-        // A record that gives up its room, or gets it back, takes the place of its own.
-        let is_replaced = gone.heir.is_some()
-            && self.catalog.find_copy(gone.namespace, CopyName { name: value.name, copy }).is_some();
-        copies.insert((namespace, copy), is_replaced);
+        copies.insert((namespace, copy), false);
         let last = copies.values().all(|&kept| !kept);
         let tenure = self.tenures.entry(value.name).or_default().last_mut();
         let live = tenure.filter(|tenure| tenure.object == copy.object && tenure.until.is_none());

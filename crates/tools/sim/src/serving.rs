@@ -89,18 +89,16 @@ impl World {
         let (id, tenant) = (begin.id, if let Principal::Tenant(tenant) = principal { Some(tenant) } else { None });
         let (direction, bytes, start): (_, _, Step) = match begin.request.clone() {
             DataRequest::Read(read) => {
-                let may_be_copied = self.nodes[&host].leave.is_given() && principal == Principal::Node;
-                let may_serve = |node: &kvkeep_node::Node| node.is_open() || node.is_lingering() && may_be_copied;
-                let reader =
-                    match self.drive_node(host, |node, _| (node.begin_read(&principal, &read), may_serve(node))) {
-                        (Ok(reader), true) => reader,
-                        (Ok(_), false) => {
-                            return self
-                                .oracle
-                                .violate(Promise::Quarantine, format!("node {host} served a read too early"));
-                        }
-                        (Err(refusal), _) => return self.answer(id, host, Err(refusal)),
-                    };
+                let reader = match self.drive_node(host, |node, _| (node.begin_read(&principal, &read), node.is_open()))
+                {
+                    (Ok(reader), true) => reader,
+                    (Ok(_), false) => {
+                        return self
+                            .oracle
+                            .violate(Promise::Quarantine, format!("node {host} served a read too early"));
+                    }
+                    (Err(refusal), _) => return self.answer(id, host, Err(refusal)),
+                };
                 let bytes = reader.access().footprint();
                 (0, bytes, Box::new(move |world| world.send_chunks(id, host, read, Rc::new(reader))))
             }

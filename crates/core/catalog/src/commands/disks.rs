@@ -21,7 +21,7 @@ pub enum DiskCommand {
         disk: Disk,
         owner: Option<TenantId>,
     } = 1,
-    /// Every record of the namespace is confirmed by this mount's report, or has been marked absent.
+    /// Every record of the namespace is confirmed by this mount's report, or is unreadable.
     Reported {
         namespace: NamespaceId,
         mount: MountGeneration,
@@ -53,22 +53,27 @@ pub enum DiskCommand {
         namespace: NamespaceId,
         mount: MountGeneration,
     } = 35,
-    /// A copy that this mount lacks gives up its range.
+    /// Only 6b3d1a5 wrote it: a copy that this mount lacks gives up its range.
     YieldRoom {
         namespace: NamespaceId,
         mount: MountGeneration,
         copy: CopyName,
     } = 40,
-    /// Puts this mount's copy of a key's present object on record, in place of any that it lacks. Void once it has reported.
-    Reinstate {
+    /// Puts this mount's copy of a key's present object on record. Void once it has reported.
+    Adopt {
         namespace: NamespaceId,
         mount: MountGeneration,
         copy: HeldCopy,
     } = 41,
+    /// Gives the records that 6b3d1a5 kept for another file of this disk a dormant namespace of their own.
+    SetApart {
+        namespace: NamespaceId,
+        unix_s: u32,
+    } = 80,
 }
 
 impl DiskCommand {
-    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 40, 41];
+    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 40, 41, 80];
 }
 
 impl Catalog {
@@ -116,11 +121,12 @@ impl Catalog {
                     self.yield_room(number, copy, changes);
                 }
             }
-            DiskCommand::Reinstate { namespace, mount, ref copy } => {
+            DiskCommand::Adopt { namespace, mount, ref copy } => {
                 if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)).filter(|(_, it)| !it.reported) {
-                    self.reinstate(number, copy, changes);
+                    self.adopt(number, copy, changes);
                 }
             }
+            DiskCommand::SetApart { namespace, unix_s } => self.set_apart(namespace, unix_s, changes),
             DiskCommand::SetPath { namespace, instance, ref path } => {
                 if let Some((_, mounted)) = self.mounted_mut(namespace, None).filter(|(_, it)| it.instance == instance)
                 {

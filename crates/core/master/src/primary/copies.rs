@@ -7,7 +7,6 @@ mod found;
 mod gate;
 mod moves;
 pub(super) mod relief;
-mod rescue;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
@@ -28,13 +27,12 @@ use kvkeep_protocol::{
     probe,
 };
 
+pub(super) use self::gate::Parts;
 use self::{
-    found::{Found, cannot_open, disk_of, is_served},
+    found::{Found, cannot_open, disk_of},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
     moves::Moves,
-    rescue::Rescues,
 };
-pub(super) use self::{gate::Parts, rescue::Displaced};
 use super::room::{
     eviction::{Charge, Evictions},
     grants::allocate,
@@ -79,8 +77,6 @@ struct Ordered {
     link: ConnectionId,
     room: Admitted,
     last_progress: Time,
-    /// For a move, the copy that the disk lacks, if it is fetched from another file.
-    lacking: Option<CopyName>,
 }
 
 pub(super) struct Copies {
@@ -93,7 +89,6 @@ pub(super) struct Copies {
     /// Those of both that are moves within a disk.
     moved_keys: BTreeSet<Name>,
     moves: Moves,
-    rescues: Rescues,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
     postponed: Vec<Name>,
@@ -102,16 +97,12 @@ pub(super) struct Copies {
     /// Keys whose hidden copies may have come back.
     untrimmed: Vec<Name>,
     trim_due: bool,
-    /// A lacking copy has had to make way for its repair. Until the queue is empty all do, so that none takes another's room.
-    is_room_short: bool,
     audit_due: bool,
     last_audit: Time,
     failure: Option<Failure>,
     /// Draining disks with an object that no other host can take, and when that was last found. Any change of the disks
     /// clears it.
     hostless: BTreeMap<NamespaceNumber, Time>,
-    /// Draining disks that lack an object which no other serves. Any change of the disks clears it too.
-    awaiting_originals: BTreeSet<NamespaceNumber>,
 }
 
 impl Copies {
@@ -123,18 +114,15 @@ impl Copies {
             spares: BTreeMap::new(),
             moved_keys: BTreeSet::new(),
             moves: Moves::default(),
-            rescues: Rescues::default(),
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
             awaits_disks_since: None,
             untrimmed: Vec::new(),
             trim_due: false,
-            is_room_short: false,
             audit_due: true,
             last_audit: now,
             failure: None,
             hostless: BTreeMap::new(),
-            awaiting_originals: BTreeSet::new(),
         }
     }
 
@@ -144,7 +132,6 @@ impl Copies {
 
     pub fn audit_soon(&mut self) {
         self.hostless.clear();
-        self.awaiting_originals.clear();
         self.audit_due = true;
     }
 
@@ -228,8 +215,6 @@ impl Copies {
             }
             ordered.cancel(parts);
         }
-        self.rescues.review(now);
-        self.is_room_short &= !self.is_idle() || !self.postponed.is_empty();
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
         self.hostless.retain(|_, &mut found| now - found <= 2 * RETRY_GAP);
         self.awaits_disks_since.take_if(|_| self.postponed.is_empty() && self.failure.is_none());
@@ -286,7 +271,7 @@ impl Copies {
                     self.hostless.extend(draining.into_iter().map(|disk| (disk, cx.now)));
                     self.failed(cx.now, NoRoom::TooFewHosts.to_string());
                 }
-                Err(NotAdmitted::Stuck(why) | NotAdmitted::Full(why)) => self.failed(cx.now, why),
+                Err(NotAdmitted::Stuck(why)) => self.failed(cx.now, why),
             }
         }
     }
@@ -300,21 +285,12 @@ impl Copies {
         problems.extend(self.failure_problem().filter(|_| self.hostless.is_empty()));
         for (number, logged) in catalog.namespaces().filter(|(_, it)| it.mounted.draining && it.usage.records > 0) {
             let id = logged.mounted.id;
-            let [unreadable, lacking] = [Absence::Unreadable, Absence::Lacking].map(|it| catalog.count_absent(id, it));
-            let is_rest_absent = unreadable + lacking == logged.usage.records && !self.rescues.is_under_way(number);
             let why = if cannot_open(&namespaces[number]) {
                 "its drive takes no writes, so it can't open"
             } else if self.hostless.contains_key(&number) {
                 "too few hosts are left for its objects' copies"
-            } else if is_rest_absent && unreadable > 0 {
+            } else if catalog.count_absent(id, Absence::Unreadable) == logged.usage.records {
                 "its last objects can't be read. If they never will be, stop its node and `kvkeep forget` it"
-            } else if is_rest_absent && self.awaiting_originals.contains(&number) {
-                let message = format!(
-                    "Disk {id} can't be drained: it lacks {lacking} objects, being damaged or an older copy. Start its \
-                     original, or if there is none, stop its node and `kvkeep forget` it."
-                );
-                problems.push(Problem::new("objects_lacking", id, message));
-                continue;
             } else {
                 continue;
             };
@@ -340,10 +316,6 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        if !is_served(catalog, record) && !catalog.is_dead(record) {
-            let holding_up_a_drain = found.lacking.iter().filter(|slot| found.draining.contains(slot));
-            self.awaiting_originals.extend(holding_up_a_drain.map(|&slot| catalog.namespace_of(slot)));
-        }
         found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
         if found.lasting.len() >= record.copies_asked() || catalog.is_dead(record) {
             self.gate.forget(name);
@@ -355,15 +327,7 @@ impl Copies {
         if awaits_witnesses(catalog, name, &found) {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
-        // A copy that its disk lacks is kept in case its file returns, unless it holds up a repair.
-        let must_give_up = found.lacking.len() >= if self.is_room_short { 1 } else { MAX_COPIES };
-        let admitted = (!must_give_up).then(|| self.gate.admit(cx, parts, name, &found));
-        if let (None | Some(Err(NotAdmitted::Full(_))), Some(&slot)) = (&admitted, found.lacking.first()) {
-            self.is_room_short |= !must_give_up;
-            propose_drop(cx, slot, Cause::Lost(disk_of(catalog, slot).mount));
-            return Err(NotAdmitted::RoomIsComing);
-        }
-        let room = admitted.expect("only a lacking copy must be given up")?;
+        let room = self.gate.admit(cx, parts, name, &found)?;
         self.awaits_disks_since = None;
         self.order(cx, parts, name, found.sources, room);
         Ok(())
@@ -412,7 +376,7 @@ impl Copies {
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(name, room.charge);
-        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now, lacking: None });
+        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
         true
     }
 
@@ -441,18 +405,14 @@ impl Copies {
         let replaced = ordered.room.replaces(cx.catalog, parts.evictions, name);
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
-        cx.out.propose(&match self.moved_keys.contains(&name) && ordered.lacking.is_none() {
+        cx.out.propose(&match self.moved_keys.contains(&name) {
             true => Command::Object(ObjectCommand::MoveCopy { name, object: copy.object, place }),
             false => Command::Object(ObjectCommand::AddCopy { name, object: copy.object, place }),
         });
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
         if let Some(slot) = replaced {
             propose_drop(cx, slot, Cause::MovedTo(cx.catalog.namespace(home).mounted.id));
-        } else if let Some(slot) = ordered
-            .lacking
-            .and_then(|copy| cx.catalog.find_copy(home, copy))
-            .or_else(|| draining_copy(cx.catalog, name))
-        {
+        } else if let Some(slot) = draining_copy(cx.catalog, name) {
             probe::reached("master: dropped a surplus copy");
             propose_drop(cx, slot, Cause::Surplus);
         }

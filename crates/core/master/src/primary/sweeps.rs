@@ -68,7 +68,7 @@ impl Sweeps {
     ) {
         self.queue.extend(disks.map(|disk| (disk, Purpose::DropRestored(through))));
         self.closing.push(then);
-        self.backlog.retain(|command| !matches!(command, Command::Disk(DiskCommand::Reinstate { .. })));
+        self.backlog.retain(|command| !matches!(command, Command::Disk(DiskCommand::Adopt { .. })));
     }
 
     /// Whether all that was asked for, audits aside, has been applied.
@@ -105,9 +105,9 @@ impl Sweeps {
         self.backlog.push_back(command);
     }
 
-    /// Logs none of them while restored records are being dropped, since the scans for those would miss a reinstated one.
-    pub fn log_reinstating(&mut self, commands: Vec<Command>) {
-        self.backlog.extend(commands.into_iter().filter(|_| self.closing.is_empty()));
+    /// Not while restored records are being dropped, since the scans for those would miss an adopted one.
+    pub fn log_adoption(&mut self, command: Command) {
+        self.backlog.extend(self.closing.is_empty().then_some(command));
     }
 
     fn drop(&mut self, namespace: NamespaceId, cause: Cause, copies: &[CopyName]) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kvkeep_catalog::Name;
-use kvkeep_protocol::{data::Grant, mount::CopyId, objects::*, *};
+use kvkeep_protocol::{data::Grant, objects::*, *};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
@@ -116,8 +116,7 @@ impl Crowd {
         for (chain, blocks) in std::mem::take(&mut self.granted) {
             for (identity, grant) in blocks.iter().flat_map(|(it, grants)| grants.iter().map(move |grant| (it, grant)))
             {
-                let copy = CopyId { generation: grant.generation, object: identity.object };
-                self.stage.nodes.get_mut(&grant.namespace).unwrap().copies.push(copy);
+                self.stage.nodes.get_mut(&grant.namespace).unwrap().write(tenant(), *identity, grant);
             }
             let objects = blocks.iter().map(|(identity, grants)| Written::new(*identity, &grants[0])).collect();
             self.ask(chain, Request::Commit(objects), Asked::Commit(blocks.iter().map(|block| block.0).collect()));

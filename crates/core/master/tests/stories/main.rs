@@ -12,6 +12,7 @@ mod pins;
 mod placement;
 mod puts;
 mod relief;
+mod restored_disks;
 mod scale;
 mod seats;
 mod shares;

@@ -259,28 +259,6 @@ fn a_grown_disk_keeps_its_objects_and_offers_its_new_room() {
     assert_eq!((stage.hits(0..200), stage.namespace(0).capacity), (200, 4 * BLOCKS * 4096));
 }
 
-#[test]
-fn a_copy_from_before_a_disk_grew_costs_the_original_nothing() {
-    for (saved, is_refused) in [(60, false), (100, true)] {
-        let mut stage = Stage::with_nodes(1);
-        (0..50).for_each(|key| _ = stage.put(key));
-        let copy = (stage.node(0).mount.disk.clone(), stage.node(0).copies.clone());
-        stage.node(0).mount.disk.geometry.data.length *= 4;
-        stage.restart_node(0.into());
-        (50..saved).for_each(|key| _ = stage.put(key));
-        let original = (stage.node(0).mount.disk.clone(), stage.node(0).copies.clone());
-        let mut start = |(disk, copies)| {
-            stage.node(0).mount.disk = disk;
-            stage.node(0).copies = copies;
-            stage.restart_node(0.into());
-            (stage.node(0).refusal, stage.hits(0..saved))
-        };
-        assert_eq!(start(copy.clone()), if is_refused { (Some(MountRefusal::SmallerCopy), 0) } else { (None, 50) });
-        assert_eq!(start((original.0.clone(), copy.1)), (None, 50));
-        assert_eq!(start(original), (None, saved as usize));
-    }
-}
-
 /// Starts a node with an empty file, and the same host, path and address as disk 0.
 fn start_twin(stage: &mut Stage, id: u128) {
     let mount = Mount { replaces: None, ..stage.node(0).mount.clone() };
@@ -288,6 +266,7 @@ fn start_twin(stage: &mut Stage, id: u128) {
         copies: Vec::new(),
         slow_copies: None,
         described: Vec::new(),
+        torn: Vec::new(),
         most_read: Vec::new(),
         mount,
         link: ConnectionId(0),
@@ -354,52 +333,6 @@ fn after_a_failover_only_the_holders_lock_proves_that_it_is_dead() {
 }
 
 #[test]
-fn an_older_copy_is_refused_unless_it_stands_in_the_originals_place() {
-    // What differs from the original, whether that is frozen or dead, and whether the copy is let in, if not at once.
-    let cases = [
-        ("path", false, Some(false)),
-        ("path, but not the inode", false, Some(false)),
-        ("address", true, None),
-        ("address and host", false, Some(false)),
-        ("address", false, None),
-        ("host", true, Some(true)),
-        ("mount point", false, Some(true)),
-        ("path, address and host, but it is current", true, Some(true)),
-    ];
-    for (differs, is_frozen, is_let_in) in cases {
-        let mut stage = Stage::with_nodes(1);
-        let generations = [0, 1].map(|key| stage.put(key).generation);
-        let original = stage.nodes.remove(&0.into()).unwrap();
-        if !is_frozen {
-            stage.master.closed(original.link);
-        }
-        stage.pass_ms(2000);
-        let mut mount = original.mount.clone();
-        mount.instance = InstanceId::new(mount.instance.lock() + u64::from(!differs.contains("inode")), 1);
-        mount.newest = generations[usize::from(differs.contains("current"))];
-        differs.contains("path").then(|| mount.path = "elsewhere".into());
-        differs.contains("mount point").then(|| mount.path += "//");
-        differs.contains("address").then(|| mount.disk.address = "elsewhere:1".into());
-        differs.contains("host").then(|| mount.disk.host = "elsewhere".into());
-        let link = ConnectionId(5);
-        stage.master.connected(link, Principal::Node);
-        stage.send(link, ToMaster::Node(0.into(), NodeMessage::Mount(mount)));
-        let is_refused = stage.unobeyed.contains(&(0.into(), NodeOrder::Refused(MountRefusal::OlderCopy)));
-        let is_fenced =
-            |stage: &Stage| stage.unobeyed.iter().any(|(_, order)| matches!(order, NodeOrder::Fence { .. }));
-        assert_eq!((is_fenced(&stage), is_refused), (is_let_in == Some(true), is_let_in == Some(false)), "{differs}");
-        if is_let_in.is_none() && !is_frozen {
-            stage.pass_ms(9000);
-            assert!(is_fenced(&stage), "the original's lease has run out");
-        } else if is_let_in != Some(true) {
-            stage.nodes.insert(0.into(), original);
-            stage.connect(0.into());
-            assert_eq!(stage.hits(0..2), 2);
-        }
-    }
-}
-
-#[test]
 fn a_disk_that_never_reports_is_named_as_a_problem() {
     let mut stage = Stage::with_nodes(1);
     stage.node(0).reports = false;
@@ -432,6 +365,9 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
                     // As far apart as they can be, so that none is encoded short.
                     let copies = Generations((from..to).map(|at| ExtentGeneration(at | at << 63)).collect());
                     NodeMessage::Report { mount, from, copies, next: (to < COPIES).then_some(to) }
+                }
+                NodeOrder::Describe { token, .. } => {
+                    NodeMessage::Described(Described { token, ..Described::default() })
                 }
                 NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
                 NodeOrder::Release(copies) => {

@@ -285,30 +285,6 @@ fn a_drain_at_a_limit_moves_objects_whose_lent_copy_was_evicted() {
 }
 
 #[test]
-fn a_repair_that_waits_for_a_write_budget_drops_no_record_of_the_original() {
-    let mut stage = one_disk(1000, 1000, |_| {});
-    stage.add_disk(1.into(), 1000 * 4096, 1000);
-    for key in 0..60 {
-        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &twice);
-    }
-    // A block in ten seconds, so twelve are in hand.
-    stage.node(0).mount.disk.write_budget = Some(4096 * 8640);
-    let original = std::mem::take(&mut stage.node(0).copies);
-    stage.restart_node(0.into());
-    stage.pass_ms(6000);
-    let repaired = stage.master.status().totals.copied;
-    assert!((1..30).contains(&repaired), "{repaired}");
-
-    stage.node(1).beating = false;
-    stage.pass_ms(30_000);
-    stage.node(0).copies = original;
-    stage.restart_node(0.into());
-    stage.pass_ms(1000);
-    assert_eq!(stage.hits(0..60), 60);
-}
-
-#[test]
 fn a_repair_prefers_a_disk_that_clients_can_reach() {
     let mut stage = Stage::with_nodes(2);
     for key in 0..20 {

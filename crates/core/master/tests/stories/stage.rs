@@ -25,12 +25,16 @@ pub fn used(percent: u64) -> Gauge {
     Gauge { rate: 100_000_000, moved: percent.min(100) * 1_000_000, queued: percent.saturating_sub(100) * 1_000_000 }
 }
 
+#[derive(Clone)]
 pub struct FakeNode {
     pub link: ConnectionId,
     pub mount: Mount,
     pub copies: Vec<CopyId>,
-    /// What it says of the copies that it is asked about.
+    /// The index entry of each copy that it has written.
     pub described: Vec<HeldCopy>,
+    /// Those of them that fail when they are verified.
+    pub torn: Vec<ExtentGeneration>,
+    pub former: NamespaceId,
     pub has_unread_index: bool,
     pub beating: bool,
     pub load: Load,
@@ -46,6 +50,16 @@ pub struct FakeNode {
     /// While set, it gives up each order to copy.
     pub refuses_copies: bool,
     pub refusal: Option<MountRefusal>,
+}
+
+impl FakeNode {
+    pub fn write(&mut self, tenant: TenantId, identity: Identity, grant: &Grant) -> CopyId {
+        let Grant { generation, ref extents, .. } = *grant;
+        self.described.push(HeldCopy { tenant, identity, generation, extents: extents.to_vec() });
+        self.copies.push(CopyId { generation, object: identity.object });
+        self.mount.newest.whole_through = self.mount.newest.whole_through.max(Some(generation));
+        CopyId { generation, object: identity.object }
+    }
 }
 
 pub struct Stage {
@@ -76,8 +90,6 @@ pub struct Stage {
     /// What the master is told at its next start.
     pub boot: Option<kvkeep_master::Boot>,
     unstored: Vec<kvkeep_consensus::StoreBatch>,
-    /// Orders for disks among `nodes`, on other links than theirs.
-    on_other_links: Vec<(ConnectionId, NodeOrder)>,
     log: LogStore,
     snapshots: SnapshotStore,
     replies: BTreeMap<RequestId, FromMaster>,
@@ -123,7 +135,6 @@ impl Stage {
             nodes_wall_skew_s: 0,
             boot: None,
             unstored,
-            on_other_links: Vec::new(),
             log,
             snapshots,
             replies,
@@ -172,7 +183,7 @@ impl Stage {
             disk,
             cluster: None,
             seen: None,
-            newest: Default::default(),
+            newest: Newest { whole_through: Some(ExtentGeneration(0)), ..Newest::default() },
             erased_below: Default::default(),
             path: "disk".into(),
             problems: Vec::new(),
@@ -186,6 +197,8 @@ impl Stage {
                 mount,
                 copies: Vec::new(),
                 described: Vec::new(),
+                torn: Vec::new(),
+                former: NamespaceId::default(),
                 has_unread_index: false,
                 beating: true,
                 load: Load::default(),
@@ -218,32 +231,10 @@ impl Stage {
             .connected(link, if self.lent.contains(&id) { Principal::Tenant(tenant()) } else { Principal::Node });
         let node = self.nodes.get_mut(&id).unwrap();
         (node.link, node.refusal) = (link, None);
-        node.mount.newest = node.copies.iter().map(|copy| copy.generation).fold(node.mount.newest, Ord::max);
         let mount = node.mount.clone();
         let wall = Duration::from_secs(1 + u64::from(self.nodes_wall_skew_s)) + self.now;
         self.send(link, ToMaster::Node(id, NodeMessage::WallClock(wall.as_millis() as i64)));
         self.send(link, ToMaster::Node(id, NodeMessage::Mount(mount)));
-    }
-
-    /// Plays a displaced file of this disk. Says whether it was dismissed in time.
-    pub fn linger(&mut self, id: u128, file: &[HeldCopy], ms: u64) -> bool {
-        let (link, newest) = (ConnectionId(self.fresh()), file.iter().map(|copy| copy.generation).max().unwrap());
-        self.master.connected(link, Principal::Node);
-        for _ in 0..ms / 200 {
-            self.send(link, ToMaster::Node(id.into(), NodeMessage::Lingering { address: "original:1".into(), newest }));
-            for (_, order) in std::mem::take(&mut self.on_other_links).into_iter().filter(|&(to, _)| to == link) {
-                match order {
-                    NodeOrder::Describe(asked) => {
-                        let held = file.iter().filter(|copy| asked.0.contains(&copy.generation)).cloned();
-                        self.send(link, ToMaster::Node(id.into(), NodeMessage::Described(held.collect())));
-                    }
-                    NodeOrder::Dismiss => return true,
-                    _ => {}
-                }
-            }
-            self.pass_ms(200);
-        }
-        false
     }
 
     pub fn send(&mut self, connection: ConnectionId, message: ToMaster) {
@@ -352,13 +343,17 @@ impl Stage {
     fn obey(&mut self, link: ConnectionId, id: NamespaceId, order: NodeOrder) {
         let Some(node) = self.nodes.get_mut(&id) else { return self.unobeyed.push((id, order)) };
         if node.link != link {
-            return self.on_other_links.push((link, order));
+            return;
         }
         if let (&NodeOrder::SendReport { mount, .. }, true) = (&order, node.has_unread_index) {
             self.master.receive(Time(self.now), link, ToMaster::Node(id, NodeMessage::IndexUnreadable { mount }));
         }
         let answer = match order {
-            NodeOrder::Describe(_) => NodeMessage::Described(node.described.clone()),
+            NodeOrder::Describe { token, copies, verify } => {
+                let asked = node.described.iter().filter(|copy| copies.0.binary_search(&copy.generation).is_ok());
+                let sound = asked.filter(|copy| !verify || !node.torn.contains(&copy.generation));
+                NodeMessage::Described(Described { token, former: node.former, copies: sound.cloned().collect() })
+            }
             NodeOrder::Fence { mark, mount, .. } => {
                 (node.mount.replaces, node.mount.seen, node.refusal) = (Some(mount), Some(mark), None);
                 NodeMessage::Fenced { epoch: mark.epoch, mount }
@@ -377,8 +372,7 @@ impl Stage {
                 NodeMessage::CopyNotBegun { tenant, key: identity.key, copy }
             }
             NodeOrder::Copy { tenant, identity, grant, .. } => {
-                let copy = CopyId { generation: grant.generation, object: identity.object };
-                node.copies.push(copy);
+                let copy = node.write(tenant, identity, &grant);
                 NodeMessage::Copied { tenant, key: identity.key, copy, durable: true }
             }
             NodeOrder::Witness(mark) if node.witnesses => {
@@ -458,9 +452,9 @@ impl Stage {
 
     /// Writes the copies and commits.
     pub fn commit(&mut self, connection: ConnectionId, reserve: &Reserve, grants: &[Grant]) -> Option<Committed> {
-        let identity @ Identity { object, .. } = reserve.objects[0].identity;
+        let identity = reserve.objects[0].identity;
         for grant in grants {
-            self.nodes.get_mut(&grant.namespace).unwrap().copies.push(CopyId { generation: grant.generation, object });
+            self.nodes.get_mut(&grant.namespace).unwrap().write(tenant(), identity, grant);
         }
         let Reply::Committed(answers) =
             self.try_ask(connection, Request::Commit(vec![Written::new(identity, &grants[0])]))?

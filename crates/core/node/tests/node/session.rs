@@ -217,20 +217,3 @@ fn a_mount_says_how_far_its_own_file_has_been_erased() {
         assert_eq!(only_mount(&mut rig).erased_below, erased_below);
     }
 }
-
-#[test]
-fn a_displaced_disk_serves_only_its_successors_copying_until_it_is_dismissed() {
-    let Principal::Tenant(tenant) = OWNER else { unreachable!() };
-    for only_tenant in [None, Some(tenant)] {
-        let mut rig = Rig::unmounted(formatted(1 << 20));
-        rig.node = kvkeep_node::Node::open(&rig.disk, kvkeep_node::Config { only_tenant, ..config() }).unwrap();
-        rig.take_over();
-        let (saved, unbegun) = (rig.put(0, 100), rig.grant(1, 100));
-        rig.order(NodeOrder::Linger);
-        rig.order(NodeOrder::Refused(MountRefusal::Held { current: MountGeneration(99) }));
-        assert!(rig.read_as(&Principal::Node, &read_of(&saved)).is_ok());
-        assert_eq!((rig.get(&saved).is_ok(), rig.write(&unbegun)), (only_tenant.is_some(), Err(Refusal::NotOpen)));
-        rig.order(NodeOrder::Dismiss);
-        assert_eq!((rig.node.stopped(), rig.get(&saved)), (Some(Stopped::Superseded), Err(Refusal::NotOpen)));
-    }
-}

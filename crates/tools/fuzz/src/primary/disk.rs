@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kvkeep_protocol::{
     ConnectionId, Extent, ExtentGeneration, Generations, Geometry, InstanceId, NamespaceId, Principal,
     limits::BLOCK_BYTES,
-    mount::{self, CopyId, Health, Load, Mount, MountRefusal, NodeMessage, NodeOrder},
+    mount::{self, CopyId, Described, Health, Load, Mount, MountRefusal, NodeMessage, NodeOrder},
 };
 
 pub struct Disk {
@@ -76,6 +76,9 @@ impl Disk {
                 Some(NodeMessage::Mount(self.mount.clone()))
             }
             NodeOrder::Remount => Some(NodeMessage::Mount(self.mount.clone())),
+            NodeOrder::Describe { token, .. } => {
+                Some(NodeMessage::Described(Described { token, ..Described::default() }))
+            }
             NodeOrder::Ping(ping) => Some(NodeMessage::Pong(ping)),
             NodeOrder::Erase { below, .. } => Some(NodeMessage::Erased(below)),
             NodeOrder::Witness(mark) => Some(NodeMessage::Witnessed(mark)),

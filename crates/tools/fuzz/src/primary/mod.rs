@@ -11,10 +11,9 @@ mod world;
 
 use std::time::Duration;
 
-use kvkeep_catalog::Absence;
 use kvkeep_master::Config;
 use kvkeep_protocol::{
-    Identity, NamespaceId, Principal, RequestId, TenantId,
+    Identity, Principal, RequestId, TenantId,
     admin::{AdminRequest, NamespaceState},
     control::ToMaster,
     footprint,
@@ -181,30 +180,9 @@ fn check_a_drain_ends(world: &mut World) {
         if is_empty(world) {
             return;
         }
-        if awaits_its_original(world, namespace) {
-            world.stop_disk(LENT_DISK - 1);
-            world.turn();
-            world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Forget(namespace)));
-        }
         world.pass(Duration::from_secs(1));
     }
     panic!("a drain never ends: {:?}", world.host.master.status());
-}
-
-/// Whether the disk has only records that the liar never wrote to it and no other disk serves, and `status` says so.
-fn awaits_its_original(world: &World, disk: NamespaceId) -> bool {
-    let problems = world.host.master.status().problems;
-    let catalog = world.host.master.catalog();
-    let Some(number) = catalog.namespace_number(disk) else { return false };
-    let is_away =
-        |slot| catalog.absence(slot).is_some() || catalog.namespace(catalog.namespace_of(slot)).mounted.is_dormant();
-    problems.iter().any(|it| it.kind == "objects_lacking" && it.subject == disk.to_string())
-        && catalog.freeze(number).records().all(|(slot, record)| {
-            catalog.absence(slot) == Some(Absence::Lacking)
-                && catalog.tenant(record.tenant).id == LIAR
-                && !world.disks[LENT_DISK - 1].copies.contains(&record.generation)
-                && catalog.copies_in(record.tenant, record.key).all(is_away)
-        })
 }
 
 fn check_a_put_is_saved(world: &mut World) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Absence, Catalog, Mounted, Name, NamespaceNumber, Record, Slot};
+use kvkeep_catalog::{Catalog, Mounted, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{mount::Health, objects::CopyAt};
 
@@ -23,20 +23,12 @@ pub(super) struct Found {
     /// Whether a node has one, in any state.
     pub is_on_a_node: bool,
     pub draining: Vec<Slot>,
-    /// Those that the mounted file does not hold.
-    pub lacking: Vec<Slot>,
     unreadable: Vec<Slot>,
     readable: Vec<Slot>,
 }
 
 pub(super) fn disk_of(catalog: &Catalog, slot: Slot) -> &Mounted {
     &catalog.namespace(catalog.namespace_of(slot)).mounted
-}
-
-/// Whether a disk that is not dormant can produce a copy of this record's object.
-pub(super) fn is_served(catalog: &Catalog, record: &Record) -> bool {
-    let serves = |slot| catalog.absence(slot).is_none() && !disk_of(catalog, slot).is_dormant();
-    catalog.copies_in(record.tenant, record.key).any(serves)
 }
 
 /// A disk that can't write can't persist a fence either. Its node's heartbeats keep it from turning dormant.
@@ -64,8 +56,8 @@ impl Found {
             let is_node = mounted.owner.is_none();
             found.is_on_a_node |= is_node;
             found.draining.extend(mounted.draining.then_some(slot));
-            if let Some(absence) = catalog.absence(slot) {
-                if absence == Absence::Lacking { &mut found.lacking } else { &mut found.unreadable }.push(slot);
+            if catalog.absence(slot).is_some() {
+                found.unreadable.push(slot);
                 continue;
             }
             let is_out = mounted.is_dormant() || mounted.draining || cannot_open(&namespaces[home]);
@@ -88,7 +80,7 @@ impl Found {
     }
 
     /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or unreadable.
-    /// A reinstated copy takes the place of no readable one, which may be all that is left once a restore is undone.
+    /// An adopted copy takes the place of no readable one, which may be all that is left once a restore is undone.
     pub fn drop_surplus(&self, cx: &mut Context, evictions: &mut Evictions, reach: &Reachability, required: usize) {
         let catalog = cx.catalog;
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));

@@ -57,8 +57,6 @@ pub(super) enum NotAdmitted {
     /// It is on these draining disks, and no other host can take it.
     TooFewHosts(Vec<NamespaceNumber>),
     Stuck(String),
-    /// The same, for lack of room and nothing else.
-    Full(String),
     /// The missing copy was evicted, and there is no room for another. That is how a full cache is, and no problem.
     Displaced,
 }
@@ -67,7 +65,6 @@ impl From<Reserved> for NotAdmitted {
     fn from(answer: Reserved) -> Self {
         match answer {
             Reserved::Later => Self::RoomIsComing,
-            Reserved::Refused(why @ NoRoom::Pinned) => Self::Full(why.to_string()),
             Reserved::Refused(why) => Self::Stuck(why.to_string()),
             _ => Self::Stuck("no disk can make room for the object within its write budget".into()),
         }
@@ -171,7 +168,7 @@ impl Gate {
             Some(out_of_reach())
         } else {
             let why = "the disks are full, so it waits for puts, or for the missing disk to return or be forgotten";
-            Some(NotAdmitted::Full(why.into()))
+            Some(NotAdmitted::Stuck(why.into()))
         };
         if let Some(why) = why_wait {
             if !is_move && self.starved.len() < MAX_UNCHECKED {

@@ -12,7 +12,7 @@ use std::{
 
 use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Slot};
 use kvkeep_namespace::Serving;
-use kvkeep_protocol::{Address, ConnectionId, Time, mount::NodeOrder, objects::CopyAt, probe};
+use kvkeep_protocol::{ConnectionId, Time, mount::NodeOrder, probe};
 
 use super::{Copies, Ordered, Parts, gate::Admitted};
 use crate::{
@@ -51,14 +51,6 @@ struct Round {
     /// As they were before. They are taken off as they end.
     copies: Vec<CopyName>,
     has_moved: bool,
-}
-
-/// For a copy that its disk lacks, and another file holds.
-pub(super) struct Fetch<'a> {
-    pub from: &'a Address,
-    pub bytes: u64,
-    /// For what its record does not count yet.
-    pub charge: Charge,
 }
 
 impl Copies {
@@ -146,7 +138,7 @@ impl Copies {
             let Some(slot) = catalog.find_copy(home, copy) else { continue };
             if !catalog.is_live(slot) || self.is_being_copied(copy.name) {
                 may_change = true;
-            } else if self.order_move(cx, parts, slot, None) {
+            } else if self.order_move(cx, parts, slot) {
                 copies.push(copy);
             }
         }
@@ -160,23 +152,19 @@ impl Copies {
     }
 
     /// Says whether the disk has room for it outside the windows.
-    pub(super) fn order_move(&mut self, cx: &mut Context, parts: &mut Parts, slot: Slot, fetch: Option<Fetch>) -> bool {
+    fn order_move(&mut self, cx: &mut Context, parts: &mut Parts, slot: Slot) -> bool {
         let catalog = cx.catalog;
         let (record, name, home) = (catalog.record(slot), catalog.name_of(slot), catalog.namespace_of(slot));
-        let (tenant, identity) = (name.tenant, record.identity());
-        let (bytes, charge) = fetch.as_ref().map_or((record.footprint(), Charge::NONE), |it| (it.bytes, it.charge));
+        let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
         let link = parts.namespaces[home].link.expect("it is writable");
         let serving = parts.namespaces.serving(home).expect("it is writable");
         let Some((hold, grant)) = serving.allocate(catalog, tenant, &identity, bytes) else { return false };
         probe::reached("master: moved an object within its disk");
-        let here = serving.locate(record);
-        let sources = vec![CopyAt { address: fetch.as_ref().map_or(&here.address, |it| it.from).clone(), ..here }];
-        let lacking = fetch.map(|_| CopyName { name, copy: record.copy_id() });
+        let sources = vec![serving.locate(record)];
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, home, bytes);
-        parts.evictions.charge(name, charge);
-        let room = Admitted { home, charge, debt: None, stands_in_for: None };
-        self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now, lacking });
+        let room = Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None };
+        self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now });
         self.moved_keys.insert(name);
         true
     }

@@ -1,10 +1,12 @@
 //! Who holds each disk. A mount is confirmed with a quorum, checked, contested if another instance may be alive, logged,
 //! and answered with a fence. `opening` takes it from there.
+//!
+//! A file that is behind is another disk. One that was copied before a live record's write never gets that record's namespace:
+//! it takes a new id, and the old one keeps its records for the original's return.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    path::Path,
 };
 
 use kvkeep_catalog::{Absence, Catalog, Command, DiskCommand, MAX_NAMESPACES, Mounted, NamespaceNumber, TenantCommand};
@@ -23,7 +25,7 @@ use crate::{context::Context, primary::barriers::Barriers, secrets::derive};
 
 const MAX_LENT: usize = MAX_NAMESPACES / 4 * 3;
 const MAX_LENT_BY_ONE: usize = MAX_NAMESPACES / 2;
-pub(crate) const MAX_LABEL_BYTES: usize = 300;
+const MAX_LABEL_BYTES: usize = 300;
 /// Of a path, or of one of a node's problems.
 const MAX_TEXT_BYTES: usize = 8192;
 /// A mark further ahead than this is not believed, so that one disk can't use up the epochs. It leaves room for a
@@ -51,8 +53,6 @@ struct Contender {
     request: MountRequest,
     ping: u64,
     pinged_on: Option<ConnectionId>,
-    /// Once the records have been read to tell.
-    is_older: Option<bool>,
 }
 
 pub(crate) struct Mounts {
@@ -101,7 +101,7 @@ impl Mounts {
         } else if known.is_none_or(|old| old.yields_to(request.mount.instance, request.mount.replaces)) {
             // Zero is the table's own ping.
             let ping = cx.out.rng.random_range(1..u64::MAX);
-            self.contend(cx, namespaces, Contender { request, ping, pinged_on: None, is_older: None });
+            self.contend(cx, namespaces, Contender { request, ping, pinged_on: None });
         } else {
             self.decided(cx, namespaces, request);
         }
@@ -121,7 +121,7 @@ impl Mounts {
     }
 
     /// Proposes the mount, unless the current instance may still answer. One that does keeps its disk.
-    fn contend(&mut self, cx: &mut Context, namespaces: &Namespaces, mut contender: Contender) {
+    fn contend(&mut self, cx: &mut Context, namespaces: &mut Namespaces, mut contender: Contender) {
         let MountRequest { connection, owner, namespace, ref mount } = contender.request;
         if let Some(number) = cx.catalog.namespace_number(namespace) {
             let (old, holder) = (&cx.catalog.namespace(number).mounted, &namespaces[number]);
@@ -133,31 +133,18 @@ impl Mounts {
                     cx.out.order(link, namespace, NodeOrder::Ping(contender.ping));
                     contender.pinged_on = Some(link);
                 }
-                contender.is_older = None;
                 return self.contenders.push(contender);
             }
-            if mount.disk.geometry.data.end() < old.disk.geometry.data.end() {
-                // A record can be kept for the original's return only while its range is on the disk.
-                if cx.catalog.freeze(number).extents().any(|(_, range)| range.end() > mount.disk.geometry.data.end()) {
-                    tracing::warn!(%namespace, address = %mount.disk.address, "refused a smaller copy of a disk");
-                    return self.refuse(cx, &contender.request, MountRefusal::SmallerCopy);
-                }
-                // One of these may yet become such a record.
-                if holder.serving().is_some_and(|serving| serving.live_grants() > 0) {
-                    return self.contenders.push(contender);
-                }
+            // A grant may yet become a record beyond the end of a copy from before the disk grew.
+            let is_smaller = mount.disk.geometry.data.end() < old.disk.geometry.data.end();
+            if is_smaller && holder.serving().is_some_and(|serving| serving.live_grants() > 0) {
+                return self.contenders.push(contender);
             }
-            let is_unmoved = mount.disk.address == old.disk.address && stands_in_its_place(mount, old);
-            if !is_unmoved && *contender.is_older.get_or_insert_with(|| is_older(cx.catalog, number, mount)) {
-                if !stands_in_its_place(mount, old) {
-                    probe::reached("master: refused an older copy of a disk");
-                    tracing::warn!(%namespace, address = %mount.disk.address, "refused an older copy of a disk");
-                    return self.refuse(cx, &contender.request, MountRefusal::OlderCopy);
-                }
-                // It may be on a cloned machine, so an original that could still be running gets its whole lease.
-                if !has_lost_its_lock && !old.is_dormant() {
-                    return self.contenders.push(contender);
-                }
+            if is_behind(cx.catalog, number, mount) {
+                return self.turn_away(cx, namespaces, &contender.request);
+            }
+            if cx.catalog.count_absent(namespace, Absence::Lacking) > 0 {
+                cx.out.propose(&Command::Disk(DiskCommand::SetApart { namespace, unix_s: cx.unix_s }));
             }
         }
         let Mount { instance, replaces, .. } = *mount;
@@ -171,7 +158,7 @@ impl Mounts {
         self.in_log.push(cx, contender.request);
     }
 
-    pub fn review_contenders(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+    pub fn review_contenders(&mut self, cx: &mut Context, namespaces: &mut Namespaces) {
         // Its next heartbeat draws a `Remount`.
         self.ahead.retain(|_, ahead| ahead.has_seen_lost_history(cx.catalog));
         for contender in mem::take(&mut self.contenders) {
@@ -190,13 +177,16 @@ impl Mounts {
 
     fn refuse(&mut self, cx: &mut Context, request: &MountRequest, refusal: MountRefusal) {
         self.undecided.remove(&(request.connection, request.namespace));
-        let may_lack = |holder: &Mounted| !holder.reported || cx.catalog.count_absent(holder.id, Absence::Lacking) > 0;
-        if matches!(refusal, MountRefusal::Held { .. } | MountRefusal::InUse | MountRefusal::OlderCopy)
-            && cx.catalog.kept_disk(request.namespace).is_some_and(may_lack)
-        {
-            cx.out.order(request.connection, request.namespace, NodeOrder::Linger);
-        }
         cx.out.order(request.connection, request.namespace, NodeOrder::Refused(refusal));
+    }
+
+    /// Has a file that is behind take a new id.
+    fn turn_away(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: &MountRequest) {
+        probe::reached("master: a file was behind");
+        tracing::warn!(namespace = %request.namespace, address = %request.mount.disk.address, "an older copy of this disk takes a new id");
+        // Its grants must lie above all that it holds.
+        namespaces.divide_grants();
+        self.refuse(cx, request, MountRefusal::OlderCopy);
     }
 
     /// The log has accepted a new instance.
@@ -239,6 +229,10 @@ impl Mounts {
         }
         if mounted.instance != request.mount.instance {
             return self.refuse(cx, &request, MountRefusal::Held { current: mounted.mount });
+        }
+        // A put may have committed since the mount was proposed.
+        if !mounted.reported && is_behind(cx.catalog, number, &request.mount) {
+            return self.turn_away(cx, namespaces, &request);
         }
         if mounted.path != request.mount.path {
             cx.out.propose(&Command::Disk(DiskCommand::SetPath {
@@ -288,11 +282,6 @@ impl Mounts {
         self.ahead.contains_key(&id)
     }
 
-    /// Whether a restored copy of the disk waits for the original's lease to run out.
-    pub fn awaits_lease(&self, id: NamespaceId) -> bool {
-        self.contenders.iter().any(|it| it.request.namespace == id && it.is_older == Some(true))
-    }
-
     pub fn ahead(&self) -> impl Iterator<Item = &MountRequest> {
         self.ahead.values()
     }
@@ -302,21 +291,13 @@ impl Mounts {
     }
 }
 
-/// Whether an operator seems to have restored this over the original. A wrong guess drops nothing: the records that an older
-/// copy lacks are kept for the original's return.
-fn stands_in_its_place(mount: &Mount, old: &Mounted) -> bool {
-    // A lender or a pod gets a new address at each start. Paths are equal wherever they mark their mount points.
-    (mount.disk.address == old.disk.address || mount.disk.host == old.disk.host)
-        && Path::new(&mount.path) == Path::new(&old.path)
-}
-
-/// This reads all of the disk's records, which only a disk that has moved costs.
-fn is_older(catalog: &Catalog, number: NamespaceNumber, mount: &Mount) -> bool {
+fn is_behind(catalog: &Catalog, number: NamespaceNumber, Mount { newest, .. }: &Mount) -> bool {
+    if newest.whole_through.is_none() {
+        return false;
+    }
     let frozen = catalog.freeze(number);
-    let is_served = |slot| catalog.absence(slot) != Some(Absence::Lacking);
-    frozen
-        .records()
-        .any(|(slot, record)| record.generation > mount.newest && !frozen.is_dead(record) && is_served(slot))
+    let counts = |slot, record| !frozen.is_dead(record) && catalog.absence(slot) != Some(Absence::Lacking);
+    frozen.records().any(|(slot, record)| !newest.includes(record.generation) && counts(slot, record))
 }
 
 fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {

@@ -1,32 +1,29 @@
-//! The road out of quarantine, once a node has answered its fence: report, merge, release, hide, rebuild, open. A promotion
-//! and a remount both take it, and a promotion skips only a report that the log already holds. A file that has been swapped for
-//! another reports twice, and in between its copies of present objects are put back on record.
+//! The road out of quarantine, once a node has answered its fence: report, merge, adopt, release, drop, rebuild, open. A
+//! promotion and a remount both take it, and a promotion skips only a report that the log already holds.
 //!
 //! Invariant: a report is logged only after its node has dropped every reported copy that has no record. Such an index
 //! entry may have outlived a crash, and cover the bytes of a later write. The eraser would pass over those.
 
-mod reinstating;
+mod adopting;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
 };
 
-use kvkeep_catalog::{
-    Absence, Cause, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, ObjectCommand, TermCommand,
-};
+use kvkeep_catalog::{Absence, Cause, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, ObjectCommand};
 use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
 use kvkeep_protocol::{
-    ConnectionId, ExtentGeneration, Generations, NamespaceId, Time,
+    ConnectionId, ExtentGeneration, Generations, Time,
     admin::{NamespaceState, Problem},
     data::GrantKey,
     limits::LEASE,
-    mount::{HeldCopy, MountRefusal, NodeOrder},
+    mount::{Described, MountRefusal, NodeOrder},
     probe,
 };
 use rand::Rng;
 
-use self::reinstating::Describing;
+use self::adopting::Adopting;
 use crate::{
     context::Context,
     job::{JobId, Work},
@@ -44,9 +41,8 @@ enum Stage {
     /// With the offset of the page that was asked for, and the copies so far.
     Receiving(ConnectionId, u64, Vec<ExtentGeneration>),
     Merging(JobId),
-    Describing(Describing),
-    /// Until this barrier has passed.
-    Reinstating(u64),
+    /// With the records that the report lacks.
+    Adopting(Adopting, Vec<CopyName>),
     Releasing(Releasing),
     /// Until the records that it hides or drops, and then `Reported`, are in the log.
     Dropping,
@@ -67,8 +63,6 @@ pub(crate) struct Openings {
     stages: BTreeMap<NamespaceNumber, Stage>,
     /// Those whose nodes could not read all of the index for their reports.
     partly_read: BTreeSet<NamespaceNumber>,
-    /// Those whose copies with no record have been looked at.
-    described: BTreeSet<NamespaceNumber>,
     /// A queued report may have become admissible.
     changed: bool,
 }
@@ -77,7 +71,9 @@ impl Openings {
     pub fn fenced(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
         if namespaces[number].serving().is_some() {
             order_open(cx, namespaces, number);
-        } else if let Some(Stage::Merging(_) | Stage::Reinstating(_) | Stage::Dropping) = self.stages.get(&number) {
+        } else if let Some(Stage::Adopting(adopting, _)) = self.stages.get_mut(&number) {
+            adopting.ask(cx, namespaces, number);
+        } else if let Some(Stage::Merging(_) | Stage::Dropping) = self.stages.get(&number) {
             // The fence was sent again because the node has reconnected, and its report is already here.
         } else if cx.catalog.namespace(number).mounted.reported {
             rebuild(cx, namespaces, number, key);
@@ -95,7 +91,6 @@ impl Openings {
     pub fn abandon(&mut self, number: NamespaceNumber) {
         self.changed |= self.stages.remove(&number).is_some();
         self.partly_read.remove(&number);
-        self.described.remove(&number);
     }
 
     pub fn index_unreadable(
@@ -148,6 +143,7 @@ impl Openings {
     pub fn page(
         &mut self,
         cx: &mut Context,
+        namespaces: &mut Namespaces,
         sender: ConnectionId,
         number: NamespaceNumber,
         (from, page): (u64, Generations),
@@ -168,6 +164,8 @@ impl Openings {
             *asked = from;
             cx.out.order(sender, id, NodeOrder::SendReport { mount, from, page: cx.config.report_page });
         } else {
+            // The merge finds those copies too, and one that is then adopted must stay.
+            namespaces.cancel_releases(number);
             let job = cx.out.run(Work::Merge(cx.catalog.freeze(number), mem::take(report)));
             self.set(number, Stage::Merging(job));
         }
@@ -189,60 +187,43 @@ impl Openings {
             return probe::reached("master: a merge was overtaken");
         };
         if !missing.is_empty() {
-            tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "hiding the copies that the disk does not list");
+            tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "the disk does not list some of its copies");
             probe::reached("master: a report lacked records");
         }
-        if missing.is_empty() || self.described.contains(&number) {
-            self.release_page(cx, namespaces, sweeps, number, unknown, missing);
-        } else {
-            self.describe_page(cx, namespaces, sweeps, number, Describing::new(missing, unknown));
-        }
+        self.set(number, Stage::Adopting(Adopting::new(unknown), missing));
+        self.adopt_page(cx, namespaces, sweeps, number);
     }
 
-    /// Asks the node about a page of its copies with no record, or goes on if none are left.
-    fn describe_page(
+    /// Asks the node about the next page of its copies with no record, or goes on if none are left.
+    fn adopt_page(&mut self, cx: &mut Context, namespaces: &Namespaces, sweeps: &mut Sweeps, number: NamespaceNumber) {
+        let Some(Stage::Adopting(adopting, missing)) = self.stages.get_mut(&number) else { return };
+        if adopting.turn_page(cx.catalog, number) {
+            return adopting.ask(cx, namespaces, number);
+        }
+        let (mut unwanted, missing) = (mem::take(&mut adopting.unwanted), mem::take(missing));
+        unwanted.sort();
+        self.release_page(cx, namespaces, sweeps, number, unwanted, missing);
+    }
+
+    pub fn described(
         &mut self,
         cx: &mut Context,
         namespaces: &Namespaces,
         sweeps: &mut Sweeps,
         number: NamespaceNumber,
-        mut describing: Describing,
+        described: Described,
     ) {
-        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
-        if let Some(page) = describing.next_page() {
-            let Some(link) = namespaces[number].link else { return self.abandon(number) };
-            describing.ping = order_then_ping(cx, link, id, NodeOrder::Describe(page));
-            return self.set(number, Stage::Describing(describing));
-        }
-        let (giving_way, commands) = describing.commands(cx.catalog, number);
-        if commands.is_empty() {
-            return self.release_page(cx, namespaces, sweeps, number, describing.unknown, describing.missing);
-        }
-        probe::reached("master: reinstated a returning file's copies");
-        let hide = |copies| {
-            Command::Disk(DiskCommand::SetAbsence { namespace: id, mount, absence: Some(Absence::Lacking), copies })
-        };
-        let token = cx.out.rng.random();
-        sweeps.log_batches(&giving_way, hide);
-        sweeps.log_reinstating(commands);
-        sweeps.log(Command::Term(TermCommand::Barrier(token)));
-        self.described.insert(number);
-        self.set(number, Stage::Reinstating(token));
-    }
-
-    pub fn described(&mut self, cx: &Context, namespaces: &Namespaces, number: NamespaceNumber, copies: Vec<HeldCopy>) {
-        if let Some(Stage::Describing(describing)) = self.stages.get_mut(&number) {
-            describing.described(cx.catalog, namespaces, number, copies);
+        if let Some(Stage::Adopting(adopting, _)) = self.stages.get_mut(&number)
+            && adopting.described(cx, namespaces, sweeps, number, described)
+        {
+            self.adopt_page(cx, namespaces, sweeps, number);
         }
     }
 
-    pub fn passed(&mut self, token: u64) {
-        if self.described.is_empty() {
-            return;
-        }
-        let is_over = |(_, stage): &(_, &Stage)| matches!(stage, Stage::Reinstating(ours) if *ours == token);
-        if let Some((&number, _)) = self.stages.iter().find(is_over) {
-            self.set(number, Stage::Queued);
+    pub fn passed(&mut self, cx: &mut Context, namespaces: &Namespaces, sweeps: &mut Sweeps, token: u64) {
+        let awaits = |(_, stage): &(_, &Stage)| matches!(stage, Stage::Adopting(it, _) if it.awaits_barrier(token));
+        if let Some((&number, _)) = self.stages.iter().find(awaits) {
+            self.adopt_page(cx, namespaces, sweeps, number);
         }
     }
 
@@ -258,14 +239,24 @@ impl Openings {
     ) {
         let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
         if unreleased.is_empty() {
-            let absence = Some(if self.partly_read.remove(&number) { Absence::Unreadable } else { Absence::Lacking });
-            let hide = |copies| Command::Disk(DiskCommand::SetAbsence { namespace: id, mount, absence, copies });
-            return self.log_then_rebuild(cx, sweeps, number, &missing, hide);
+            let is_partly_read = self.partly_read.remove(&number);
+            return self.log_then_rebuild(cx, sweeps, number, &missing, |copies| match is_partly_read {
+                true => Command::Disk(DiskCommand::SetAbsence {
+                    namespace: id,
+                    mount,
+                    absence: Some(Absence::Unreadable),
+                    copies,
+                }),
+                false => Command::Object(ObjectCommand::Drop { namespace: id, cause: Cause::Lost(mount), copies }),
+            });
         }
         // A node that has hung up reports again when it is back.
         let Some(link) = namespaces[number].link else { return self.abandon(number) };
         let page = unreleased.split_off(unreleased.len().saturating_sub(cx.config.release_page()));
-        let ping = order_then_ping(cx, link, id, NodeOrder::Release(Generations(page)));
+        // Zero is the table's own ping.
+        let ping = cx.out.rng.random_range(1..u64::MAX);
+        cx.out.order(link, id, NodeOrder::Release(Generations(page)));
+        cx.out.order(link, id, NodeOrder::Ping(ping));
         self.set(number, Stage::Releasing(Releasing { ping, unreleased, missing }));
     }
 
@@ -278,7 +269,6 @@ impl Openings {
         ping: u64,
     ) {
         match self.stages.remove(&number) {
-            Some(Stage::Describing(it)) if it.ping == ping => self.describe_page(cx, namespaces, sweeps, number, it),
             Some(Stage::Releasing(it)) if it.ping == ping => {
                 self.release_page(cx, namespaces, sweeps, number, it.unreleased, it.missing);
             }
@@ -297,7 +287,6 @@ impl Openings {
         let &Mounted { id: namespace, mount, .. } = &cx.catalog.namespace(number).mounted;
         self.set(number, Stage::Dropping);
         let reported = Command::Disk(DiskCommand::Reported { namespace, mount });
-        self.described.remove(&number);
         sweeps.log_batches(copies, command);
         if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.log(reported) }
     }
@@ -343,8 +332,9 @@ impl Openings {
             if namespace.state() == NamespaceState::Quarantined && waited > LEASE {
                 let step = match self.stages.get(&number) {
                     None => "its node to store a fence",
-                    Some(Stage::Queued | Stage::Receiving(..) | Stage::Describing(_)) => "its node's report",
-                    Some(Stage::Merging(_) | Stage::Reinstating(_) | Stage::Dropping) => "its report to be merged",
+                    Some(Stage::Queued | Stage::Receiving(..)) => "its node's report",
+                    Some(Stage::Merging(_) | Stage::Dropping) => "its report to be merged",
+                    Some(Stage::Adopting(..)) => "the copies that have no record to be checked",
                     Some(Stage::Releasing(_)) => "its node to drop the copies that have no record",
                 };
                 let message =
@@ -353,15 +343,6 @@ impl Openings {
             }
         }
     }
-}
-
-/// Gives the ping, whose answer shows that the node has carried out the order.
-fn order_then_ping(cx: &mut Context, link: ConnectionId, id: NamespaceId, order: NodeOrder) -> u64 {
-    // Zero is the table's own ping.
-    let ping = cx.out.rng.random_range(1..u64::MAX);
-    cx.out.order(link, id, order);
-    cx.out.order(link, id, NodeOrder::Ping(ping));
-    ping
 }
 
 fn rebuild(cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {

@@ -132,7 +132,7 @@ impl Primary {
         }
     }
 
-    /// A put waits for the disk that its client lends, unless that has failed or may take a whole lease.
+    /// A put waits for the disk that its client lends, unless that has failed.
     fn own_disk(
         &self,
         catalog: &Catalog,
@@ -148,13 +148,7 @@ impl Primary {
         }
         let namespace = &self.namespaces[number];
         let is_mounting = (namespace.silent || namespace.serving().is_none()) && namespace.health == Health::Good;
-        if !is_mounting {
-            Ok(Some(number))
-        } else if self.mounts.awaits_lease(id) {
-            Ok(None)
-        } else {
-            Err(Reserved::Later)
-        }
+        if is_mounting { Err(Reserved::Later) } else { Ok(Some(number)) }
     }
 
     /// The policy has ended a turn on another thread.

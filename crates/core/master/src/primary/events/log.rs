@@ -91,7 +91,7 @@ impl Primary {
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
         self.pins.passed(cx, token);
-        self.openings.passed(token);
+        self.openings.passed(cx, &self.namespaces, &mut self.sweeps, token);
         self.witnesses.passed(cx, token);
         self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));
         self.removals.passed(cx, &mut self.witnesses, token);

@@ -1,23 +1,15 @@
 //! A node's messages about one of its disks, and the jobs that they start.
 
 use kvkeep_catalog::{Absence, Cause, Command, CopyName, DiskCommand, Mounted, Name, NamespaceNumber, ObjectCommand};
-use kvkeep_protocol::{
-    ConnectionId, NamespaceId, TenantId,
-    limits::MAX_BATCH,
-    mount::{NodeMessage, NodeOrder},
-    probe,
-};
+use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, limits::MAX_BATCH, mount::NodeMessage, probe};
 
 use crate::{
     context::Context,
     job::{Finished, Outcome},
     primary::{
         Primary,
-        copies::{CopyOutcome, Displaced, Parts, relief},
-        disks::{
-            leases,
-            mounts::{MAX_LABEL_BYTES, MountRequest},
-        },
+        copies::{CopyOutcome, Parts, relief},
+        disks::{leases, mounts::MountRequest},
         reads::Read,
     },
 };
@@ -47,20 +39,6 @@ impl Primary {
                 self.mounts.requested(&request);
                 self.reads.push(cx, Read::Mount(Box::new(request)));
             }
-            (NodeMessage::Lingering { address, newest }, _) => {
-                let is_its_disk = |&home: &_| catalog.namespace(home).mounted.owner == owner;
-                let home = catalog
-                    .namespace_number(id)
-                    .filter(is_its_disk)
-                    .filter(|_| address.as_str().len() <= MAX_LABEL_BYTES);
-                let may_copy = self.may_copy(catalog);
-                let (copies, mut parts) = self.copying();
-                if !home.is_some_and(|home| {
-                    copies.rescue(cx, &mut parts, &Displaced { home, link, address, newest }, may_copy)
-                }) {
-                    cx.out.order(link, id, NodeOrder::Dismiss);
-                }
-            }
             (NodeMessage::Heartbeat(..), None) => {
                 self.roll_call.heard(owner, id);
                 self.mounts.stray_heartbeat(cx, link, id);
@@ -76,14 +54,10 @@ impl Primary {
                 self.openings.fenced(cx, namespaces, number, self.mounts.grant_key(&catalog.namespace(number).mounted));
             }
             (NodeMessage::Report { mount, from, copies, next }, Some(number)) if Some(mount) == current => {
-                self.openings.page(cx, link, number, (from, copies), next);
+                self.openings.page(cx, namespaces, link, number, (from, copies), next);
             }
-            (NodeMessage::Described(copies), Some(number)) => self.openings.described(cx, namespaces, number, copies),
-            (NodeMessage::Described(held), None) => {
-                catalog
-                    .namespace_number(id)
-                    .into_iter()
-                    .for_each(|home| self.copies.described(catalog, home, link, &held));
+            (NodeMessage::Described(described), Some(number)) => {
+                self.openings.described(cx, namespaces, &mut self.sweeps, number, described);
             }
             (NodeMessage::Lost { mount, tenant, key, copy, is_corrupt }, Some(number)) if Some(mount) == current => {
                 drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy }, is_corrupt);
@@ -148,21 +122,15 @@ fn drop_lost(cx: &mut Context, home: NamespaceNumber, lost: CopyName, is_corrupt
     let catalog = cx.catalog;
     // Most come from readers that held a location across an eviction, and name no record.
     // Nor is it news that a node does not have an absent copy.
-    if let Some(slot) = catalog.find_copy(home, lost).filter(|&slot| is_corrupt || catalog.absence(slot).is_none()) {
+    if catalog.find_copy(home, lost).is_some_and(|slot| is_corrupt || catalog.absence(slot).is_none()) {
         let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
         tracing::warn!(%namespace, object = %lost.copy.object, "a node has lost a copy");
         probe::reached("master: a node declared a copy lost");
-        // The file that this one was swapped for may have the object whole.
-        let is_swapped = catalog.record(slot).is_reinstated() || catalog.count_absent(namespace, Absence::Lacking) > 0;
-        cx.out.propose(&match is_swapped {
-            false => Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Lost(mount), copies: vec![lost] }),
-            true => Command::Disk(DiskCommand::SetAbsence {
-                namespace,
-                mount,
-                absence: Some(Absence::Lacking),
-                copies: vec![lost],
-            }),
-        });
+        cx.out.propose(&Command::Object(ObjectCommand::Drop {
+            namespace,
+            cause: Cause::Lost(mount),
+            copies: vec![lost],
+        }));
     }
 }
 

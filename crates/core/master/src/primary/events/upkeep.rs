@@ -72,7 +72,7 @@ impl Primary {
             self.awaiting_policy.retain(|(asked, _)| !closed.contains(&asked.caller.connection));
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
         }
-        self.mounts.review_contenders(cx, &self.namespaces);
+        self.mounts.review_contenders(cx, &mut self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);
         self.witnesses.flush(cx, &mut self.namespaces);
         let may_copy = self.may_copy(cx.catalog);

@@ -287,11 +287,6 @@ impl Placement {
         Search::new(cx, namespaces, &self.pools, &self.reachability, need).is_room_out_of_reach(cx.unix_s)
     }
 
-    /// Whether the disk may now take the copies that matter most.
-    pub fn has_write_budget(&self, now: Time, home: NamespaceNumber) -> bool {
-        self.pools[home].budget.as_ref().is_none_or(|budget| budget.admits(now, 0.0))
-    }
-
     /// Charges the disk's write budget, if it has one.
     pub fn spend(&mut self, now: Time, home: NamespaceNumber, bytes: u64) {
         self.pools[home].budget.iter_mut().for_each(|budget| budget.charge(now, bytes));
