@@ -41,5 +41,11 @@ def options(cluster, request):
 
 
 @pytest.fixture
+def named(options):
+    """For an engine that runs some of the test's own code."""
+    return options | {"model_id": "chat@1"}
+
+
+@pytest.fixture
 def dead_options():
     return {"masters": f"127.0.0.1:{free_port()}", "timeout": 0.3, "lookup_timeout": 0.1}

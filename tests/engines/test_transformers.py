@@ -170,24 +170,24 @@ HOLDERS = {
 
 
 @pytest.mark.parametrize("holder", HOLDERS)
-def test_whatever_a_module_holds_counts(options, holder):
+def test_whatever_a_module_holds_counts(named, holder):
     def steered(factor):
         model = tiny_model()
         model.model.layers[0].mlp = Steered(model.model.layers[0].mlp, HOLDERS[holder](factor))
         return model.eval()
 
-    assert_only_equals_share(options, steered, [1.0, 2.0])
+    assert_only_equals_share(named, steered, [1.0, 2.0])
 
 
 @pytest.mark.parametrize("name", ["LlamaMLP.forward", "rotate_half"])
-def test_a_patch_on_a_class_or_on_the_models_file_counts(options, name):
-    run_once(tiny_model(), options)
+def test_a_patch_on_a_class_or_on_the_models_file_counts(named, name):
+    run_once(tiny_model(), named)
     with mock.patch(f"transformers.models.llama.modeling_llama.{name}", lambda *arguments: arguments[-1]):
-        assert run_once(tiny_model(), options)[0] == 0
-    assert run_once(tiny_model(), options)[0] == 384
+        assert run_once(tiny_model(), named)[0] == 0
+    assert run_once(tiny_model(), named)[0] == 384
 
 
-def test_an_attention_function_counts_by_its_code(options):
+def test_an_attention_function_counts_by_its_code(named):
     sdpa = transformers.AttentionInterface()["sdpa"]
 
     def registered(scaling):
@@ -195,7 +195,7 @@ def test_an_attention_function_counts_by_its_code(options):
         transformers.AttentionMaskInterface.register("mine", transformers.AttentionMaskInterface()["sdpa"])
         return tiny_model(attn_implementation="mine")
 
-    assert_only_equals_share(options, registered, [0.1, 0.2])
+    assert_only_equals_share(named, registered, [0.1, 0.2])
 
 
 @pytest.mark.parametrize("layers", [1, 3])

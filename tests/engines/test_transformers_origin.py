@@ -97,9 +97,9 @@ NOT_CAUSAL = {
 
 
 @pytest.mark.parametrize("name", NOT_CAUSAL)
-def test_state_that_depends_on_later_tokens_is_not_cached(options, name, caplog):
+def test_state_that_depends_on_later_tokens_is_not_cached(named, name, caplog):
     model = NOT_CAUSAL[name]()
-    assert [run_once(model, options)[0] for _ in range(2)] == [0, 0]
+    assert [run_once(model, named)[0] for _ in range(2)] == [0, 0]
     assert "neither loaded nor saved" in caplog.text
 
 
@@ -128,10 +128,10 @@ def test_a_model_that_does_not_resume_as_generate_would_is_not_cached(options, m
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-def test_causal_models_pass_the_trial(options, dtype):
+def test_causal_models_pass_the_trial(named, dtype):
     experts = transformers.MixtralForCausalLM(transformers.MixtralConfig(**SMALL, num_key_value_heads=4)).eval()
     for model in experts, attending(lambda position, length: position):
-        assert [run_once(model.to(dtype), options)[0] for _ in range(2)] == [0, 384]
+        assert [run_once(model.to(dtype), named)[0] for _ in range(2)] == [0, 384]
 
 
 def test_a_model_that_stops_being_causal_after_the_load_saves_nothing(options):
@@ -178,19 +178,19 @@ PATCHES = {
 
 
 @pytest.mark.parametrize("name", PATCHES)
-def test_a_patch_counts_however_it_is_wrapped(options, name):
+def test_a_patch_counts_however_it_is_wrapped(named, name):
     with mock.patch.object(*PATCHES[name]):
-        assert [run_once(tiny_model(), options)[0] for _ in range(2)] == [0, 384]
-    assert run_once(tiny_model(), options)[0] == 0
+        assert [run_once(tiny_model(), named)[0] for _ in range(2)] == [0, 384]
+    assert run_once(tiny_model(), named)[0] == 0
 
 
-def test_a_decorated_hook_stops_caching(options):
+def test_a_decorated_hook_stops_caching(named):
     model = tiny_model()
     model.model.layers[0].mlp.register_forward_hook(torch.no_grad()(lambda module, inputs, output: output * 3))
-    assert [run_once(model, options)[0] for _ in range(2)] == [0, 0]
+    assert [run_once(model, named)[0] for _ in range(2)] == [0, 0]
 
 
-def test_a_mask_function_counts_by_its_code(options):
+def test_a_mask_function_counts_by_its_code(named):
     causal = transformers.AttentionMaskInterface()["eager"]
 
     def masking(hidden):
@@ -203,7 +203,7 @@ def test_a_mask_function_counts_by_its_code(options):
         transformers.AttentionMaskInterface.register("masked", mask)
         return tiny_model(attn_implementation="masked")
 
-    assert_only_equals_share(options, masking, [100, 200])
+    assert_only_equals_share(named, masking, [100, 200])
 
 
 def released(source, factor):
@@ -228,8 +228,8 @@ SOURCES = {
 
 
 @pytest.mark.parametrize("name", SOURCES)
-def test_the_users_code_counts_with_all_that_it_names(options, name):
-    assert_only_equals_share(options, functools.partial(released, SOURCES[name]), [1.0, 3.0])
+def test_the_users_code_counts_with_all_that_it_names(named, name):
+    assert_only_equals_share(named, functools.partial(released, SOURCES[name]), [1.0, 3.0])
 
 
 @pytest.mark.parametrize("reading", ["float(os.environ.get('STEERING', 2))", "torch.load(FILE)"])

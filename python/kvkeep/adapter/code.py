@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import dis
 import functools
 import hashlib
 import re
@@ -12,7 +11,7 @@ import weakref
 from collections import OrderedDict, defaultdict
 from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 
@@ -27,14 +26,6 @@ _DEEPEST = 6
 _PLAIN = (int, float, str)
 _TABLES = (dict, defaultdict, OrderedDict, list, tuple)
 _FUNCTIONS = (types.FunctionType, functools.partial, functools.partialmethod, staticmethod, classmethod, property)
-
-
-class Names(NamedTuple):
-    """What a function's code refers to, with that of the functions within it."""
-
-    globals: frozenset[str]
-    attributes: frozenset[str]
-    imports: frozenset[str]
 
 
 def _module_name(code: Any) -> str:
@@ -196,19 +187,6 @@ def operators() -> Iterator[tuple[str, Any]]:
             yield from ((f"torch.ops.{space}.{name}", value) for name, value in named if callable(value))
 
 
-def plain_values(function: types.FunctionType) -> dict[str, object]:
-    """The numbers, text and tensors that it holds or names, and public tables. A library's other globals are caches."""
-    values = {name: function.__globals__.get(name) for name in names_in(function.__code__).globals} | held_by(function)
-    tables = {name: repr(value) for name, value in values.items() if name[0] != "_" and _is_table(value)}
-    return tables | {name: value for name, value in values.items() if isinstance(value, (*_PLAIN, torch.Tensor))}
-
-
-def _is_table(value: Any) -> bool:
-    if type(value) not in (dict, list, tuple) or not value:
-        return False
-    return all(isinstance(item, _PLAIN) for item in ([*value, *value.values()] if type(value) is dict else value))
-
-
 def held_by(function: types.FunctionType) -> dict[str, object]:
     defaults = {f"default {index}": value for index, value in enumerate(function.__defaults__ or ())}
     return closure_of(function) | defaults | (function.__kwdefaults__ or {})
@@ -223,26 +201,3 @@ def _contents(cell: types.CellType) -> object:
         return cell.cell_contents
     except ValueError:
         return None
-
-
-@functools.lru_cache(4096)
-def names_in(code: types.CodeType) -> Names:
-    steps = list(dis.get_instructions(code))
-    inner = [names_in(constant) for constant in code.co_consts if isinstance(constant, types.CodeType)]
-    own = [
-        frozenset(step.argval for step in steps if step.opname in operations)
-        for operations in (("LOAD_GLOBAL", "LOAD_NAME"), ("LOAD_ATTR", "LOAD_METHOD"), ("IMPORT_NAME",))
-    ]
-    return Names(*(frozenset().union(*parts) for parts in zip(own, *inner, strict=True)))
-
-
-@functools.lru_cache(4096)
-def digest_code(code: types.CodeType) -> str:
-    """Leaves out the file and the line numbers."""
-
-    def text(constant: object) -> object:
-        if isinstance(constant, types.CodeType):
-            return digest_code(constant)
-        return sorted(map(repr, constant)) if isinstance(constant, frozenset) else constant
-
-    return hashlib.sha256(repr([code.co_code, code.co_names, list(map(text, code.co_consts))]).encode()).hexdigest()

@@ -4,9 +4,8 @@
 setting that nobody here has heard of keeps two servers apart. A value that it can't read is never passed over: it is
 named in `Facts.unknown`, and the adapter must then share nothing.
 
-Code is of three kinds. The engine's is known by its name and version, and an installed package's by its source files.
-The rest is the user's, which is followed into all that it names. Where that leads out of sight, only the user can say
-what the code does, with a `model_id`.
+The engine's code is known by its name and version, and an installed package's by its source files. Any other code is
+the user's, and no inspection can say what that does. So any sign of it is unknown too, unless a `model_id` names it.
 """
 
 from __future__ import annotations
@@ -35,7 +34,7 @@ from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
 from . import addons, kernels, sources
 from . import code as codes
-from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
+from .code import definition_of, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
 from .readings import Attributes, Matters, Readings
@@ -55,17 +54,7 @@ _MODULE_BOOKKEEPING = frozenset(vars(torch.nn.Module())) - {"training"}
 #: CPython's flag for most classes that are written in C.
 _IMMUTABLE_TYPE = 1 << 8
 _LIBRARIES = ("torch", "transformers", "kvkeep", *sys.stdlib_module_names)
-#: The parts of the standard library, and the built-in functions, by which code can't reach anything but its arguments.
-_PURE_MODULES = frozenset(
-    """abc bisect cmath collections contextlib copy dataclasses enum functools heapq inspect itertools json logging math
-    numbers operator re reprlib string struct textwrap types typing warnings weakref builtins _abc _bisect _collections
-    _functools _heapq _operator _struct _thread _warnings""".split()  # noqa: SIM905
-)
-_IMPURE_BUILT_INS = frozenset(("open", "input", "eval", "exec", "globals", "__import__"))
-#: The methods by which paths, files and libraries such as torch and numpy read.
-_READERS = frozenset(
-    ("open", "read", "readline", "read_text", "read_bytes", "load", "load_file", "loadtxt", "fromfile")
-)
+_BINDINGS = ("pybind11_builtins", "nanobind", "_cython_")
 #: They build or copy an object, and leave what they did in its attributes. torch's compiler replaces some as it runs.
 _CONSTRUCTORS = ("__init__", "__new__", "__setstate__", "__init_subclass__")
 #: The libraries that hold an engine's kernels, besides torch.
@@ -80,7 +69,7 @@ _LIBRARY_VARIABLES = (
 class Facts:
     """`engine` names the packages, besides torch and transformers, whose code is known by their version.
 
-    `named` says that the keys hold a `model_id`, which stands for whatever the user's code reads out of sight.
+    `named` says that the keys hold a `model_id`, which stands for the user's code.
     """
 
     def __init__(self, harmless: Harmless, engine: Iterable[str] = (), *, named: bool = False) -> None:
@@ -115,7 +104,7 @@ class Facts:
     def digest_or_secret(self, subject: str) -> str:
         """For a server, which must go on serving. If anything is unknown, it shares with no one."""
         if self.unknown:
-            log.warning("kvkeep: this server shares no state with others, as it has %s", self.unknown[0])
+            warn_of_no_sharing(self.unknown[0])
             return secrets.token_hex(32)
         if self.tensors:
             self.values["tensors"] = digest_tensors(self.tensors.items())
@@ -123,8 +112,20 @@ class Facts:
 
     def add_plugins(self, *groups: str) -> None:
         """An engine runs each installed plug-in at its start, and lets it replace any code."""
-        for group in groups:
-            self.values |= _plugins(group)
+        for entry in (entry for group in groups for entry in _plugins(group)):
+            self.values[f"plug-in {entry.value}"] = entry.dist.version if entry.dist else ""
+            if entry.module in sys.modules:
+                self.check_origin(sys.modules[entry.module])
+
+    def check_origin(self, code: Any) -> bool:
+        """Returns whether this module, class or function is the user's."""
+        if is_users := self._is_users(code):
+            self.note_users_code(name_of(code))
+        return is_users
+
+    def note_users_code(self, what: str) -> None:
+        if not self._named:
+            self.unknown.append(unnamed_code(what))
 
     def add_environment(self, prefixes: Iterable[str], declared: Collection[str] = ()) -> None:
         """The variables that start with one of the engine's `prefixes`, or that it has `declared`."""
@@ -163,7 +164,7 @@ class Facts:
                 self.values[path] = f"compiled from {graft.file}"
             elif graft.file or graft.is_replacement or is_aten or is_engines:
                 self.values[path] = "the user's"
-                self._needs_name(f"a kernel of its own for {graft.place}")
+                self.note_users_code(f"a kernel for {graft.place}")
 
     def add_patches(self, packages: Collection[str]) -> None:
         """What others have done to `packages`, for an engine that can't be tried on a fixed prompt."""
@@ -240,10 +241,6 @@ class Facts:
     def _cannot_read(self, what: str) -> None:
         self.unknown.append(what)
         self.unreadable.append(what)
-
-    def _needs_name(self, what: str) -> None:
-        if not self._named:
-            self.unknown.append(f'{what}, and no "model_id" to identify it')
 
     def _is_known(self, code: Any) -> bool:
         return package_of(code if isinstance(code, types.ModuleType) else definition_of(code)) in self._packages
@@ -346,6 +343,10 @@ class Facts:
         for index, base in enumerate(kind.__bases__):
             self._add_class(f"class {name} base[{index}]", base)
         is_module, is_users = issubclass(kind, torch.nn.Module), self._is_users(kind)
+        # The classes of extension modules need not belong to any package.
+        if is_users and not kind.__module__.startswith(_BINDINGS):
+            self.note_users_code(name)
+            return
         settings: dict[str, object] = {}
         for member, value in sorted(self._read(vars(kind), _is_member).items()):
             if is_code(value) and not isinstance(value, (type, torch.nn.Module)):
@@ -391,9 +392,6 @@ class Facts:
                 self._add_users_value(place, part)
             elif not self._is_known(part):
                 self.values[place] = self._release(definition_of(part))
-                if isinstance(part, types.FunctionType):
-                    self.values[f"{place} code"] = digest_code(part.__code__)
-                    self._add_attributes(place, types.FunctionType, codes.plain_values(part))
 
     def _add_users_value(self, path: str, value: object) -> None:
         """All of it, even in a server's modules. What can't be read is the user's to name."""
@@ -401,38 +399,8 @@ class Facts:
         inner.values, inner.tensors, inner._seen = self.values, self.tensors, self._seen
         inner.add(path, value)
         self.unknown += [what for what in inner.unknown if what not in inner.unreadable]
-        for what in inner.unreadable:
-            self._needs_name(what)
-
-    def _add_globals(self, path: str, function: types.FunctionType) -> None:
-        names = codes.names_in(function.__code__)
-        outside = set(names.globals & _IMPURE_BUILT_INS | names.attributes & _READERS)
-        outside |= {name for name in names.imports if not self._is_pure(name.partition(".")[0])}
-        held = self._read(function.__globals__, lambda name, _: name in names.globals)
-        named = [(name, held[name]) for name in sorted(names.globals & held.keys())]
-        outside |= _python_operators(names.attributes, [*dict(named).values(), *codes.held_by(function).values()])
-        followed = set()
-        for name, value in named:
-            is_module = isinstance(value, types.ModuleType)
-            package = package_of(value if is_module else definition_of(value))
-            if package in sys.stdlib_module_names and package not in _PURE_MODULES and (is_module or callable(value)):
-                outside.add(name)
-            elif is_module and not self._is_users(value):
-                self.values[f"{path} global {name}"] = f"{name_of(value)} {self._release(value)}"
-            elif is_module:
-                if value not in followed:
-                    members = self._read(vars(value), lambda name, _: name in names.attributes)
-                    named += [(f"{name}.{it}", members[it]) for it in sorted(names.attributes & members.keys())]
-                followed.add(value)
-            elif is_code(value) and not isinstance(value, (type, torch.nn.Module)):
-                self._add_code(f"{path} global {name}", value)
-            else:
-                self._add_users_value(f"{path} global {name}", value)
-        if outside:
-            self._needs_name(f"code that reads from outside the model ({name_of(function)} uses {min(outside)!r})")
-
-    def _is_pure(self, package: str) -> bool:
-        return package in _PURE_MODULES or (package in self._packages and package not in sys.stdlib_module_names)
+        if inner.unreadable:
+            self.note_users_code(inner.unreadable[0])
 
     def _add_object(self, path: str, value: Any) -> None:
         if isinstance(value, types.FunctionType):
@@ -454,19 +422,8 @@ class Facts:
         for cell in function.__closure__ or ():
             self._read(Attributes(cell, ["cell_contents"]))
         self.values[path] = f"{name_of(function)} {self._release(function)}"
-        if not self._is_known(function):
-            self.values[f"{path} code"] = digest_code(function.__code__)
-        if self._is_users(function):
-            self._add_globals(path, function)
-        elif not self._is_known(function):
-            self._add_attributes(f"{path} globals", types.FunctionType, codes.plain_values(function))
-        held = codes.held_by(function)
-        if self._is_users(function):
-            # A decorator's wrapper holds the function, and a method that calls `super` its class.
-            for name, value in sorted(held.items()):
-                self._add_users_value(f"{path}.{name}", value)
-        else:
-            self._add_attributes(path, types.FunctionType, held)
+        if not self.check_origin(function):
+            self._add_attributes(path, types.FunctionType, codes.held_by(function))
 
     def _add_state(self, path: str, value: Any) -> None:
         if _is_written_in_python(type(value)):
@@ -513,11 +470,6 @@ class BuiltModelFacts(Facts):
             if is_code(value) and any(self._is_added(part, ()) for part in self._parts(value)):
                 self._add_code(f"{path}.{name}", value)
 
-    def _add_module(self, path: str, module: torch.nn.Module) -> None:
-        if self._is_users(module):
-            self._needs_name(f"a module from outside the engine, {name_of(type(module))}")
-        super()._add_module(path, module)
-
     def _add_state(self, path: str, value: Any) -> None:
         pass
 
@@ -541,21 +493,18 @@ def _is_function(name: str, value: object) -> bool:
     return is_code(value) and not name.startswith("__")
 
 
-def _python_operators(attributes: Collection[str], values: Iterable[object]) -> set[str]:
-    """Those that a function names or holds. torch does not give their kernels back."""
-    held = {".".join(str(value).split(".")[:2]) for value in values if isinstance(value, _OPERATORS)}
-    if not held and "ops" not in attributes:
-        return set()
-    named = (
-        name.partition(".")[0].split("::") for name in kernels.written_in_python() if not name.startswith("aten::")
-    )
-    return {f"{space}.{name}" for space, name in named if f"{space}.{name}" in held or {space, name} <= {*attributes}}
+def unnamed_code(what: str) -> str:
+    return f'code of your own ({what}) and no "model_id". Set one, and change it whenever that code or its data changes'
 
 
 @functools.cache
-def _plugins(group: str) -> dict[str, str]:
-    entries = (entry for entry in importlib.metadata.entry_points(group=group) if not entry.value.startswith("kvkeep."))
-    return {f"plug-in {entry.value}": entry.dist.version if entry.dist else "" for entry in entries}
+def warn_of_no_sharing(cause: str) -> None:
+    log.warning("kvkeep: this server shares no state with others, as it has %s", cause)
+
+
+@functools.cache
+def _plugins(group: str) -> list[importlib.metadata.EntryPoint]:
+    return [entry for entry in importlib.metadata.entry_points(group=group) if not entry.value.startswith("kvkeep.")]
 
 
 def _pickled_state(value: Any) -> object:

@@ -15,7 +15,7 @@ from enum import Enum
 from pathlib import PurePath
 
 #: Raised whenever an adapter changes how it lays out an object, or may have saved one under the wrong key.
-FORMAT_VERSION = 6
+FORMAT_VERSION = 7
 
 
 class Unsupported(ValueError):

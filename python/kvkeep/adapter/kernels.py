@@ -36,12 +36,12 @@ class Graft(NamedTuple):
 
 def grafts(*, compiled: bool) -> Iterator[Graft]:
     """With those of extensions if `compiled`, which takes a tenth of a second."""
-    names: Iterable[str] = torch._C._dispatch_get_all_op_names() if compiled else written_in_python()
+    names: Iterable[str] = torch._C._dispatch_get_all_op_names() if compiled else _written_in_python()
     for name in names:
         yield from _grafts_in(name, torch._C._dispatch_dump(name))
 
 
-def written_in_python() -> frozenset[str]:
+def _written_in_python() -> frozenset[str]:
     """The operators, as `space::name.overload`, for which Python code computes values."""
     return _operators_of(frozenset(torch.library._impls))
 

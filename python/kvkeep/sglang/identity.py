@@ -37,6 +37,8 @@ def describe_arguments(arguments: dict[str, Any], *, has_draft: bool, named: boo
     # Guesses that come from no model leave no state of their own.
     kept = {name: value for name, value in arguments.items() if has_draft or "speculative_" not in name}
     facts.add_fields("arguments", ServerArgs, kept)
+    if loaders := arguments.get("custom_weight_loader"):
+        facts.note_users_code(f"the weight loaders {loaders}")
     declared = [name for name, field in vars(Envs).items() if isinstance(field, EnvField)]
     facts.add_environment(["SGLANG_", "SGL_"], declared)
     facts.add_plugins("sglang.srt.plugins", "sglang.srt.platforms")

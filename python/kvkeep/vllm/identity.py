@@ -91,6 +91,11 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
     facts.add("weights", weights)
     # With media allowed, a model is given every prompt as embeddings, and some compute other state from those.
     facts.add("takes media", config.model_config.supports_multimodal_inputs)
+    # Its methods can change anything in a worker, and leave no trace.
+    if extension := config.parallel_config.worker_extension_cls:
+        facts.note_users_code(f"the worker extension {extension}")
+    if config.scheduler_config.scheduler_cls:
+        facts.check_origin(config.scheduler_config.get_scheduler_cls())
     _add_process(facts, config)
     return Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
 

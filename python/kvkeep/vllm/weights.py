@@ -9,11 +9,14 @@ before it.
 from __future__ import annotations
 
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
+from ..adapter.code import package_of
 from ..adapter.errors import log
+from ..adapter.facts import unnamed_code, warn_of_no_sharing
 from ..adapter.identity import Keyspace
+from ..adapter.intercept import intercept
 from ..adapter.places import noted_places, vllm_places
 from ..adapter.weights import TouchedWeights
 from .checkpoints import checkpoints, other_sources
@@ -47,6 +50,8 @@ class ServerWeights:
         self.keyspace = self._first_keyspace = model_keyspace(config, self._first_weights, model_id)
         self._suspect = True
         self._awaited = 0
+        if executor is not None and not model_id:
+            intercept(executor, "collective_rpc", self._call_workers)
 
     @property
     def settled(self) -> bool:
@@ -81,6 +86,13 @@ class ServerWeights:
     def shards(self, group: int) -> list[Keyspace]:
         """One for each object that a chunk of this group has."""
         return list(dict.fromkeys(worker.shard for worker in self.workers.values() if group in worker.block_bytes))
+
+    def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
+        """No inspection could show all that a caller's own function has done in a worker."""
+        if method == "apply_model" or not (isinstance(method, str) or package_of(method) in ("vllm", "kvkeep")):
+            warn_of_no_sharing(unnamed_code("a function that its workers were given to run"))
+            self._first_keyspace = self._first_keyspace.private()
+        return call(method, *args, **kwargs)
 
     def _describe(self, weights: Weights) -> tuple[object, ...]:
         return weights.changed, None if weights.hidden == self._first_weights else weights.hidden, weights.modules

@@ -65,6 +65,7 @@ class WorkerWeights:
         modules = None
         if self._worker is not None:
             facts = describe_models(self._worker.vllm_config, models_of(self._worker), self._model_id)
+            facts.check_origin(type(self._worker))
             facts.add_runner("runner", self._worker.model_runner, ["vllm"])
             modules = facts.digest_or_secret("worker")
         tables = self.tables.digest_changes(rest=(self._digest, self._hidden, modules))
