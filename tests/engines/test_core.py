@@ -1,5 +1,6 @@
 """The shared core: keys, the identity of weights, and options."""
 
+import hashlib
 import subprocess
 import sys
 import time
@@ -92,6 +93,27 @@ def test_no_name_stands_in_for_files_that_were_touched(tmp_path, model_id):
         identify(tmp_path, started=time.time() - 60, model_id=model_id)
 
 
+def test_the_hubs_cache_is_known_by_its_commit_unless_it_was_edited(tmp_path):
+    """Under `HF_HUB_OFFLINE`, vLLM gives the snapshot's path in the place of the model's name."""
+    (snapshot := tmp_path / "models--acme--chat/snapshots" / ("a" * 40)).mkdir(parents=True)
+    # The second is git's id of "{}".
+    blobs = {
+        "model.safetensors": hashlib.sha256(b"{}").hexdigest(),
+        "config.json": "9e26dfeeb6e641a33dae4961196235bdb965b21b",
+    }
+    for name, blob in blobs.items():
+        (tmp_path / blob).write_text("{}")
+        (snapshot / name).symlink_to(tmp_path / blob)
+    online = identify("acme/chat", revision="a" * 40)
+    assert identify(snapshot) == online
+    for name in blobs:
+        (snapshot / name).write_text("{ }")
+        assert identify(snapshot) != online
+        (snapshot / name).write_text("{}")
+    (snapshot / "added.safetensors").write_text("{}")
+    assert identify(snapshot) != online
+
+
 def test_unknown_weights_are_refused_unless_named(tmp_path):
     with pytest.raises(Unsupported, match="dummy"):
         identify(tmp_path, load_format="dummy")
@@ -108,6 +130,8 @@ def test_unknown_weights_are_refused_unless_named(tmp_path):
         ({"masters": "127.0.0.1:1", "timeout": "5"}, "timeout"),
         ({"masters": "127.0.0.1:1", "copies": 0}, "copies"),
         ({"masters": "127.0.0.1:1", "copies": 9}, "copies"),
+        ({"masters": "127.0.0.1:1", "harmless": "VLLM_OURS"}, "harmless"),
+        ({"masters": "127.0.0.1:1", "harmless": ["*"]}, "harmless"),
         ({"masters": "127.0.0.1:1", "ttl": -1}, "ttl"),
         ({"masters": "127.0.0.1:1", "local_cache_size": 1 << 30}, "local_cache"),
     ],

@@ -93,7 +93,10 @@ def vllm(folder, port, *flags, module="kvkeep.lmcache.vllm", name="LMCacheConnec
     # Rounding depends on where a step starts. With one of LMCache's chunks in each, a hit moves no step's start.
     flags += ["--max-num-batched-tokens", "256", "--max-num-seqs", "8"]
     flags += [] if model else ["--skip-tokenizer-init", "--enable-lora"]
-    flags += ["--kv-transfer-config", json.dumps(connector_to(port, module, name))]
+    transfer = connector_to(port, module, name)
+    if {"--worker-cls", "--worker-extension-cls"} & set(flags):
+        transfer["kv_connector_extra_config"]["kvkeep.model_id"] = "chat@1"
+    flags += ["--kv-transfer-config", json.dumps(transfer)]
     env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1", **env}
     return Vllm(folder / "vllm.log", {}, *flags, model=model or models.llama(folder / "model"), env=env)
 

@@ -222,12 +222,13 @@ def test_each_argument_and_variable_is_in_the_key_or_reviewed():
 
 
 def test_a_patch_in_any_of_the_engines_files_counts():
-    def key(factor):
+    def key(factor, named=True):
         with mock.patch("kvkeep.sglang.identity.get_context") as context, contextlib.ExitStack() as patches:
             context().resolved_server_args_dict.return_value = {}
             if factor:
                 scaled = torch.no_grad()(lambda self, layer: self.k_buffer[layer] * factor)
                 patches.enter_context(mock.patch.object(MHATokenToKVPool, "get_key_buffer", scaled))
-            return describe_rank([], named=False)
+            return describe_rank([], named=named)
 
     assert key(None) == key(None) != key(2) == key(2) != key(3)
+    assert key(None, named=False) == key(None, named=False) != key(2, named=False) != key(2, named=False)

@@ -208,6 +208,26 @@ def test_an_attention_function_without_a_mask_gives_the_uncached_output(options,
     assert_same_output(output, model.generate(IDS, **GREEDY))
 
 
+def test_what_is_declared_harmless_is_left_out_but_for_tensors(options):
+    def loaded(options, label, seed=0):
+        (model := tiny_model(seed)).model.layers[1].mlp.label = label
+        return run_once(model, options)[0]
+
+    declared = options | {"harmless": ["model.model.layers.*.mlp.label", "model.*.weight"]}
+    assert [loaded(options, label) for label in "aab"] == [0, 384, 0]
+    assert [loaded(declared, "a"), loaded(declared, "b"), loaded(declared, "a", seed=1)] == [0, 384, 0]
+
+
+def test_the_order_of_a_quantisers_layers_is_left_out(options):
+    def loaded(*layers):
+        model = tiny_model()
+        model.hf_quantizer = object.__new__(transformers.quantizers.quantizer_awq.AwqQuantizer)
+        model.hf_quantizer.modules_to_not_convert = list(layers)
+        return run_once(model, options)[0]
+
+    assert [loaded("lm_head", "gate"), loaded("gate", "lm_head"), loaded("gate")] == [0, 384, 0]
+
+
 def test_one_checkpoint_is_shared_from_any_folder(options, tmp_path):
     loaded = []
     for name, temperature in ("here", 0.5), ("there", 0.9):

@@ -487,10 +487,10 @@ class AllLogits(transformers.LlamaForCausalLM):
 
 
 @pytest.mark.parametrize("more", [{}, {"prompt_lookup_num_tokens": 3}])
-def test_a_model_that_returns_all_logits_hits(options, more):
+def test_a_model_that_returns_all_logits_hits(named, more):
     model = tiny_model()
     model.__class__ = AllLogits
-    with PrefixCache(model, **options) as cache:
+    with PrefixCache(model, **named) as cache:
         run(model, cache)
         call = functools.partial(model.generate, IDS, **GREEDY, **more)
         output, counts = embedded(functools.partial(call, past_key_values=cache.load(IDS)))

@@ -232,8 +232,8 @@ def test_the_users_code_counts_with_all_that_it_names(named, name):
     assert_only_equals_share(named, functools.partial(released, SOURCES[name]), [1.0, 3.0])
 
 
-@pytest.mark.parametrize("reading", ["float(os.environ.get('STEERING', 2))", "torch.load(FILE)"])
-def test_code_that_reads_from_outside_the_model_needs_a_name(options, caplog, tmp_path, reading):
+@pytest.mark.parametrize("reading", ["2.0", "float(os.environ.get('STEERING', 2))", "torch.load(FILE)"])
+def test_the_users_code_needs_a_name(options, caplog, tmp_path, reading):
     torch.save(2.0, tmp_path / "factor")
     model = released(f" def factor(self): return {reading}\nFILE = '{tmp_path}/factor'", None)
     assert [run_once(model, options)[0] for _ in range(2)] == [0, 0]

@@ -2,7 +2,7 @@
 
 import copy
 import functools
-import importlib
+import importlib.metadata
 import itertools
 import sys
 import time
@@ -38,7 +38,7 @@ from kvkeep.adapter.places import vllm_places
 from kvkeep.adapter.store import Settings, Store
 from kvkeep.adapter.weights import TouchedWeights, digest_files
 from kvkeep.vllm import KvkeepConnector, identity
-from kvkeep.vllm.cpu_rope import CpuRope
+from kvkeep.vllm.cpu_rope import watch_cpu_rope
 from kvkeep.vllm.groups import describe_groups
 from kvkeep.vllm.lookup import Lookup, Lookups
 from kvkeep.vllm.messages import Inspection, Load, Plan, Report, Save, Transfer, Weights
@@ -46,7 +46,7 @@ from kvkeep.vllm.names import Medium
 from kvkeep.vllm.provenance import Provenance
 from kvkeep.vllm.tracked import Tracked
 from kvkeep.vllm.tracker import Tracker
-from kvkeep.vllm.weights import identify_weights
+from kvkeep.vllm.weights import ServerWeights, identify_weights
 from kvkeep.vllm.worker_weights import digest_weights
 
 BLOCKS = 16
@@ -79,7 +79,7 @@ def cache(layout="LBHNC", replicas=1, **changes):
 
 
 def model_key(config, model_id=None, executor=None):
-    return identity.model_keyspace(config, identify_weights(config, model_id, executor))
+    return identity.model_keyspace(config, identify_weights(config, model_id, executor), model_id)
 
 
 def test_each_fact_of_the_model_makes_another_key(config):
@@ -240,7 +240,15 @@ def install(tmp_path, monkeypatch):
 
 
 def code_key(config, model_id=None, **models):
-    return identity.describe_models(config, models, model_id).digest_or_secret("worker")
+    facts = identity.describe_models(config, models, model_id)
+    facts.add_patches(["vllm"])
+    return facts.digest_or_secret("worker")
+
+
+def assert_needs_a_name(config, plain, **models):
+    """Without one it shares with no server, and with one only with its like."""
+    assert len({code_key(config, **models), code_key(config, **models), plain}) == 3
+    assert code_key(config, "a name", **models) == code_key(config, "a name", **models) != plain
 
 
 @pytest.mark.parametrize("name", PATCHES)
@@ -249,7 +257,10 @@ def test_whatever_is_put_into_vllms_files_makes_another_key(config, install, nam
     patch = PATCHES[name](install(GENERIC))
     assert code_key(config) == plain
     with mock.patch.object(*patch):
-        assert code_key(config) == code_key(config) != plain
+        if name == "an operator":
+            assert_needs_a_name(config, plain)
+        else:
+            assert code_key(config) == code_key(config) != plain
     assert code_key(config) == plain
 
 
@@ -331,14 +342,64 @@ def test_a_kernel_that_is_added_to_a_custom_operator_makes_another_key(config, m
     monkeypatch.setattr(ops, "added", operator, raising=False)
     plain = code_key(config)
     operator.register_kernel("cpu", own_kernel)
-    assert code_key(config) == code_key(config) != plain
+    assert_needs_a_name(config, plain)
 
 
 def test_an_entry_in_one_of_vllms_tables_makes_another_key(config):
     plain = code_key(config)
     with mock.patch.dict(custom_op.op_registry, rms_norm=own_kernel):
-        assert code_key(config) == code_key(config) != plain
+        assert_needs_a_name(config, plain)
     assert code_key(config) == plain
+
+
+def test_a_plug_in_of_ones_own_needs_a_name(config, monkeypatch):
+    plain, entry = code_key(config), importlib.metadata.EntryPoint("ours", f"{__name__}:own_kernel", "group")
+    monkeypatch.setattr("kvkeep.adapter.facts._plugins", lambda group: [entry])
+    assert_needs_a_name(config, plain)
+
+
+def test_a_scheduler_of_ones_own_needs_a_name(config):
+    config.scheduler_config.scheduler_cls = "vllm.v1.core.sched.async_scheduler.AsyncScheduler"
+    assert model_key(config) == model_key(config)
+    config.scheduler_config.scheduler_cls = f"{__name__}.Wrapper"
+    assert model_key(config) != model_key(config)
+    assert model_key(config, "a name") == model_key(config, "a name")
+
+
+@pytest.mark.parametrize(
+    ("method", "model_id", "shares"),
+    [
+        *((method, None, True) for method in ("sleep", digest_weights)),
+        *((method, name, bool(name)) for method in ("apply_model", own_kernel) for name in (None, "a name")),
+    ],
+)
+def test_a_function_that_the_workers_are_given_ends_sharing_unless_it_is_named(config, method, model_id, shares):
+    def key(*calls):
+        executor = SimpleNamespace(collective_rpc=lambda method: [], kvkeep_places=vllm_places(config))
+        weights = ServerWeights(config, model_id, executor)
+        for call in calls:
+            executor.collective_rpc(call)
+        weights.update([Inspection(0, Keyspace(), {}, Weights((None, None), None, None, is_unstable=False))])
+        return weights.keyspace
+
+    assert key() == key()
+    assert (key(method) == key(), key(method) == key(method)) == (shares, shares)
+
+
+def test_what_is_declared_harmless_is_left_out_among_servers_that_declare_it(config, monkeypatch):
+    def key(*names):
+        config.kv_transfer_config = KVTransferConfig(**connector({"harmless": list(names)}))
+        return model_key(config)
+
+    names = "config.cache_config.cache_dtype", "$VLLM_OURS", "weights"
+    undeclared, declared = key(), key(*names)
+    config.cache_config.cache_dtype = "fp8"
+    monkeypatch.setenv("VLLM_OURS", "1")
+    assert key(*reversed(names)) == declared != undeclared != key()
+    assert identity.model_keyspace(config, "some weights") != identity.model_keyspace(config, "other weights")
+    before = key(*names)
+    monkeypatch.setenv("VLLM_OURS_TOO", "1")
+    assert key(*names) != before
 
 
 def test_a_parser_of_ones_own_changes_no_key(config):
@@ -388,16 +449,19 @@ def test_a_layers_helper_counts_by_its_code(config):
     class Own(cpu_attn.CPUAttentionBackendImpl):
         forward = own_kernel
 
-    def key(kind, **patches):
+    def key(kind, model_id="a name", **patches):
         layer = torch.nn.Identity()
         vars(helper := object.__new__(kind)).update(patches)
         layer.impl = helper
-        return code_key(config, model=layer)
+        return code_key(config, model_id, model=layer)
 
     kind = cpu_attn.CPUAttentionBackendImpl
     keys = [key(kind), key(Own), key(kind, forward=own_kernel)]
     assert keys == [key(kind), key(Own), key(kind, forward=own_kernel)]
     assert len(set(keys)) == 3
+    assert key(kind, None) == key(kind, None)
+    assert key(Own, None) != key(Own, None)
+    assert key(kind, None, forward=own_kernel) != key(kind, None, forward=own_kernel)
 
 
 LIBRARY = """
@@ -668,18 +732,24 @@ def test_no_recurrent_state_is_saved_that_an_early_stage_may_not_have_written(gu
     ] == saved
 
 
-@pytest.mark.parametrize("backend", ["eager", "aot_eager"])
-def test_the_cpus_rope_kernel_is_watched_in_a_model_that_is_already_compiled(monkeypatch, backend):
-    """vLLM compiles before it makes the connector. The first graph calls the operator, and the second its overload."""
+@pytest.mark.parametrize("how", [{"backend": "eager"}, {"backend": "aot_eager"}, {"options": {"cpp_wrapper": True}}])
+def test_the_cpus_rope_kernel_is_watched_in_a_model_that_is_already_compiled(how):
+    """vLLM compiles before it makes the connector. The graphs call the operator, its overload, and from C++."""
 
     def rotate(query):
         ops.rotary_embedding(torch.arange(2), query, None, 64, torch.ones(4, 64), True)
+        return query
 
-    compiled = torch.compile(rotate, backend=backend, fullgraph=True, dynamic=False)
-    queries = torch.ones(2, 2 * 64), torch.ones(2, 2, 64)
-    for query in queries:
-        compiled(query)
-    for caller in torch.ops._C.rotary_embedding, torch.ops._C.rotary_embedding.default:
-        monkeypatch.setattr(caller, "_op", caller._op)
-    rope = CpuRope()
-    assert [compiled(query) or rope.has_gone_wrong for query in queries] == [False, True]
+    # An earlier test may have begun the watch.
+    watch_cpu_rope()._library._destroy()
+    watch_cpu_rope.cache_clear()
+    compiled = torch.compile(rotate, **how, fullgraph=True, dynamic=False)
+    shapes = (2, 2 * 64), (2, 2, 64)
+    expected = [compiled(torch.ones(shape)) for shape in shapes]
+    rope = watch_cpu_rope()
+    try:
+        for shape, rotated, is_wrong in zip(shapes, expected, [False, True], strict=True):
+            assert torch.equal(compiled(torch.ones(shape)), rotated)
+            assert rope.has_gone_wrong == is_wrong
+    finally:
+        rope.has_gone_wrong = False

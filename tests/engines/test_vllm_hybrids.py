@@ -96,10 +96,10 @@ def test_a_model_that_the_cpus_rope_kernel_gets_wrong_is_not_saved(tmp_path, opt
         assert server.log().count("RUNNING WITHOUT THE CACHE, as vLLM's CPU kernel for RoPE") == 1
 
 
-def test_mamba_hybrid(tmp_path, options):
+def test_mamba_hybrid(tmp_path, named):
     model = models.qwen3_next(tmp_path / "model")
     flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--worker-extension-cls", "vllm_kernels.Extension")
-    with two_servers(tmp_path, options, model, *flags) as (first, second):
+    with two_servers(tmp_path, named, model, *flags) as (first, second):
         block = int(re.search(r"attention block size to (\d+) tokens", first.log())[1])
         assert_shares(first, second, (len(PROMPT) - 1) // block * block)
 

@@ -68,11 +68,11 @@ def test_a_hit_that_leaves_no_room_for_a_draft_is_computed(tmp_path, options):
             assert_same(answer, server.complete(prompt[:length], max_tokens=2, cache_salt="new"))
 
 
-def test_a_forced_reset_while_pipeline_stages_have_steps_under_way(tmp_path, options):
+def test_a_forced_reset_while_pipeline_stages_have_steps_under_way(tmp_path, named):
     flags = (*FLAGS, "-pp", "2", "--worker-cls", "vllm_pipeline.Worker")
     flags += ("--max-num-batched-tokens", "128", "--max-num-seqs", "8")
     prompts = [tokens(seed, 2500) for seed in range(4)]
-    with Vllm(tmp_path / "vllm.log", options, *flags, model=models.llama(tmp_path / "model"), threads=1) as server:
+    with Vllm(tmp_path / "vllm.log", named, *flags, model=models.llama(tmp_path / "model"), threads=1) as server:
         with ThreadPoolExecutor(1) as thread:
             answers = thread.submit(server.complete_all, prompts, max_tokens=3)
             wait_for(lambda: server.metric("num_requests_running") or answers.done(), "the prefill")

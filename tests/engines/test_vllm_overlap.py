@@ -81,7 +81,7 @@ def test_a_forced_reset_of_an_engine_that_runs_without_the_cache(tmp_path):
 
 @pytest.fixture(scope="module")
 def engine(cluster):
-    engine = Engine(cluster.folder, connector({"masters": cluster.masters, **PATIENT}))
+    engine = Engine(cluster.folder, connector({"masters": cluster.masters, "model_id": "chat@1", **PATIENT}))
     yield engine
     engine.core.shutdown()
 

@@ -24,7 +24,8 @@ class Engine:
 
     def __init__(self, cluster):
         options = {"masters": cluster.masters, **PATIENT}
-        children = [connector(options | more) for more in ({"tenant": "first"}, {"model_id": "a"}, {"model_id": "b"})]
+        differences = {"tenant": "first", "model_id": "a"}, {"model_id": "a"}, {"model_id": "b"}
+        children = [connector(options | more) for more in differences]
         transfer = {"kv_connector": "MultiConnector", "kv_role": "kv_both"}
         self.llm = LLM(
             str(models.llama(cluster.folder / "model")),

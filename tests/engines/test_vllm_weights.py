@@ -148,7 +148,7 @@ class WorkerExtension:
 
 @pytest.fixture(scope="module")
 def servers(cluster):
-    options = {"masters": cluster.masters, **PATIENT}
+    options = {"masters": cluster.masters, "model_id": "trainer@1", **PATIENT}
     flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--enable-lora", "--max-cpu-loras", "2")
     flags += ("--worker-extension-cls", f"{__name__}.WorkerExtension")
     env = {"VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}

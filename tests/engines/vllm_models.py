@@ -26,6 +26,30 @@ def llama(folder, seed=0, **changes):
     return folder
 
 
+def quantised(folder, method):
+    """A Llama in 4 bits, by "awq" or "gptq". Its configuration does not list the quantised layers."""
+    weights = load((file := llama(folder) / "model.safetensors").read_bytes())
+    for name in [name for name in weights if name.endswith("_proj.weight")]:
+        stem, (rows, columns) = name.removesuffix("weight"), weights.pop(name).shape
+        shape = (columns, rows // 8) if method == "awq" else (columns // 8, rows)
+        weights[stem + "qweight"] = torch.randint(-(2**31), 2**31 - 1, shape, dtype=torch.int32)
+        weights[stem + "qzeros"] = torch.full((columns // 128, rows // 8), 0x77777777, dtype=torch.int32)
+        weights[stem + "scales"] = torch.full((columns // 128, rows), 0.02, dtype=torch.float16)
+        if method == "gptq":
+            weights[stem + "g_idx"] = (torch.arange(columns) // 128).int()
+    save_file(weights, file, {"format": "pt"})
+    how = {"zero_point": True, "version": "gemm"} if method == "awq" else {"desc_act": False, "sym": True}
+    config = json.loads((folder / "config.json").read_text())
+    config["quantization_config"] = {"quant_method": method, "bits": 4, "group_size": 128, **how}
+    (folder / "config.json").write_text(json.dumps(config))
+    return folder
+
+
+def qwen3_moe(folder):
+    experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+    return _write(folder, transformers.Qwen3MoeConfig(**SHAPE, **experts, num_hidden_layers=2, head_dim=64))
+
+
 def gemma3(folder, window=200):
     """Two sliding-window layers to each one with full attention."""
     layers = ["sliding_attention", "sliding_attention", "full_attention"] * 2

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dis
 import functools
 import hashlib
 import re
@@ -11,7 +12,7 @@ import weakref
 from collections import OrderedDict, defaultdict
 from collections.abc import Collection, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import torch
 
@@ -187,6 +188,20 @@ def operators() -> Iterator[tuple[str, Any]]:
             yield from ((f"torch.ops.{space}.{name}", value) for name, value in named if callable(value))
 
 
+def plain_values(function: types.FunctionType) -> dict[str, object]:
+    """The numbers, text and tensors that it holds or names, and public tables. A library's other globals are caches."""
+    values = {name: function.__globals__.get(name) for name in loaded_by(function.__code__, "GLOBAL")}
+    values |= held_by(function)
+    tables = {name: repr(value) for name, value in values.items() if name[0] != "_" and _is_table(value)}
+    return tables | {name: value for name, value in values.items() if isinstance(value, (*_PLAIN, torch.Tensor))}
+
+
+def _is_table(value: Any) -> bool:
+    if type(value) not in (dict, list, tuple) or not value:
+        return False
+    return all(isinstance(item, _PLAIN) for item in ([*value, *value.values()] if type(value) is dict else value))
+
+
 def held_by(function: types.FunctionType) -> dict[str, object]:
     defaults = {f"default {index}": value for index, value in enumerate(function.__defaults__ or ())}
     return closure_of(function) | defaults | (function.__kwdefaults__ or {})
@@ -201,3 +216,23 @@ def _contents(cell: types.CellType) -> object:
         return cell.cell_contents
     except ValueError:
         return None
+
+
+@functools.lru_cache(4096)
+def loaded_by(code: types.CodeType, kind: Literal["GLOBAL", "ATTR"]) -> frozenset[str]:
+    """The names of the globals or attributes that it reads, with the functions within it."""
+    operations = f"LOAD_{kind}", "LOAD_NAME" if kind == "GLOBAL" else "LOAD_METHOD"
+    inner = (loaded_by(constant, kind) for constant in code.co_consts if isinstance(constant, types.CodeType))
+    return frozenset(step.argval for step in dis.get_instructions(code) if step.opname in operations).union(*inner)
+
+
+@functools.lru_cache(4096)
+def digest_code(code: types.CodeType) -> str:
+    """Leaves out the file and the line numbers."""
+
+    def text(constant: object) -> object:
+        if isinstance(constant, types.CodeType):
+            return digest_code(constant)
+        return sorted(map(repr, constant)) if isinstance(constant, frozenset) else constant
+
+    return hashlib.sha256(repr([code.co_code, code.co_names, list(map(text, code.co_consts))]).encode()).hexdigest()

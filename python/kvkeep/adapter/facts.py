@@ -6,6 +6,8 @@ named in `Facts.unknown`, and the adapter must then share nothing.
 
 The engine's code is known by its name and version, and an installed package's by its source files. Any other code is
 the user's, and no inspection can say what that does. So any sign of it is unknown too, unless a `model_id` names it.
+Under one `model_id`, such code still counts by its bytecode and by the values that it names. That is only a net for a
+name that should have changed, and it proves nothing (journal/inspect-only-to-refuse.md).
 """
 
 from __future__ import annotations
@@ -34,7 +36,7 @@ from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
 from . import addons, kernels, sources
 from . import code as codes
-from .code import definition_of, digest_package, is_code, name_of, package_of, version_of
+from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
 from .readings import Attributes, Matters, Readings
@@ -54,6 +56,7 @@ _MODULE_BOOKKEEPING = frozenset(vars(torch.nn.Module())) - {"training"}
 #: CPython's flag for most classes that are written in C.
 _IMMUTABLE_TYPE = 1 << 8
 _LIBRARIES = ("torch", "transformers", "kvkeep", *sys.stdlib_module_names)
+#: The base classes of extension modules belong to no package, and are no sign of the user.
 _BINDINGS = ("pybind11_builtins", "nanobind", "_cython_")
 #: They build or copy an object, and leave what they did in its attributes. torch's compiler replaces some as it runs.
 _CONSTRUCTORS = ("__init__", "__new__", "__setstate__", "__init_subclass__")
@@ -73,8 +76,8 @@ class Facts:
     """
 
     def __init__(self, harmless: Harmless, engine: Iterable[str] = (), *, named: bool = False) -> None:
-        #: The text of each value, by its path.
-        self.values: dict[str, str] = {}
+        #: The text of each value, by its path. With the first, a wrong declaration harms only the servers that make it.
+        self.values = {"declared harmless": repr(harmless.declared)}
         #: The tensors that were met, which `digest` leaves to the caller.
         self.tensors: dict[str, torch.Tensor] = {}
         #: What can't be identified, in words.
@@ -132,7 +135,7 @@ class Facts:
         starts = (*prefixes, *_LIBRARY_VARIABLES)
         for name, value in os.environ.items():
             if (name.startswith(starts) or name in declared) and name not in self._harmless:
-                self.values[f"${name}"] = repr(value)
+                self.add(f"${name}", value)
 
     def add_model(self, path: str, model: torch.nn.Module) -> None:
         if self._read(torch_module._global_forward_hooks) or self._read(torch_module._global_forward_pre_hooks):
@@ -166,16 +169,14 @@ class Facts:
                 self.values[path] = "the user's"
                 self.note_users_code(f"a kernel for {graft.place}")
 
-    def add_patches(self, packages: Collection[str]) -> None:
-        """What others have done to `packages`, for an engine that can't be tried on a fixed prompt."""
+    def add_patches(self, packages: Collection[str]) -> bool:
+        """What others have done to `packages`. Returns whether the process has no code that is built on them."""
         self.add_kernels(compiled=True)
         self.values |= {f"source {package}": codes.digest_sources(package) for package in packages}
         dependants = addons.dependants(packages) - self._packages
-        for package in dependants:
-            # It may have changed anything as it was imported. The engine imports its own connectors as they are needed.
-            is_needed = any(addons.is_dependency(package, engine) for engine in packages)
-            if not is_needed and (digest := digest_package(package)):
-                self.values[f"add-on {package}"] = digest
+        # The engine imports its own connectors as it needs them. Any other may have changed anything.
+        others = {it for it in dependants if not any(addons.is_dependency(it, engine) for engine in packages)}
+        self.values |= {f"add-on {package}": digest for package in others if (digest := digest_package(package))}
         libraries = sources.libraries(packages) - dependants
         for place, code in (*codes.code_in({*packages, *_KERNEL_LIBRARIES}), *codes.operators()):
             added = {package_of(definition_of(part)) for part in self._parts(code) if self._is_added(part, dependants)}
@@ -189,13 +190,17 @@ class Facts:
             # Each engine of a process adds kvkeep's own wrappers.
             elif package_of(definition_of(value)) != "kvkeep":
                 self._add_code(f"patch {place}", value)
+        return not others
 
-    def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
+    def add_fields(self, path: str, owner: type, fields: Mapping[str, Any]) -> None:
         for name in sorted(fields):
             if not self._harmless.covers_field(owner, name):
-                self.add(f"{path}.{name}", fields[name])
+                is_set = _is_names(value := fields[name]) and self._harmless.covers_field(owner, f"{name}#order")
+                self.add(f"{path}.{name}", sorted(value) if is_set else value)
 
     def add(self, path: str, value: Any) -> None:
+        if self._harmless.is_declared(path) and not isinstance(value, (torch.Tensor, torch.nn.Module)):
+            return
         try:
             self._add_value(path, value)
         except Exception as error:
@@ -343,10 +348,8 @@ class Facts:
         for index, base in enumerate(kind.__bases__):
             self._add_class(f"class {name} base[{index}]", base)
         is_module, is_users = issubclass(kind, torch.nn.Module), self._is_users(kind)
-        # The classes of extension modules need not belong to any package.
         if is_users and not kind.__module__.startswith(_BINDINGS):
             self.note_users_code(name)
-            return
         settings: dict[str, object] = {}
         for member, value in sorted(self._read(vars(kind), _is_member).items()):
             if is_code(value) and not isinstance(value, (type, torch.nn.Module)):
@@ -392,6 +395,8 @@ class Facts:
                 self._add_users_value(place, part)
             elif not self._is_known(part):
                 self.values[place] = self._release(definition_of(part))
+                if isinstance(part, types.FunctionType):
+                    self._add_installed(place, part)
 
     def _add_users_value(self, path: str, value: object) -> None:
         """All of it, even in a server's modules. What can't be read is the user's to name."""
@@ -422,8 +427,34 @@ class Facts:
         for cell in function.__closure__ or ():
             self._read(Attributes(cell, ["cell_contents"]))
         self.values[path] = f"{name_of(function)} {self._release(function)}"
-        if not self.check_origin(function):
-            self._add_attributes(path, types.FunctionType, codes.held_by(function))
+        if self.check_origin(function):
+            self._add_named(path, function)
+            return
+        if not self._is_known(function):
+            self._add_installed(f"{path} globals", function)
+        self._add_attributes(path, types.FunctionType, codes.held_by(function))
+
+    def _add_installed(self, path: str, function: types.FunctionType) -> None:
+        """A library may copy a harmless variable into a global of that name."""
+        self.values[f"{path} code"] = digest_code(function.__code__)
+        values = {name: value for name, value in codes.plain_values(function).items() if name not in self._harmless}
+        self._add_attributes(path, types.FunctionType, values)
+
+    def _add_named(self, path: str, function: types.FunctionType) -> None:
+        self.values[f"{path} code"] = digest_code(code := function.__code__)
+        for name, value in sorted(codes.held_by(function).items()):
+            self._add_users_value(f"{path}.{name}", value)
+        files = [(path, function.__globals__, codes.loaded_by(code, "GLOBAL"))]
+        for place, fields, names in files:
+            for name in sorted(names & (held := self._read(fields, _is_among(names))).keys()):
+                if isinstance(value := held[name], types.ModuleType):
+                    self.values[f"{place} global {name}"] = f"{name_of(value)} {self._release(value)}"
+                    if self._is_users(value) and not any(vars(value) is seen for _, seen, _ in files[1:]):
+                        files.append((f"{place} global {name}", vars(value), codes.loaded_by(code, "ATTR")))
+                elif is_code(value) and not isinstance(value, (type, torch.nn.Module)):
+                    self._add_code(f"{place} global {name}", value)
+                else:
+                    self._add_users_value(f"{place} global {name}", value)
 
     def _add_state(self, path: str, value: Any) -> None:
         if _is_written_in_python(type(value)):
@@ -482,6 +513,14 @@ class BuiltModelFacts(Facts):
             return isinstance(value, float)
         items = value if isinstance(value, (list, tuple)) else [value]
         return value is not None and all(isinstance(item, _PRINTABLE) for item in items)
+
+
+def _is_among(names: Collection[str]) -> Matters:
+    return lambda name, _: name in names
+
+
+def _is_names(value: Any) -> bool:
+    return type(value) in (list, tuple) and all(isinstance(item, str) for item in value)
 
 
 def _is_member(name: str, value: object) -> bool:

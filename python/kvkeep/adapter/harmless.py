@@ -6,18 +6,30 @@ import fnmatch
 import functools
 import inspect
 import re
+from collections.abc import Iterable
+
+from .identity import Unsupported
 
 
 class Harmless:
     """Names that are known not to change any state, separated by white space. They may hold `*`.
 
-    A field is named `Class.field`, by its owner's class or any base of it.
+    A field is named `Class.field`, by its owner's class or any base of it. `Class.field#order` stands for the order
+    of a list of names, which differs in each process if it was made from a set.
+
+    `declared` are the user's own: variables, and settings by the paths that `Facts` gives them.
     """
 
-    def __init__(self, *groups: str) -> None:
+    def __init__(self, *groups: str, declared: Iterable[str] = ()) -> None:
+        self.declared = sorted({name.removeprefix("$") for name in declared})
+        paths = (re.escape(name).replace(r"\*", ".*") for name in self.declared)
+        self.is_declared = re.compile(rf"\$?(?:{'|'.join(paths) or '(?!)'})").fullmatch
         self.patterns = [pattern for group in groups for pattern in group.split()]
         self._matches = re.compile("|".join(map(fnmatch.translate, self.patterns)) or "$^").match
         self.covers_field = functools.lru_cache(1 << 16)(self._covers_field)
+
+    def adding(self, declared: Iterable[str]) -> Harmless:
+        return Harmless(*self.patterns, declared=declared)
 
     def __contains__(self, name: str) -> bool:
         return self._matches(name) is not None
@@ -27,6 +39,15 @@ class Harmless:
         if isinstance(inspect.getattr_static(owner, field, None), functools.cached_property):
             return True
         return any(f"{base.__name__}.{field}" in self for base in owner.__mro__)
+
+
+def parse_harmless(names: object) -> list[str]:
+    """The `harmless` option."""
+    if names is None or (
+        isinstance(names, (list, tuple)) and all(isinstance(it, str) and it.strip("*") for it in names)
+    ):
+        return list(names or ())
+    raise Unsupported(f'"harmless" must be a list of the names of settings and variables, not {names!r}')
 
 
 def fields_of(owner: str, names: str) -> str:
@@ -42,7 +63,7 @@ HARMLESS_VARIABLES = (
     "*_HOST *_HOSTNAME *_IP *_IPS *_PORT *_PORT_* *_URL *_API_KEY",
     # Logs, deadlines and where compiled code is kept.
     "*_LOG_LEVEL *_LOGGING_LEVEL TORCH_LOGS *_TIMEOUT *_TIMEOUT_* *_CACHE_DIR *_CACHE_ROOT",
-    "TORCH_HOME TORCH_EXTENSIONS_DIR FLASHINFER_WORKSPACE_BASE HF_HUB_*",
+    "TORCH_HOME TORCH_EXTENSIONS_DIR FLASHINFER_WORKSPACE_BASE HF_HUB_* HF_HOME",
     # Memory, threads and the transport between ranks.
     "PYTORCH_*ALLOC_CONF PYTORCH_NVML_BASED_CUDA_CHECK TORCHINDUCTOR_*_THREADS TORCH_NCCL_* TORCHELASTIC_*",
 )

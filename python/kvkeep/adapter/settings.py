@@ -7,6 +7,7 @@ from dataclasses import dataclass, fields
 from typing import Any
 
 from .. import Client
+from .harmless import parse_harmless
 from .identity import Unsupported
 
 _LONGEST_TIMEOUT_S = 3600
@@ -20,6 +21,7 @@ class Settings:
     tenant: str = "default"
     credentials: str | None = None
     model_id: str | None = None
+    harmless: Sequence[str] = ()
     timeout: float = 5.0
     lookup_timeout: float = 0.5
     copies: int = 1
@@ -50,6 +52,7 @@ class Settings:
         if not masters:
             raise Unsupported('set "masters" to the addresses of the masters, as "host:port,…"')
         settings = cls(**{**options, "masters": masters, "given": frozenset(options)})
+        parse_harmless(settings.harmless)
         for name in ("timeout", "lookup_timeout"):
             seconds = getattr(settings, name)
             if not _is_positive(seconds) or seconds > _LONGEST_TIMEOUT_S:

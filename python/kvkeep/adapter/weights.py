@@ -78,13 +78,24 @@ def served_weights(
 
 
 def digest_files(path: Path, *, unchanged_since: float, patterns: Collection[str] = ()) -> str:
-    """Hashes a checkpoint, which is a folder or one file."""
+    """Hashes a checkpoint, which is a folder or one file. One that is as the Hub sent it is known by its commit."""
     files = _checkpoint_files(path, patterns)
     names = [file.name if file == path else os.path.relpath(file, path) for file in files]
     with ThreadPoolExecutor(16) as pool:
         digests = list(zip(names, pool.map(_digest_file, files), strict=True))
     _require_unchanged(path, files, unchanged_since)
+    # Under `HF_HUB_OFFLINE`, vLLM puts this folder in the place of the model's name.
+    snapshot = re.search(r"/models--([^/]+)/snapshots/([0-9a-f]{40})$", str(path))
+    if snapshot and all(_is_as_downloaded(file, digest) for file, (_, digest) in zip(files, digests, strict=True)):
+        return f"{snapshot[1].replace('--', '/')}@{snapshot[2]}"
     return hashlib.sha256(json.dumps(digests).encode()).hexdigest()
+
+
+def _is_as_downloaded(file: Path, digest: str) -> bool:
+    """The Hub's cache links to a large file by its SHA-256, and to a small one by its id in git."""
+    if len(blob := file.resolve().name) != 40:
+        return blob == digest
+    return blob == hashlib.sha1(b"blob %d\0%s" % (file.stat().st_size, file.read_bytes())).hexdigest()
 
 
 def _require_unchanged(path: Path, files: list[Path], since: float) -> None:

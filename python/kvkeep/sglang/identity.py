@@ -13,6 +13,7 @@ from sglang.srt.server_args import ServerArgs
 from ..adapter.causal import scales_with_length
 from ..adapter.code import package_of
 from ..adapter.facts import BuiltModelFacts, Facts
+from ..adapter.harmless import Harmless
 from ..adapter.identity import Unsupported
 from ..adapter.tensors import digest_tensors
 from .harmless import HARMLESS, SCRATCH
@@ -32,8 +33,10 @@ def require_sound_attention(backend: Any) -> None:
             )
 
 
-def describe_arguments(arguments: dict[str, Any], *, has_draft: bool, named: bool = False) -> Facts:
-    facts = Facts(HARMLESS, _ENGINE, named=named)
+def describe_arguments(
+    arguments: dict[str, Any], *, has_draft: bool, named: bool = False, harmless: Harmless = HARMLESS
+) -> Facts:
+    facts = Facts(harmless, _ENGINE, named=named)
     # Guesses that come from no model leave no state of their own.
     kept = {name: value for name, value in arguments.items() if has_draft or "speculative_" not in name}
     facts.add_fields("arguments", ServerArgs, kept)
@@ -45,13 +48,14 @@ def describe_arguments(arguments: dict[str, Any], *, has_draft: bool, named: boo
     return facts
 
 
-def describe_rank(runners: list[Any], *, named: bool) -> str:
+def describe_rank(runners: list[Any], *, named: bool, harmless: Harmless = HARMLESS) -> str:
     """`runners` are the model's, and then its drafts'."""
-    settings = describe_arguments(get_context().resolved_server_args_dict(), has_draft=len(runners) > 1, named=named)
-    modules = BuiltModelFacts(HARMLESS, _ENGINE, named=named)
+    arguments = get_context().resolved_server_args_dict()
+    settings = describe_arguments(arguments, has_draft=len(runners) > 1, named=named, harmless=harmless)
+    modules = BuiltModelFacts(harmless, _ENGINE, named=named)
     for number, runner in enumerate(runners):
         name, config = f"model{number}", runner.model_config
-        settings.add(f"{name} weights", digest_tensors(_held_tensors(runner.model).items()))
+        settings.values[f"{name} weights"] = digest_tensors(_held_tensors(runner.model).items())
         settings.add(f"{name} config", config.hf_config)
         settings.add(f"{name} longest sequence", config.context_len if scales_with_length(config.hf_config) else None)
         modules.add_model(name, runner.model)

@@ -21,8 +21,10 @@ from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import intercept
+from ..adapter.settings import Settings
 from .backups import finish_backups
 from .causality import require_causal
+from .harmless import HARMLESS
 from .identity import describe_rank, require_sound_attention
 from .requests import Requests
 
@@ -73,7 +75,7 @@ class NamedModel:
 class Server:
     """`on_reset` is called when what routers have been told about this server no longer holds."""
 
-    def __init__(self, scheduler: Any, model_id: str | None, on_reset: Callable[[], None]) -> None:
+    def __init__(self, scheduler: Any, settings: Settings, on_reset: Callable[[], None]) -> None:
         if get_mm().trust_mm_content_hashes:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
         require_causal(scheduler.tp_worker.model_runner.model)
@@ -81,9 +83,9 @@ class Server:
         self._scheduler = scheduler
         self.served_name: str = get_serving().served_model_name or ""
         self._on_reset = on_reset
-        self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=model_id)
+        self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=settings.model_id)
         self._wrappers = ExitStack()
-        self._named = bool(model_id)
+        self._named, self._harmless = bool(settings.model_id), HARMLESS.adding(settings.harmless)
         self._requests = Requests(scheduler)
         #: The weights as last hashed. They describe the model unless `_changing`.
         self._keyspace = self._base
@@ -249,4 +251,4 @@ class Server:
     def _describe_rank(self) -> str:
         workers = filter(None, (self._scheduler.tp_worker, self._scheduler.draft_worker))
         runners = [runner for worker in workers for _, runner in worker.weight_update_runners()]
-        return describe_rank(runners, named=self._named)
+        return describe_rank(runners, named=self._named, harmless=self._harmless)

@@ -48,9 +48,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         self._config = storage_config
         self._pools: dict[str, Pool] = {}
         scheduler = find_caller("Scheduler")
-        self._model = (
-            Server(scheduler, settings.model_id, self._withdraw) if scheduler else NamedModel(settings.model_id)
-        )
+        self._model = Server(scheduler, settings, self._withdraw) if scheduler else NamedModel(settings.model_id)
         self._store = Store(settings, scheduler.tp_worker.model_runner.gpu_id if scheduler else storage_config.tp_rank)
         self._residency = Residency(self._store)
         self._events: list[object] = []

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple
 
 import torch
@@ -23,6 +23,7 @@ from .wrappers import Guarded, unguarded
 
 #: Enough for a model that switches between many adapters.
 _KEPT_TRIALS = 64
+_Packed = dict[int, tuple[object, str]]
 
 #: What is left out of the keys. Anything else that a model's modules hold keeps two models apart.
 HARMLESS = Harmless(
@@ -42,6 +43,8 @@ HARMLESS = Harmless(
     fields_of("PeftConfigMixin", "base_model_name_or_path revision inference_mode auto_mapping peft_version"),
     # transformers adds these when a call first asks for hidden states.
     "Module._output_capturing_hooks_installed transformers.utils.output_capturing.*()",
+    # Quantisers make their lists of layers from sets.
+    "HfQuantizer.*#order QuantizationConfigMixin.*#order",
     *HARMLESS_VARIABLES,
     "TRANSFORMERS_CACHE TRANSFORMERS_OFFLINE TRANSFORMERS_VERBOSITY TRANSFORMERS_NO_ADVISORY_WARNINGS",
 )
@@ -54,8 +57,9 @@ class Snapshot(NamedTuple):
 
 
 class ModelState:
-    def __init__(self, model: Any, base: Keyspace, *, named: bool = False) -> None:
+    def __init__(self, model: Any, base: Keyspace, *, named: bool = False, harmless: Iterable[str] = ()) -> None:
         self.model = model
+        self._harmless = HARMLESS.adding(harmless)
         self._named = named
         self._trials: dict[Keyspace, Trial | str] = {}
         self._base = base
@@ -68,7 +72,7 @@ class ModelState:
         self._settings: object = None
         self._keyspace = base
         self._warned: set[str] = set()
-        self._packed: dict[int, tuple[object, str]] = {}
+        self._packed: _Packed = {}
         #: The modules that may be given this model's cache, outermost first.
         self.entries = [module for module in model.modules() if isinstance(module, transformers.PreTrainedModel)]
 
@@ -139,7 +143,7 @@ class ModelState:
             log.warning("kvkeep: state is neither loaded nor saved for a call with %s", obstacle)
 
     def _survey(self, readings: Readings | None = None) -> ModelFacts:
-        facts = ModelFacts(self.entries[0], self._packed, named=self._named)
+        facts = ModelFacts(self.entries[0], self._packed, self._harmless, named=self._named)
         facts.readings = readings
         facts.add_model("model", self.model)
         facts.add_kernels(compiled=False)
@@ -161,10 +165,10 @@ class ModelState:
 class ModelFacts(Facts):
     """`entry` is the outermost module that has guards. `known` is the `packed` of the last survey."""
 
-    def __init__(self, entry: torch.nn.Module, known: dict[int, tuple[object, str]], *, named: bool) -> None:
-        super().__init__(HARMLESS, engine=["accelerate"], named=named)
+    def __init__(self, entry: torch.nn.Module, known: _Packed, harmless: Harmless, *, named: bool) -> None:
+        super().__init__(harmless, engine=["accelerate"], named=named)
         #: The weights that torch's quantised kernels hold, by id, with their digests. They never change in place.
-        self.packed: dict[int, tuple[object, str]] = {}
+        self.packed: _Packed = {}
         self._known = known
         self._entry = entry
         self._dtype = entry.dtype

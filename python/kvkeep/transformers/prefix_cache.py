@@ -36,7 +36,7 @@ class PrefixCache:
         require_supported(model)
         engine = "transformers", transformers.__version__
         base = Keyspace().narrow(engine=engine, model_id=settings.model_id, block=BLOCK_TOKENS)
-        self._state = ModelState(model, base, named=bool(settings.model_id))
+        self._state = ModelState(model, base, named=bool(settings.model_id), harmless=settings.harmless)
         self._references: WeakKeyDictionary[Trial, Reference] = WeakKeyDictionary()
         #: By the size of an object, which autocast may change.
         self._movers: dict[int, Mover] = {}

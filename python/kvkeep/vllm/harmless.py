@@ -61,6 +61,7 @@ _CONFIGURATION = (
         compile_cache_save_format *compilation_time traced_files *abled_custom_ops static_forward_context
         static_all_moe_layers""",
     ),
+    "QuantizationConfig.*#order",
     fields_of("KernelConfig", "enable_*_warmup"),
     fields_of("LoRAConfig", "max_loras max_cpu_loras max_lora_rank default_mm_loras specialize_active_lora"),
     fields_of(
@@ -81,13 +82,22 @@ _VARIABLES = (
     "VLLM_*USAGE_* VLLM_DO_NOT_TRACK VLLM_CONFIGURE_LOGGING VLLM_PROCESS_NAME_PREFIX VLLM_BUILD_* VLLM_IMAGE_TAG",
     "VLLM_SERVER_DEV_MODE VLLM_ALLOW_RUNTIME_LORA_UPDATING VLLM_ALLOW_INSECURE_SERIALIZATION",
     "VLLM_ALLOW_LONG_MAX_MODEL_LEN VLLM_DISABLE_COMPILE_CACHE VLLM_KV_EVENTS_* VLLM_USE_MODELSCOPE",
+    # What the launchers write, and the server's front: its limits on requests, and how it parses and samples.
+    "VLLM_*RUST_FRONTEND* VLLM_OMP_NUM_THREADS_SET_BY_VLLM VLLM_ELASTIC_EP_* VLLM_KEEP_ALIVE_ON_ENGINE_DEATH",
+    "VLLM_HTTP_* VLLM_MAX_MEDIA_* VLLM_MAX_STOP_* VLLM_MAX_*BAD_WORDS* VLLM_MAX_N_SEQUENCES",
+    "VLLM_MAX_COMPLETION_PROMPTS VLLM_ENABLE_RESPONSES_API_STORE VLLM_SKIP_MODEL_NAME_VALIDATION",
+    "VLLM_USE_FLASHINFER_SAMPLER VLLM_XGRAMMAR_CACHE_MB",
+    # A host's cards, and how bytes travel between them. DeepEP's other variables choose data types and reductions.
+    "VLLM_GPU_NIC_PCIE_MAPPING VLLM_NIC_SELECTION_VARS VLLM_SKIP_P2P_CHECK VLLM_NCCL_*_PATH VLLM_CUDART_SO_PATH",
+    "VLLM_*CUDA_COMPATIBILITY* VLLM_DEEPEP_*_FORCE_INTRA_NODE VLLM_DEEPEP_*_USE_MNNVL VLLM_DEEPEP_V2_PREFER_OVERLAP",
+    "VLLM_DEEPEP_V2_ALLOW_HYBRID_MODE VLLM_MQ_MAX_CHUNK_BYTES_MB VLLM_MSGPACK_* MAX_JOBS NVCC_THREADS VERBOSE",
 )
 
 #: What layers copy from the settings above, and whether the compiler found its cache.
 _MODULES = fields_of(
     "Module",
     """*name_or_path max_* *num_spec* enable_chunked_prefill dp_* ep_* *_expert_start *_expert_end *local*_experts
-    compiled first_compile was_aot_compile_fn_loaded_from_disk""",
+    intermediate_size_per_partition* compiled first_compile was_aot_compile_fn_loaded_from_disk""",
 )
 
 HARMLESS = Harmless(*_CONFIGURATION, *_VARIABLES, _MODULES)

@@ -13,7 +13,7 @@ from vllm.model_executor.models.config import MODELS_CONFIG_MAP
 
 from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
-from ..adapter.harmless import Harmless
+from ..adapter.harmless import Harmless, parse_harmless
 from ..adapter.identity import Keyspace, Unsupported
 from .engine import has_draft, layer_specs
 from .harmless import HARMLESS
@@ -82,30 +82,37 @@ def _has_reusable_prefixes(config: Any) -> bool:
     return bool(model.is_prefix_caching_supported and trial.cache_config.enable_prefix_caching)
 
 
+def declared_harmless(config: Any) -> list[str]:
+    """`config` is the connector's own. LMCache's has a prefix for kvkeep's options."""
+    options = getattr(config.kv_transfer_config, "kv_connector_extra_config", {})
+    return parse_harmless(options.get("harmless", options.get("kvkeep.harmless")))
+
+
 def model_keyspace(config: Any, weights: object, model_id: str | None = None) -> Keyspace:
     """What all the workers have in common."""
-    facts = Facts(_HARMLESS_TO_SCHEDULER, engine=["vllm"], named=bool(model_id))
+    facts = Facts(_HARMLESS_TO_SCHEDULER.adding(declared_harmless(config)), engine=["vllm"], named=bool(model_id))
     fields = vars(config) if has_draft(config) else vars(config) | {"speculative_config": None}
     facts.add_fields("config", type(config), fields)
     facts.add("lookahead", config.num_prefill_lookahead_tokens)
-    facts.add("weights", weights)
+    facts.values["weights"] = repr(weights)
     # With media allowed, a model is given every prompt as embeddings, and some compute other state from those.
     facts.add("takes media", config.model_config.supports_multimodal_inputs)
-    # Its methods can change anything in a worker, and leave no trace.
-    if extension := config.parallel_config.worker_extension_cls:
-        facts.note_users_code(f"the worker extension {extension}")
     if config.scheduler_config.scheduler_cls:
         facts.check_origin(config.scheduler_config.get_scheduler_cls())
     _add_process(facts, config)
     return Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
 
 
-def describe_models(config: Any, models: dict[str, torch.nn.Module], model_id: str | None) -> BuiltModelFacts:
+def describe_models(
+    config: Any, models: dict[str, torch.nn.Module], model_id: str | None, harmless: Harmless = HARMLESS
+) -> BuiltModelFacts:
     """What one worker has built. Under Ray, it also has an environment and plug-ins of its own."""
-    facts = BuiltModelFacts(HARMLESS, engine=["vllm"], named=bool(model_id))
+    facts = BuiltModelFacts(harmless, engine=["vllm"], named=bool(model_id))
+    # Its methods can change anything in a worker, and leave no trace.
+    if extension := config.parallel_config.worker_extension_cls:
+        facts.note_users_code(f"the worker extension {extension}")
     for name, model in models.items():
         facts.add_model(name, model)
-    facts.add_patches(["vllm"])
     _add_process(facts, config)
     return facts
 
@@ -124,8 +131,8 @@ def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], ra
     parallel = config.parallel_config
     # A model may change its configuration as it is built, as Llama 4 does for long contexts.
     # Whether its class needs a `model_id` is for `model_keyspace` to say.
-    built = Facts(HARMLESS, engine=["vllm"], named=True)
-    built.add("config", config.model_config.hf_config)
+    built = Facts(HARMLESS.adding(declared_harmless(config)), engine=["vllm"], named=True)
+    built.add("config.model_config.hf_config", config.model_config.hf_config)
     return Keyspace().narrow(
         # Under MLA, or with fewer KV heads than ranks, neighbouring ranks hold the same bytes.
         part=(rank // cache.kv_tp_replicas, parallel.tensor_parallel_size, parallel.pipeline_parallel_size),

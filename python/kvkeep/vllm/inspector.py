@@ -17,7 +17,7 @@ from .barrier import before_cache_loss
 from .calls import CANARY_METHOD, OWN_PREFIX, accept_method, idle_method
 from .canary import Canary
 from .cpu_rope import watch_cpu_rope
-from .identity import shard_keyspace
+from .identity import declared_harmless, shard_keyspace
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
 from .worker_weights import WorkerWeights
@@ -50,7 +50,7 @@ class Inspector:
 
     def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
         self.shard = shard_keyspace(self._config, cache, tensors, self.rank)
-        self._weights = WorkerWeights(self._worker, self._model_id, tensors.values())
+        self._weights = WorkerWeights(self._worker, self._model_id, tensors.values(), declared_harmless(self._config))
         self._tensors = tensors
         self._canary = Canary(tensors.values())
         self._rope = watch_cpu_rope() if next(iter(tensors.values())).is_cpu else None

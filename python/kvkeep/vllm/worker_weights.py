@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import secrets
+import sys
 import time
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -11,13 +12,15 @@ from typing import Any
 import torch
 
 from ..adapter.errors import log, never_raises
+from ..adapter.facts import BuiltModelFacts
 from ..adapter.identity import Unsupported
-from ..adapter.intercept import intercept
+from ..adapter.intercept import find_caller, intercept
 from ..adapter.places import vllm_places
 from ..adapter.tensors import checksum_tensors, digest_tensors
 from ..adapter.weights import TouchedWeights
 from .checkpoints import Checkpoints, checkpoints, other_sources
 from .engine import models_of
+from .harmless import HARMLESS
 from .identity import describe_models
 from .messages import Weights
 from .shared_memory import is_shared, watch_cuda_handles
@@ -35,9 +38,15 @@ def digest_weights(worker: Any) -> str | None:
 
 
 class WorkerWeights:
-    def __init__(self, worker: Any, model_id: str | None, kv_cache: Iterable[torch.Tensor]) -> None:
+    def __init__(
+        self, worker: Any, model_id: str | None, kv_cache: Iterable[torch.Tensor], harmless: list[str]
+    ) -> None:
+        self._harmless = HARMLESS.adding(harmless)
         self._worker = worker
         self._model_id = model_id
+        #: The user's calls are allowed, or their program holds the engine in its own process.
+        self._may_run_any_code = bool(model_id) or type(find_caller("EngineCore")).__name__ == "EngineCore"
+        self._patches: tuple[int, dict[str, str]] | None = None
         watch_cuda_handles()
         self.tables = Tables(worker, kv_cache)
         self._first_checksum = self._checksum = checksum_tensors(self._parameters())
@@ -64,12 +73,23 @@ class WorkerWeights:
             log.warning("kvkeep: nothing is cached while another process can write to %s", shared)
         modules = None
         if self._worker is not None:
-            facts = describe_models(self._worker.vllm_config, models_of(self._worker), self._model_id)
+            facts = describe_models(self._worker.vllm_config, models_of(self._worker), self._model_id, self._harmless)
             facts.check_origin(type(self._worker))
             facts.add_runner("runner", self._worker.model_runner, ["vllm"])
+            self._add_patches(facts)
             modules = facts.digest_or_secret("worker")
         tables = self.tables.digest_changes(rest=(self._digest, self._hidden, modules))
         return Weights((self._digest, tables), self._hidden, modules, is_unstable=shared is not None)
+
+    def _add_patches(self, facts: BuiltModelFacts) -> None:
+        """The search takes most of an inspection. With only vLLM's own code here, it holds until the next import."""
+        if self._patches and self._patches[0] == len(sys.modules):
+            facts.values |= self._patches[1]
+            return
+        before = set(facts.values)
+        is_alone = facts.add_patches(["vllm"]) and not (self._may_run_any_code or facts.unknown or facts.tensors)
+        found = {path: text for path, text in facts.values.items() if path not in before}
+        self._patches = (len(sys.modules), found) if is_alone else None
 
     def _parameters(self) -> list[tuple[str, torch.Tensor]]:
         return [pair for name, model in models_of(self._worker).items() for pair in model.named_parameters(name)]

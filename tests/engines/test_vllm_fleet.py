@@ -1,0 +1,82 @@
+"""Which of a fleet's real vLLM servers share a key space: equal ones always, and those with unnamed code never."""
+
+import os
+import re
+
+import pytest
+import vllm_models as models
+from harness import Vllm, assert_same, together, wait_for
+from vllm_pair import FLAGS, PROMPT, assert_shares, settle
+
+CACHED = 1024
+BFLOAT16 = ("--skip-tokenizer-init", "--dtype", "bfloat16")
+OWN_CODE = 'shares no state with others, as it has code of your own \\(.*\\) and no "model_id"'
+
+
+class Trainer:
+    def cap_positions(self):
+        """It leaves none of its own code behind, and a step of up to 256 tokens is computed as before."""
+        # The newer model runner has no such table.
+        if os.environ.get("CAP_POSITIONS") and hasattr(self.model_runner, "arange_np"):
+            self.model_runner.arange_np[256:] = 256
+
+
+def serve(folder, options, model, *flags, **environments):
+    return together(
+        *(
+            Vllm(folder / f"{name}.log", options, *flags, model=model, threads=1, env=env)
+            for name, env in environments.items()
+        )
+    )
+
+
+def test_a_worker_extension_ends_sharing_unless_it_is_named(tmp_path, options, named):
+    model, flags = models.llama(tmp_path / "model"), (*FLAGS, "--worker-extension-cls", f"{__name__}.Trainer")
+    with serve(tmp_path, options, model, *flags, capped={"CAP_POSITIONS": "1"}, plain={}) as (capped, plain):
+        capped.post("/collective_rpc", method="cap_positions")
+        capped.complete(PROMPT)
+        settle(capped)
+        expected, loaded = plain.ask(PROMPT)
+        assert loaded == 0
+        assert len(re.findall(OWN_CODE, plain.log())) == 1
+    with serve(tmp_path, named, model, *flags, first={}, second={}) as (first, second):
+        assert_shares(first, second, CACHED)
+        assert_same(second.complete(PROMPT), expected)
+        assert "shares no state" not in first.log()
+
+
+@pytest.mark.parametrize("method", ["awq", "gptq"])
+def test_servers_of_one_quantised_checkpoint_share(tmp_path, options, method):
+    """vLLM makes its lists of quantised layers from sets, whose order follows the seed."""
+    model = models.quantised(tmp_path / "model", method)
+    with serve(tmp_path, options, model, *BFLOAT16, a={"PYTHONHASHSEED": "1"}, b={"PYTHONHASHSEED": "2"}) as servers:
+        assert_shares(*servers, CACHED)
+
+
+def test_hosts_share_whatever_their_launchers_and_their_operator_have_set(tmp_path, options):
+    host = {"HF_HUB_OFFLINE": "0", "VLLM_ELASTIC_EP_DRAIN_REQUESTS": "1", "VLLM_SKIP_P2P_CHECK": "0"}
+    host |= {"VLLM_DEEPEP_LOW_LATENCY_USE_MNNVL": "1", "VLLM_USE_RUST_FRONTEND": "0", "VLLM_OUR_RACK": "7"}
+    options |= {"harmless": ["VLLM_OUR_*", "config.additional_config['pod']"]}
+    model, flags = models.llama(tmp_path / "model"), (*FLAGS, "--model-impl", "transformers", "--additional-config")
+    first = Vllm(tmp_path / "1.log", options, *flags, '{"pod": 1}', model=model, threads=1)
+    second = Vllm(tmp_path / "2.log", options, *flags, '{"pod": 2}', model=model, threads=1, env=host)
+    with together(first, second):
+        assert_shares(first, second, CACHED)
+
+
+def test_data_parallel_replicas_of_a_model_with_experts_have_a_lone_servers_key_space(tmp_path, options):
+    """The CPU backend can't run a step of experts under data parallelism, so no request is sent."""
+    env = {"VLLM_ENABLE_V1_MULTIPROCESSING": "1", "VLLM_CPU_SIM_MULTI_NUMA": "1"}
+    env |= {"VLLM_CPU_OMP_THREADS_BIND": "auto", "VLLM_CPU_NUM_OF_RESERVED_CPU": "0"}
+    model = models.qwen3_moe(tmp_path / "model")
+    servers = (
+        Vllm(tmp_path / f"{size}.log", options, *BFLOAT16, "-dp", size, model=model, threads=1, env=env)
+        for size in "12"
+    )
+    with together(*servers) as (lone, replicas):
+
+        def key_spaces():
+            return re.findall(r"key space (\w{12})", lone.log() + replicas.log())
+
+        wait_for(lambda: len(key_spaces()) >= 3, "the key spaces")
+        assert len(set(key_spaces())) == 1
