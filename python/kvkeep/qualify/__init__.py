@@ -1,0 +1,1 @@
+"""`python -m kvkeep.qualify`: tries an engine's release on a staging machine, before a fleet sets `try_release`."""
