@@ -70,7 +70,8 @@ that a module, its attention backend or its quantiser holds and that can be call
 ## What is left
 
 A change that leaves none of the user's code behind, in a place that the engine itself fills as it runs: a value in the model runner, say, or in SGLang a layer's kernel.
-A script in tests/known_bugs shows it.
+A worker extension could make one. [Since the rule](../inspect-only-to-refuse.md) such a server needs a `model_id`, and the test is
+`test_a_worker_extension_ends_sharing_unless_it_is_named` in `test_vllm_fleet.py`.
 
 **No check can end this.** No list is complete, and a server that is checked on some prompts can be patched to differ only on others. Its state for such a prompt could be told from the right one only by
 computing it on an untouched server, which is a miss.

@@ -16,4 +16,4 @@
 
 **Guessed wrongly.** That the warm-up would trip the guard before the first lookup. On a CPU it comes before the connector is made.
 
-**Not covered.** By reading, Inductor's `cpp_wrapper`, which vLLM leaves off, calls the operator from C++.
+**Not covered** was Inductor's `cpp_wrapper`, until [B500](b500-rope-guard-and-cpp-wrapper-vllm.md).
