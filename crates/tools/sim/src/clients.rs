@@ -136,18 +136,15 @@ impl World {
         let longest = if self.rng.random_ratio(1, 16) { 20 } else { 3 };
         let keys: Vec<KeyDigest> =
             (first..first + self.rng.random_range(1..=longest)).map(|key| (key as u128).into()).collect();
-        let (sizes, prefix) = (keys.iter().map(|&key| self.size_of(key)).collect(), self.rng.random());
+        let (sizes, prefix) = (Vec::from_iter(keys.iter().map(|&key| self.size_of(key))), self.rng.random());
         let kinds = if self.now < self.plan.writes_for { 0..20 } else { 9..20 };
         match (self.rng.random_range(kinds), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
             (0..=6, _) => {
                 let copies = if self.rng.random_ratio(1, 4) && !self.plan.roomy { 2 } else { 1 };
                 let ttl = [BRIEF_LIFE, LONG_LIFE].get(self.rng.random_range(0..20)).copied();
-                Call::Put {
-                    keys,
-                    sizes,
-                    prefix,
-                    options: PutOptions { copies, ttl, pin: self.rng.random_ratio(1, 20) },
-                }
+                let pin = self.rng.random_ratio(1, if self.plan.pins_often { 2 } else { 20 });
+                let leading = if self.plan.pins_often && prefix { self.rng.random_range(0..keys.len()) } else { 0 };
+                Call::Put { keys, sizes: sizes[leading..].to_vec(), prefix, options: PutOptions { copies, ttl, pin } }
             }
             (7..=8, _) if self.plan.removes => Call::Remove { keys },
             (9, _) => Call::Exists { keys, prefix },
@@ -164,8 +161,8 @@ impl World {
             | Call::LocatePrefix { keys }
             | Call::Prefetch { keys }
             | Call::Get { keys, .. }
-            | Call::Put { keys, .. }
             | Call::Remove { keys } => keys.clone(),
+            Call::Put { keys, sizes, .. } => keys[keys.len() - sizes.len()..].to_vec(),
             Call::ReadPrefix { locations, .. } => locations.iter().map(|location| location.key).collect(),
             Call::Locate { key } | Call::Read { location: Location { key, .. }, .. } => vec![*key],
         };

@@ -30,6 +30,9 @@ struct Args {
     /// Runs a second cluster too, to which some of the masters' addresses lead now and then.
     #[arg(long, conflicts_with_all = ["turn_back", "emptied"])]
     neighbour: bool,
+    /// Pins half of the puts.
+    #[arg(long)]
+    pins: bool,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -66,6 +69,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let plan = |seed| {
         let plan = Plan::from_seed(seed);
         let plan = if args.lender_first { plan.lender_first() } else { plan };
+        let plan = Plan { pins_often: args.pins, ..plan };
         let plan = if args.emptied { plan.emptied() } else { plan };
         let plan = if args.neighbour { plan.with_neighbour() } else { plan };
         if args.turn_back { plan.turning_back() } else { plan }

@@ -4,6 +4,7 @@
 //! each key held when, and of what lies where on each disk. Every answer must fit some moment of its call.
 
 mod fork;
+mod pins;
 mod upkeep;
 
 use std::{
@@ -43,6 +44,8 @@ pub enum Promise {
     NoCrash,
     /// A purge leaves none of the tenant's bytes on a disk, and a time to live ends.
     Erased,
+    /// Pins keep to their bound and end only for a cause, and nothing that is pinned is evicted.
+    Pinned,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -130,6 +133,7 @@ pub struct Oracle {
     last_grants: BTreeMap<(NamespaceId, Epoch), ExtentGeneration>,
     /// The position that each grant carried.
     grant_marks: BTreeMap<(NamespaceId, ExtentGeneration), u64>,
+    pins: pins::Pins,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -151,6 +155,7 @@ impl Oracle {
             ever_removed: BTreeSet::new(),
             last_grants: BTreeMap::new(),
             grant_marks: BTreeMap::new(),
+            pins: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
@@ -287,8 +292,7 @@ impl Oracle {
             let mut extents = Vec::from_iter(catalog.image().into_extents().flatten());
             extents.sort_unstable_by_key(|extent| (extent.namespace, extent.offset));
             let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
-            let is_pinned = |&&name: &&Name| catalog.holder(name).is_some_and(|record| record.is_pinned());
-            let pinned = Vec::from_iter(self.tenures.keys().filter(is_pinned).copied());
+            let pinned = Vec::from_iter(self.tenures.keys().map(|&name| catalog.pins().get(name).copied()));
             (extents, disks, pinned, catalog.tenants().to_vec(), catalog.objects())
         };
         let is_same = contents(catalog) == contents(&self.catalog);
@@ -315,6 +319,7 @@ impl Oracle {
             self.catalog.apply(index, &command, &mut changes);
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
+            self.check_pins(&command);
         }
     }
 
@@ -400,6 +405,7 @@ impl Oracle {
         let Some(namespace) = self.homes.remove(&gone.slot) else { return };
         let (copy, now) = (gone.record.copy_id(), self.moment());
         let value = self.values[&copy.object].clone();
+        self.check_not_pinned(value.name, gone);
         let disk = self.disks.entry(namespace).or_default();
         gone.extents.iter().for_each(|extent| _ = disk.extents.remove(&extent.offset));
         let copies = self.copies.entry(copy.object).or_default();

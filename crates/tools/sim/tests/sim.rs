@@ -27,6 +27,7 @@ fn a_fixed_set_of_seeds_keeps_every_promise() {
         "client: left a queue for a shorter one",
         "master: a prefix went on to another node",
         "consensus: a start used an increment",
+        "oracle: an object was pinned",
     ] {
         assert!(count(path) > 100, "{path}: {}", count(path));
     }
@@ -119,6 +120,20 @@ fn going_next_door_is_caught(guard: Guard) {
         println!("{harm}: seed {seed}");
         assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
     }
+}
+
+fn pinning(seed: u64) -> Plan {
+    Plan { pins_often: true, ..Plan::from_seed(seed) }
+}
+
+#[test]
+fn with_half_of_the_puts_pinned_no_pin_is_evicted_or_passes_its_bound() {
+    let reports: Vec<_> = (0..100).into_par_iter().map(|seed| run(pinning(seed), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "kvkeep-sim --pins --replay {seed}");
+    }
+    let count = |path| reports.iter().filter_map(|report| report.reached.get(path)).sum::<u64>();
+    assert!(count("oracle: an object was pinned") > 1000 && count("oracle: a pin was ended") > 0);
 }
 
 #[test]

@@ -56,6 +56,7 @@ struct Promise {
 }
 
 /// A block of a chain that is to be pinned.
+#[derive(Clone, Copy)]
 struct Block {
     name: Name,
     follows: Option<KeyDigest>,
@@ -169,8 +170,11 @@ impl Pins {
             let is_there = cx.catalog.live_holder(name).is_some() || reservations.get(name).is_some();
             is_there && !self.is_pinned(cx.catalog, name) && !self.promises.contains_key(&name)
         });
-        let each = |block| {
+        let each = |block @ Block { name, .. }| {
             let outcome = self.cover_one(cx, bounds, reservations, block, is_cut);
+            if outcome == Outcome::Promised {
+                reservations.pin(name);
+            }
             is_cut = outcome == Outcome::Unpinned || is_cut && outcome == Outcome::Missing;
             outcome
         };
@@ -181,7 +185,7 @@ impl Pins {
         &mut self,
         cx: &mut Context,
         bounds: &LazyCell<Bounds<'a>, impl FnOnce() -> Bounds<'a>>,
-        reservations: &mut Reservations,
+        reservations: &Reservations,
         Block { name, follows, own_disk, waiting }: Block,
         is_cut: bool,
     ) -> Outcome {
@@ -220,7 +224,8 @@ impl Pins {
         };
         let charges = charges.with_own_disk(own_disk);
         // A promise holds, since the blocks after it may have been pinned on the strength of it.
-        let was_promised = self.release(name).is_some();
+        let total = |charges: &Charges| charges.0.get(&Bound::Records).copied().unwrap_or_default();
+        let was_promised = self.release(name).is_some_and(|it| total(&charges).less(total(&it.charges)) == Room::NONE);
         let fits = |(&bound, &room): (&Bound, &Room)| {
             bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
         };
@@ -231,7 +236,6 @@ impl Pins {
             self.log(cx, name, record.object, Promise { follows, charges, awaited_until: None }, new_end(cx.unix_s));
             return Outcome::InLog;
         }
-        reservations.pin(name);
         self.promise(name, Promise { follows, charges, awaited_until: Some(cx.now + PATIENCE) });
         Outcome::Promised
     }
@@ -293,12 +297,13 @@ impl Pins {
         }
         let awaited = self.promises.iter().filter_map(|(&name, promise)| Some((name, promise.awaited_until?)));
         for (name, until) in Vec::from_iter(awaited.filter(|&(name, _)| reservations.get(name).is_none())) {
-            // Its save was in the log before it was promised a pin, or another's save came first.
-            let stored = cx.catalog.live_holder(name);
-            if (stored.is_some() || until <= cx.now)
-                && let Some((promise, record)) = self.release(name).zip(stored)
-            {
-                self.log(cx, name, record.object, Promise { awaited_until: None, ..promise }, new_end(cx.unix_s));
+            // Its save may have been in the log before it was promised a pin, or another's save may have come first.
+            if cx.catalog.live_holder(name).is_some() {
+                let block = Block { name, follows: self.promises[&name].follows, own_disk: None, waiting: None };
+                self.cover_one(cx, &Bounds::lazy(cx), reservations, block, false);
+            }
+            if until <= cx.now && self.promises.get(&name).is_some_and(|it| it.awaited_until.is_some()) {
+                self.release(name);
             }
         }
         if self.ending.len() == 0 {

@@ -523,3 +523,15 @@ fn keys_that_are_chained_in_a_ring_are_pinned_and_lapse() {
     stage.pass_ms(33 * 60_000);
     assert_eq!(pins(&stage, 0..4), []);
 }
+
+#[test]
+fn a_promise_to_a_small_put_pins_no_larger_one() {
+    let mut stage = Stage::with_nodes(1);
+    pin_all(&mut stage, CLIENT, 0..15, 1);
+    let small = pinned(&mut stage, 20);
+    stage.reserve(CLIENT, &small);
+    stage.try_ask(CLIENT, Request::Abort(vec![(20.into(), small.objects[0].identity.object)]));
+    pin_all(&mut stage, CLIENT, 20..21, 10);
+    stage.pass_ms(200);
+    assert_eq!(pins(&stage, 0..30), Vec::from_iter(0..15));
+}

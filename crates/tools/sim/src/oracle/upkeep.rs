@@ -82,6 +82,14 @@ impl Oracle {
             || self.disks.values().any(|disk| disk.damaged != Moment::default())
     }
 
+    /// Whether time may have jumped, or a bound on pins may have shrunk or been passed by copies that moved.
+    pub(super) fn may_end_pins(&self) -> bool {
+        let Upkeep { had_quota, had_drain, distrusts_clocks, ref unwanted, .. } = self.upkeep;
+        let is_unsteady =
+            self.catalog.namespaces().any(|(_, it)| it.mounted.is_dormant() || it.mounted.owner.is_some());
+        distrusts_clocks || had_quota || had_drain || !unwanted.is_empty() || is_unsteady || !self.is_calm()
+    }
+
     pub(super) fn before(&mut self, command: &Command) {
         match *command {
             Command::Witness(WitnessCommand::Doubt) => self.note_doubt(),
@@ -258,6 +266,7 @@ impl Oracle {
             primary.catalog().image().write(&mut image, |_| 0).expect("writing to memory cannot fail");
             self.catalog = Catalog::read(&mut &image[..], 0, run_in_turn).expect("it was just written").0;
             self.upkeep.history = History::FoundAt(self.catalog.mark().position);
+            self.find_pins_again();
             // The survivor may have held saves that only now commit.
             let held = |(object, value): &(&ObjectId, &std::rc::Rc<super::Value>)| {
                 self.catalog.holder(value.name).is_some_and(|it| it.object == **object)

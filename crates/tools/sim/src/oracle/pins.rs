@@ -1,0 +1,83 @@
+//! The oracle's account of pins, which it keeps from the log's commands alone.
+
+use std::collections::BTreeMap;
+
+use kvkeep_catalog::{Catalog, Cause, Command, Name, PinCommand, Removal};
+use kvkeep_protocol::{KeyDigest, ObjectId, probe};
+
+use super::{Oracle, Promise};
+
+#[derive(Default)]
+pub(super) struct Pins {
+    /// Each with its object, and the block that it follows.
+    held: BTreeMap<Name, (ObjectId, Option<KeyDigest>)>,
+    /// The most that the disks have had room for. A pin may have been granted before one left.
+    most_bytes: u64,
+}
+
+/// A quarter of the nodes' bytes, and three quarters of a lent disk's. What lies on a lent disk may be a spare of what lies on
+/// the nodes, and is then taken off their account, so it counts in full.
+fn most_pinned_bytes(catalog: &Catalog) -> u64 {
+    let disks = catalog.namespaces().map(|(_, it)| &it.mounted);
+    disks.map(|it| it.disk.geometry.data.length / if it.owner.is_some() { 1 } else { 4 }).sum()
+}
+
+impl Oracle {
+    /// Takes them from a catalog that the oracle did not see being built.
+    pub(super) fn find_pins_again(&mut self) {
+        let pin = |name| Some((name, (self.catalog.holder(name)?.object, self.catalog.pins().get(name)?.follows)));
+        self.pins.held = self.values.values().filter_map(|value| pin(value.name)).collect();
+    }
+
+    /// A command has been applied.
+    pub(super) fn check_pins(&mut self, command: &Command) {
+        let (pins, catalog) = (&mut self.pins, &self.catalog);
+        pins.most_bytes = pins.most_bytes.max(most_pinned_bytes(catalog));
+        pins.held.retain(|&name, (object, _)| catalog.holder(name).is_some_and(|record| record.object == *object));
+        match *command {
+            Command::Pin(PinCommand::Pin { name, object, follows, .. })
+                if catalog.holder(name).is_some_and(|record| record.object == object) =>
+            {
+                probe::reached("oracle: an object was pinned");
+                let (_, earlier) = pins.held.entry(name).or_insert((object, None));
+                *earlier = earlier.or(follows);
+                let (bytes, most) = (catalog.pinned().bytes, pins.most_bytes);
+                self.require(bytes <= most, Promise::Pinned, || {
+                    format!("pins hold {bytes} bytes, and may hold {most}")
+                });
+            }
+            Command::Pin(PinCommand::Unpin(name)) => {
+                probe::reached("oracle: a pin was ended");
+                if !pins.held.iter().any(|(other, pin)| other.tenant == name.tenant && pin.1 == Some(name.key)) {
+                    pins.held.remove(&name);
+                }
+                // No run is as long as a pin's lifetime.
+                let has_cause = self.may_end_pins();
+                self.require(has_cause, Promise::Pinned, || format!("{name:?} was unpinned without cause"));
+            }
+            Command::Pin(PinCommand::Used { .. }) | Command::Term(_) => return,
+            _ => {}
+        }
+        self.require(self.do_pins_agree(), Promise::Pinned, || "the catalog's pins are not those of the log".into());
+    }
+
+    /// Whether each copy has the flag exactly if the log has pinned its object, and the sums agree.
+    fn do_pins_agree(&self) -> bool {
+        let (catalog, held) = (&self.catalog, &self.pins.held);
+        let copies = || held.keys().flat_map(|&name| catalog.copies(name)).map(|slot| catalog.record(slot));
+        let on_disks = catalog.namespaces().map(|(_, it)| it.usage.pinned);
+        let asked = held.keys().filter_map(|&name| catalog.holder(name)).map(|record| record.copies_asked() as u64);
+        copies().all(|record| record.is_pinned())
+            && on_disks.fold((0, 0), |sum, it| (sum.0 + it.records, sum.1 + it.bytes))
+                == (copies().count() as u64, copies().map(|record| record.footprint()).sum())
+            && catalog.pinned().records == asked.sum()
+    }
+
+    pub(super) fn check_not_pinned(&mut self, name: Name, gone: &Removal) {
+        let is_evicted = gone.cause == Cause::Evicted && !self.catalog.is_dead(&gone.record);
+        let is_pinned = self.pins.held.contains_key(&name);
+        self.require(!(is_evicted && is_pinned), Promise::Pinned, || {
+            format!("{name:?} was evicted while it was pinned")
+        });
+    }
+}
