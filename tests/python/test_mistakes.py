@@ -158,6 +158,20 @@ def test_keys_and_buffers_must_pair_up(cache):
             call(list(keys), [marked(1)])
 
 
+@pytest.mark.parametrize("masters", ["@a:1", "a b@a:1", "x@a:1,y@b:1", ["x@a:1", "y@b:1"]])
+def test_a_bad_name_of_a_cluster(masters):
+    with pytest.raises(kvkeep.ConfigError, match="cluster"):
+        Client(masters)
+
+
+def test_only_the_cluster_of_the_given_name_is_believed(cluster):
+    name, listed = cluster.status()["cluster"][:16], ",".join(cluster.addresses)
+    with Client(f"{name}@{listed}", timeout=20) as ours, Client(f"other@{listed}", timeout=1) as stranger:
+        assert ours.put("named", b"ours") is kvkeep.Status.SAVED
+        assert ours.get("named") == b"ours"
+        assert stranger.get_into("named", bytearray(4)).status is kvkeep.Status.UNAVAILABLE
+
+
 @pytest.mark.parametrize(
     "options",
     [{"masters": []}, {"masters": ["no-port"]}, {"tenant": ""}, {"tenant": "t" * 65}, {"disk_size": 1}, {"streams": 0}],
