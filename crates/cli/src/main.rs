@@ -10,6 +10,7 @@ mod masters;
 mod objects;
 mod operator;
 mod output;
+mod recover;
 mod settings;
 mod status;
 mod tenants;
@@ -62,7 +63,7 @@ enum Command {
     #[command(subcommand)]
     Masters(masters::Change),
     /// Go on when the masters wait for one that will not return, or have lost history
-    Recover(masters::RecoverArgs),
+    Recover(recover::RecoverArgs),
     /// Show or set how much a tenant may store
     Quota(tenants::QuotaArgs),
     /// Remove all of a tenant's objects
@@ -114,7 +115,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Forget(args) => disks::forget(args),
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
-        Command::Recover(args) => masters::recover(args),
+        Command::Recover(args) => recover::run(args),
         Command::Quota(args) => tenants::quota(args),
         Command::Purge(args) => tenants::purge(args),
         Command::Credentials(args) => credentials::run(args),

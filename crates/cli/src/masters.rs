@@ -1,22 +1,19 @@
-//! `kvkeep handover`, `kvkeep masters` and `kvkeep recover`. Each waits until its change has taken effect.
+//! `kvkeep handover` and `kvkeep masters`. Each waits until its change has taken effect.
 
-use std::{collections::BTreeSet, slice, thread, time::Instant};
+use std::{slice, thread, time::Instant};
 
 use anyhow::{Context, bail};
 use kvkeep_net::AdminError;
 use kvkeep_protocol::{
     Address,
-    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
+    admin::{AdminRequest, ClusterStatus, MasterStatus, Role},
     limits::HEARTBEAT,
 };
 
 use crate::{
-    exit::Failure,
-    operator::{Operator, OperatorArgs, explain},
+    operator::{Operator, OperatorArgs},
     output,
 };
-
-const RECOVERY_TRIES: u32 = 4;
 
 #[derive(clap::Args)]
 pub struct HandoverArgs {
@@ -52,18 +49,6 @@ pub struct ChangeArgs {
     address: Address,
 }
 
-#[derive(clap::Args)]
-pub struct RecoverArgs {
-    #[command(flatten)]
-    operator: OperatorArgs,
-    /// Go on, although acknowledged puts may be lost. Without this, only say what would happen
-    #[arg(long)]
-    accept_loss: bool,
-    /// The nodes that are out of reach are stopped too, so that no second cluster can be running
-    #[arg(long)]
-    nodes_lost: bool,
-}
-
 pub fn handover(args: HandoverArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let mut status = operator.status()?;
@@ -78,7 +63,7 @@ pub fn handover(args: HandoverArgs) -> anyhow::Result<()> {
     say_who_leads(&status)
 }
 
-fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
+pub fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
     let primary = status.primary.as_ref().context("there is no primary")?;
     Ok(output::line(format_args!("{primary} is the primary, at epoch {}", status.epoch))?)
 }
@@ -166,88 +151,4 @@ fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterS
 fn remove(operator: &mut Operator, address: &Address) -> anyhow::Result<ClusterStatus> {
     operator.request(AdminRequest::RemoveMaster(address.clone()))?;
     operator.wait_until(&format!("{address} to leave"), |status| entry(status, address).is_none())
-}
-
-pub fn recover(args: RecoverArgs) -> anyhow::Result<()> {
-    let mut operator = args.operator.open()?;
-    let status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
-    let ahead = |status: &ClusterStatus| {
-        status.problems.iter().filter(|problem| ["history_lost", "master_diverged"].contains(&&*problem.kind)).count()
-    };
-    let consent = |consequence: String| match args.accept_loss {
-        true => Ok(()),
-        false => bail!("{consequence}. Nothing was changed: add --accept-loss to go on"),
-    };
-    if status.primary.is_none() {
-        let master = best_informed(&mut operator)?;
-        if !args.nodes_lost {
-            rule_out_rival(&mut operator, &master)?;
-        }
-        let (order, unless) = match args.nodes_lost {
-            true => (AdminRequest::Recover, "they are a majority with their files intact"),
-            false => (AdminRequest::RecoverWitnessed, "their log has all that the disks have seen"),
-        };
-        consent(format!("the masters within reach would go on alone. Unless {unless}, the cache would be emptied"))?;
-        operator.admin.request_at(&master, order, operator.timeout).map_err(explain)?;
-    } else if ahead(&status) > 0 {
-        consent(format!(
-            "{} disks or masters have seen history that the primary lacks, so the whole cache would be emptied",
-            ahead(&status)
-        ))?;
-    } else {
-        return Ok(output::line("there is a primary, and no disk is waiting: nothing to recover")?);
-    }
-    // Whether a disk is ahead shows only once it has tried to mount on the new primary, which may have forgotten it.
-    let is_expected = |disk: &&NamespaceStatus| disk.owner.is_none() && (disk.ahead || !disk.silent);
-    let awaited = BTreeSet::from_iter(status.namespaces.iter().filter(is_expected).map(|disk| disk.id));
-    let settled = |status: &ClusterStatus| {
-        let back =
-            status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open && awaited.contains(&disk.id));
-        let are_back = back.count() >= if args.nodes_lost { awaited.len().min(1) } else { awaited.len() };
-        let have_mounted = status.namespaces.iter().all(|disk| disk.state != NamespaceState::Quarantined);
-        ahead(status) > 0 || are_back && have_mounted && !status.withholding
-    };
-    let mut tries = 0..RECOVERY_TRIES;
-    // A disk that mounts late can show a mark beyond the epoch to which the last try leapt.
-    loop {
-        let _ = operator.wait_until("the disks", settled);
-        let before = operator.status()?;
-        if ahead(&before) == 0 {
-            return say_who_leads(&before);
-        }
-        if tries.next().is_none() {
-            bail!(Failure::Unavailable("disks still show lost history; watch `kvkeep status`".into()));
-        }
-        if let Some(primary) = before.primary.as_ref().filter(|_| !args.nodes_lost) {
-            rule_out_rival(&mut operator, primary)?;
-        }
-        operator.request(AdminRequest::Recover)?;
-        operator.wait_until("the disks to be emptied", |now| ahead(now) == 0 || now.epoch > before.epoch)?;
-    }
-}
-
-/// A node takes a few seconds to notice that its primary has gone silent.
-fn rule_out_rival(operator: &mut Operator, master: &Address) -> anyhow::Result<()> {
-    let deadline = Instant::now() + operator.timeout / 2;
-    loop {
-        match operator.admin.request_at(master, AdminRequest::RuleOutRival, operator.timeout).map_err(explain)? {
-            AdminReply::Busy(why) if Instant::now() >= deadline => bail!(
-                "{why}. The other masters may be running beyond a partition. Make sure that they and the absent nodes are \
-                 stopped, and add --nodes-lost"
-            ),
-            AdminReply::Busy(_) => thread::sleep(HEARTBEAT),
-            _ => return Ok(()),
-        }
-    }
-}
-
-/// The master within reach that has applied the most, and so knows the latest membership.
-fn best_informed(operator: &mut Operator) -> anyhow::Result<Address> {
-    let timeout = operator.timeout / 10;
-    let masters = operator.admin.masters();
-    let ask = |master: Address| match operator.admin.request_at(&master, AdminRequest::Status, timeout) {
-        Ok(AdminReply::Status(view)) => Some((master, view.position)),
-        _ => None,
-    };
-    Ok(masters.into_iter().filter_map(ask).max_by_key(|(_, position)| *position).context("no master can be reached")?.0)
 }

@@ -227,8 +227,8 @@ fn recovery_from_an_old_disk_and_one_that_missed_the_removals_brings_nothing_bac
     let masters = rig.masters_flag();
     let recovery =
         thread::spawn(move || kvkeep(["recover", "--accept-loss", "--masters", &masters, "--timeout", "20s"]));
-    rig.disk_of(0)?;
     none_hits_for(Duration::from_secs(2), &old, &client)?;
+    assert_eq!(rig.status()?.primary, None, "one witness of two is no majority");
     rig.nodes[1].start()?;
     while !recovery.is_finished() {
         none_hits_for(BRIEFLY, &old, &client)?;

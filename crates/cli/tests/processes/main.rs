@@ -22,6 +22,7 @@ mod lost_history;
 mod master_disks;
 mod membership;
 mod node_disks;
+mod parted;
 mod peers;
 mod placement;
 mod purges;

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
 use kvkeep_protocol::{
     Address, ClusterId, ClusterName,
     admin::{MasterStatus, Problem},
+    mount::Recovery,
 };
 
 use crate::{LOG_MEMORY_BYTES, LogIndex, PeerMessage, SnapshotMeta, StoreBatch, TransferJob};
@@ -28,7 +30,10 @@ pub struct Config {
     pub log_memory_bytes: u64,
     /// A leader that needed every voter, or an operator's order, begins its term with this proposal, since two bad disks
     /// may have cost it history. It comes before the entry that ends its voters' recovery, so every later leader has it too.
-    pub doubt: Option<Bytes>,
+    /// It is made from whether any master that voted [`is_copied`](Self::is_copied).
+    pub doubt: Option<fn(bool) -> Bytes>,
+    /// This master's folder is a copy. If it votes in such an election, even an unused log begins with the doubt.
+    pub is_copied: bool,
     /// Makes the proposal with which a leader says that its forced election lost nothing, from the count of forced
     /// recoveries. It is stored together with the forced membership, so no crash comes between them.
     pub lossless: Option<fn(u32) -> Bytes>,
@@ -45,6 +50,7 @@ impl Config {
             snapshot_after_bytes: 64 << 20,
             log_memory_bytes: LOG_MEMORY_BYTES,
             doubt: None,
+            is_copied: false,
             lossless: None,
         }
     }
@@ -83,6 +89,25 @@ impl Timings {
     pub fn tick(&self) -> Duration {
         self.heartbeat / 3
     }
+}
+
+/// An operator's order to go on without the masters that are out of reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    /// From [`Consensus::next_recovery`](crate::Consensus::next_recovery). It serves for one order only.
+    pub recovery: Recovery,
+    pub keeps: Keeps,
+}
+
+/// When the state outlasts a recovery. It never does if the log lacks an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Keeps {
+    /// The caller will find out from its witnesses whether anything was lost.
+    IfWitnessed,
+    /// The folders of those that go on must hold every commit.
+    IfIntact,
+    /// They go on as another cluster, which ignores the masters of the first.
+    Nothing { from: ClusterId, to: ClusterId },
 }
 
 /// Names one call of `read_barrier`. Never falls while the process lives.

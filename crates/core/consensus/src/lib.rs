@@ -20,7 +20,6 @@ mod api;
 mod disk;
 mod entry;
 mod limits;
-mod lineage;
 mod log;
 mod membership;
 mod message;

@@ -5,12 +5,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use kvkeep_protocol::mount::Recovery;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 
 use crate::{
     LogIndex,
     entry::{Entry, Payload, Position, SnapshotMeta},
-    lineage::Lineage,
     membership::Membership,
 };
 
@@ -163,8 +163,8 @@ impl Log {
         self.membership_at(LogIndex::MAX)
     }
 
-    pub fn lineage_at(&self, index: LogIndex) -> Lineage {
-        self.membership_at(index).map(|(_, membership)| membership.forced.latest).unwrap_or_default()
+    pub fn recovery_at(&self, index: LogIndex) -> Recovery {
+        self.membership_at(index).map(|(_, membership)| membership.forced).unwrap_or_default()
     }
 
     pub fn never_held_proposals(&self) -> bool {

@@ -6,14 +6,16 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{Address, ClusterId};
+use kvkeep_protocol::{Address, ClusterId, mount::Recovery};
 
-use crate::{MAX_MASTERS, lineage::Recoveries};
+use crate::{MAX_MASTERS, disk::recovery};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Membership {
     pub cluster: ClusterId,
-    pub forced: Recoveries,
+    /// The latest recovery that this history has been through.
+    #[borsh(serialize_with = "recovery::write", deserialize_with = "recovery::read")]
+    pub forced: Recovery,
     pub voters: BTreeSet<Address>,
     /// The previous voters during a joint change, and otherwise empty.
     pub outgoing: BTreeSet<Address>,
@@ -60,10 +62,7 @@ impl Membership {
     }
 
     pub fn is_valid(&self) -> bool {
-        !self.voters.is_empty()
-            && self.voters.is_disjoint(&self.learners)
-            && self.members().len() <= MAX_MASTERS
-            && self.forced.earlier.is_valid()
+        !self.voters.is_empty() && self.voters.is_disjoint(&self.learners) && self.members().len() <= MAX_MASTERS
     }
 }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES};
+use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES, mount::Recovery};
 
 use crate::{
-    LogIndex, MAX_MASTERS,
+    LogIndex, MAX_MASTERS, Order,
+    disk::recovery::HAS_ID,
     entry::{BootId, DiskState, Entry, MAX_NUMBER, Position, SnapshotMeta},
-    lineage::{Ago, Earlier, Lineage},
     replica::Stamp,
 };
 
@@ -20,8 +20,6 @@ pub struct PeerMessage {
     pub(crate) cluster: Option<ClusterId>,
     pub(crate) term: u64,
     pub(crate) sender: Standing,
-    /// What came before the last forced recovery in the sender's log.
-    pub(crate) earlier: Earlier,
     /// The boot that the sender has in mind. A reply to another boot is dropped.
     pub(crate) to_boot: BootId,
     pub(crate) stamp: Stamp,
@@ -39,16 +37,13 @@ pub(crate) struct Standing {
     /// A write to its log has stood still for too long. Its heartbeats go on, and it can acknowledge nothing.
     pub stuck: bool,
     /// The last forced recovery in its log.
-    pub forced: Lineage,
-    pub forced_ago: Ago,
+    pub forced: Recovery,
     /// The latest that it knows to have committed, in its own log or in another's.
-    pub prevailing: Lineage,
+    pub prevailing: Recovery,
     /// The Raft id of the master whose folder it has.
     pub owner: Option<u64>,
-    pub leads_a_majority: bool,
-    /// It was still part of a majority with a leader after an election had been forced without them. This is the count of
-    /// forced recoveries on that side.
-    pub ran_beside: Option<u32>,
+    /// It is recovering, and on a copy of a folder.
+    pub is_copied: bool,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -118,7 +113,7 @@ pub(crate) enum Body {
     /// An operator told these masters to go on without the others.
     Force {
         survivors: BTreeSet<Address>,
-        is_witnessed: bool,
+        order: Order,
     },
 }
 
@@ -132,14 +127,15 @@ impl PeerMessage {
     pub(crate) fn is_valid(&self) -> bool {
         let within_term = |position: &Position| position.is_valid() && position.term <= self.term;
         self.term < MAX_NUMBER
-            && self.earlier.is_valid()
             && match &self.body {
                 Body::Hello { unheard, version, .. } => {
                     unheard.len() <= MAX_MASTERS && version.len() <= MAX_VERSION_BYTES
                 }
                 Body::PollGranted { .. } => true,
                 Body::Poll { last, .. } => within_term(last),
-                Body::Force { survivors, .. } => (1..=MAX_MASTERS).contains(&survivors.len()),
+                Body::Force { survivors, order } => {
+                    (1..=MAX_MASTERS).contains(&survivors.len()) && order.recovery.number < HAS_ID
+                }
                 // The library takes a message of term 0 for one of its own.
                 _ if self.term == 0 => false,
                 Body::Vote { last } | Body::Appended { last } => within_term(last),

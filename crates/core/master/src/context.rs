@@ -55,7 +55,6 @@ pub(crate) struct Outbox {
     pub dumps_due: VecDeque<Caller>,
     /// Of the puts and removals that disks have lately carried out, when the newest was asked of them.
     pub served_since: Option<Time>,
-    /// See [`Consensus::traced_entries`].
     pub traced: Range<LogIndex>,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
@@ -76,7 +75,7 @@ impl Outbox {
             rng,
             dumps_due: VecDeque::new(),
             served_since: None,
-            traced: 0..0,
+            traced: 0..LogIndex::MAX,
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
             proposed: VecDeque::new(),

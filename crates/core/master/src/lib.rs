@@ -15,10 +15,10 @@ mod effect;
 pub mod inbox;
 mod increments;
 mod job;
-mod leaderless;
 mod log;
 mod lookups;
 mod misses;
+mod near_disks;
 mod peers;
 mod primary;
 mod purge_notices;
@@ -42,7 +42,7 @@ use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 
 use kvkeep_catalog::{Catalog, Change, Command, Prefetch};
 use kvkeep_consensus::{Consensus, Restored, Stored, TransferDone};
-use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, TenantId, Time, control::Announce};
+use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, TenantId, Time, control::Announce, mount::Recovery};
 
 pub use clock::Boot;
 pub use config::Config;
@@ -89,7 +89,9 @@ pub struct Master {
     problem_log: status::ProblemLog,
     slow_disks: slow_disks::SlowDisks,
     reports: reports::Reports,
-    leaderless: leaderless::Leaderless,
+    near_disks: near_disks::NearDisks,
+    /// The one that the witnesses are being asked to store.
+    begun_recovery: Option<Recovery>,
     slack: slack::Slack,
     traffic: traffic::Traffic,
     succession: succession::Succession,
@@ -138,7 +140,8 @@ impl Master {
             problem_log: Default::default(),
             slow_disks: Default::default(),
             reports: Default::default(),
-            leaderless: Default::default(),
+            near_disks: Default::default(),
+            begun_recovery: None,
             slack: Default::default(),
             traffic: Default::default(),
             succession: Default::default(),
@@ -248,14 +251,13 @@ impl Master {
             primary.ask_clients(cx, &connections);
         });
         self.connections = connections;
-        self.watch_for_a_rival();
         self.purge_after_leap(now);
         self.brief_standbys(now, true);
         self.pass_on_uses();
         self.slow_disks.tick(now);
         self.reports.tick(now);
         self.slack.tick(now);
-        self.leaderless.tick(now);
+        self.near_disks.tick(now);
         self.traffic.tick(now, &self.lookups);
         self.ranking.misses.tick(now, &self.lookups.read(), matches!(self.role, Role::Primary(_)));
         self.log_new_problems(now);

@@ -16,9 +16,6 @@ const BYTES_PER_LOCK: usize = 256 << 10;
 impl Master {
     /// Returns whether the log was given anything.
     pub(crate) fn feed_consensus(&mut self, now: Time) -> bool {
-        if let Some(asked) = self.out.served_since.take() {
-            self.consensus.served_since(asked);
-        }
         let proposed = self.out.propose_entries(now, &mut self.consensus);
         let Role::Primary(primary) = &mut self.role else { return proposed };
         primary.reads.request_confirmation(&mut self.consensus) | proposed
@@ -65,7 +62,6 @@ impl Master {
         if entries.is_empty() {
             return Ok(());
         }
-        self.out.traced = self.consensus.traced_entries();
         let lookups = self.lookups.clone();
         let catalog = &mut *lookups.write();
         let applied = entries.iter().try_for_each(|(position, entry)| self.apply_entry(now, catalog, *position, entry));

@@ -1,18 +1,25 @@
-//! Going on after lost history. Whatever ends an alarm first moves the epoch past the lost ones, so that the marks which
-//! raised it never count again.
+//! `kvkeep recover`: going on without some masters, or after lost history.
+//!
+//! **A recovery first stores a higher number on a majority of the witnesses, and a master that finds a higher number on a
+//! node's disk stands down.** A removal needs half of the witnesses, so the absent masters can confirm none from then on,
+//! and the roll call that follows hears of every one that they did confirm. Where no such majority can be had, the only
+//! way on is a new, empty cluster with a new id. No clock has a say.
+//!
+//! Whatever ends an alarm first moves the epoch past the lost ones, so that the marks which raised it never count again.
 
 use std::mem;
 
-use kvkeep_catalog::{Command, TermCommand, WitnessCommand};
-use kvkeep_consensus::{Bytes, Refused};
+use kvkeep_catalog::{Catalog, Command, Mounted, Panel, TermCommand, WitnessCommand};
+use kvkeep_consensus::{Bytes, Keeps, Order, Refused};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
+    ClusterId, ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
-    probe,
+    mount::{NodeMessage, NodeOrder, Recovery},
+    probe::{self, Guard},
 };
 use rand::Rng;
 
-use crate::{Master, context::Caller, role::Role};
+use crate::{Master, context::Caller, departures::departed, role::Role};
 
 /// More failovers than a lost stretch of history is likely to hold.
 const PURGE_LEAP: u32 = 1024;
@@ -29,10 +36,16 @@ pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_c
         entry(&Command::Term(TermCommand::Forced { times, at_start: times.saturating_sub(1), without_loss: true }))
     };
     kvkeep_consensus::Config {
-        doubt: Some(entry(&Command::Witness(WitnessCommand::Doubt))),
+        doubt: Some(|_| entry(&Command::Witness(WitnessCommand::Doubt))),
         lossless: Some(lossless),
         ..config
     }
+}
+
+/// Whether the disks that count are a majority of the witnesses. `None` if the log names none.
+fn are_most_witnesses(catalog: &Catalog, counts: impl Fn(NamespaceId) -> bool) -> Option<bool> {
+    let seats = catalog.doubts().seats.get(&None)?;
+    Some(seats.panels().all(|panel| panel.has_majority(|disk| disk == Panel::BLANK || counts(disk))))
 }
 
 impl Master {
@@ -40,17 +53,70 @@ impl Master {
         self.as_primary(now, |primary, cx| primary.lost_epoch(cx.catalog)).flatten()
     }
 
-    pub(crate) fn heard_leaderless(&mut self, now: Time, link: ConnectionId, from: &Principal, disk: NamespaceId) {
-        let catalog = self.lookups.read();
-        let lender = catalog.namespace_number(disk).and_then(|number| catalog.namespace(number).mounted.owner);
-        if *from == lender.map_or(Principal::Node, Principal::Tenant) {
-            self.leaderless.heard(now, link, disk);
+    /// Call with every message from a disk, and returns whether the primary is to see it.
+    pub(crate) fn heard_disk(
+        &mut self,
+        now: Time,
+        link: ConnectionId,
+        from: &Principal,
+        disk: NamespaceId,
+        message: &NodeMessage,
+    ) -> bool {
+        let is_lent = *from != Principal::Node;
+        let is_primary = matches!(self.role, Role::Primary(_));
+        match *message {
+            NodeMessage::Leaderless(_) | NodeMessage::Heartbeat(..) if is_lent && !self.is_lender(from, disk) => {}
+            NodeMessage::Leaderless(latest) => self.near_disks.heard(now, link, disk, is_lent).latest = latest,
+            NodeMessage::Heartbeat(..) if is_primary && !is_lent => _ = self.near_disks.heard(now, link, disk, false),
+            NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
+                let recovery = self.consensus.committed_recovery();
+                let lacks_it = self.near_disks.heard(now, link, disk, false).stored.number < recovery.number;
+                // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
+                if lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty() {
+                    self.out.order(link, disk, NodeOrder::Recover(recovery));
+                    return probe::broken(Guard::RecoveryFences);
+                }
+            }
+            NodeMessage::Recovered { latest, is_durable } if !is_lent => {
+                if Some(latest) != self.begun_recovery {
+                    self.stand_down_for(latest);
+                }
+                if is_durable && (is_primary || Some(latest) == self.begun_recovery) {
+                    self.near_disks.heard(now, link, disk, false).stored = latest;
+                }
+            }
+            // Any disk may come to be a witness, or be the first to meet a master that returns.
+            NodeMessage::Fenced { .. } if is_primary && !is_lent && self.consensus.forced_recoveries() > 0 => {
+                self.out.order(link, disk, NodeOrder::Recover(self.consensus.committed_recovery()));
+            }
+            _ => {}
+        }
+        true
+    }
+
+    fn is_lender(&self, from: &Principal, disk: NamespaceId) -> bool {
+        self.catalog().kept_disk(disk).and_then(|it| it.owner).is_some_and(|tenant| *from == Principal::Tenant(tenant))
+    }
+
+    /// Only the number counts. A disk may keep an attempt that lost the same one.
+    fn stand_down_for(&mut self, on_disk: Recovery) {
+        if on_disk.number > self.consensus.forced_recoveries() && !probe::broken(Guard::StandDown) {
+            probe::reached("master: found a later recovery on a disk");
+            self.consensus.stand_down_for(on_disk);
         }
     }
 
-    /// With a majority of the masters within reach, the rest can elect no one. But they may have been recovered by
-    /// themselves, and a node's word or a disk's mark is then the only sign of it.
-    pub(crate) fn rule_out_rival(&self) -> Result<(), String> {
+    /// The latest that a disk holds, other than the one that is being stored.
+    fn recovery_on_disks(&self) -> Recovery {
+        let named = self.near_disks.of_nodes().map(|(_, near)| near.latest);
+        named.filter(|&it| Some(it) != self.begun_recovery).max().unwrap_or_default()
+    }
+
+    /// Whether the absent masters can be kept from going on. If not, gives the reason.
+    pub(crate) fn can_recover(&self, nodes_lost: bool) -> Result<(), String> {
+        if self.consensus.is_loading() {
+            return Err("this master is still loading its log".into());
+        }
         if self.consensus.reaches_every_member() {
             return Ok(());
         }
@@ -60,36 +126,130 @@ impl Master {
             );
         }
         let catalog = self.catalog();
-        if let Role::Primary(primary) = &self.role {
-            return primary.rule_out_rival(&catalog, self.time.unix_s);
+        let is_near = |disk| self.near_disks.of_node(disk).is_some();
+        let need_all = |why: &str, is_needed: &dyn Fn(&Mounted) -> bool| {
+            let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
+            let needed = Vec::from_iter(disks.filter(|it| it.owner.is_none() && !it.forgetting && is_needed(it)));
+            match needed.iter().filter(|disk| is_near(disk.id)).count() {
+                near if near == needed.len() => Ok(()),
+                near => Err(format!(
+                    "{why}only {near} of the {} disks are within reach and have no other primary",
+                    needed.len()
+                )),
+            }
+        };
+        let is_primary = matches!(self.role, Role::Primary(_));
+        if !nodes_lost && !is_primary {
+            let nodes = self.connections.iter().filter(|(_, peer)| **peer == Principal::Node);
+            let led = nodes.filter(|(link, _)| !self.near_disks.all().any(|(_, near)| near.link == **link)).count();
+            if led > 0 {
+                return Err(format!("{led} nodes within reach may still have a primary"));
+            }
         }
-        let nodes = self.connections.iter().filter(|(_, peer)| **peer == Principal::Node).map(|(&node, _)| node);
-        self.leaderless.rule_out_led_nodes(nodes)?;
-        if self.consensus.reaches_a_majority() { Ok(()) } else { self.leaderless.rule_out_absent_disks(&catalog) }
+        if self.lacks_history(&catalog) {
+            // That history may have replaced the witnesses, so a majority of those that this log names proves nothing.
+            let departed = departed(&catalog, self.time.unix_s);
+            need_all("history was lost, and ", &|disk| !departed.contains(&disk.id))?;
+        } else if !nodes_lost && !self.consensus.reaches_a_majority() {
+            // One disk is all that the other masters would need to confirm puts of new keys.
+            need_all("", &|disk| !disk.is_dormant())?;
+        }
+        match are_most_witnesses(&catalog, is_near) {
+            _ if probe::broken(Guard::RecoveryFences) => Ok(()),
+            Some(false) => Err("no majority of the witnesses is within reach".into()),
+            None if !self.consensus.reaches_a_majority() => Err("this master's log names no witnesses".into()),
+            // With no witness, the absent minority could have gone on only as another cluster.
+            Some(true) | None => Ok(()),
+        }
     }
 
-    /// With no rival, this log is no worse than a restored folder, so the roll call can judge it. One that names no
-    /// witnesses would end that on silence.
-    pub(crate) fn recover_witnessed(&mut self) -> Result<(), Refused> {
-        self.rule_out_rival().map_err(Refused::Invalid)?;
-        if self.catalog().doubts().seats.is_empty() {
-            return self.consensus.force_recovery();
-        }
-        if !self.consensus.reaches_a_majority() {
-            probe::reached("master: left a minority's recovery to the witnesses");
-        }
-        self.consensus.force_witnessed_recovery()
+    fn lacks_history(&self, catalog: &Catalog) -> bool {
+        catalog.doubts().lost.contains_key(&None)
+            || self.recovery_on_disks().number > self.consensus.latest_recovery_in_reach().number
     }
 
-    /// On a primary. The promotion finds the count of forced recoveries raised, and forgets every disk.
-    pub(crate) fn accept_loss(&mut self, now: Time) -> Result<(), Refused> {
+    /// Takes the next step. The operator's command repeats it for as long as it is busy.
+    pub(crate) fn recover(&mut self, now: Time, nodes_lost: bool) -> AdminReply {
+        let lost = self.lost_epoch(now);
         let has_diverged = self.consensus.status().problems.iter().any(|problem| problem.kind == "master_diverged");
-        let Some(lost) = self.lost_epoch(now).or(has_diverged.then_some(Epoch(0))) else { return Ok(()) };
-        self.consensus.accept_loss()?;
+        let lost = lost.or(has_diverged.then_some(Epoch(0)));
+        match (&self.role, self.consensus.primary()) {
+            (Role::Primary(_), _) if lost.is_none() => return AdminReply::Done,
+            (Role::Promoting { .. }, _) => return AdminReply::Done,
+            (Role::Standby, _) if self.consensus.is_forcing() => return AdminReply::Done,
+            (Role::Standby, Some(_)) => {
+                return AdminReply::Refused("there is a primary, so no master is being waited for".into());
+            }
+            _ => {}
+        }
+        let recovery = match self.can_recover(nodes_lost).and_then(|()| self.store_on_witnesses()) {
+            Ok(recovery) => recovery,
+            Err(why) => return AdminReply::Busy(why),
+        };
+        let begun = match lost.filter(|_| matches!(self.role, Role::Primary(_))) {
+            Some(lost) => self.accept_loss(now, recovery, lost),
+            None => {
+                if !self.consensus.reaches_a_majority() {
+                    probe::reached("master: left a minority's recovery to the witnesses");
+                }
+                // A roll call that names no witnesses would end on silence.
+                let has_witnesses = are_most_witnesses(&self.catalog(), |_| true).is_some();
+                let keeps = if has_witnesses { Keeps::IfWitnessed } else { Keeps::IfIntact };
+                self.consensus.force_recovery(Order { recovery, keeps })
+            }
+        };
+        self.begun_recovery.take_if(|_| begun.is_ok());
+        crate::requests::reply_to_begun(begun)
+    }
+
+    /// Gives the recovery once enough disks have stored it.
+    fn store_on_witnesses(&mut self) -> Result<Recovery, String> {
+        let on_disks = self.recovery_on_disks();
+        self.stand_down_for(on_disks);
+        let next = self.consensus.next_recovery(on_disks);
+        self.begun_recovery.take_if(|begun| begun.number < next.number);
+        let recovery = *self.begun_recovery.get_or_insert(next);
+        if probe::broken(Guard::RecoveryFences) {
+            return Ok(recovery);
+        }
+        for (disk, near) in self.near_disks.of_nodes().filter(|(_, near)| near.stored != recovery) {
+            self.out.order(near.link, disk, NodeOrder::Recover(recovery));
+        }
+        let has_stored = |disk| self.near_disks.of_node(disk).is_some_and(|near| near.stored == recovery);
+        // With every master within reach, none is left to fence.
+        if are_most_witnesses(&self.catalog(), has_stored) == Some(false) && !self.consensus.reaches_every_member() {
+            return Err("a majority of the witnesses have yet to store the recovery".into());
+        }
+        Ok(recovery)
+    }
+
+    /// On a primary. The promotion finds the number of recoveries raised, and forgets every disk.
+    fn accept_loss(&mut self, now: Time, recovery: Recovery, lost: Epoch) -> Result<(), Refused> {
+        self.consensus.accept_loss(recovery)?;
         let nonce = self.out.rng.random();
         self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least: lost }));
         self.promote(now, Epoch(0));
         Ok(())
+    }
+
+    /// The disks are told first, while they still listen to this master. Empty masters have no say over any.
+    pub(crate) fn start_new_cluster(&mut self, now: Time) -> Result<(), Refused> {
+        if self.consensus.is_forcing() {
+            return Ok(());
+        }
+        if self.consensus.primary().is_some() && self.lost_epoch(now).is_none() {
+            return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
+        }
+        probe::reached("master: started a new cluster");
+        let mut keeps = Keeps::IfIntact;
+        if let Some(from) = self.consensus.cluster() {
+            let to = ClusterId::new(Some(from.name()), self.out.rng.random());
+            self.near_disks.all().for_each(|(disk, near)| self.out.order(near.link, disk, NodeOrder::MoveTo(to)));
+            keeps = Keeps::Nothing { from, to };
+        }
+        let recovery = self.consensus.next_recovery(self.near_disks.latest_recovery());
+        (self.begun_recovery, self.news) = (None, true);
+        self.consensus.force_recovery(Order { recovery, keeps })
     }
 
     /// Whether the purge waits for a promotion, which this begins. A lent disk's mark from an epoch before its tenant's
@@ -112,20 +272,4 @@ impl Master {
             }
         }
     }
-
-    /// Each of two clusters may have saved or removed any key, so nothing more is served until an operator goes on.
-    pub(crate) fn watch_for_a_rival(&mut self) {
-        let Role::Primary(primary) = &self.role else { return };
-        if primary.hears_an_open_disk() {
-            self.consensus.began_to_serve();
-        } else {
-            self.consensus.ceased_to_serve();
-        }
-        if self.consensus.has_met_a_rival() && !self.catalog().doubts().lost.contains_key(&None) {
-            self.out.propose(&Command::Witness(WitnessCommand::HistoryLost { owner: None, witness: RIVAL }));
-        }
-    }
 }
-
-/// Stands for the disk in an alarm that a master raised.
-pub(crate) const RIVAL: NamespaceId = NamespaceId([0; 16]);

@@ -12,7 +12,7 @@ use kvkeep_protocol::{
     objects::{Reply, Request},
 };
 
-use crate::{Master, context::Caller, primary::Primary, role::Role};
+use crate::{Master, context::Caller, primary::Primary};
 
 /// Requests are served once they name this many keys, or at the next flush. That is enough for their cache misses to
 /// overlap, and few enough for what was fetched to stay cached.
@@ -73,12 +73,11 @@ impl Master {
             (ToMaster::Node(namespace, NodeMessage::Mount(mount)), _) if self.is_other_cluster(mount.cluster) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::OtherCluster));
             }
-            (ToMaster::Node(disk, NodeMessage::Leaderless(_)), _) => {
-                self.heard_leaderless(now, connection, principal, disk)
-            }
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
-                self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));
+                if self.heard_disk(now, connection, principal, namespace, &message) {
+                    self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));
+                }
             }
             (ToMaster::Node(namespace, _), _) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::NotAllowed));
@@ -166,29 +165,21 @@ impl Master {
             }
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
-            (AdminRequest::RuleOutRival, _) => {
-                let reply = self.rule_out_rival().map_or_else(AdminReply::Busy, |()| AdminReply::Done);
+            (AdminRequest::CanRecover { nodes_lost }, _) => {
+                let reply = self.can_recover(nodes_lost).map_or_else(AdminReply::Busy, |()| AdminReply::Done);
                 return self.out.answer(caller, reply);
             }
-            (AdminRequest::RecoverWitnessed, _) => self.recover_witnessed(),
-            (AdminRequest::Recover, Role::Standby) => self.consensus.force_recovery(),
-            (AdminRequest::Recover, _) => self.accept_loss(now),
+            (AdminRequest::Recover { nodes_lost }, _) => {
+                let reply = self.recover(now, nodes_lost);
+                return self.out.answer(caller, reply);
+            }
+            (AdminRequest::StartNewCluster, _) => self.start_new_cluster(now),
             (body, _) => match self.as_primary(now, |primary, cx| primary.admin(cx, caller, body)) {
                 Some(()) => return,
                 None => Err(Refused::NotPrimary),
             },
         };
-        self.answer_begun(caller, begun);
-    }
-
-    fn answer_begun(&mut self, caller: Caller, begun: Result<(), Refused>) {
-        let reply = match begun {
-            Ok(()) => AdminReply::Done,
-            Err(Refused::NotPrimary) => AdminReply::NotPrimary,
-            Err(Refused::Busy(why)) => AdminReply::Busy(why.into()),
-            Err(refusal) => AdminReply::Refused(refusal.to_string()),
-        };
-        self.out.answer(caller, reply);
+        self.out.answer(caller, reply_to_begun(begun));
     }
 
     pub(crate) fn begin_due_handover(&mut self, now: Time) -> bool {
@@ -197,7 +188,16 @@ impl Master {
         if begun.is_err() {
             self.as_primary(now, |primary, _| primary.handover_refused());
         }
-        self.answer_begun(caller, begun);
+        self.out.answer(caller, reply_to_begun(begun));
         true
+    }
+}
+
+pub(crate) fn reply_to_begun(begun: Result<(), Refused>) -> AdminReply {
+    match begun {
+        Ok(()) => AdminReply::Done,
+        Err(Refused::NotPrimary) => AdminReply::NotPrimary,
+        Err(Refused::Busy(why)) => AdminReply::Busy(why.into()),
+        Err(refusal) => AdminReply::Refused(refusal.to_string()),
     }
 }

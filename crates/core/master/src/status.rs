@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
 };
 
-use crate::{Master, departures::departed, recovery::RIVAL, role::Role};
+use crate::{Master, departures::departed, role::Role};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
@@ -35,7 +35,6 @@ impl Master {
         }
         for (disk, owner) in self.witnesses_of_lost_history(catalog) {
             let message = match owner {
-                None if disk == RIVAL => "A recovery was forced while other masters were running, so two clusters have saved and removed objects. Run `kvkeep recover`.".into(),
                 None => format!(
                     "Disk {disk} has seen history that the masters have lost. Restore their current files, or run `kvkeep recover`."
                 ),

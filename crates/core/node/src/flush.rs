@@ -89,13 +89,14 @@ impl Node {
     /// Whether [`Self::begin_flush`] would give one.
     pub fn wants_flush(&self, now: Time) -> bool {
         // An unfenced disk may be another cluster's, and is left as it was found.
-        if self.flusher.running_since.is_some() || self.fence.is_none() {
+        if self.flusher.running_since.is_some() || self.fence.is_none() && !self.owes_recovery() {
             return false;
         }
         let lazy = self.copies.is_dirty() || self.superblock != self.flusher.durable;
         let wanted = self.can_erase()
             || self.flusher.awaited_mark.is_some()
             || !self.fence_is_durable()
+            || self.owes_recovery()
             || self.monitor.is_failing()
             || self.is_report_due(now)
             || (lazy && now >= self.flusher.lazy_due);
@@ -120,6 +121,7 @@ impl Node {
         let is_mark_due = self.superblock.mark != self.flusher.durable.mark && self.flusher.awaited_mark.is_some();
         // On a failing disk, this write is also the test of whether it has recovered.
         let superblock = (!self.fence_is_durable()
+            || self.owes_recovery()
             || is_mark_due
             || self.monitor.is_failing()
             || self.is_report_due(now)

@@ -60,7 +60,7 @@ impl Node {
     }
 
     /// Whether the superblock must be written for either order, even if the disk has no fence.
-    pub fn owes_recovery(&self) -> bool {
+    pub(crate) fn owes_recovery(&self) -> bool {
         let (now, durable) = (&self.superblock, &self.flusher.durable);
         (now.recovery, now.cluster) != (durable.recovery, durable.cluster)
             && self.stopped.is_none()

@@ -19,7 +19,7 @@ pub const BUSY_PERIOD: Duration = Duration::from_secs(1);
 /// From this share of what it can do, a link, drive or thread keeps a queue.
 pub const SATURATED: f64 = 0.9;
 
-/// Any master answers `Status`, `RuleOutRival`, `Recover` and `RecoverWitnessed`. The rest are for the primary.
+/// Any master answers `Status` and the requests about a recovery. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum AdminRequest {
     Status,
@@ -41,9 +41,12 @@ pub enum AdminRequest {
     AddMaster(Address),
     /// `Done` means that it has begun.
     RemoveMaster(Address),
-    /// Goes on although history may be lost. Without a primary, this master stops waiting for the others. Unless
-    /// those that go on hold every commit, every disk is emptied, since what was lost may have removed any object.
-    Recover,
+    /// Goes on although history may be lost. With no primary, this master stops waiting for the others. On a primary that has
+    /// lost history, it empties the cache. It is `Busy` until a majority of the witnesses have stored the recovery: repeat it.
+    Recover {
+        /// The operator says that the nodes which are out of reach are stopped.
+        nodes_lost: bool,
+    },
     SetQuota {
         tenant: TenantId,
         bytes: Option<u64>,
@@ -52,10 +55,12 @@ pub enum AdminRequest {
     Purge(TenantId),
     /// Tells the master a tenant's name, so that it can show that in place of its id.
     NameTenant(String),
-    /// Before a `Recover` with no primary. `Done` if no other part of the cluster seems to be running, and otherwise `Busy`.
-    RuleOutRival,
-    /// `Recover` with no primary, if `RuleOutRival` would be `Done`. The records are kept unless a witness shows a loss.
-    RecoverWitnessed,
+    /// Changes nothing. `Done` if enough disks are within reach for that `Recover`, and otherwise `Busy`.
+    CanRecover {
+        nodes_lost: bool,
+    },
+    /// The masters within reach, and the disks that have no other primary, go on as a new, empty cluster.
+    StartNewCluster,
 }
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -47,6 +47,10 @@ pub enum Guard {
     MissNeedsLookup,
     /// Broken: a forced recovery keeps the records.
     RecoveryForgets,
+    /// Broken: a recovery goes on in the same cluster with no majority of the witnesses.
+    RecoveryFences,
+    /// Broken: a master that finds a later recovery on a disk goes on leading.
+    StandDown,
     /// Broken: a mount takes over from an instance that still answers.
     HolderAnswers,
     /// Broken: a removal is acknowledged before any node has stored a mark of it.

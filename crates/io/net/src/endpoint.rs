@@ -3,7 +3,7 @@
 use std::{
     fmt, io,
     net::{SocketAddr, TcpListener, ToSocketAddrs},
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -65,7 +65,7 @@ pub struct Endpoint {
     pub(crate) budgets: Arc<Budgets>,
     pub(crate) web: Arc<OnceLock<WebServer>>,
     given_name: Option<ClusterName>,
-    cluster: Arc<OnceLock<ClusterId>>,
+    cluster: Arc<Mutex<Option<ClusterId>>>,
 }
 
 impl Endpoint {
@@ -99,17 +99,19 @@ impl Endpoint {
     }
 
     pub fn cluster(&self) -> Option<ClusterId> {
-        self.cluster.get().copied()
+        *self.cluster.lock().expect("no holder can panic")
     }
 
-    /// From now on, handshakes with another cluster's processes are refused. Only the first call counts.
+    /// From now on, handshakes with another cluster's processes are refused. A later call counts only for the same
+    /// name, as when an operator starts a new cluster in place of the first.
     pub fn set_cluster(&self, cluster: ClusterId) {
-        self.cluster.get_or_init(|| cluster);
+        let mut own = self.cluster.lock().expect("no holder can panic");
+        *own = own.filter(|own| own.name() != cluster.name()).or(Some(cluster));
     }
 
     /// The same holder, with a cluster id that it does not share with this one.
     pub fn in_cluster(&self, cluster: Option<ClusterId>) -> Self {
-        Self { cluster: Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from)), ..self.clone() }
+        Self { cluster: Arc::new(Mutex::new(cluster)), ..self.clone() }
     }
 
     /// A blocking listener on `host:port`. Refused off loopback without credentials.

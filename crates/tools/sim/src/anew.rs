@@ -22,6 +22,8 @@ pub struct Clusters {
     /// Of the first primary.
     first: Option<ClusterId>,
     is_first_given_up: bool,
+    /// Masters of the first cluster were told to start the second.
+    may_move_disks: bool,
     has_second_led: bool,
 }
 
@@ -47,14 +49,18 @@ impl World {
         self.master_hosts().all(|host| self.cluster_of(host).is_none())
     }
 
+    pub fn start_new_cluster(&mut self, host: HostId) {
+        self.clusters.is_first_given_up = true;
+        self.clusters.may_move_disks |= self.cluster_of(host).is_some();
+        self.ask(host, AdminRequest::StartNewCluster);
+    }
+
     /// The operator has been refused for long enough, and finds the other masters after all, or says that they are lost.
     pub fn attend_to_emptied_masters(&mut self, host: HostId) {
         probe::reached("sim: only emptied masters were left");
         let is_any_lost = self.master_hosts().any(|host| self.hosts[host].lost);
         if is_any_lost && self.plan.seed.is_multiple_of(2) {
-            self.clusters.is_first_given_up = true;
-            self.ask(host, AdminRequest::Recover);
-            return;
+            return self.start_new_cluster(host);
         }
         for host in self.master_hosts() {
             self.hosts[host].lost = false;
@@ -68,7 +74,8 @@ impl World {
     pub fn check_cluster(&mut self, host: HostId, disk: NamespaceId) {
         let Some(cluster) = self.cluster_of(host) else { return };
         self.clusters.offered.insert(disk, cluster);
-        if self.clusters.of_disks.get(&disk).is_some_and(|joined| *joined != cluster) {
+        let has_moved = |joined| self.clusters.may_move_disks && Some(joined) == self.clusters.first;
+        if self.clusters.of_disks.get(&disk).is_some_and(|&joined| joined != cluster && !has_moved(joined)) {
             self.oracle.violate(Promise::OneHistory, format!("master {host} took {disk} from another cluster"));
         }
     }

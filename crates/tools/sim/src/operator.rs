@@ -88,6 +88,7 @@ impl World {
                 world.hosts[host].lost = true;
                 world.masters.insert(host, Default::default());
             }
+            world.masters.entry(survivor).or_default().backup = None;
             world.start(node);
             world.force_recovery(survivor);
         });
@@ -97,7 +98,7 @@ impl World {
     fn force_recovery(&mut self, survivor: HostId) {
         if self.oracle.is_blind() {
             self.start(survivor);
-            self.ask(survivor, AdminRequest::Recover);
+            self.start_new_cluster(survivor);
             return self.later(POLL * 4, move |world| world.force_recovery(survivor));
         }
         self.oracle.upset(self.plan.lease);

@@ -86,22 +86,19 @@ impl World {
     fn attend_to_fork(&mut self, mut force_at: Duration) {
         match self.primary().map(|(host, master)| (host, master.status())) {
             None if self.now >= force_at && self.oracle.is_forked() => {
-                let host = self.rng.random_range(self.master_hosts());
-                if self.others_are_down_or_near(host) {
-                    // It is refused while a disk is away, and in the end the operator says that those are lost.
-                    let is_patient = self.now < force_at + PATIENCE;
-                    if is_patient {
-                        self.ask(host, AdminRequest::RecoverWitnessed);
-                    } else if self.running_masters_are_empty() {
+                // As the command does, the operator keeps to the master that has applied the most.
+                let running = self.masters.iter().filter_map(|(&host, it)| Some((host, it.running.as_ref()?)));
+                let best = running.max_by_key(|(_, it)| it.master.consensus().applied()).map(|(host, _)| host);
+                if let Some(host) = best.filter(|&host| self.others_are_down_or_near(host)) {
+                    if self.now >= force_at + PATIENCE && self.running_masters_are_empty() {
                         self.attend_to_emptied_masters(host);
                     } else {
-                        self.ask(host, AdminRequest::Recover);
+                        self.order_recovery(host, force_at);
                     }
                 }
             }
             None => {}
             Some((host, status)) => {
-                force_at = self.now + PATIENCE;
                 for problem in status.problems.iter().filter(|problem| problem.kind == "master_diverged") {
                     let diverged = host_at(&problem.subject.as_str().into());
                     self.kill(diverged, false);
@@ -112,13 +109,24 @@ impl World {
                 let all_follow =
                     status.masters.iter().all(|master| matches!(master.role, Role::Primary | Role::Standby));
                 let is_alarmed = status.problems.iter().any(|problem| problem.kind == "history_lost");
+                force_at = self.now + PATIENCE;
                 if is_alarmed && all_follow && (!self.stormy || self.rng.random_ratio(1, 8)) {
                     probe::reached("sim: recovered after an alarm");
-                    self.ask(host, AdminRequest::Recover);
+                    self.order_recovery(host, force_at);
                 }
             }
         }
         self.later(POLL, move |world| world.attend_to_fork(force_at));
+    }
+
+    /// It is refused while a disk is away. In the end the operator says that those are lost, and at last gives up the cluster.
+    fn order_recovery(&mut self, host: HostId, since: Duration) {
+        if self.now < since + 2 * PATIENCE {
+            self.ask(host, AdminRequest::Recover { nodes_lost: self.now >= since + PATIENCE });
+        } else {
+            self.masters.values_mut().for_each(|master| master.backup = None);
+            self.start_new_cluster(host);
+        }
     }
 
     /// What an operator must make sure of before forcing an election, or the rest might go on as a second cluster.

@@ -9,6 +9,7 @@ mod folder;
 mod frames;
 mod increment;
 mod memory;
+pub(crate) mod recovery;
 mod segment;
 mod snapshot;
 mod sparing;

@@ -6,14 +6,13 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::ClusterId;
+use kvkeep_protocol::{ClusterId, mount::Recovery};
 use twox_hash::XxHash3_64;
 
 use super::{FILE_HEADER_BYTES, File, le_u64};
 use crate::{
     LogIndex,
     entry::{DiskState, Entry, MAX_NUMBER, Position},
-    lineage::Lineage,
 };
 
 pub const MAGIC: &[u8; 8] = b"kvkeepLG";
@@ -43,18 +42,14 @@ pub(crate) struct HardState {
     pub memo: Memo,
 }
 
-/// What a forced recovery needs to know of a folder. Times are Unix milliseconds on this master's own clock.
+/// What a forced recovery needs to know of a folder.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Memo {
     /// The Raft id of the master whose acknowledgements these files last backed.
     pub owner: Option<u64>,
-    /// When it last wrote to its log as part of a majority that was serving, and after which forced recovery. Damage
-    /// can take the log itself back to before that.
-    pub served: Option<(i64, Lineage)>,
-    /// When its log last gained a forced recovery.
-    pub forced_at: Option<i64>,
     /// The latest forced recovery that it heard of while its log lacked it.
-    pub superseded_by: Lineage,
+    #[borsh(serialize_with = "super::recovery::write_in_frame", deserialize_with = "super::recovery::read_in_frame")]
+    pub superseded_by: Recovery,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]

@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use super::*;
 use crate::{
     entry::{BootId, Entry, Payload},
-    lineage::{Lineage, Recoveries},
     membership::Membership,
 };
 
@@ -23,7 +22,7 @@ fn membership() -> Membership {
     let set = |name: &str| [name.into()].into();
     Membership {
         cluster: ClusterId::from(7),
-        forced: Recoveries::emptied_by(Lineage::default().next(0, 0)),
+        forced: kvkeep_protocol::mount::Recovery { number: 1, id: 0 },
         voters: set("a:1"),
         outgoing: set("b:1"),
         learners: set("c:1"),

@@ -97,7 +97,6 @@ impl Consensus {
             cluster: self.cluster,
             term: self.raft.term,
             sender: self.own_standing(),
-            earlier: self.earlier_recoveries(),
             to_boot,
             stamp: self.stamp(heard.map(|peer| peer.wall_clock)),
             body,
@@ -126,7 +125,7 @@ impl Consensus {
 
     fn store(&mut self) {
         let (term, vote, commit) = (self.raft.term, self.raft.vote, self.committed());
-        let mut hard = HardState { term, vote, commit, cluster: self.cluster, disk: self.me.disk, memo: self.memo };
+        let hard = HardState { term, vote, commit, cluster: self.cluster, disk: self.me.disk, memo: self.memo };
         let durable = &self.durable;
         let urgent = durable.changed_after.is_some() || hard != HardState { commit, ..durable.written };
         // Besides the commit index, this closing record lets damage to the last entries be told from a torn write.
@@ -136,8 +135,6 @@ impl Consensus {
         }
         let last = self.log().last().index;
         let after = self.durable.changed_after.take().unwrap_or(last);
-        self.trace_service(after + 1..last + 1);
-        hard.memo = self.memo;
         let (log, durable) = (self.raft.store(), &mut self.durable);
         durable.last_batch += 1;
         if (term, vote) != (durable.written.term, durable.written.vote) {

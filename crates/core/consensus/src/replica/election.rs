@@ -13,14 +13,14 @@ use rand::Rng;
 
 use super::{Consensus, library::message};
 use crate::{
-    MAX_MASTERS, Refused,
+    Keeps, Order,
     entry::{DiskState, Position},
     membership::raft_id,
     message::{Body, Standing},
 };
 
 /// Lifts a forced leader's term above any that the absent masters can have used.
-pub(super) const FORCED_TERM_LEAP: u64 = 1 << 40;
+const FORCED_TERM_LEAP: u64 = 1 << 40;
 /// An election that may have lost history skips up to this many terms, at random. If it used a lost term again, a master
 /// that still held that term's entries would take them for the new leader's.
 const RANDOM_TERM_LEAP: u64 = 1 << 20;
@@ -64,84 +64,44 @@ struct Ballot {
 
 struct Forced {
     survivors: BTreeSet<Address>,
-    /// The state machine has its own way to find any loss, so the election reports none.
-    is_witnessed: bool,
+    order: Order,
     until: Duration,
     ordered_here: bool,
 }
 
 impl Election {
+    pub fn order(&self) -> Option<Order> {
+        self.forced.as_ref().map(|forced| forced.order)
+    }
+
     pub fn survivors(&self) -> Option<&BTreeSet<Address>> {
         self.forced.as_ref().map(|forced| &forced.survivors)
     }
 }
 
 impl Consensus {
-    /// Goes on with the masters that are reachable now. What only the others hold is lost, and is dropped from them
-    /// when they return.
-    pub fn force_recovery(&mut self) -> Result<(), Refused> {
-        self.force(false)
-    }
-
-    /// The same, for a caller that will find out from its witnesses whether anything was lost.
-    pub fn force_witnessed_recovery(&mut self) -> Result<(), Refused> {
-        self.force(true)
-    }
-
-    fn force(&mut self, is_witnessed: bool) -> Result<(), Refused> {
-        if self.lead.is_some() || self.election.leader.is_some() {
-            return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
-        }
-        // A listed master that this log lacks may have joined since. One that was removed claims no later vote.
-        // If the log lacks this master too, they may all have moved. One with a member's folder has, listed or not.
-        let has_joined = |who: &Address| {
-            self.log().membership().is_none_or(|(_, logged)| !logged.is_member(&self.config.me))
-                || self.peers[who].voter_since > self.log().last()
-        };
-        let known = |who: &&Address| {
-            self.members.is_member(who)
-                || self.member_of(self.peers[*who].standing.owner).is_some()
-                || self.config.masters.contains(who) && has_joined(who)
-        };
-        let others = self.peers.keys().filter(known).filter(|who| self.is_reachable(who));
-        let near = [&self.config.me].into_iter().chain(others).take(MAX_MASTERS).cloned();
-        // History that was given up can be replaced only after a commit, so that commit must not need its holder.
-        let (given_up, current): (BTreeSet<_>, _) = near.partition(|who| self.gives_way(who));
-        let survivors = if current.is_empty() { given_up } else { current };
-        if survivors.contains(&self.config.me) {
-            self.begin_force(survivors.clone(), is_witnessed, true);
-        }
-        self.pass_on_force(&survivors, is_witnessed);
-        Ok(())
-    }
-
-    pub(super) fn on_force(&mut self, survivors: BTreeSet<Address>, is_witnessed: bool) {
+    pub(super) fn on_force(&mut self, survivors: BTreeSet<Address>, order: Order) {
+        // A repeat may come after its order has been carried out.
+        let is_new = order.recovery > self.me.forced;
         let leaderless = self.lead.is_none() && self.election.leader.is_none();
-        if leaderless && survivors.contains(&self.config.me) && self.election.forced.is_none() {
-            self.begin_force(survivors, is_witnessed, false);
+        if is_new && leaderless && survivors.contains(&self.config.me) && self.election.forced.is_none() {
+            self.begin_force(survivors, order, false);
         }
     }
 
-    fn begin_force(&mut self, mut survivors: BTreeSet<Address>, is_witnessed: bool, ordered_here: bool) {
+    pub(super) fn begin_force(&mut self, mut survivors: BTreeSet<Address>, order: Order, ordered_here: bool) {
         survivors.retain(|who| !self.cannot_follow(who));
         tracing::warn!(?survivors, "an operator forced recovery: history that only other masters hold will be lost");
         let until = self.clock + FORCE_LASTS * self.config.timings.election;
-        self.election.forced = Some(Forced { survivors, is_witnessed, until, ordered_here });
+        self.election.forced = Some(Forced { survivors, order, until, ordered_here });
         (self.election.poll, self.election.ballot, self.election.due) = (None, None, self.clock);
         self.refresh_members();
     }
 
     pub(super) fn repeat_force(&mut self) {
-        let Some(Forced { survivors, is_witnessed, ordered_here: true, .. }) = &self.election.forced else { return };
-        self.pass_on_force(&survivors.clone(), *is_witnessed);
-    }
-
-    fn pass_on_force(&mut self, survivors: &BTreeSet<Address>, is_witnessed: bool) {
-        for who in survivors {
-            if *who != self.config.me {
-                self.send(who, Body::Force { survivors: survivors.clone(), is_witnessed });
-            }
-        }
+        let Some(Forced { survivors, order, ordered_here: true, .. }) = &self.election.forced else { return };
+        let survivors = survivors.clone();
+        self.pass_on_force(&survivors, &survivors, *order);
     }
 
     fn end_force(&mut self) {
@@ -197,7 +157,8 @@ impl Consensus {
     fn may_stand(&self) -> bool {
         let me = &self.config.me;
         let was_voter = self.log().membership_at(self.committed()).is_some_and(|(_, old)| old.is_voter(me));
-        (self.members.is_voter(me) || was_voter) && !self.snapshots.is_loading() && !self.is_superseded()
+        let may_lead = !self.is_superseded() || self.election.forced.is_some();
+        (self.members.is_voter(me) || was_voter) && !self.snapshots.is_loading() && may_lead
     }
 
     pub(super) fn run_election(&mut self) {
@@ -272,7 +233,7 @@ impl Consensus {
     }
 
     /// The logged member that a folder belongs to, at whatever address it is now.
-    fn member_of(&self, owner: Option<u64>) -> Option<&Address> {
+    pub(super) fn member_of(&self, owner: Option<u64>) -> Option<&Address> {
         self.log().membership()?.1.members().into_iter().find(|member| Some(raft_id(member)) == owner)
     }
 
@@ -407,9 +368,11 @@ impl Consensus {
         }
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let forced = self.election.forced.take();
-        let is_lossless = forced.as_ref().is_some_and(|it| it.is_witnessed || self.hold_every_commit(&ballot.votes))
-            && !self.is_superseded();
-        let opening = self.opening_membership(forced.map(|it| it.survivors), is_lossless);
-        self.begin_leading(voted, opening, !by_majority, is_lossless);
+        let is_lossless = forced.as_ref().is_some_and(|&Forced { order, .. }| {
+            self.may_keep(order) && (order.keeps == Keeps::IfWitnessed || self.hold_every_commit(&ballot.votes))
+        });
+        let opening = self.opening_membership(forced.map(|it| (it.survivors, it.order.recovery)));
+        let doubt = (!by_majority).then(|| ballot.votes.values().any(|vote| vote.is_copied));
+        self.begin_leading(voted, opening, doubt, is_lossless);
     }
 }

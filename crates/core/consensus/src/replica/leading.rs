@@ -5,11 +5,10 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::Range,
     time::Duration,
 };
 
-use kvkeep_protocol::{Address, Time, probe};
+use kvkeep_protocol::{Address, probe};
 use raft::eraftpb::{Message, MessageType};
 
 use super::{Consensus, library::message, transfer::Outgoing};
@@ -30,12 +29,6 @@ pub(super) struct Leading {
     pub hand_over: Option<HandOver>,
     /// Whether `Elected` has been output.
     pub announced: bool,
-    /// Since its last stall.
-    pub has_served: bool,
-    pub hears_old_news_until: Duration,
-    pub stalled_until: Time,
-    /// See [`Consensus::traced_entries`].
-    pub traced: Range<LogIndex>,
     /// The commit index at the last heartbeat. A follower that has stored this much has caught up.
     pub recent_commit: LogIndex,
     /// The last of the entries with which this term began.
@@ -177,19 +170,22 @@ impl Consensus {
         self.progress(who).map_or(0, |progress| progress.matched)
     }
 
+    /// `doubt` is there if history may have been lost, and says whether a copied folder voted.
     pub(super) fn begin_leading(
         &mut self,
         voted: BTreeMap<Address, BootId>,
         membership: Option<Membership>,
-        is_in_doubt: bool,
+        doubt: Option<bool>,
         is_lossless: bool,
     ) {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
         self.lead = Some(Leading { voted: voted.clone(), ..Leading::default() });
         self.settle();
-        if let Some(doubt) = self.config.doubt.clone().filter(|_| is_in_doubt && !self.log().never_held_proposals()) {
-            self.append(Payload::Proposal(doubt));
+        if let Some((make, is_copied)) = self.config.doubt.zip(doubt)
+            && (is_copied || !self.log().never_held_proposals())
+        {
+            self.append(Payload::Proposal(make(is_copied)));
         }
         if let Some(membership) = membership {
             self.append(Payload::Membership(Box::new(membership)));
@@ -215,7 +211,6 @@ impl Consensus {
     pub(super) fn end_leading(&mut self) {
         let Some(lead) = self.lead.take() else { return };
         tracing::info!(term = self.raft.term, "no longer the leader");
-        self.me.leads_a_majority = false;
         if lead.announced {
             self.outputs.push_back(Output::Deposed);
         }
@@ -252,13 +247,13 @@ impl Consensus {
 
     /// Whether a quorum is answering and counts, or soon will. If not, only a new election can help.
     fn can_commit(&self) -> bool {
-        self.can_commit_without(None)
+        self.can_commit_without(|_| false)
     }
 
-    pub(super) fn can_commit_without(&self, absent: Option<&Address>) -> bool {
+    pub(super) fn can_commit_without(&self, is_absent: impl Fn(&Address) -> bool) -> bool {
         let Some(lead) = &self.lead else { return false };
         self.members.has_quorum(|who| {
-            Some(who) != absent
+            !is_absent(who)
                 && !self.cannot_follow(who)
                 && lead.followers.get(who).is_none_or(|follower| {
                     let will_count =

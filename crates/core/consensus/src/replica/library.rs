@@ -146,7 +146,7 @@ impl Consensus {
             (None, None) if self.config.join => Membership::default(),
             (None, None) => only(self.config.masters.iter().cloned().collect()),
         };
-        self.note_lineage();
+        self.me.forced = self.log().recovery_at(crate::LogIndex::MAX);
         for who in self.members.members().into_iter().filter(|who| **who != self.config.me) {
             self.peers.entry(who.clone()).or_insert_with(|| Peer::new(who));
         }

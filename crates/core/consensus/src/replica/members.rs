@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use kvkeep_protocol::{Address, ClusterId, probe};
+use kvkeep_protocol::{Address, ClusterId, mount::Recovery, probe};
 use rand::Rng;
 
 use super::Consensus;
-use crate::{MAX_MASTERS, Refused, entry::Payload, lineage::Recoveries, membership::Membership};
+use crate::{MAX_MASTERS, Refused, entry::Payload, membership::Membership};
 
 impl Consensus {
     /// Begins to add a master. It becomes a voter by itself once it has caught up.
@@ -62,28 +62,25 @@ impl Consensus {
     }
 
     /// The membership with which a new leader must open its term: a new cluster's, or the one an operator forced.
-    pub(super) fn opening_membership(
-        &mut self,
-        survivors: Option<BTreeSet<Address>>,
-        is_lossless: bool,
-    ) -> Option<Membership> {
+    pub(super) fn opening_membership(&mut self, forced: Option<(BTreeSet<Address>, Recovery)>) -> Option<Membership> {
         let logged = self.log().membership().map(|(_, membership)| membership.clone());
-        if logged.is_some() && survivors.is_none() {
+        if logged.is_some() && forced.is_none() {
             return None;
         }
+        // A survivor whose log is lost may still know its cluster, and would ignore any other.
+        let mut survivors = forced.iter().flat_map(|(survivors, _)| survivors);
+        let known = self.cluster.or_else(|| survivors.find_map(|who| self.peers.get(who)?.cluster));
         let current = logged.unwrap_or_else(|| Membership {
-            cluster: self.cluster.unwrap_or_else(|| ClusterId::new(self.config.name, self.rng.random())),
+            cluster: known.unwrap_or_else(|| ClusterId::new(self.config.name, self.rng.random())),
             voters: self.config.masters.iter().cloned().collect(),
             ..Membership::default()
         });
-        let Some(survivors) = survivors else { return Some(current) };
+        let Some((survivors, forced)) = forced else { return Some(current) };
         probe::reached("consensus: forced recovery");
         let Membership { voters, learners, .. } = current.towards(survivors);
         let learners = learners.into_iter().take(MAX_MASTERS - voters.len()).collect();
-        let next = self.lineage_after(current.forced.latest);
-        let forced =
-            if is_lossless { current.forced.kept_by(next, self.forced_ago()) } else { Recoveries::emptied_by(next) };
-        Some(Membership { cluster: current.cluster, forced, voters, outgoing: BTreeSet::new(), learners })
+        let cluster = known.unwrap_or(current.cluster);
+        Some(Membership { cluster, forced, voters, outgoing: BTreeSet::new(), learners })
     }
 
     pub(super) fn leave_joint_if_due(&mut self) {

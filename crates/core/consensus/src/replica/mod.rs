@@ -61,8 +61,6 @@ pub struct Consensus {
     raft: Raft<Log>,
     me: Standing,
     memo: Memo,
-    /// When the log last gained a forced recovery, if that was in this boot.
-    forced_at: Option<Duration>,
     /// Set once the cluster's creation is known to have committed.
     cluster: Option<ClusterId>,
     /// The membership in force: the log's latest, or else the listed masters.
@@ -75,8 +73,6 @@ pub struct Consensus {
     next_hello: Duration,
     /// The last master of another cluster to speak, and when.
     foreigner: Option<(Address, Duration)>,
-    /// The latest forced recovery beside which some master says that it went on.
-    rivalled: Option<u32>,
     applied: LogIndex,
     apply_budget: u64,
     /// No more of the log is read back until then: for ever while a read is under way.
@@ -95,6 +91,7 @@ pub struct Consensus {
 
 struct Peer {
     id: u64,
+    cluster: Option<ClusterId>,
     standing: Standing,
     heard: Option<Duration>,
     wall_clock: Heard,
@@ -116,6 +113,7 @@ impl Peer {
         let voter_since = Position { term: u64::MAX, index: u64::MAX };
         Self {
             id: raft_id(address),
+            cluster: None,
             standing,
             heard: None,
             wall_clock: Heard::default(),
@@ -140,12 +138,10 @@ impl Consensus {
             disk: hard.disk,
             loading: false,
             stuck: false,
-            forced: log.lineage_at(LogIndex::MAX),
-            forced_ago: Default::default(),
+            forced: log.recovery_at(LogIndex::MAX),
             prevailing: Default::default(),
             owner: None,
-            leads_a_majority: false,
-            ran_beside: None,
+            is_copied: config.is_copied,
         };
         let mut this = Self {
             raft: library::start(&config.me, log, &hard),
@@ -153,7 +149,6 @@ impl Consensus {
             rng,
             me,
             memo: hard.memo,
-            forced_at: None,
             cluster: hard.cluster,
             members: Membership::default(),
             peers: BTreeMap::new(),
@@ -162,7 +157,6 @@ impl Consensus {
             own_clock: OwnClock::default(),
             next_hello: Duration::ZERO,
             foreigner: None,
-            rivalled: None,
             applied: 0,
             apply_budget: APPLY_BYTES,
             reading_back: None,
@@ -191,7 +185,6 @@ impl Consensus {
         self.advance(now);
         self.me.stuck =
             self.durable.waiting_since().is_some_and(|since| self.clock - since > self.config.timings.stuck);
-        self.me.leads_a_majority = self.leads_a_majority();
         if self.clock >= self.next_hello {
             self.next_hello = self.clock + self.config.timings.election / 4;
             self.greet();
@@ -215,7 +208,7 @@ impl Consensus {
                 (peer.unheard, peer.voter_since) = (unheard, if gives_way { Position::default() } else { voter_since });
                 peer.version = Some(version);
             }
-            Body::Force { survivors, is_witnessed } if for_this_boot => self.on_force(survivors, is_witnessed),
+            Body::Force { survivors, order } if for_this_boot => self.on_force(survivors, order),
             _ if gives_way && !self.members.is_member(from) => {}
             Body::Poll { round, last } => self.on_poll(from, term, sender, round, last),
             Body::Vote { last } => self.on_vote_request(from, term, last),
@@ -272,7 +265,7 @@ impl Consensus {
     }
 
     fn own_standing(&self) -> Standing {
-        Standing { forced_ago: self.forced_ago(), prevailing: self.prevailing(), owner: self.memo.owner, ..self.me }
+        Standing { prevailing: self.prevailing(), owner: self.memo.owner, ..self.me }
     }
 
     fn committed(&self) -> LogIndex {
@@ -281,7 +274,6 @@ impl Consensus {
 
     fn advance(&mut self, now: Time) {
         self.clock += (now - self.last_now).min(2 * self.config.timings.heartbeat);
-        self.notice_a_stall(now);
         self.last_now = self.last_now.max(now);
         self.apply_budget = APPLY_BYTES;
     }
@@ -291,6 +283,11 @@ impl Consensus {
         if *from == self.config.me || no_room || !message.is_valid() {
             metrics::counter!("kvkeep_consensus_bad_messages_total").increment(1);
             return false;
+        }
+        if let Body::Force { order, .. } = message.body
+            && message.to_boot == self.me.boot
+        {
+            self.change_cluster_for(order);
         }
         if self.cluster.zip(message.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
             if self.foreigner.replace((from.clone(), self.clock)).is_none() {
@@ -305,11 +302,10 @@ impl Consensus {
         let restarted = peer.heard.is_some() && peer.standing.boot != message.sender.boot;
         peer.has_diverged &= !restarted && peer.standing.forced == message.sender.forced;
         (peer.standing, peer.heard, peer.closed) = (message.sender, Some(self.clock), false);
-        peer.hung_up = false;
+        (peer.hung_up, peer.cluster) = (false, message.cluster);
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
-        self.notice_a_rival(from, message);
-        self.notice_being_superseded(from, message.sender.prevailing);
+        self.stand_down_for(message.sender.prevailing);
         if restarted {
             self.leader_gone(from);
         }
@@ -344,7 +340,9 @@ impl Consensus {
     fn apply(&mut self) {
         let committed = self.committed();
         if self.cluster.is_none() {
-            self.cluster = self.log().membership_at(committed).map(|(_, membership)| membership.cluster);
+            // A log may begin in an earlier cluster, which an operator has given up.
+            let leaders = self.election.leader.as_ref().and_then(|(leader, _)| self.peers.get(leader)?.cluster);
+            self.cluster = self.log().membership_at(committed).map(|(_, it)| leaders.unwrap_or(it.cluster));
         }
         if self.snapshots.is_loading() {
             self.me.loading = true;
@@ -369,6 +367,7 @@ impl Consensus {
             tracing::info!(term = self.raft.term, "recovered: this master's votes and acknowledgements now count");
         }
         (self.me.recovering, self.me.disk, self.release) = (false, DiskState::Intact, None);
+        self.me.is_copied = false;
         self.memo.owner = Some(raft_id(&self.config.me));
     }
 }

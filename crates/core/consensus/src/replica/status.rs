@@ -30,6 +30,11 @@ impl Consensus {
         self.primary().is_some_and(|primary| self.is_reachable(primary) && hears_me(primary))
     }
 
+    /// Whether the state has yet to be loaded, or has committed entries to take in.
+    pub fn is_loading(&self) -> bool {
+        self.snapshots.is_loading() || self.me.loading
+    }
+
     /// The last index handed over, counting the log's own entries.
     pub fn applied(&self) -> LogIndex {
         self.applied
@@ -37,7 +42,7 @@ impl Consensus {
 
     /// How many times an operator has forced recovery, by the latest membership in this master's log.
     pub fn forced_recoveries(&self) -> u32 {
-        self.me.forced.count
+        self.me.forced.number
     }
 
     /// The masters to keep links to, in order and without this one.

@@ -63,12 +63,13 @@ impl Consensus {
             return self.abandon_transfer(to);
         }
         // A snapshot from before a forced recovery could not displace the history that the recovery gave up.
-        let forced = self.log().lineage_at(self.applied);
+        let forced = self.log().recovery_at(self.applied);
         // Nor could one of an earlier term, since a master keeps the snapshots of the latest terms. But there is none of this
-        // term until something commits, which may need that very master.
-        let least_term = if self.gives_way(to) && self.can_commit_without(Some(to)) { self.raft.term } else { 0 };
+        // term until something commits, which may need masters that give way.
+        let least_term =
+            if self.gives_way(to) && self.can_commit_without(|who| self.gives_way(who)) { self.raft.term } else { 0 };
         let usable = |(meta, _): &(SnapshotMeta, u64)| {
-            meta.membership.forced.latest == forced && meta.last.term >= least_term && !self.snapshots.wanted
+            meta.membership.forced == forced && meta.last.term >= least_term && !self.snapshots.wanted
         };
         let Some((meta, size)) = self.snapshots.latest.clone().filter(usable) else {
             self.snapshots.wanted = true;
@@ -155,11 +156,11 @@ impl Consensus {
     }
 
     fn needs(&self, meta: &SnapshotMeta) -> bool {
-        let forced = self.log().lineage_at(self.committed());
+        let forced = self.log().recovery_at(self.committed());
         // Terms never fall within one history.
         let is_further =
             self.log().position(self.committed()).is_some_and(|own| own.index < meta.index() && own < meta.last);
-        !self.log().contains(meta.last) && (is_further || meta.membership.forced.latest > forced)
+        !self.log().contains(meta.last) && (is_further || meta.membership.forced > forced)
     }
 
     pub(super) fn on_chunk(&mut self, from: &Address, meta: SnapshotMeta, size: u64, offset: u64, bytes: Bytes) {

@@ -6,11 +6,9 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{Address, Time};
+use kvkeep_protocol::Time;
 
 use super::Consensus;
-
-const AGREE_WITHIN_MS: u64 = 2000;
 
 /// The least and the most that one wall clock says now, in Unix milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -79,24 +77,13 @@ impl Consensus {
         [own].into_iter().chain(heard.map(|(_, peer)| read(peer.wall_clock))).collect()
     }
 
-    /// Whether that peer has answered a message that left here this recently, stalls included.
-    pub(super) fn has_heard_us_within(&self, who: &Address, time: Duration) -> bool {
-        let echo_ms = self.peers.get(who).and_then(|peer| peer.wall_clock.stamp.echo_ms);
-        echo_ms.is_some_and(|echo_ms| echo_ms >= ms(self.last_now) - time.as_millis() as i64)
-    }
-
     /// Whether this master needs no other's vote.
     pub fn is_sole_voter(&self) -> bool {
         self.members.has_quorum(|who| *who == self.config.me)
     }
 
-    pub(super) fn unix_ms(&self) -> i64 {
+    fn unix_ms(&self) -> i64 {
         ms(self.last_now) + self.own_clock.lead_ms
-    }
-
-    /// Whether the sender's wall clock says what this one does.
-    pub(super) fn agrees_with(&self, stamp: Stamp) -> bool {
-        self.unix_ms().abs_diff(stamp.unix_ms) <= AGREE_WITHIN_MS
     }
 
     /// `heard` is from the boot that the message is for.

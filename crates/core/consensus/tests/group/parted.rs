@@ -1,82 +1,25 @@
 //! Masters that meet again after a forced recovery.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
+use kvkeep_consensus::Keeps;
+use kvkeep_protocol::{ClusterId, mount::Recovery};
 use rand::Rng;
 
-use crate::world::{World, address};
+use crate::world::{LOSSLESS, World, address};
 
-/// Gives the primary, which serves, and the two others.
+/// Gives the primary and the two others.
 fn serving(seed: u64) -> (World, [usize; 3]) {
     let mut world = World::new(3, seed);
     world.wait_until_healthy();
     // There will be two histories.
     world.has_liars = true;
     let primary = world.primary().unwrap();
-    world.consensus(primary).began_to_serve();
     (world, [0, 1, 2].map(|step| (primary + step) % 3))
 }
 
 fn leads(world: &mut World, master: usize) -> bool {
     world.consensus(master).primary() == Some(&address(master))
-}
-
-#[test]
-fn two_clusters_are_noticed_though_each_has_been_forced() {
-    for (seed, counts_differ, stops_first) in
-        (0..8).flat_map(|seed| [(seed, true, false), (seed, true, true), (seed, false, false)])
-    {
-        let (mut world, [first, second, third]) = serving(seed);
-        [second, third].into_iter().for_each(|master| world.kill(master));
-        world.run(3000);
-        world.consensus(first).force_recovery().unwrap();
-        world.run(2000);
-        world.consensus(first).began_to_serve();
-        world.isolate(first);
-        world.start(second);
-        world.run(3000);
-        world.consensus(second).force_recovery().unwrap();
-        world.run(2000);
-        if counts_differ {
-            world.consensus(second).accept_loss().unwrap();
-        }
-        world.consensus(second).began_to_serve();
-        world.run(2000);
-        if stops_first {
-            world.consensus(first).propose(vec![0; 16]).unwrap();
-            world.run(500);
-            world.kill(first);
-            world.run(1000);
-            world.start(first);
-        }
-        world.cut.clear();
-        world.run(4000);
-        let primary = world.primary().unwrap();
-        assert!(world.consensus(primary).has_met_a_rival(), "{:?}", (seed, counts_differ, stops_first));
-    }
-}
-
-#[test]
-fn masters_that_had_no_disk_left_by_the_recovery_are_no_rival() {
-    for ceases_first in [true, false] {
-        let (mut world, [primary, _, lone]) = serving(1);
-        world.isolate(lone);
-        world.run(3000);
-        if ceases_first {
-            world.consensus(primary).ceased_to_serve();
-        }
-        world.run(1000);
-        world.consensus(lone).force_recovery().unwrap();
-        world.run(2000);
-        world.consensus(primary).ceased_to_serve();
-        world.run(3000);
-        world.cut.clear();
-        world.run(2000);
-        assert_eq!(world.consensus(lone).has_met_a_rival(), !ceases_first);
-    }
 }
 
 #[test]
@@ -86,7 +29,7 @@ fn masters_that_were_removed_after_a_recovery_stand_no_more_until_they_are_added
         let removed = [primary, standby];
         removed.into_iter().for_each(|master| world.masters[master].frozen = true);
         world.run(3000);
-        world.consensus(lone).force_recovery().unwrap();
+        world.force(lone, Keeps::IfIntact).unwrap();
         for master in removed {
             world.run(2000);
             world.consensus(lone).remove_master(&address(master)).unwrap();
@@ -104,7 +47,7 @@ fn masters_that_were_removed_after_a_recovery_stand_no_more_until_they_are_added
         }
         world.start(lone);
         world.run(3000);
-        assert!(leads(&mut world, lone) && !world.consensus(lone).has_met_a_rival(), "seed {seed}");
+        assert!(leads(&mut world, lone), "seed {seed}");
 
         for master in removed {
             world.consensus(lone).add_master(&address(master)).unwrap();
@@ -127,7 +70,7 @@ fn masters_that_have_heard_of_a_recovery_elect_no_one_after_a_restart() {
         old.into_iter().for_each(|master| world.kill(master));
         world.start(lone);
         world.run(3000);
-        world.consensus(lone).force_recovery().unwrap();
+        world.force(lone, Keeps::IfIntact).unwrap();
         for master in old {
             world.run(2000);
             if are_removed {
@@ -152,184 +95,10 @@ fn masters_that_have_heard_of_a_recovery_elect_no_one_after_a_restart() {
         assert!(world.consensus(primary).status().problems[0].message.contains("recovered without"));
 
         // Their files are intact, but an operator who goes on from them keeps nothing, and outranks the first recovery.
-        world.consensus(primary).force_witnessed_recovery().unwrap();
+        world.force(primary, Keeps::IfWitnessed).unwrap();
         world.run(3000);
         assert!(world.primary().is_some());
         assert_eq!(world.consensus(primary).forced_recoveries(), 2);
-    }
-}
-
-/// Recovers two masters in turn, neither knowing of the other, and then restarts both.
-fn recover_twice_and_meet(seed: u64, first_serves: bool, first_clock_lead_s: u64) -> (World, u64) {
-    let (mut world, [first, second, _]) = serving(seed);
-    (0..3).for_each(|master| world.kill(master));
-    for master in [first, second] {
-        world.kill(first);
-        world.start(master);
-        let (now, lead_s) = (world.now(), if master == first { first_clock_lead_s } else { 0 });
-        world.consensus(master).set_wall_clock(now, now.0 + Duration::from_secs(lead_s));
-        world.run(3000);
-        world.consensus(master).force_recovery().unwrap();
-        world.run(2000);
-        if master == second || first_serves {
-            world.consensus(master).began_to_serve();
-        }
-        world.run(if master == first { 1000 } else { 5000 });
-    }
-    let reached = world.process(second).state.0;
-    world.load = 0.0;
-    world.kill(second);
-    [first, second].into_iter().for_each(|master| world.start(master));
-    world.run(5000);
-    let [one, other] = [first, second].map(|master| world.process(master).state);
-    assert_eq!(one, other, "seed {seed}");
-    (world, reached)
-}
-
-#[test]
-fn two_recoveries_that_both_served_are_noticed_though_they_never_ran_at_once() {
-    for (seed, clock_lead_s) in (0..8).flat_map(|seed| [(seed, 0), (seed, 900)]) {
-        let (mut world, _) = recover_twice_and_meet(seed, true, clock_lead_s);
-        let primary = world.primary().unwrap();
-        assert!(world.consensus(primary).has_met_a_rival(), "seed {seed}");
-    }
-}
-
-#[test]
-fn a_recovery_that_never_served_gives_way_to_a_later_one_of_the_same_count() {
-    for seed in 0..12 {
-        let (mut world, reached) = recover_twice_and_meet(seed, false, 0);
-        let primary = world.primary().unwrap();
-        assert!(world.process(primary).state.0 >= reached, "seed {seed}");
-        assert!(!world.consensus(primary).has_met_a_rival(), "seed {seed}");
-
-        // If the first one's clock was ahead, it wins, and what the second confirmed is not lost unnoticed.
-        let (mut world, _) = recover_twice_and_meet(seed, false, 900);
-        let primary = world.primary().unwrap();
-        assert!(world.consensus(primary).has_met_a_rival(), "seed {seed}");
-    }
-}
-
-/// Starts these masters alone, and recovers them with their cache.
-fn recover_only(world: &mut World, masters: &[usize]) -> usize {
-    stop_all(world);
-    masters.iter().for_each(|&master| world.start(master));
-    world.run(3000);
-    world.consensus(masters[0]).force_witnessed_recovery().unwrap();
-    world.run(3000);
-    world.primary().unwrap()
-}
-
-fn stop_all(world: &mut World) {
-    (0..world.masters.len()).for_each(|master| world.kill(master));
-}
-
-fn serve(world: &mut World, primary: usize) {
-    world.consensus(primary).began_to_serve();
-    world.run(2000);
-}
-
-fn is_alarmed_once_all_meet(world: &mut World) -> bool {
-    stop_all(world);
-    (0..world.masters.len()).for_each(|master| world.start(master));
-    world.run(8000);
-    let primary = world.primary().unwrap();
-    world.consensus(primary).has_met_a_rival()
-}
-
-fn five_serving(seed: u64) -> World {
-    let mut world = World::new(5, seed);
-    world.wait_until_healthy();
-    (world.has_liars, world.load) = (true, 0.02);
-    let primary = world.primary().unwrap();
-    serve(&mut world, primary);
-    world
-}
-
-#[test]
-fn recoveries_that_keep_the_cache_hide_no_earlier_split() {
-    for (seed, other_is_first, empties) in
-        (0..4).flat_map(|it| [(it, false, false), (it, true, false), (it, false, true)])
-    {
-        let mut world = five_serving(seed);
-        let mut parts = [&[0, 1, 2][..], &[3, 4]];
-        parts.rotate_left(other_is_first.into());
-        for part in parts {
-            let primary = recover_only(&mut world, part);
-            serve(&mut world, primary);
-        }
-        let primary = recover_only(&mut world, &[0, 1]);
-        if empties {
-            world.consensus(primary).accept_loss().unwrap();
-        }
-        serve(&mut world, primary);
-        recover_only(&mut world, &[0]);
-        assert_eq!(is_alarmed_once_all_meet(&mut world), !empties, "{:?}", (seed, other_is_first, empties));
-    }
-}
-
-/// Recovers masters 0 and 1 beyond a partition, and gives their primary. The others have stopped when it returns.
-fn recover_two_of_five(world: &mut World, others_go_on: bool) -> usize {
-    world.cut.extend([0, 1].into_iter().flat_map(|near| (2..5).flat_map(move |far| [(near, far), (far, near)])));
-    world.run(4000);
-    let primary = (2..5).find(|&master| leads(world, master)).unwrap();
-    serve(world, primary);
-    if !others_go_on {
-        (2..5).for_each(|master| world.kill(master));
-    }
-    world.run(1000);
-    world.consensus(0).force_witnessed_recovery().unwrap();
-    world.run(3000);
-    (2..5).for_each(|master| world.kill(master));
-    world.cut.clear();
-    world.run(3000);
-    world.primary().unwrap()
-}
-
-#[test]
-fn a_second_recovery_hides_no_majority_that_served_beside_the_first() {
-    for (seed, others_go_on) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let mut world = five_serving(seed);
-        let primary = recover_two_of_five(&mut world, others_go_on);
-        serve(&mut world, primary);
-        recover_only(&mut world, &[0]);
-        assert_eq!(is_alarmed_once_all_meet(&mut world), others_go_on, "seed {seed}");
-    }
-}
-
-#[test]
-fn a_master_that_joined_after_a_recovery_can_tell_who_served_beside_it() {
-    for (seed, others_go_on) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
-        let mut world = five_serving(seed);
-        recover_two_of_five(&mut world, others_go_on);
-        world.restart_with(4, BTreeMap::new());
-        world.run(8000);
-        [0, 1].into_iter().for_each(|master| world.kill(master));
-        [2, 3].into_iter().for_each(|master| world.start(master));
-        world.run(8000);
-        assert_eq!(world.consensus(4).has_met_a_rival(), others_go_on, "seed {seed}");
-    }
-}
-
-#[test]
-fn a_recovery_that_a_cut_off_primary_could_not_commit_is_no_rival() {
-    for seed in 0..4 {
-        let (mut world, [old, one, other]) = serving(seed);
-        world.load = 0.02;
-        world.isolate(old);
-        // So that its recovery passes for the later one.
-        let now = world.now();
-        world.consensus(old).set_wall_clock(now, now.0 + Duration::from_secs(900));
-        world.consensus(old).accept_loss().unwrap();
-        world.run(3000);
-        let new = if leads(&mut world, one) { one } else { other };
-        world.consensus(new).accept_loss().unwrap();
-        serve(&mut world, new);
-        // Long enough for a demotion.
-        world.run(35_000);
-        world.cut.clear();
-        world.wait_until_healthy();
-        assert!(!world.consensus(new).has_met_a_rival(), "seed {seed}");
     }
 }
 
@@ -347,8 +116,8 @@ fn however_masters_were_recovered_they_agree_on_one_history_once_all_meet() {
                 (0 | 1, _) => world.cut_power(master),
                 (2 | 3, _) => world.isolate(master),
                 (4, _) => world.cut.retain(|&(from, to)| from != master && to != master),
-                (5, _) => drop(world.consensus(master).accept_loss()),
-                _ => drop(world.consensus(master).force_recovery()),
+                (5, _) => drop(world.accept_loss(master)),
+                _ => drop(world.force(master, Keeps::IfIntact)),
             }
             let pause = [10, 100, 2000][world.rng.random_range(0..3)];
             world.run(pause);
@@ -363,7 +132,7 @@ fn however_masters_were_recovered_they_agree_on_one_history_once_all_meet() {
         // A recovery that never committed can leave a master with history that no committed one has given up.
         let primary = world.primary().unwrap_or_else(|| panic!("seed {seed}"));
         if world.consensus(primary).status().problems.iter().any(|problem| problem.kind == "master_diverged") {
-            world.consensus(primary).accept_loss().unwrap();
+            world.accept_loss(primary).unwrap();
             world.run(3000);
         }
         world.load = 0.0;
@@ -396,8 +165,8 @@ fn a_master_that_the_others_cannot_follow_does_not_keep_an_operator_out() {
         // Its term is the higher in about half of the runs.
         world.run(5000);
         match world.primary() {
-            Some(primary) => world.consensus(primary).accept_loss().unwrap(),
-            None => world.consensus(one).force_recovery().unwrap_or_else(|error| panic!("seed {seed}: {error}")),
+            Some(primary) => world.accept_loss(primary).unwrap(),
+            None => world.force(one, Keeps::IfIntact).unwrap_or_else(|error| panic!("seed {seed}: {error}")),
         }
         world.load = 0.2;
         world.run(5000);
@@ -406,4 +175,105 @@ fn a_master_that_the_others_cannot_follow_does_not_keep_an_operator_out() {
         let states = BTreeSet::from_iter((0..3).map(|master| world.process(master).state));
         assert!(world.primary().is_some() && states.len() == 1, "seed {seed}");
     }
+}
+
+#[test]
+fn a_primary_that_hears_of_a_later_recovery_stands_down_with_all_its_standbys_for_good() {
+    let (mut world, [primary, ..]) = serving(1);
+    world.consensus(primary).stand_down_for(Recovery { number: 3, id: 1 });
+    world.run(3000);
+    for master in 0..3 {
+        assert!(!leads(&mut world, master) && world.consensus(master).log_end().is_none());
+        world.cut_power(master);
+        world.start(master);
+    }
+    world.run(5000);
+    assert_eq!(world.primary(), None);
+    world.force(primary, Keeps::IfWitnessed).unwrap();
+    world.wait_until_healthy();
+    assert_eq!(world.consensus(primary).forced_recoveries(), 4);
+}
+
+#[test]
+fn the_higher_number_prevails_whatever_the_clocks_say_and_whichever_came_first() {
+    for (seed, clock_lead_s, higher_is_first) in
+        (0..4).flat_map(|it| [(it, 0, false), (it, 900, false), (it, 900, true)])
+    {
+        let (mut world, [higher, lower, _]) = serving(seed);
+        let mut reached = 0;
+        for master in if higher_is_first { [higher, lower] } else { [lower, higher] } {
+            (0..3).for_each(|master| world.kill(master));
+            world.start(master);
+            let (now, lead_s) = (world.now(), if master == lower { clock_lead_s } else { 0 });
+            world.consensus(master).set_wall_clock(now, now.0 + std::time::Duration::from_secs(lead_s));
+            world.run(3000);
+            if master == higher {
+                world.consensus(master).stand_down_for(Recovery { number: 1, id: 1 });
+            }
+            world.force(master, Keeps::IfWitnessed).unwrap();
+            world.run(if master == higher { 5000 } else { 2000 });
+            reached = reached.max(world.process(master).state.0);
+        }
+        world.load = 0.0;
+        (0..3).for_each(|master| world.kill(master));
+        [higher, lower].into_iter().for_each(|master| world.start(master));
+        world.run(5000);
+        let [one, other] = [higher, lower].map(|master| world.process(master).state);
+        assert!(one == other && one.0 >= reached, "seed {seed}");
+        assert_eq!(world.consensus(lower).forced_recoveries(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_new_cluster_never_merges_with_the_old_one_and_takes_in_its_masters_once_they_are_empty() {
+    for seed in 0..8 {
+        let mut world = World::new(5, seed);
+        world.wait_until_healthy();
+        (world.has_liars, world.load) = (true, 0.02);
+        let (from, to) = (world.consensus(0).cluster().unwrap(), ClusterId::from(7));
+        world.cut.extend((0..2).flat_map(|near| (2..5).flat_map(move |far| [(near, far), (far, near)])));
+        world.run(4000);
+        world.force(0, Keeps::Nothing { from, to }).unwrap();
+        world.run(3000);
+        world.cut.clear();
+        for master in 0..5 {
+            world.cut_power(master);
+            world.start(master);
+        }
+        world.run(5000);
+        let clusters = |world: &mut World| Vec::from_iter((0..5).map(|it| world.consensus(it).cluster().unwrap()));
+        assert_eq!(clusters(&mut world), [to, to, from, from, from], "seed {seed}");
+        assert_eq!(world.consensus(4).forced_recoveries(), 0, "seed {seed}");
+        assert!((0..2).any(|master| leads(&mut world, master)), "seed {seed}");
+
+        (2..5).for_each(|master| world.kill(master));
+        (2..5).for_each(|master| world.restart_with(master, BTreeMap::new()));
+        world.wait_until_healthy();
+        assert_eq!(clusters(&mut world), [to; 5], "seed {seed}");
+    }
+}
+
+#[test]
+fn masters_that_restart_halfway_to_a_new_cluster_elect_no_one_with_the_old_state() {
+    let (mut world, [primary, standby, third]) = serving(1);
+    world.kill(third);
+    world.run(3000);
+    let (from, to) = (world.consensus(primary).cluster().unwrap(), ClusterId::from(7));
+    // The order arrives, and no vote does.
+    world.cut.insert((standby, primary));
+    world.force(primary, Keeps::Nothing { from, to }).unwrap();
+    world.run(500);
+    for master in [primary, standby] {
+        world.kill(master);
+        world.start(master);
+    }
+    world.cut.clear();
+    world.run(5000);
+    assert_eq!((world.primary(), world.consensus(standby).cluster()), (None, Some(to)));
+    world.force(standby, Keeps::IfWitnessed).unwrap();
+    let is_verdict = |bytes: &[u8]| bytes.windows(LOSSLESS.len()).any(|part| part == LOSSLESS);
+    world.wait_until("a primary", |world| {
+        assert!(!world.in_flight().any(|(_, _, bytes)| is_verdict(bytes)), "the old state was kept");
+        world.primary().is_some()
+    });
 }

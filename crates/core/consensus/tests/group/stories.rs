@@ -1,8 +1,8 @@
 //! Known failures, one at a time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use kvkeep_consensus::{MAX_ENTRY_BYTES, MemoryFolder, PeerMessage, Refused};
+use kvkeep_consensus::{Keeps, MAX_ENTRY_BYTES, MemoryFolder, PeerMessage, Refused};
 use kvkeep_protocol::{admin::Role, probe};
 use rand::Rng;
 
@@ -299,7 +299,7 @@ fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follo
             world.restart_with(2, BTreeMap::new());
         } else {
             world.isolate(2);
-            world.consensus(world.primary().unwrap()).accept_loss().unwrap();
+            world.accept_loss(world.primary().unwrap()).unwrap();
             world.run(200);
             let problems = world.consensus(world.primary().unwrap()).status().problems;
             assert!(problems.iter().all(|problem| problem.kind != "master_diverged"), "seed {seed}");
@@ -402,7 +402,7 @@ fn the_status_warns_when_the_standbys_do_not_hear_each_other() {
 fn an_operator_can_go_on_and_the_lost_history_gives_way() {
     let mut world = World::healthy(3);
     let (primary, survivor) = (world.primary().unwrap(), world.standby());
-    assert!(matches!(world.consensus(survivor).force_recovery(), Err(Refused::Invalid(_))));
+    assert!(matches!(world.force(survivor, Keeps::IfIntact), Err(Refused::Invalid(_))));
     world.isolate(survivor);
     world.run(3000);
     let absent = [primary, 3 - primary - survivor];
@@ -414,7 +414,7 @@ fn an_operator_can_go_on_and_the_lost_history_gives_way() {
     let survivors_last = world.process(survivor).state.0;
     world.lose_history_after(survivors_last);
     assert!(world.other_history.len() > 100);
-    world.consensus(survivor).force_recovery().unwrap();
+    world.force(survivor, Keeps::IfIntact).unwrap();
     world.wait_for_progress();
     // They apply their own history at first, which is what the operator gave up.
     absent.into_iter().for_each(|master| world.start(master));
@@ -440,7 +440,7 @@ fn a_forced_election_hears_every_survivor_and_logs_that_it_lost_nothing() {
         world.start(returning);
         world.run(3000);
         assert_eq!(world.primary(), None);
-        world.consensus(survivor).force_recovery().unwrap();
+        world.force(survivor, Keeps::IfIntact).unwrap();
         let is_verdict = |bytes: &[u8]| bytes.windows(LOSSLESS.len()).any(|part| part == LOSSLESS);
         world.wait_until("the verdict", |world| world.in_flight().any(|(_, _, bytes)| is_verdict(bytes)));
         assert_eq!(world.primary(), None, "it is part of the election");
@@ -458,105 +458,11 @@ fn a_removed_master_that_still_runs_is_no_survivor() {
     [primary, returning].into_iter().for_each(|master| world.kill(master));
     world.start(returning);
     world.run(3000);
-    world.consensus(returning).force_recovery().unwrap();
+    world.force(returning, Keeps::IfIntact).unwrap();
     world.wait_for_progress();
     let mut expected = [returning, survivor].map(|master| address(master).to_string());
     expected.sort();
     assert_eq!(voters(&mut world), expected);
-}
-
-/// Gives the primary, its standby, and the third master, which has been cut off.
-fn with_one_cut_off(seed: u64) -> (World, [usize; 3]) {
-    let mut world = World::new(3, seed);
-    world.wait_until_healthy();
-    world.load = 0.0;
-    let (primary, lone) = (world.primary().unwrap(), world.standby());
-    world.run(500);
-    world.isolate(lone);
-    world.run(3000);
-    (world, [primary, 3 - primary - lone, lone])
-}
-
-#[test]
-fn a_leader_that_went_on_beside_a_forced_one_is_noticed_and_one_that_was_frozen_is_not() {
-    for (is_frozen, has_served) in [(false, true), (true, true), (false, false)] {
-        let (mut world, [primary, standby, lone]) = with_one_cut_off(1);
-        if has_served {
-            world.consensus(primary).began_to_serve();
-        }
-        world.masters[primary].frozen = is_frozen;
-        if is_frozen {
-            world.kill(standby);
-        }
-        world.consensus(lone).force_recovery().unwrap();
-        world.run(5000);
-        world.cut.clear();
-        world.masters[primary].frozen = false;
-        world.run(2000);
-        assert_eq!(world.consensus(lone).has_met_a_rival(), has_served && !is_frozen);
-        world.consensus(lone).accept_loss().unwrap();
-        assert!(!world.consensus(lone).has_met_a_rival());
-    }
-}
-
-#[test]
-fn masters_that_thaw_together_are_no_rival_until_they_serve_again() {
-    for (alone_for_ms, has_disks) in [(500, true), (5000, false), (5000, true)] {
-        let (mut world, [primary, standby, lone]) = with_one_cut_off(1);
-        world.consensus(primary).began_to_serve();
-        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = true);
-        world.run(3000);
-        world.consensus(lone).force_recovery().unwrap();
-        world.run(5000);
-        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = false);
-        for step in 0..alone_for_ms / 100 {
-            world.run(100);
-            // At first the heartbeats that waited in its sockets make its disks look alive.
-            if has_disks || step < 10 {
-                world.consensus(primary).began_to_serve();
-            }
-        }
-        world.cut.clear();
-        world.run(2000);
-        assert_eq!(world.consensus(lone).has_met_a_rival(), has_disks && alone_for_ms > 500);
-    }
-}
-
-#[test]
-fn a_primary_that_has_just_thawed_is_a_rival_by_what_it_has_granted_since() {
-    for is_granted_since in [true, false] {
-        let (mut world, [primary, standby, lone]) = with_one_cut_off(1);
-        world.consensus(primary).began_to_serve();
-        let before = world.now();
-        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = true);
-        world.run(3000);
-        world.consensus(lone).force_recovery().unwrap();
-        world.run(5000);
-        [primary, standby].into_iter().for_each(|master| world.masters[master].frozen = false);
-        world.run(100);
-        let granted = if is_granted_since { world.now() } else { before };
-        world.consensus(primary).served_since(granted);
-        world.cut.clear();
-        world.run(2000);
-        assert_eq!(world.consensus(lone).has_met_a_rival(), is_granted_since);
-    }
-}
-
-#[test]
-fn what_a_disk_was_asked_before_a_stall_shows_service_only_if_that_was_just_now() {
-    for (stall_ms, is_traced) in [(500, true), (3000, false)] {
-        let mut world = World::healthy(3);
-        let primary = world.primary().unwrap();
-        let asked = world.now();
-        (0..3).for_each(|master| world.masters[master].frozen = true);
-        world.run(stall_ms);
-        (0..3).for_each(|master| world.masters[master].frozen = false);
-        world.run(100);
-        let before = world.committed();
-        world.consensus(primary).served_since(asked);
-        world.wait_for_progress();
-        assert_eq!(world.consensus(primary).traced_entries().end > before, is_traced, "{stall_ms} ms");
-    }
 }
 
 #[test]
@@ -572,63 +478,16 @@ fn the_master_of_an_earlier_recovery_gives_way_to_a_later_one() {
             world.kill(earlier);
             world.start(master);
             world.run(3000);
-            world.consensus(master).force_recovery().unwrap();
+            world.force(master, Keeps::IfIntact).unwrap();
             world.run(2000);
         }
-        world.consensus(later).accept_loss().unwrap();
+        world.accept_loss(later).unwrap();
         world.run(1000);
         world.start(earlier);
         world.run(5000);
         let primary = world.primary().unwrap();
         assert_eq!(world.consensus(primary).forced_recoveries(), 2, "seed {seed}");
         assert_eq!(voters(&mut world).len(), 2, "seed {seed}");
-        assert!(!world.consensus(primary).has_met_a_rival());
-    }
-}
-
-#[test]
-fn masters_that_have_stopped_tell_whether_they_served_after_a_recovery() {
-    for (served_after, lone_restarts, lone_jumps_s, is_noticed) in [
-        (true, false, 0, true),
-        (true, true, 0, true),
-        (true, false, 900, true),
-        (false, false, 0, false),
-        (false, true, 0, false),
-        (false, false, 900, false),
-        (false, true, 900, false),
-    ] {
-        let mut world = World::healthy(3);
-        let (primary, lone) = (world.primary().unwrap(), world.standby());
-        let far = [primary, 3 - primary - lone];
-        // There will be two histories.
-        world.has_liars = true;
-        world.consensus(primary).began_to_serve();
-        world.isolate(lone);
-        world.run(3000);
-        if !served_after {
-            far.into_iter().for_each(|master| world.kill(master));
-        }
-        world.run(1000);
-        world.consensus(lone).force_recovery().unwrap();
-        world.run(1000);
-        far.into_iter().for_each(|master| world.kill(master));
-        // A stall that is longer than the two ran side by side.
-        world.masters[lone].frozen = lone_jumps_s == 0;
-        world.run(5000);
-        world.masters[lone].frozen = false;
-        if lone_restarts {
-            world.kill(lone);
-            world.run(5000);
-            world.start(lone);
-        }
-        let now = world.now();
-        world.consensus(lone).set_wall_clock(now, now.0 + Duration::from_secs(lone_jumps_s));
-        far.into_iter().for_each(|master| world.start(master));
-        world.run(2000);
-        world.cut.clear();
-        world.run(2000);
-        let case = (served_after, lone_restarts, lone_jumps_s);
-        assert_eq!(world.consensus(lone).has_met_a_rival(), is_noticed, "{case:?}");
     }
 }
 
@@ -636,7 +495,7 @@ fn masters_that_have_stopped_tell_whether_they_served_after_a_recovery() {
 fn after_a_recovery_a_leader_that_needs_an_emptied_master_can_still_fill_it() {
     let mut world = World::healthy(3);
     let primary = world.primary().unwrap();
-    world.consensus(primary).accept_loss().unwrap();
+    world.accept_loss(primary).unwrap();
     world.run(500);
     for _ in 0..3 {
         world.consensus(primary).snapshot_now();
@@ -656,26 +515,6 @@ fn after_a_recovery_a_leader_that_needs_an_emptied_master_can_still_fill_it() {
 }
 
 #[test]
-fn a_standby_tells_of_its_leader_however_far_their_terms_have_leapt() {
-    for seed in 0..12 {
-        let (mut world, [primary, standby, lone]) = with_one_cut_off(seed);
-        world.wait_until("demotion", |world| voters(world).len() == 2);
-        world.run(500);
-        world.kill(standby);
-        world.start(standby);
-        world.run(3000);
-        let leader = world.primary().unwrap();
-        world.consensus(leader).began_to_serve();
-        world.consensus(lone).force_recovery().unwrap();
-        world.run(5000);
-        let follower = primary + standby - leader;
-        world.cut.retain(|&(from, to)| from != follower && to != follower);
-        world.run(2000);
-        assert!(world.consensus(lone).has_met_a_rival(), "seed {seed}");
-    }
-}
-
-#[test]
 fn two_lost_disks_wait_for_an_operator_who_gets_the_best_log() {
     let mut world = World::healthy(3);
     let (primary, wiped) = (world.primary().unwrap(), world.standby());
@@ -684,7 +523,7 @@ fn two_lost_disks_wait_for_an_operator_who_gets_the_best_log() {
     world.run(10_000);
     assert_eq!(world.primary(), None);
     assert!(world.consensus(primary).status().problems[0].message.contains("empty or damaged"));
-    world.consensus(wiped).force_recovery().unwrap();
+    world.force(wiped, Keeps::IfIntact).unwrap();
     world.wait_until_healthy();
 }
 
@@ -707,7 +546,7 @@ fn a_sole_master_with_a_damaged_log_does_not_start_short() {
     }
     let applied = world.process(0).state.0;
     world.lose_history_after(applied);
-    world.consensus(0).force_recovery().unwrap();
+    world.force(0, Keeps::IfIntact).unwrap();
     world.wait_until_healthy();
 }
 

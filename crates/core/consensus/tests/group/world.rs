@@ -191,6 +191,16 @@ impl World {
         &mut self.process(master).consensus
     }
 
+    pub fn force(&mut self, master: usize, keeps: Keeps) -> Result<(), Refused> {
+        let recovery = self.consensus(master).next_recovery(Default::default());
+        self.consensus(master).force_recovery(Order { recovery, keeps })
+    }
+
+    pub fn accept_loss(&mut self, master: usize) -> Result<(), Refused> {
+        let recovery = self.consensus(master).next_recovery(Default::default());
+        self.consensus(master).accept_loss(recovery)
+    }
+
     pub fn primary(&self) -> Option<usize> {
         let term =
             |master: &Master| master.process.as_ref().filter(|it| it.primary).map(|it| it.consensus.status().term);

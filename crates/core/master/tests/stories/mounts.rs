@@ -219,7 +219,7 @@ fn a_disk_that_has_seen_lost_history_serves_nothing_until_it_is_emptied() {
 
     // The key is absent at once, before its record has been swept away.
     stage.hold_jobs = true;
-    assert_eq!(stage.admin(AdminRequest::Recover), AdminReply::Done);
+    assert_eq!(stage.admin(AdminRequest::Recover { nodes_lost: false }), AdminReply::Done);
     let removal = stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object: None });
     assert_eq!((stage.find(0), removal), (Found::Miss, Some(Reply::Removed(Removed::Unwitnessed))));
     stage.release_jobs();

@@ -1,6 +1,6 @@
 //! An operator's requests, and what only the primary can add to a status.
 
-use kvkeep_catalog::{Catalog, Command, Mounted, NamespaceNumber, TenantCommand};
+use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
     Address, Epoch, NamespaceId, TenantId,
     admin::{AdminRequest, NamespaceStatus, Problem},
@@ -9,7 +9,6 @@ use kvkeep_protocol::{
 
 use crate::{
     context::{Caller, Context},
-    departures::departed,
     primary::{Primary, disks::clashes, handover::Handover, history::seating::Seating, purges, reads::Read},
 };
 
@@ -39,29 +38,10 @@ impl Primary {
         self.handover = Handover::default();
     }
 
-    pub fn hears_an_open_disk(&self) -> bool {
-        self.namespaces.iter().any(|(_, namespace)| namespace.serving().is_some() && !namespace.silent)
-    }
-
     /// If history is known to be lost, the latest epoch that any disk is known to have seen.
     pub fn lost_epoch(&self, catalog: &Catalog) -> Option<Epoch> {
         let logged = (!catalog.doubts().lost.is_empty()).then(|| catalog.epoch());
         self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).chain(logged).max()
-    }
-
-    /// The history that was lost here may be going on among the absent masters, with any one node's disk.
-    pub fn rule_out_rival(&self, catalog: &Catalog, unix_s: u32) -> Result<(), String> {
-        let departed = departed(catalog, unix_s);
-        let disks = catalog.namespaces().map(|(number, namespace)| (number, &namespace.mounted));
-        let disks =
-            Vec::from_iter(disks.filter(|(_, it)| it.owner.is_none() && !it.forgetting && !departed.contains(&it.id)));
-        let is_near =
-            |&&(number, disk): &&(_, &Mounted)| self.namespaces[number].link.is_some() || self.mounts.is_ahead(disk.id);
-        let near = disks.iter().filter(is_near).count();
-        if near < disks.len() && catalog.doubts().lost.contains_key(&None) {
-            return Err(format!("history was lost, and only {near} of the {} disks are within reach", disks.len()));
-        }
-        Ok(())
     }
 
     /// Adds what only the primary knows.

@@ -1,0 +1,55 @@
+//! The disks that would take this master's order to recover: they know no primary, or it is theirs. A master can't tell
+//! whether its absent peers are dead or cut off, so it goes by these.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kvkeep_protocol::{ConnectionId, NamespaceId, Time, limits::SILENT_AFTER, mount::Recovery};
+
+/// A disk speaks with each heartbeat. This leaves room for one that is as late as a primary would bear.
+const BELIEVED_FOR: Duration = SILENT_AFTER.saturating_mul(2);
+
+#[derive(Default)]
+pub(crate) struct NearDisk {
+    pub link: ConnectionId,
+    /// A lender's word on recoveries counts for nothing, or one tenant could stop the cluster.
+    pub is_lent: bool,
+    /// The latest recovery that it has named.
+    pub latest: Recovery,
+    /// The latest that it has said is durable.
+    pub stored: Recovery,
+    heard: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct NearDisks(BTreeMap<NamespaceId, NearDisk>);
+
+impl NearDisks {
+    pub fn heard(&mut self, now: Time, link: ConnectionId, disk: NamespaceId, is_lent: bool) -> &mut NearDisk {
+        let near = self.0.entry(disk).or_default();
+        if near.link != link {
+            *near = NearDisk::default();
+        }
+        (near.link, near.is_lent, near.heard) = (link, is_lent, now);
+        near
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.0.retain(|_, near| now - near.heard < BELIEVED_FOR);
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (NamespaceId, &NearDisk)> {
+        self.0.iter().map(|(&disk, near)| (disk, near))
+    }
+
+    pub fn of_nodes(&self) -> impl Iterator<Item = (NamespaceId, &NearDisk)> {
+        self.all().filter(|(_, near)| !near.is_lent)
+    }
+
+    pub fn of_node(&self, disk: NamespaceId) -> Option<&NearDisk> {
+        self.0.get(&disk).filter(|near| !near.is_lent)
+    }
+
+    pub fn latest_recovery(&self) -> Recovery {
+        self.of_nodes().map(|(_, near)| near.latest).max().unwrap_or_default()
+    }
+}
