@@ -95,6 +95,41 @@ fn clusters_of_later_versions_open_whole_and_again_after_new_writes() {
     }
 }
 
+#[test]
+fn a_restored_disk_of_6b3d1a5_and_its_original_each_still_serve_what_they_hold() {
+    let files = [("node-0.disk", &["moved", "meanwhile"][..]), ("original.disk", &["moved", "in its place", "late"])];
+    for folder in ["master", "master-with-snapshot"] {
+        let mut site = plan_stored("version-7-restored-disk");
+        let dir = site.cluster.dir().to_owned();
+        if folder != "master" {
+            site.cluster.masters[0].restore_copy(&dir.join(folder)).unwrap();
+        }
+        files.iter().for_each(|(file, _)| fs::rename(dir.join(file), dir.join(format!("{file}.aside"))).unwrap());
+        for (file, keys) in [0, 1, 0].map(|at| files[at]) {
+            let aside = dir.join(format!("{file}.aside"));
+            fs::rename(&aside, &site.cluster.nodes[0].data).unwrap();
+            site.cluster.start_all().unwrap();
+            site.cluster.wait_ready().unwrap();
+            keys.iter().for_each(|key| assert_holds(&site, "acme", key, 5000));
+            assert_eq!(site.cluster.status().unwrap().objects, 4);
+            site.cluster.nodes[0].kill();
+            fs::rename(&site.cluster.nodes[0].data, aside).unwrap();
+        }
+    }
+}
+
+/// B42.
+#[test]
+fn check_says_that_a_file_is_too_old_to_show_zeroed_slots_until_a_node_has_served_it() {
+    let mut site = plan_stored("version-3");
+    let file = site.cluster.nodes[0].data.to_str().unwrap().to_owned();
+    site.run(&["check", "--disk", &file]).fails(1, "could not be tested");
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    site.cluster.kill_all();
+    site.run(&["check", "--disk", &file]).succeeds();
+}
+
 fn opens_and_opens_again(version: &str, assert_whole: impl Fn(&Site)) {
     let mut site = open_stored(version);
     assert_whole(&site);

@@ -75,6 +75,17 @@ fn copies_that_shift_leave_a_hit_that_names_one_which_is_there_either_way() {
     assert_eq!(answer(Found::Hidden, &[add(2)]), Found::Later);
 }
 
+/// B377.
+#[test]
+fn a_disk_that_is_being_forgotten_leaves_a_hit_that_names_another() {
+    let forget = |disk: u128| Command::Disk(DiskCommand::Forget { namespace: disk.into(), mount: MountGeneration(1) });
+    let both = [(1, 1), (2, 2)];
+    assert_eq!(answer(hit(&both, false), &[forget(3)]), hit(&both, false));
+    assert_eq!(answer(hit(&both, false), &[forget(1), drop_from(1, Cause::Forgotten)]), hit(&both, true));
+    assert_eq!(answer(hit(&both, false), &[forget(1), forget(2)]), Found::Later);
+    assert_eq!(answer(hit(&both, false), &[forget(1), drop_from(2, Cause::Surplus)]), Found::Later);
+}
+
 #[test]
 fn a_remove_an_eviction_or_a_loss_may_end_a_hit() {
     let remove = Command::Object(ObjectCommand::Remove { name: name(), object: 1.into() });

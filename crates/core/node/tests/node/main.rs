@@ -6,6 +6,7 @@ mod fences;
 mod format;
 mod meter;
 mod popularity;
+mod restored;
 mod rig;
 mod schedule;
 mod session;

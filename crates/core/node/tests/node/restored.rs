@@ -1,0 +1,120 @@
+//! A file says how new it is, whatever damage it has, and keeps its copies when it takes a new id.
+
+use kvkeep_node::{Disk, Effect, MemoryDisk, Node};
+use kvkeep_protocol::{
+    control::{FromMaster, ToMaster},
+    data::{Read, Write},
+    mount::{MountRefusal, Newest, NodeMessage, NodeOrder},
+    *,
+};
+
+use crate::rig::*;
+
+const INDEX: u64 = 8192;
+
+/// Which of these writes a node that started on this file would say that it was given.
+fn given<const N: usize>(image: Vec<u8>, writes: &[Write; N]) -> [bool; N] {
+    let mut rig = Rig::unmounted(MemoryDisk::from_image(image));
+    rig.announce();
+    let [NodeMessage::Mount(mount)] = &rig.sent()[..] else { panic!() };
+    writes.each_ref().map(|write| mount.newest.includes(write.grant.generation))
+}
+
+/// Three grants, of which the second is the last to be written. Gives the file from before that.
+fn with_a_slow_put() -> (Rig, [Write; 3], Vec<u8>) {
+    let mut rig = Rig::open(1 << 20);
+    let writes = [0, 1, 2].map(|block| rig.grant(block, 100));
+    rig.order(NodeOrder::Alive { mark: rig.mark(), oldest_grant: writes[0].grant.generation });
+    [0, 2].into_iter().for_each(|at| rig.write(&writes[at]).unwrap());
+    let backup = rig.disk.image();
+    rig.write(&writes[1]).unwrap();
+    (rig, writes, backup)
+}
+
+#[test]
+fn a_copy_lacks_the_writes_that_ended_after_it_whatever_their_generations() {
+    let (mut rig, [first, slow, last], backup) = with_a_slow_put();
+    let writes = [first, slow, last, rig.put(3, 100)];
+    assert_eq!(given(backup, &writes), [true, false, true, false]);
+    assert_eq!(given(rig.disk.image(), &writes), [true; 4]);
+}
+
+#[test]
+fn no_damage_makes_a_file_look_older_at_this_start_or_the_next() {
+    let slots = [0, 1, 2].map(|slot| INDEX + slot * 128 + 60);
+    for (slot, superblock) in slots.into_iter().flat_map(|slot| [None, Some(60), Some(4096 + 60)].map(|it| (slot, it)))
+    {
+        let (mut rig, writes, _) = with_a_slow_put();
+        superblock.into_iter().chain([slot]).for_each(|offset| rig.disk.write_at(offset, b"rot").unwrap());
+        assert_eq!(given(rig.disk.image(), &writes), [true; 3]);
+        // The fence's flush clears the slot. A crash may come before the record has been dropped.
+        rig.restart();
+        assert_eq!(given(rig.disk.image(), &writes), [true; 3], "{slot} {superblock:?}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_dropped_as_corrupt_does_not_make_its_file_look_older() {
+    let (mut rig, writes, _) = with_a_slow_put();
+    rig.disk.write_at(writes[1].grant.extents[0].offset, b"rot").unwrap();
+    assert!(rig.get(&writes[1]).is_err());
+    rig.pass(2000);
+    rig.flush();
+    assert_eq!(given(rig.disk.image(), &writes), [true; 3]);
+}
+
+#[test]
+fn a_node_that_has_served_is_never_behind_though_its_mount_is_overtaken_by_a_put() {
+    let (mut rig, ..) = with_a_slow_put();
+    rig.sent();
+    rig.order(NodeOrder::Remount);
+    assert!(matches!(&rig.sent()[..], [NodeMessage::Mount(mount)] if mount.newest == Newest::default()));
+}
+
+/// Gives what it answers, and under which id.
+fn order(rig: &mut Rig, order: NodeOrder) -> Vec<(NamespaceId, NodeMessage)> {
+    rig.node.on_master(rig.now, rig.connection(), FromMaster::Node(rig.node.namespace(), order));
+    while let Some(mut trial) = rig.node.begin_trial_read(rig.now) {
+        trial.run(&rig.disk);
+        rig.node.finish_trial_read(rig.now, trial);
+    }
+    flush_to(&mut rig.node, rig.now, &rig.disk);
+    let sent =
+        |effect| if let Effect::Send(_, ToMaster::Node(id, message)) = effect { Some((id, message)) } else { None };
+    rig.node.take_effects().into_iter().filter_map(sent).collect()
+}
+
+#[test]
+fn a_new_id_lasts_from_its_first_fence_and_the_file_keeps_its_mark_and_its_copies() {
+    let (original, writes, _) = with_a_slow_put();
+    let mut rig = Rig::unmounted(MemoryDisk::from_image(original.disk.image()));
+    rig.disk.write_at(writes[1].grant.extents[0].offset, b"torn").unwrap();
+    rig.epoch = original.epoch;
+    for round in 1..3 {
+        let (former, before) = (rig.node.namespace(), rig.disk.image());
+        rig.announce();
+        rig.node.take_effects();
+        let [(id, NodeMessage::Mount(mount))] = &order(&mut rig, NodeOrder::Refused(MountRefusal::OlderCopy))[..]
+        else {
+            panic!()
+        };
+        assert!(*id != former && (mount.replaces, mount.seen) == (None, Some(original.mark())));
+        assert!(rig.disk.image() == before, "a crash now leaves it as it was");
+
+        let (mark, mount) = (rig.mark(), MountGeneration(round));
+        order(&mut rig, NodeOrder::Fence { mark, mount, key: data::GrantKey([0; 16]) });
+        for (verify, expected) in [(false, &[0, 1, 2][..]), (true, &[0, 2])] {
+            let copies = Generations(writes.iter().map(|write| write.grant.generation).collect());
+            let answers = order(&mut rig, NodeOrder::Describe { token: 7, copies, verify });
+            let [(_, NodeMessage::Described(described))] = &answers[..] else { panic!() };
+            assert_eq!((described.token, described.former), (7, former));
+            assert!(described.copies.iter().map(|it| it.identity).eq(expected.iter().map(|&at| writes[at].identity)));
+        }
+        order(&mut rig, NodeOrder::Open { epoch: mark.epoch, mount });
+        assert!(rig.read_as(&OWNER, &Read { namespace: *id, ..read_of(&writes[0]) }).is_ok());
+
+        rig.disk.crash(|| false);
+        rig.node = Node::open(&rig.disk, config()).unwrap();
+        assert_eq!((rig.node.namespace(), rig.node.objects()), (*id, 3));
+    }
+}
