@@ -221,3 +221,29 @@ fn forgetting_an_empty_disk_beside_slow_logs_cuts_no_prefix_short_at_a_standby()
     rig.all_hit(&objects)?;
     rig.finish()
 }
+
+/// B377.
+#[test]
+fn a_forget_that_waits_for_the_logs_cuts_no_prefix_whose_blocks_have_other_copies() -> Result<()> {
+    let mut rig = Rig::with(crowded(spec(3)))?;
+    let (objects, disk) = (Objects::new("block", 50, &[KB]), rig.disk_of(0)?.id);
+    objects.put(&rig.client.with_options(kvkeep::PutOptions { copies: 3, ..Default::default() }))?;
+    // Each chooses a master for its lookups.
+    let clients = (0..6).map(|_| rig.new_client()).collect::<Result<Vec<_>>>()?;
+    rig.nodes[0].kill();
+    rig.wait_state(disk, Dormant)?;
+    let match_all = || -> Result<BTreeSet<_>> {
+        sleep(Duration::from_millis(100));
+        clients.iter().map(|client| Ok(client.match_prefix(&objects.keys())?)).collect()
+    };
+    eventually("every master to know of that", || Ok(match_all()? == [50].into()))?;
+    let logs = rig.masters.iter().map(|master| Held::of(master, "log")).collect::<Result<Vec<_>>>()?;
+    thread::scope(|scope| -> Result<()> {
+        scope.spawn(|| rig.run(&["forget", &disk.to_string()]).succeeds());
+        let lengths = (0..8).map(|_| match_all()).collect::<Result<BTreeSet<_>>>();
+        drop(logs);
+        assert_eq!(lengths?, [[50].into()].into());
+        Ok(())
+    })?;
+    rig.finish()
+}

@@ -327,9 +327,16 @@ impl Oracle {
         match (change, command) {
             (Change::Inserted { slot, .. }, &Command::Disk(DiskCommand::Adopt { namespace, .. })) => {
                 self.disks.entry(namespace).or_default().adopted.push(self.catalog.record(slot).copy_id());
+                // So a disk that was called empty may still be pulled.
+                let name = self.catalog.name_of(slot);
+                let is_extra = self.catalog.copies(name).any(|other| other != slot && self.catalog.is_live(other));
+                self.require(is_extra, Promise::NoLoss, || format!("{name:?} has only a copy that was just adopted"));
                 self.inserted(slot);
             }
-            (Change::Inserted { slot, .. }, _) => self.inserted(slot),
+            (Change::Inserted { slot, .. }, _) => {
+                self.check_not_drained(self.catalog.namespace(self.catalog.namespace_of(slot)).mounted.id);
+                self.inserted(slot);
+            }
             (Change::Removed(gone), _) => {
                 self.removed(&gone, matches!(command, Command::Object(ObjectCommand::Save(_))))
             }
@@ -376,7 +383,6 @@ impl Oracle {
         let (name, copy) = (self.catalog.name_of(slot), self.catalog.record(slot).copy_id());
         let namespace = self.catalog.namespace(self.catalog.namespace_of(slot)).mounted.id;
         self.homes.insert(slot, namespace);
-        self.check_not_drained(namespace);
         for extent in self.catalog.extents(slot).collect::<Vec<_>>() {
             let other = self.record_over(namespace, extent);
             self.require(other.is_none(), Promise::NoOverlap, || format!("{copy:?} overlaps {other:?}"));
