@@ -37,6 +37,8 @@ pub struct Boot {
 pub(crate) struct Clock {
     /// How far the cluster's time is ahead of [`Self::steady_ms`].
     offset_ms: i64,
+    /// The most that it has been. A standby that applies the log's time late falls behind that.
+    highest_offset_ms: i64,
     /// What the log last said.
     logged: (u32, ClockLeads),
     /// What this master last proposed. `None` unless it is the primary.
@@ -59,6 +61,8 @@ pub(crate) struct Reading {
     pub wall_unix_s: u32,
     /// What it may turn out to be, once the time without a primary has been counted.
     pub latest_unix_s: u32,
+    /// What both of this master's own clocks have reached. It hits no object that has expired by then.
+    pub overdue_unix_s: u32,
     /// Whether other masters' clocks agreed on how long the last outage was.
     pub is_vouched_for: bool,
 }
@@ -67,7 +71,7 @@ impl Reading {
     /// For threads that have only the wall clock. It is too late for one tick after that has been set, so no miss may
     /// rest on it.
     pub fn at(self, wall_unix_s: u32) -> u32 {
-        self.unix_s.saturating_add(wall_unix_s.saturating_sub(self.wall_unix_s))
+        self.overdue_unix_s.saturating_add(wall_unix_s.saturating_sub(self.wall_unix_s))
     }
 }
 
@@ -103,12 +107,16 @@ impl Clock {
 
     fn set(&mut self, now: Time, unix_ms: i64) {
         self.offset_ms = unix_ms.clamp(0, i64::from(u32::MAX) * 1000) - self.steady_ms(now);
+        self.highest_offset_ms = self.highest_offset_ms.max(self.offset_ms);
     }
 
     pub fn read(&self, now: Time, wall: Duration) -> Reading {
         let unix_s = seconds(self.read_ms(now));
         let by_own_clock = seconds((wall.as_millis() as i64).saturating_sub(self.logged.1.wall_ms));
+        let keeps_the_time = self.proposed.is_some() && !self.is_outage_uncounted;
+        let by_steady_clock = seconds(self.steady_ms(now).saturating_add(self.highest_offset_ms));
         Reading {
+            overdue_unix_s: if keeps_the_time { unix_s } else { unix_s.max(by_own_clock.min(by_steady_clock)) },
             unix_s,
             wall_unix_s: seconds(wall.as_millis() as i64),
             latest_unix_s: if self.is_outage_uncounted { unix_s.max(by_own_clock) } else { unix_s },
@@ -188,5 +196,27 @@ impl Clock {
             uptime_ms: uptime_ms.map(|(id, uptime_ms)| (id, uptime_ms - unix_ms)),
         };
         (mem::replace(proposed, leads) != leads).then_some(Command::Clock(ClockCommand::ClockLeads(leads)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a standby takes the time for, after it has applied each second of the log at these moments.
+    fn overdue_at(applied: [(u32, u64); 2], wall_s: u64) -> u32 {
+        let (mut clock, mut catalog) = (Clock::default(), Catalog::new(0));
+        for (position, (second, at)) in (1..).zip(applied) {
+            catalog.apply(position, &Command::Clock(ClockCommand::Clock(second)), &mut Vec::new());
+            clock.follow(Time(Duration::from_secs(at)), &catalog);
+        }
+        clock.read(Time(Duration::from_secs(applied[1].1)), Duration::from_secs(wall_s)).at(wall_s as u32)
+    }
+
+    #[test]
+    fn a_standby_that_applies_the_time_late_goes_by_its_own_clocks_where_both_agree() {
+        assert_eq!(overdue_at([(100, 0), (101, 10)], 110), 110);
+        assert_eq!(overdue_at([(100, 0), (101, 1)], 5000), 101, "only its wall clock is ahead");
+        assert_eq!(overdue_at([(100, 0), (101, 10)], 101), 101, "only its monotonic clock is ahead");
     }
 }
