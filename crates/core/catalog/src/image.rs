@@ -156,7 +156,8 @@ impl Image {
     /// All that comes before the pins and the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
-        (&self.absences.0, &self.given_up, self.doubts.awaits_upgrade, &self.old_pins).serialize(out)
+        (&self.absences.0, &self.given_up, self.doubts.awaits_upgrade, &self.old_pins).serialize(out)?;
+        self.header.history.signing.serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).

@@ -28,6 +28,7 @@ mod record;
 mod reinstate;
 mod rows;
 mod section;
+mod signing;
 mod taken;
 mod unapplied;
 mod unaware;
@@ -61,6 +62,7 @@ pub use panel::{LEAST_HOSTS, Panel, Seats};
 pub use pins::{Pin, Pinned, Pins};
 pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
+pub use signing::MarkKey;
 pub use taken::Taken;
 pub use unapplied::Unapplied;
 pub use unaware::Unaware;
@@ -69,7 +71,7 @@ pub use unwitnessed::Unwitnessed;
 use crate::{
     absence::Absences,
     extra::Extra,
-    history::History,
+    history::{History, Start},
     image::FrozenTenants,
     index::Index,
     legacy::OldPins,
@@ -240,8 +242,10 @@ impl Catalog {
     }
 
     /// The present point in history.
+    #[inline]
     pub fn mark(&self) -> Mark {
-        Mark { position: self.position, ..self.history.latest() }
+        let Start { epoch, nonce, .. } = self.history.latest();
+        self.sign(Mark { epoch, position: self.position, nonce, signature: 0 })
     }
 
     pub fn has_seen(&self, mark: Mark) -> bool {

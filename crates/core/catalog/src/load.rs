@@ -132,7 +132,7 @@ impl Preamble {
     pub fn read(input: &mut impl Read) -> io::Result<Self> {
         let version = u8::deserialize_reader(input)?;
         check_version(version, "the snapshot")?;
-        let header = Header::deserialize_reader(input)?;
+        let mut header = Header::deserialize_reader(input)?;
         let additions = if version >= 2 { Additions::deserialize_reader(input)? } else { Additions::default() };
         let mut doubts = match version {
             ..=2 => Doubts::default(),
@@ -151,6 +151,7 @@ impl Preamble {
         let given_up = if version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
         doubts.awaits_upgrade = if version >= 7 { bool::deserialize_reader(input)? } else { version < 6 };
         let old_pins = if version >= 8 { OldPins::deserialize_reader(input)? } else { OldPins::default() };
+        header.history.signing = if version >= 8 { Option::deserialize_reader(input)? } else { None };
         // These come last, since a snapshot and an increment each write their own.
         let pins = if version >= 8 { Vec::deserialize_reader(input)? } else { Vec::new() };
         Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences, given_up, old_pins, pins })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Command, TermCommand};
+use kvkeep_catalog::{Catalog, Command, MarkKey, TermCommand};
 use kvkeep_consensus::{Config, Consensus};
 use kvkeep_protocol::{
     ConnectionId, Epoch, Principal, Time,
@@ -10,7 +10,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::{Master, context::Context, lookups::Source, primary::Primary};
+use crate::{Master, context::Context, lookups::Source, primary::Primary, secrets::derive};
 
 /// Thousands at once, and the requests that they bring, would hold up the fences that end a promotion's quarantine.
 const ANNOUNCED_PER_TICK: usize = 128;
@@ -65,6 +65,7 @@ impl Master {
             at_start: self.forced_at_start,
             without_loss: false,
         }));
+        self.out.propose(&Command::Term(TermCommand::Sign(MarkKey(derive(&self.seed, "marks")))));
         self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least }));
         self.role = Role::Promoting { nonce };
     }

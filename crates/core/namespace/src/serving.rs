@@ -114,13 +114,15 @@ impl Serving {
 
         let Site { namespace, address } = self.site.clone();
         let place = Allocation { namespace, mount: self.mount, generation: self.last_grant, extents };
+        let mark = catalog.mark();
         let mut grant = Grant {
             namespace,
             address,
             mount: place.mount,
             generation: place.generation,
             extents: place.extents.clone(),
-            committed: catalog.mark().position,
+            committed: mark.position,
+            mark_signature: mark.signature,
             seal: [0; 16],
             priority: u8::MAX,
         };

@@ -371,7 +371,11 @@ impl Node {
                 self.close();
             }
             (
-                MountRefusal::NotAllowed | MountRefusal::Invalid | MountRefusal::TooManyDisks | MountRefusal::InUse,
+                MountRefusal::NotAllowed
+                | MountRefusal::FalseMark
+                | MountRefusal::Invalid
+                | MountRefusal::TooManyDisks
+                | MountRefusal::InUse,
                 _,
             ) => self.stop(Stopped::Refused(refusal)),
         }

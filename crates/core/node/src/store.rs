@@ -121,7 +121,12 @@ impl Node {
             return Err(fenced("extent"));
         }
         entry.extents.iter().for_each(|extent| fence.admitted.set(*extent, generation));
-        let mark = Mark { epoch: generation.epoch(), position: grant.committed, nonce: fence.mark.nonce };
+        let mark = Mark {
+            epoch: generation.epoch(),
+            position: grant.committed,
+            nonce: fence.mark.nonce,
+            signature: grant.mark_signature,
+        };
         self.raise_mark(mark);
         for older in overtaken {
             self.drop_copy(older, Refusal::Fenced);

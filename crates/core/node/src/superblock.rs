@@ -64,6 +64,8 @@ pub(crate) struct Superblock {
     /// The index is read at least this far, whatever holes damage has left in it.
     pub used_slots: u32,
     pub cluster: Option<ClusterId>,
+    /// Its signature is stored after the other fields. Before version 5, padding reads as none.
+    #[borsh(serialize_with = "write_unsigned", deserialize_with = "read_unsigned")]
     pub mark: Option<Mark>,
     pub mount: Option<MountGeneration>,
     /// Where the bodies start, once the index has moved to the end. Version 1's padding reads as `None`.
@@ -81,6 +83,14 @@ pub(crate) struct Superblock {
     pub former: NamespaceId,
     /// The latest that a master has ordered. Before version 5, padding reads as none.
     pub recovery: Recovery,
+}
+
+fn write_unsigned(mark: &Option<Mark>, out: &mut impl io::Write) -> io::Result<()> {
+    mark.map(|mark| (mark.epoch, mark.position, mark.nonce)).serialize(out)
+}
+
+fn read_unsigned(input: &mut impl io::Read) -> io::Result<Option<Mark>> {
+    Ok(Option::deserialize_reader(input)?.map(|(epoch, position, nonce)| Mark { epoch, position, nonce, signature: 0 }))
 }
 
 impl Superblock {
@@ -116,7 +126,8 @@ impl Superblock {
     /// Where this superblock goes, and its bytes.
     pub fn encode(&self) -> (u64, Vec<u8>) {
         let mut block = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
-        self.serialize(&mut block).expect("writing to memory cannot fail");
+        let signature = self.mark.map_or(0, |mark| mark.signature);
+        (self, signature).serialize(&mut block).expect("writing to memory cannot fail");
         block.resize(CHECKED_BYTES, 0);
         block.extend(XxHash3_64::oneshot(&block).to_le_bytes());
         block.resize(BLOCK, 0);
@@ -137,8 +148,9 @@ impl Superblock {
         } else if let Some(version) = unknown_version(block) {
             return Err(OpenError::UnknownVersion(version));
         }
-        Self::deserialize(&mut &checked[HEADER_BYTES..])
+        <(Self, u64)>::deserialize(&mut &checked[HEADER_BYTES..])
             .ok()
+            .map(|(found, signature)| Self { mark: found.mark.map(|mark| Mark { signature, ..mark }), ..found })
             .filter(|found| found.written_slots <= found.used_slots)
             .filter(|found| found.geometry().is_valid() && found.used_slots <= found.slots && found.sequence < 1 << 63)
             .ok_or(OpenError::Damaged)

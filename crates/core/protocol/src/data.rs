@@ -185,6 +185,8 @@ pub struct Grant {
     /// How far the log had committed, in that epoch. The node stores this with the write, and so becomes a witness of
     /// whatever removed the key's earlier value.
     pub committed: u64,
+    /// The masters' signature of that point in history.
+    pub mark_signature: u64,
     /// From [`GrantKey::seal`], so that a client can neither forge nor alter a grant.
     pub seal: [u8; 16],
     /// Higher for an object that is likelier to be read again. A hint, which the seal does not cover.
@@ -216,7 +218,7 @@ impl GrantKey {
     pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
         let Identity { key, object, size } = *identity;
         let ids = [tenant.0, key.0, object.0, grant.namespace.0];
-        let numbers = [size, grant.mount.0, grant.generation.0, grant.committed];
+        let numbers = [size, grant.mount.0, grant.generation.0, grant.committed, grant.mark_signature];
         let mut hasher = SipHasher24::new_with_key(&self.0);
         hasher.write(ids.as_flattened());
         hasher.write(numbers.map(u64::to_le_bytes).as_flattened());

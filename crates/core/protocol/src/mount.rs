@@ -24,6 +24,7 @@ use crate::{
 pub const COPIES_PER_DESCRIBE: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "nodes send few messages")]
 pub enum NodeMessage {
     Mount(Mount),
     /// The fence is durable, and no write admitted before it can land another byte.
@@ -263,6 +264,8 @@ pub struct Mark {
     pub position: u64,
     /// Random for each epoch, since a history that was lost may have used the same number.
     pub nonce: u64,
+    /// The masters' signature of the rest. Zero in a mark from a release that had none.
+    pub signature: u64,
 }
 
 impl Mark {
@@ -292,6 +295,9 @@ pub enum MountRefusal {
     /// Look for another master.
     #[error("this disk belongs to another cluster")]
     OtherCluster,
+    /// Stop for good.
+    #[error("it is damaged: it shows history that the masters never signed; delete it to start with an empty disk")]
+    FalseMark,
     /// Take a new id, and mount again.
     #[error("it is an older copy: another file of this disk has saved objects since")]
     OlderCopy,

@@ -95,7 +95,8 @@ impl Draw {
             geometry: Geometry { data, max_extents: self.or(max_extents) },
             write_budget: self.0.random_bool(0.3).then(|| self.number()),
         };
-        let mark = Mark { epoch: Epoch(self.number() as u32), position: self.number(), nonce: self.number() };
+        let mark =
+            Mark { epoch: Epoch(self.number() as u32), position: self.number(), nonce: self.number(), signature: 0 };
         let (seen, replaces) = (self.0.random_bool(0.1).then_some(mark), self.0.random_bool(0.9).then_some(replaces));
         let problems = self.many(|_| Problem::new("lie", "", String::new()));
         Mount {

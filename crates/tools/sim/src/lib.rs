@@ -9,6 +9,7 @@ mod bursts;
 mod clients;
 mod core_thread;
 mod dialler;
+mod false_marks;
 mod faults;
 mod links;
 mod local_cache;

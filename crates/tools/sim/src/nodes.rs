@@ -220,6 +220,7 @@ impl World {
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Mount(mount)) = &message {
                         self.oracle.check_mark(*namespace, mount.seen.map(|mark| (mark.epoch, mark.position)));
+                        self.send_false_mark(connection, mount);
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Witnessed(mark)) = message {
                         self.oracle.witnessed(namespace, (mark.epoch, mark.position));

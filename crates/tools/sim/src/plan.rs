@@ -73,6 +73,7 @@ pub struct Plan {
     pub empties_survivors: bool,
     /// A second cluster serves too, and some of the masters' addresses lead to it now and then.
     pub has_neighbour: bool,
+    pub has_false_marks: bool,
     /// Whether half of the puts pin, where else few do, and a prefix may leave its head to be pinned by name.
     pub pins_often: bool,
 }
@@ -109,6 +110,7 @@ impl Plan {
             nodes_come_after: None,
             empties_survivors: false,
             has_neighbour: false,
+            has_false_marks: false,
             pins_often: false,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),

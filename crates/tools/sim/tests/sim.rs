@@ -100,6 +100,16 @@ fn beside_a_second_cluster_no_client_or_disk_goes_over_to_it() {
 }
 
 #[test]
+fn false_marks_stop_no_cluster() {
+    let plan = |seed| aimed(seed, &[Fault::Kill, Fault::CutOffPrimary]).with_false_marks();
+    let reports: Vec<_> = (0..20).into_par_iter().map(|seed| run(plan(seed), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+    assert!(reports.iter().filter(|report| report.reached.contains_key("master: refused a false mark")).count() > 10);
+}
+
+#[test]
 fn listening_to_any_cluster_is_caught() {
     going_next_door_is_caught(Guard::OneCluster);
 }

@@ -3,11 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     Epoch,
-    mount::Mark,
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Change, Doubts, history::RECOVERY};
+use crate::{
+    Catalog, Change, Doubts, MarkKey,
+    history::{RECOVERY, Start},
+    signing::Signing,
+};
 
 /// A recovery skips this many epochs, so that nodes which saw the lost ones accept the next.
 const RECOVERY_LEAP: u32 = 1024;
@@ -31,17 +34,19 @@ pub enum TermCommand {
         /// The last time is known to have lost nothing.
         without_loss: bool,
     } = 18,
+    /// The secret that signs marks, unless the log has one already. It comes before a `Promote`.
+    Sign(MarkKey) = 159,
 }
 
 impl TermCommand {
-    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18];
+    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18, 159];
 }
 
 impl Catalog {
     pub(crate) fn apply_term(&mut self, command: &TermCommand, previous: u64, changes: &mut Vec<Change>) {
         match *command {
             TermCommand::Promote { nonce, at_least } => {
-                self.history.begin(Mark {
+                self.history.begin(Start {
                     epoch: at_least.max(Epoch(self.epoch().0.saturating_add(1))),
                     position: previous,
                     nonce,
@@ -58,6 +63,11 @@ impl Catalog {
                     self.recover(previous, changes);
                 }
             }
+            TermCommand::Sign(key) => {
+                // It belongs to the epoch that the next command begins, so it must not lengthen the last one.
+                self.position = previous;
+                self.history.signing.get_or_insert(Signing { key, since: self.last_mount });
+            }
             TermCommand::Barrier(token) => changes.push(Change::Barrier(token)),
         }
     }
@@ -65,7 +75,7 @@ impl Catalog {
     fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {
         probe::reached("catalog: forgot every disk after lost history");
         self.doubts = Doubts::default();
-        self.history.begin(Mark {
+        self.history.begin(Start {
             epoch: Epoch(self.epoch().0.saturating_add(RECOVERY_LEAP)),
             position,
             nonce: RECOVERY,

@@ -61,6 +61,7 @@ pub fn granted(epoch: u32, nodes: &[u128]) -> Reserved {
         generation: ExtentGeneration::new(Epoch(epoch), 1),
         extents: Default::default(),
         committed: 0,
+        mark_signature: 0,
         seal: [0; 16],
         priority: 0,
     };

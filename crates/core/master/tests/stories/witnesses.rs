@@ -257,7 +257,7 @@ fn a_lenders_word_stops_only_its_own_tenant_until_that_is_purged() {
     let theirs = stage.wanted(0, SMALL);
     stage.save(RIVAL, &theirs);
     stage.put(0);
-    let seen = Some(Mark { epoch: Epoch(9), position: 9, nonce: 9 });
+    let seen = Some(stage.master.catalog().sign(Mark { epoch: Epoch(9), position: 9, nonce: 9, signature: 0 }));
     let lie = Mount { seen, ..stage.node(0).mount.clone() };
     stage.send(RIVAL, ToMaster::Node(7.into(), NodeMessage::Mount(lie)));
     assert_eq!((stage.find_as(RIVAL, 0), stage.hits(0..1)), (Found::Miss, 1));
@@ -309,12 +309,15 @@ fn a_mount_that_is_refused_proves_no_lost_history() {
     let mut stage = Stage::with_nodes(1);
     stage.master.connected(OTHER, Principal::Node);
     stage.put(0);
-    let ahead = |epoch| Some(Mark { epoch: Epoch(epoch), position: 9, nonce: 9 });
-    let sound = Mount { seen: ahead(9), ..stage.node(0).mount.clone() };
+    let ahead = [9, 1 << 20].map(|epoch| {
+        Some(stage.master.catalog().sign(Mark { epoch: Epoch(epoch), position: 9, nonce: 9, signature: 0 }))
+    });
+    let sound = Mount { seen: ahead[0], ..stage.node(0).mount.clone() };
     for mount in [
         Mount { cluster: Some(1.into()), ..sound.clone() },
         Mount { version: "x".repeat(1000), ..sound.clone() },
-        Mount { seen: ahead(1 << 20), ..sound.clone() },
+        Mount { seen: ahead[1], ..sound.clone() },
+        Mount { seen: ahead[0].map(|mark| Mark { signature: 0, ..mark }), ..sound.clone() },
     ] {
         stage.send(OTHER, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
         assert_eq!(stage.hits(0..1), 1);

@@ -165,7 +165,7 @@ impl Rig {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { epoch: self.epoch, position: 1, nonce: 5 }
+        Mark { epoch: self.epoch, position: 1, nonce: 5, signature: 0 }
     }
 
     fn key(&self) -> GrantKey {
@@ -245,6 +245,7 @@ impl Rig {
             generation: ExtentGeneration::new(self.epoch, self.counter),
             extents: blocks.iter().map(extent).collect(),
             committed: 0,
+            mark_signature: 0,
             seal: [0; 16],
             priority: 0,
         };

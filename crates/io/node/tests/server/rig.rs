@@ -126,7 +126,7 @@ impl Rig {
         };
         orders.send(&FromMaster::Announce(announce));
 
-        let mark = Mark { epoch: Epoch(1), position: 1, nonce: 1 };
+        let mark = Mark { epoch: Epoch(1), position: 1, nonce: 1, signature: 0 };
         let mut rig = Self { node, mark, orders, messages, data_offset: 0, counter: 0 };
         let NodeMessage::Mount(mount) = rig.next_message() else { panic!("a node mounts first") };
         rig.data_offset = mount.disk.geometry.data.offset;
@@ -174,6 +174,7 @@ impl Rig {
             generation: ExtentGeneration::new(self.mark.epoch, self.counter),
             extents: [first, second].into_iter().filter(|extent| extent.length > 0).collect(),
             committed: 0,
+            mark_signature: 0,
             seal: [0; 16],
             priority: 0,
         };

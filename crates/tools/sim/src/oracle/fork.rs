@@ -266,7 +266,7 @@ impl Oracle {
         let moment = self.moment();
         let Some(fork) = &mut self.witnesses.fork else { return true };
         // A purge may leap too. Only a recovery vouches for a mark that was never given.
-        if primary.has_seen(Mark { epoch: Epoch(0), position: 0, nonce: 0 }) {
+        if primary.has_seen(Mark { epoch: Epoch(0), position: 0, nonce: 0, signature: 0 }) {
             fork.ended.get_or_insert(moment);
         }
         fork.ended.is_some()

@@ -320,5 +320,9 @@ pub(crate) fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), Mou
     {
         return Err(MountRefusal::Invalid);
     }
+    if request.has_seen_lost_history(catalog) && seen.is_some_and(|mark| !catalog.may_be_genuine(mark, request.owner)) {
+        probe::reached("master: refused a false mark");
+        return Err(MountRefusal::FalseMark);
+    }
     Ok(())
 }
