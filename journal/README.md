@@ -59,6 +59,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Saves and engine memory](saves-and-engine-memory.md) | What keeps a save from reading memory that the engine has taken back? |
 | | [Never hurt the engine](never-hurt-the-engine.md) | What happens under an unknown release or behind a slow link, and how does a prefetch keep its head? |
 | | [Loading what pays](loading-what-pays.md) | How much of a hit is loaded, and how long may a queued request take over it? |
+| | [Loading what pays](loading-what-pays.md) | How much of a hit is loaded, and how long may a queued request take over it? |
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
 | Operations | [Packaging](packaging.md) | How does one wheel carry an extension and a program? |
 | | [Hit rate](hit-rate.md) | How does a prompt count once? |
