@@ -72,10 +72,10 @@ def use_backend(config, name):
     config.compilation_config.static_forward_context["layer"] = SimpleNamespace(get_attn_backend=lambda: backend)
 
 
-def cache(layout="LBHNC", replicas=1, **changes):
+def cache(layout="LBHNC", **changes):
     spec = FullAttentionSpec(**{"block_size": 32, "num_kv_heads": 2, "head_size": 64, "dtype": torch.float16} | changes)
     groups = [KVCacheGroupSpec(["layer"], spec)]
-    return KVCacheConfig(BLOCKS, [], groups, kv_cache_layout=layout, kv_tp_replicas=replicas)
+    return KVCacheConfig(BLOCKS, [], groups, kv_cache_layout=layout)
 
 
 def model_key(config, model_id=None, executor=None):
@@ -379,7 +379,7 @@ def test_a_function_that_the_workers_are_given_ends_sharing_unless_it_is_named(c
         weights = ServerWeights(config, model_id, executor)
         for call in calls:
             executor.collective_rpc(call)
-        weights.update([Inspection(0, Keyspace(), {}, Weights((None, None), None, None, is_unstable=False))])
+        weights.update([Inspection(0, [], {}, Weights((None, None), None, None, is_unstable=False))])
         return weights.keyspace
 
     assert key() == key()
@@ -521,7 +521,7 @@ def test_an_image_that_attends_both_ways_is_saved_only_if_it_is_computed_whole(f
 
     def admit(local_tokens):
         request = SimpleNamespace(lora_request=None, resumable=False, block_hashes=list(range(10)))
-        request.num_computed_tokens, request.prompt_is_token_ids = local_tokens, None
+        request.num_computed_tokens, request.prompt_is_token_ids, request.kv_transfer_params = local_tokens, None, None
         names = SimpleNamespace(media=[Medium("image", 100, 300, "digest", is_adapted=False)])
         tracked = Tracked(request, 0, Keyspace(), None, names, is_named=True, local_tokens=local_tokens)
         provenance.admit(tracked, Keyspace())
@@ -564,11 +564,13 @@ def test_a_draft_model_counts_by_its_weights(config, tmp_path):
 
 def test_each_fact_of_a_worker_makes_another_key(config):
     def key(rank=0, **changes):
-        return identity.shard_keyspace(config, cache(**changes), {"layer": torch.empty(BLOCKS, 2, 32, 128)}, rank)
+        return identity.shard_keyspaces(config, cache(**changes), {"layer": torch.empty(BLOCKS, 2, 32, 128)}, rank)[0]
 
     keys = [key(), key(layout="LBNHC"), key(block_size=64), key(dtype=torch.bfloat16), key(rank=1)]
-    assert key() == keys[0] == key(rank=1, replicas=2)
+    assert key() == keys[0]
     config.parallel_config.tensor_parallel_size = 2
+    assert key() != key(rank=1)
+    assert key(max_tp_shards=1) == key(rank=1, max_tp_shards=1) != key(rank=2, max_tp_shards=1)
     keys.append(key())
     use_backend(config, "FLASH_ATTN")
     keys.append(key())
@@ -610,9 +612,7 @@ def test_only_position_encodings_that_ignore_later_tokens_are_cached(
     tracker = Tracker(config, None, "finish", on_forget=None)
     tracker._chunk_tokens = 128
     tracker.start_inspection({})
-    tracker.update(
-        Report(inspections=[Inspection(0, Keyspace(), {}, Weights((None, None), None, None, is_unstable=False))])
-    )
+    tracker.update(Report(inspections=[Inspection(0, [], {}, Weights((None, None), None, None, is_unstable=False))]))
     request = Request("request", [5] * 300, SamplingParams(), None)
     assert (tracker.track(request).is_named, tracker.may_save(tracker.track(request))) == (is_cached, is_cached)
 
@@ -707,7 +707,7 @@ def test_a_lookup_finds_a_prefill_servers_saves_whenever_they_end(options, monke
 
         return counted
 
-    for name in "exists", "match_since":
+    for name in "exists", "match":
         monkeypatch.setattr(store, name, counting(getattr(store, name)))
     lookups.start(lookup, awaits_peers=True, is_prefill=False)
     assert lookup.found.result(120).chunks == 1
@@ -715,8 +715,11 @@ def test_a_lookup_finds_a_prefill_servers_saves_whenever_they_end(options, monke
     store.close()
 
 
-@pytest.mark.parametrize(("guesses", "stages", "saved"), [(2, 2, [128]), (0, 2, [128, 256]), (2, 1, [128, 256])])
-def test_no_recurrent_state_is_saved_that_an_early_stage_may_not_have_written(guesses, stages, saved):
+@pytest.mark.parametrize(
+    ("guesses", "stages", "limit", "saved"),
+    [(2, 2, None, [128]), (0, 2, None, [128, 256]), (2, 1, None, [128, 256]), (0, 1, 255, [128])],
+)
+def test_no_recurrent_state_is_saved_past_a_limit_or_before_an_early_stage_has_it(guesses, stages, limit, saved):
     from vllm.v1.core.kv_cache_utils import make_block_hash_with_group_id
 
     from kvkeep.vllm.scheduler import Scheduler
@@ -725,8 +728,9 @@ def test_no_recurrent_state_is_saved_that_an_early_stage_may_not_have_written(gu
     scheduler._config.num_speculative_tokens, scheduler._config.parallel_config.pipeline_parallel_size = guesses, stages
     blocks = [mock.Mock(block_hash=make_block_hash_with_group_id(name, 0)) for name in hashes]
     scheduler._pool = mock.Mock(hash_block_size=128, blocks=blocks)
-    tracked = mock.Mock(request=mock.Mock(num_prompt_tokens=200, num_tokens=260, block_hashes=hashes))
-    tracked.names.count = lambda tokens: tokens // 128
+    request = mock.Mock(num_prompt_tokens=200, num_tokens=260, block_hashes=hashes)
+    request.kv_transfer_params = {"max_offload_tokens": limit}
+    tracked = Tracked(request, 0, Keyspace(), None, mock.Mock(count=lambda tokens: tokens // 128), is_named=True)
     assert [
         end for block, end in enumerate([128, 256]) if Scheduler._is_state_of(scheduler, tracked, block, end)
     ] == saved

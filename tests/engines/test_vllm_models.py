@@ -1,11 +1,13 @@
 """Latent attention, drafts and images on real vLLM servers."""
 
 import json
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import vllm_models as models
 from harness import Vllm, assert_same, together, tokens, wait_for
+from hit_rate import assert_counted
 from vllm_pair import FLAGS, PROMPT, assert_shares, settle, two_servers
 
 
@@ -22,6 +24,8 @@ def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, option
         assert second.metric("kvkeep_loaded_objects_total") == 2 * 8
         saved = cluster.objects() - before
         assert len(saved) == 8
+        # This test comes first. Both ranks would have loaded what the first server missed.
+        assert_counted(cluster, loaded=2 * 8, missed=2 * 8)
 
         # Both ranks can now get them only from the cache that they share.
         expected = second.complete(PROMPT)
@@ -34,6 +38,18 @@ def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, option
         answer, loaded = second.ask(PROMPT)
         assert (loaded, second.metric("kvkeep_failed_loads_total")) == (1024, 0)
         assert_same(answer, expected)
+
+
+def test_what_all_ranks_hold_is_stored_once_beside_recurrent_states(tmp_path, cluster, options):
+    model, before = models.qwen3_next(tmp_path / "model", kv_heads=1), cluster.objects()
+    flags = ("--skip-tokenizer-init", "--dtype", "bfloat16", "--tensor-parallel-size", "2")
+    flags += ("--worker-extension-cls", "vllm_replicas.Extension")
+    with two_servers(tmp_path, options | {"model_id": "m"}, model, *flags) as (first, second):
+        block = int(re.search(r"attention block size to (\d+) tokens", first.log())[1])
+        assert_shares(first, second, 2 * block, tokens(0, 2 * block + 10))
+        # Two chunks of attention, and each rank's state of three groups.
+        assert len(cluster.objects() - before) == 2 + 2 * 3
+        assert second.metric("kvkeep_loaded_objects_total") == 2 * (2 + 3)
 
 
 def test_eagle(tmp_path, options):

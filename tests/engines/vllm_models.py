@@ -68,13 +68,13 @@ def gpt_oss(folder):
     return _write(folder, transformers.GptOssConfig(**SHAPE, **shape, num_experts_per_tok=2))
 
 
-def qwen3_next(folder):
+def qwen3_next(folder, kv_heads=4):
     """Three gated delta-net layers, which vLLM keeps as Mamba states, and one with full attention."""
     linear = {"linear_num_key_heads": 2, "linear_num_value_heads": 4}
     linear |= {"linear_key_head_dim": 128, "linear_value_head_dim": 128}
     experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
     experts |= {"shared_expert_intermediate_size": 128}
-    shape = SHAPE | {"num_key_value_heads": 4, "head_dim": 128, "num_hidden_layers": 4}
+    shape = SHAPE | {"num_key_value_heads": kv_heads, "head_dim": 128, "num_hidden_layers": 4}
     return _write(folder, transformers.Qwen3NextConfig(**shape, **linear, **experts))
 
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from typing import Any
 
 import vllm
@@ -21,6 +22,14 @@ def layer_specs(group: Any) -> dict[str, Any]:
         return dict(group.kv_cache_specs)
     spec = group.kv_cache_spec
     return {name: getattr(spec, "kv_cache_specs", {}).get(name, spec) for name in group.layer_names}
+
+
+def tp_replicas(config: Any, group: Any) -> int:
+    """How many neighbouring ranks hold the same bytes of a KV cache group, as under MLA. Recurrent layers differ."""
+    ranks = config.parallel_config.tensor_parallel_size
+    specs = layer_specs(group).values()
+    shards = (hasattr(spec, "num_kv_heads") and getattr(spec, "max_tp_shards", None) for spec in specs)
+    return math.gcd(ranks, *(max(1, ranks // (count or ranks)) for count in shards))
 
 
 def wants_every_token(request: Any) -> bool:

@@ -15,7 +15,7 @@ from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless, parse_harmless
 from ..adapter.identity import Keyspace, Unsupported
-from .engine import has_draft, layer_specs
+from .engine import has_draft, layer_specs, tp_replicas
 from .harmless import HARMLESS
 
 #: vLLM's variables, and those that single models read.
@@ -124,8 +124,8 @@ def _add_process(facts: Facts, config: Any) -> None:
     facts.add("longest sequence", [model.max_model_len for model in models if scales_with_length(model.hf_config)])
 
 
-def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> Keyspace:
-    """Which part of the state this worker holds, and in what order its kernels keep the bytes."""
+def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> list[Keyspace]:
+    """Which part of each KV cache group this worker holds, and in what order its kernels keep the bytes."""
     layers = config.compilation_config.static_forward_context
     device = next(iter(tensors.values())).device
     parallel = config.parallel_config
@@ -133,9 +133,8 @@ def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], ra
     # Whether its class needs a `model_id` is for `model_keyspace` to say.
     built = Facts(HARMLESS.adding(declared_harmless(config)), engine=["vllm"], named=True)
     built.add("config.model_config.hf_config", config.model_config.hf_config)
-    return Keyspace().narrow(
-        # Under MLA, or with fewer KV heads than ranks, neighbouring ranks hold the same bytes.
-        part=(rank // cache.kv_tp_replicas, parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
+    whole = Keyspace().narrow(
+        parts=(parallel.tensor_parallel_size, parallel.pipeline_parallel_size),
         model=built.digest_or_secret("built-config"),
         groups=[layer_specs(group) for group in cache.kv_cache_groups],
         layout=cache.kv_cache_layout,
@@ -149,3 +148,4 @@ def shard_keyspace(config: Any, cache: Any, tensors: dict[str, torch.Tensor], ra
             else (torch.version.hip, torch.cuda.get_device_capability(device))
         ),
     )
+    return [whole.narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]

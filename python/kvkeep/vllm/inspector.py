@@ -17,7 +17,7 @@ from .barrier import before_cache_loss
 from .calls import CANARY_METHOD, OWN_PREFIX, accept_method, idle_method
 from .canary import Canary
 from .cpu_rope import watch_cpu_rope
-from .identity import declared_harmless, shard_keyspace
+from .identity import declared_harmless, shard_keyspaces
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
 from .worker_weights import WorkerWeights
@@ -49,7 +49,7 @@ class Inspector:
             before_cache_loss(self._worker, self._lose_cache)
 
     def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
-        self.shard = shard_keyspace(self._config, cache, tensors, self.rank)
+        self.shards = shard_keyspaces(self._config, cache, tensors, self.rank)
         self._weights = WorkerWeights(self._worker, self._model_id, tensors.values(), declared_harmless(self._config))
         self._tensors = tensors
         self._canary = Canary(tensors.values())
@@ -65,7 +65,7 @@ class Inspector:
                 sibling._lose_cache()
         self._canary.plant(self._canary_block)
         self._adapters.inspect()
-        self._report.inspections.append(Inspection(self.rank, self.shard, block_bytes, self._weights.inspect()))
+        self._report.inspections.append(Inspection(self.rank, self.shards, block_bytes, self._weights.inspect()))
         self._report.has_lost_cache |= self._has_lost_cache
         self._has_lost_cache = False
 

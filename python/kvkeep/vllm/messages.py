@@ -72,8 +72,8 @@ class Inspection:
     """What one worker holds."""
 
     rank: int
-    #: Equal among workers that hold the same bytes.
-    shard: Keyspace
+    #: By group. Equal among workers that hold the same bytes.
+    shards: list[Keyspace]
     #: The size of one block of each group for which this worker has layers.
     block_bytes: dict[int, int]
     weights: Weights

@@ -25,7 +25,7 @@ from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import fewest_computed_tokens, wants_every_token
+from .engine import fewest_computed_tokens, tp_replicas, wants_every_token
 from .events import Events
 from .groups import describe_groups
 from .hints import prompts_to_prefetch
@@ -66,6 +66,8 @@ class Scheduler:
         self._pool = manager.block_pool
         self._groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
         self._chunk_tokens = self._groups[0].chunk_tokens
+        counted = next((group for group in self._groups if group.is_full), self._groups[0])
+        self._readers = tp_replicas(self._config, self._cache.kv_cache_groups[counted.number])
         self._tracker.bind(manager, self._chunk_tokens)
         self._holds = Holds(self._pool, self._weights.worker_count)
         # One block stands for those that a group has dropped.
@@ -180,7 +182,7 @@ class Scheduler:
         request = tracked.request
         tracked.lookup = self._lookup_of(tracked.names, request.num_tokens)
         if self._loads_on and tracked.most_loaded_tokens and not wants_every_token(request):
-            tracked.lookup.readers = self._cache.kv_tp_replicas
+            tracked.lookup.readers = self._readers
         will_save = self._saves_on and tracked.savable_chunks(request.num_tokens) >= tracked.lookup.most
         self._lookups.start(tracked.lookup, awaits_peers=self._loads_on, is_prefill=will_save and _is_prefill(request))
         if not request.num_preemptions:
@@ -297,7 +299,7 @@ class Scheduler:
         return (
             tokens % self._chunk_tokens == 0
             and not (is_late and tokens > request.num_prompt_tokens)
-            and tokens // self._chunk_tokens <= tracked.savable_chunks(tokens=request.num_tokens)
+            and tokens // self._chunk_tokens <= tracked.savable_chunks(request.num_tokens)
             and held is not None
             and get_block_hash(held) == request.block_hashes[tokens // self._pool.hash_block_size - 1]
         )

@@ -79,13 +79,13 @@ class ServerWeights:
     def update(self, inspections: list[Inspection]) -> None:
         self._awaited -= len(inspections)
         self.workers = dict(sorted((self.workers | {new.rank: new for new in inspections}).items()))
-        workers = [(worker.shard.digest, *self._describe(worker.weights)) for worker in self.workers.values()]
+        workers = [([s.digest for s in it.shards], *self._describe(it.weights)) for it in self.workers.values()]
         keyspace = self._first_keyspace.narrow(workers=workers)
         self.keyspace = keyspace if self.are_stable else keyspace.private()
 
     def shards(self, group: int) -> list[Keyspace]:
         """One for each object that a chunk of this group has."""
-        return list(dict.fromkeys(worker.shard for worker in self.workers.values() if group in worker.block_bytes))
+        return list(dict.fromkeys(it.shards[group] for it in self.workers.values() if group in it.block_bytes))
 
     def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
         """No inspection could show all that a caller's own function has done in a worker."""

@@ -22,7 +22,7 @@ from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import layer_specs
+from .engine import layer_specs, tp_replicas
 from .groups import CHUNK_TOKENS
 from .inspector import Inspector
 from .messages import Load, Plan, Report, Save, Transfer, object_keys
@@ -38,6 +38,7 @@ class Worker:
     def __init__(self, config: Any, cache: Any, settings: Settings) -> None:
         parallel = config.parallel_config
         self._cache = cache
+        self._replicas = [tp_replicas(config, group) for group in cache.kv_cache_groups]
         self._inspector = Inspector(config, settings.model_id, finish_method(settings), self.finish)
         self._rank = self._inspector.rank
         self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
@@ -92,10 +93,9 @@ class Worker:
     def start_saves(self) -> None:
         """Call it once the step that fills their blocks has been queued, the draft model's part too."""
         saves, self._planned_saves = self._planned_saves, {}
-        replicas = self._cache.kv_tp_replicas
         for number, save in saves.items():
             # Ranks that hold the same bytes take turns.
-            transfers = save.transfers if number % replicas == self._rank % replicas else []
+            transfers = [part for part in save.transfers if (number - self._rank) % self._replicas[part.group] == 0]
             if not self._inspector.may_save(save.adapter):
                 counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in transfers))
                 transfers = []
@@ -150,7 +150,7 @@ class Worker:
         deadline = time.monotonic() + timeout
 
         def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
-            keys = object_keys(keyspace, self._inspector.shard, transfer.group, transfer.names)
+            keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
             return move(keys, pages, transfer.blocks, after, deadline)
 
         return [
