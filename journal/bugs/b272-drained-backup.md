@@ -1,6 +1,6 @@
 # B272: a drained disk's backup releases objects that the other disk lacks
 
-Open. **Found by** an independent test of the fixes for swapped disk files (model-run).
+**Found by** an independent test of the fixes for swapped disk files (model-run).
 
 **How it shows.** Two hosts are restored from backups taken before one was drained onto the other. The drained one's file holds 50 present objects whole, and they miss, whichever starts first.
 They hit again if the other disk's original returns.
@@ -15,4 +15,6 @@ that was killed before its releases came. After an ordinary power cut a torn cop
 
 Nor would verifying help if the drained disk is restored while the other's original still serves. Its copies are then surplus, and only keeping every surplus copy would save them.
 
-**Script.** `tests/known_bugs/disks/backups_from_before_a_drain.py`
+**Fix.** Every mount [adopts](../restored-disks.md) the copies that can stand in for one that is out of reach, once the node has verified them. Copies that are surplus at the mount are still released.
+
+**Test.** `backups_from_before_a_drain_serve_each_object_that_they_hold_whole`, `drained_disks_backups_displace_neither_of_two_copies_on_the_originals`.

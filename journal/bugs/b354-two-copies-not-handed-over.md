@@ -1,6 +1,6 @@
 # B354: a large object with several copies is not handed to a restored disk
 
-Open. **Found by** an independent test of [B197](b197-clone-lacks-room.md)'s fix (model-run). It was a part of that bug.
+**Found by** an independent test of [B197](b197-clone-lacks-room.md)'s fix (model-run). It was a part of that bug.
 
 **How it shows.** Every disk of an object with two copies is restored, and the originals are started beside them. If the object is larger than the free room, it still misses. It hits again once an original is put back.
 
@@ -18,6 +18,6 @@ It was taken back after an independent test (model-run) restored two disks that 
 A record that is given up counts as a copy lost for good, so its repair evicts, on disks that still hold both lacking records and fetched copies. And if the fetch fails, the other original no longer brings the object back.
 A fix needs a record that gives up its range and stays beside the others, which is a new log command.
 
-**Meanwhile** the original's last message no longer says to delete it.
+**Fix.** [A file that is behind is another disk](../restored-disks.md), so nothing is handed over: the originals serve.
 
-**Script.** `tests/known_bugs/disks/two_copies_are_not_handed_over.py`
+**Test.** `originals_that_start_beside_restored_disks_serve_a_large_object_with_two_copies`, `either_original_serves_a_large_object_beside_restored_disks_or_in_their_place`.

@@ -18,5 +18,5 @@
 2. The same, but both are saved. Then slot 0 is zeroed.
 
 Bodies have no header that says whether they were saved, and those formats' superblocks count neither entries nor written slots. A check that failed the second file would fail the first.
-Only the masters know the difference, and the next report hides the record.
-Script: `old_format_hides_zeroed_slots.py`.
+Only the masters know the difference, and the next report drops the record.
+So `check --disk` fails on both, and says that it could not test this (`check_says_that_a_file_is_too_old_to_show_zeroed_slots_until_a_node_has_served_it`).

@@ -1,0 +1,74 @@
+# Restored disks
+
+**Chosen:** a file that is behind is another disk. It takes a new id, the old namespace keeps its records, and every mount adopts the copies that
+can stand in for one that is out of reach.
+
+## The problem
+
+Until 6b3d1a5 a backup and its original shared one id and one set of ranges. What the mounted file lacked kept a hidden record, in case the other
+returned. That record held a range which the mounted file might need, so there were records without room, a command to yield room, a second report, an original
+that lingered while it was copied from, and two refusals. 31 of the 333 files in [bugs/](bugs) are about restored or cloned disks. Three were open, and two of those
+each asked for yet another kind of record ([B354](bugs/b354-two-copies-not-handed-over.md), [B410](bugs/b410-repair-gives-up-a-lacking-copy.md)).
+
+With two ids, no record is in another's way. The original is a disk that is away, which the masters already handle.
+
+## What shows that a file is behind
+
+| Option | Outcome |
+|---|---|
+| Its report lacks a record | Not built. Damage would change the id, and unseat a witness. And the report comes after the mount, which has by then displaced a frozen original and counted in a roll call |
+| Its highest generation is below a live record's | The plan. It misses a backup from the midst of a slow put: generation 5 is on the disk, 4 lands later, and nothing follows. The backup would keep the id, and the record of 4 would be dropped as damage |
+| The same, and hide what an undamaged file lacks | Not built. That is the lacking record again |
+| A list of gaps in the superblock | Not built. The index already says which generations are there |
+| **A watermark in the superblock, and the index above it** | The primary's heartbeats already name the oldest grant that can still commit. The file is whole below that, and lists what it holds above it |
+
+Damage must not pass for age. So a damaged index or a corrupt body raises the watermark over what it may have hit. If a superblock is lost too, the file
+claims nothing and keeps its id. A process that has served claims nothing either: its `Mount` can be overtaken by a put's commit, and would look behind.
+
+The primary judges twice, since a put may commit between the first look and the mount's own entry (`a_put_that_commits_while_a_copy_mounts_shows_it_to_be_behind`).
+
+The new id is random. One derived from the file would save an empty dormant namespace after a crash midway. But a backup that is restored twice would then
+return as a witness that has forgotten its marks.
+
+## Copies that were never on record
+
+A crash can keep an index entry and lose its body, so such a copy must not displace a good one ([B272](bugs/b272-drained-backup.md)).
+
+| Option | Outcome |
+|---|---|
+| Adopt it with a flag, and verify it while the disk serves | The plan, and not built. It needs a command to clear the flag, a place for that in increments, and a test of the flag wherever copies are counted |
+| Adopt it as unreadable, and let the node's trial show it | Not built. The next mount shows every unreadable copy, verified or not |
+| **Verify it before the disk opens** | No new state: every record is of a copy that was acknowledged or read through. A backup from before a drain opens only once one thread has read it |
+
+A copy that the file's former id has on record is not read. The first draft matched any disk's record. But generations are counted for each disk, so a
+torn copy can have the generation of a good one elsewhere.
+
+An adopted copy is still the first to go as surplus, so undoing a restore costs the original nothing.
+
+## The simulator
+
+Its oracle used to excuse any loss on a disk that had been restored or cloned, and no original ever came back. Now half of them do, only damage excuses a loss, and
+a new id needs a cause. The first 1,200 seeds had 162 new ids, 84 adoptions and 21 verified ones. Two failed, both because a drained disk had adopted a copy after it was
+called empty. Refusing that would bring B272 back whenever the drain has not been cancelled. The oracle now asks instead that an adopted copy is never its object's only one.
+
+## What it costs
+
+MEASURED
+
+- Keys that only the original holds are `UNAVAILABLE` and no longer `MISS`, until it is forgotten. Its records take the masters' memory until then.
+- A restored disk is no longer the witness that it was copied from. It could never vouch for later removals, but it used to be believed. So a restore of most
+  witnesses, together with a restart of the masters, now needs the operator's word.
+- An adoption writes nothing, so it does not put another file with the same id behind. If a drained disk's backup adopts objects, the disk that they were drained to
+  is forgotten, and the drained disk's empty original is then started in the backup's place, their records are dropped.
+
+## Old data
+
+6b3d1a5's hidden records can't simply be dropped, since the original may still return, and the copy that has the id is not behind if it has taken puts. Before that disk's
+next mount, `SetApart` moves them to a dormant namespace of their own, and the original's copies are then adopted as usual. The old commands keep their meaning, so a master
+that replays them agrees with one that loads a snapshot.
+
+## Zeroed slots in old files
+
+[B42](bugs/b42-check-up-and-health.md) can't be fixed. Formats 1 and 2 wrote a slot only when its put finished, and counted neither slots nor entries. A file whose first put was
+abandoned, and one whose first slot was zeroed later, can be equal byte for byte. Only the masters know the difference. So `check --disk` fails on any such file that has been used,
+and says why. A script that tests its exit status is then never told that a damaged file is sound.
