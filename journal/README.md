@@ -11,6 +11,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Part | File | Question |
 |---|---|---|
 | Safety | [Fencing](fencing.md) | What stops a stale primary, writer or lease? |
+| | [Restored disks](restored-disks.md) | What is a backup of a disk, once its original has moved on? |
 | | [Importing occupancy](importing-occupancy.md) | How does a new primary know which space is free? |
 | | [Master rejoin](master-rejoin.md) | When may a restarted master vote? |
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |

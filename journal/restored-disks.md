@@ -40,7 +40,7 @@ A crash can keep an index entry and lose its body, so such a copy must not displ
 | Adopt it as unreadable, and let the node's trial show it | Not built. The next mount shows every unreadable copy, verified or not |
 | **Verify it before the disk opens** | No new state: every record is of a copy that was acknowledged or read through. A backup from before a drain opens only once one thread has read it |
 
-A copy that the file's former id has on record is not read. The first draft matched any disk's record. But generations are counted for each disk, so a
+A copy that the file's former id has on record is not read. Another disk's record would not do: generations are counted for each disk, so a
 torn copy can have the generation of a good one elsewhere.
 
 An adopted copy is still the first to go as surplus, so undoing a restore costs the original nothing.
@@ -53,7 +53,14 @@ called empty. Refusing that would bring B272 back whenever the drain has not bee
 
 ## What it costs
 
-MEASURED
+One master and one node with 150,000 objects, from the end of the index's read until the disk is open. The builds ran alternately, three times each, on a busy machine.
+6b3d1a5 is a release build, and the new one a development build.
+
+| | 6b3d1a5 | Now |
+|---|---|---|
+| A restore of a backup that lacks one object | 0.04 to 0.08 s | 1.4 to 2.1 s |
+
+Each adopted copy goes through the log, a page of 256 at a time.
 
 - Keys that only the original holds are `UNAVAILABLE` and no longer `MISS`, until it is forgotten. Its records take the masters' memory until then.
 - A restored disk is no longer the witness that it was copied from. It could never vouch for later removals, but it used to be believed. So a restore of most
