@@ -17,6 +17,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
 | | [No guess drops data](no-guess-drops-data.md) | When is a disk gone, its holder dead, or an object's time over? |
 | | [Cluster name](cluster-name.md) | Which cluster does a process believe, when an address can lead to another? |
+| | [Signed marks](signed-marks.md) | Why can't one disk stop the cluster by claiming lost history? |
 | | [Security](security.md) | What do certificates name, and how are they rotated? |
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |
 | | [Master state](master-state.md) | How are 60 million records held, and snapshots taken without a pause? |

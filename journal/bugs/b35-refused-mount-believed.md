@@ -12,7 +12,8 @@ the log does not know is still believed, since a restored log may predate the di
 
 **Test.** `a_mount_that_is_refused_proves_no_lost_history`. It cost nothing.
 
-**What is left.** A holder of the nodes' credential can still send a sound mount with a false mark, and a worker can name any address as its own. Neither fix was built. These were weighed:
+**The rest.** A holder of the nodes' credential could still send a sound mount with a false mark, which [signed marks](../signed-marks.md) have ended. A worker can name any address as its own,
+which docs/security.md lists with the other things that a tenant's workers can do to each other. These were weighed at first:
 
 - Asking for a second disk's word. One witness may be the only one that has seen a removal, so a removed value could return.
 - Believing a mark only after an election that may have lost history. The liar names an earlier epoch, and a node from a second cluster would no longer raise the alarm.

@@ -13,6 +13,7 @@ mod connections;
 mod eviction;
 mod failing_disks;
 mod failover;
+mod false_marks;
 mod fences;
 mod held_up;
 mod hot;
