@@ -37,6 +37,13 @@ fn recover_at(rig: &Rig, master: usize, flags: &[&str]) -> Result<Ran> {
     Ok(kvkeep([&["recover", "--masters", &address, "--timeout", "20s"], flags].concat()))
 }
 
+/// The master goes first, since a node that finds only another cluster exits.
+fn start_part(rig: &mut Rig, master: usize, node: usize) -> Result<()> {
+    rig.masters[master].start()?;
+    await_view(rig, master, "it to answer", |_| true)?;
+    rig.nodes[node].start()
+}
+
 const WITHOUT_NODES: &[&str] = &["--accept-loss", "--nodes-lost"];
 const NEW_CLUSTER: &str = "new, empty cluster";
 
@@ -93,7 +100,7 @@ fn masters_that_thaw_after_a_recovery_with_most_witnesses_confirm_no_remove() ->
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let old = rig.put("old", 30, &[KB])?;
     let far = client_of(rig.primary_process()?)?.with_timeout(3 * BRIEFLY);
-    let cluster = rig.status()?.cluster;
+    let (cluster, (_, on_near_disks)) = (rig.status()?.cluster, rig.split(&old, rig.disk_of(2)?.id)?);
     let [primary, standby, lone] = leave_one_master(&mut rig, 2)?;
     assert!(!recover_at(&rig, lone, WITHOUT_NODES)?.succeeds().contains(NEW_CLUSTER));
     let (near, new) = (client_of(&rig.masters[lone])?, Objects::new("new", 1, &[KB]));
@@ -112,11 +119,15 @@ fn masters_that_thaw_after_a_recovery_with_most_witnesses_confirm_no_remove() ->
     await_view(&rig, primary, "it to stand down", |view| {
         view.problems.iter().any(|it| it.message.contains("recovered without"))
     })?;
-    rig.revive()?;
+    // It was said to be lost. It may have seen more of their history by now, which would raise the alarm.
+    rig.nodes[2].kill();
+    rig.masters[lone].start()?;
+    rig.wait_for("them to catch up", |status| status.masters.iter().all(|master| master.voter))?;
     assert_eq!(rig.status()?.cluster, cluster);
     rig.all_hit(&new)?;
-    rig.all_hit(&old)?;
-    rig.finish()
+    rig.all_hit(&on_near_disks)?;
+    rig.kill_all();
+    Ok(())
 }
 
 #[test]
@@ -139,8 +150,7 @@ fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_th
     rig.nodes[1..].iter_mut().for_each(Process::wake);
     [primary, standby].into_iter().for_each(|master| rig.masters[master].wake());
     objects.remove(&far)?;
-    rig.masters[lone].start()?;
-    rig.nodes[0].start()?;
+    start_part(&mut rig, lone, 0)?;
     await_refusal(&objects, &rig.client)?;
     await_refusal(&objects.version(1), &rig.new_client()?)?;
 
@@ -196,8 +206,7 @@ fn two_masters_that_each_go_on_with_one_witness_of_two_are_two_clusters() -> Res
         assert!(recover_at(&rig, part, WITHOUT_NODES)?.succeeds().contains(NEW_CLUSTER));
         objects.version(1 + part as u64).put(&client_of(&rig.masters[part])?)?;
     }
-    rig.masters[0].start()?;
-    rig.nodes[0].start()?;
+    start_part(&mut rig, 0, 0)?;
     await_refusal(&objects.version(2), &rig.client)?;
     rig.masters[1].kill();
     assert_eq!(objects.version(1).hits(&client_of(&rig.masters[0])?)?.len(), objects.len());

@@ -1,0 +1,88 @@
+# `recover`: fence the witnesses, or start a new cluster
+
+## The problem
+
+A lone master can't tell whether the others are dead or cut off. Until 6b3d1a5 `recover` let two histories share a cluster id, and judged them
+when they met: three tests for a rival, the wall clocks of both sides, a list of 32 past recoveries in every message, and a proof of recent
+service that each remove and some puts waited for. About 25 of the 333 files in [bugs/](bugs) are about that, and many blame an earlier fix.
+Three were still open. [B28](bugs/b28-two-clusters-after-recover.md) served a removed key with no alarm,
+[B387](bugs/b387-recoveries-in-turn.md) lost a later recovery's objects, and [B391](bugs/b391-removes-with-slow-witnesses.md) confirmed no remove.
+
+## The rule
+
+A recovery stores a higher number on a majority of the witnesses before its election. A master that finds a higher number on a node's disk stands
+down. With no such majority, `--nodes-lost` makes a new, empty cluster with a new id.
+
+A removal needs half of the witnesses, and any half meets that majority. So each removal by the absent masters was either stored before the number,
+and the roll call hears of it, or is never confirmed. Nothing has to be judged afterwards.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| What is the number? | The epoch, which disks store already; a number of its own | Its own, at 12 bytes in the superblock. The absent masters raise the epoch with each election, so no epoch stays higher |
+| When is it stored? | With the first fence after the election; before the election | Before. The model lets a value return if the roll call only hears the disks |
+| Who repeats the order? | A timer in the master; the command | The command. The master keeps one optional number, and nothing can lapse |
+| A lost log, with disks away | Trust a majority of the witnesses that it names; need every disk; store the panel on the disks | Every disk, or else a new cluster. See below |
+| How does a new cluster begin? | Delete the folders; go on in the same log under a new id | The same log. Quotas and the list of masters stay, and the catalog forgets every disk as it does after lost history |
+| Its disks | The operator deletes them all; any disk of the same name joins; an order moves those within reach | The order. By name alone, masters that had all been emptied by mistake would wipe every disk |
+| A lender's number | Believed; ignored | It never gets one. One tenant could otherwise stop the cluster |
+
+## What the model found
+
+`crates/core/consensus/tests/recovery_model.rs` has up to three histories, four disks and one key. It holds in 678,491 states with two recoveries,
+and in 244,166 with a change of witnesses. Each of five shortcuts lets a removed value return. The code was written first, against the plan, and the
+model then found a hole in it.
+
+- **The roll call's majority need not be the one that stored the number.** A third disk is heard, goes back to the absent masters before it has stored
+  anything, and completes a removal that a fenced disk had witnessed earlier. So during a roll call a disk now mounts only once it holds the number.
+- **A majority of a stale panel fences no one.** The lost history may have moved the seats. So after lost history `recover` needs every disk that its
+  log knows, and `--nodes-lost` makes a new cluster even beside a majority. That is stricter than the rule as first stated, and costs no object, since the cache is emptied either way.
+
+## What the simulator found
+
+A quarter of the runs in which a group of masters goes back in time now part it instead: one master is recovered while the rest run on, the rest then have the disks to
+themselves, and at last all meet. Its runs that lose all masters but one start a new cluster.
+
+- A leader that had stood down before its recovery took every follower for one that gives way, and waited for a commit before it sent them a snapshot.
+  With two empty followers that was a deadlock.
+- An empty master took its cluster's id from the last leader that it had heard, and then founded another cluster. It now asks only the leader that it follows.
+  It can't go by its log, which in a new cluster begins with the old id.
+
+### The failures of `--emptied`
+
+At 1ce9edc that mode failed 10 of 15,000 seeds, and at 6b3d1a5 it failed 3.
+
+| Seed | Message | Cause |
+|---|---|---|
+| 11655 at 1ce9edc | "saved with no record" | B28's split, made by the simulator's operator. It repeated `--nodes-lost` on a master 3 ms after that had restarted, before it had heard the two that had just been recovered. Both sides led in epoch 1026, and the oracle followed one log while the other confirmed a put. The seed passes at 6b3d1a5 only because its run differs |
+| 12015 at 6b3d1a5 | "made a second cluster unasked" | An empty master won a forced election beside one whose damaged log was empty but still knew its cluster, and drew a new id. The winner now takes a survivor's id |
+| 12242 and 12576 at 6b3d1a5 | "took a disk from another cluster" | A false alarm of the oracle. The disk had stored nothing but its first fence, and then showed the superblock from before that, after damage. So it was a new disk |
+
+## What no rule prevents
+
+**The split.** Told that the absent nodes are lost, a master sees the same whether they are dead or cut off, and must go on in the first case. The others
+see only one master and some nodes gone, and must go on too. So both run.
+
+- With a minority of the witnesses, the recovered side is another cluster, and starts empty. Neither ever serves the other's values, and a client that reaches both refuses both.
+- With a majority, the other side can remove and replace nothing. Until it meets a fenced disk or a recovered master it can still read its own disks, and save keys that it holds
+  no value for. Stopping that would take the witnesses' word for every get and put. When a disk on which it did so mounts on the recovered side, its mark raises `history_lost`.
+  So does a mark of entries that confirmed nothing, which costs the cache for no reason. Ignoring such marks once the roll call has ended would keep the cache, and was rejected:
+  a key that both sides had saved would keep the earlier value.
+- A log that is stale enough may not know the disks that the other side has added since. If those hold half of the seats, that side goes on in full, though
+  every disk that the log knows is fenced. When the two meet it gives way with no alarm, where the wall clocks used to raise one. A value that it had
+  replaced meanwhile stays as the recovered side saved it. Storing the panel on each disk would let `recover` see this, and make a new cluster. That was not built.
+
+All three need absent masters that are running, which the manual's first step rules out.
+
+**A starved primary** ([B44](bugs/b44-one-thread-carried-the-heartbeats.md)) sends nothing, as a frozen one does. Until it runs again the standbys' inputs are the same in both
+cases, so a timeout that spares one waits as long for the other. Failing over is the safe default: the old primary can commit nothing, and no object is lost.
+
+## Costs
+
+- A recovery that is stored and then never carried out stops the masters until the next `recover`, which empties the cache unless the same process still has the number.
+- With one witness of two lost, and a master too, `recover` used to keep the objects hidden. It now refuses, or makes a new cluster.
+- A cluster with no witnesses can go on from a minority only as a new cluster.
+- `--nodes-lost` waits 10 s for late disks before it gives up a cluster.
+
+With a majority of the witnesses, `--nodes-lost` now keeps a minority's cache, which it used to empty.
