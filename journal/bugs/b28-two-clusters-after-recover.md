@@ -1,5 +1,8 @@
 # B28: `recover` across a partition made two clusters
 
+[A later rule](../recover.md) has replaced the fixes below, with their tests and scripts. No outcome depends on a clock now, and disks that another part has used can't join unnoticed
+(`with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_the_old_one`). The split itself remains, as a [limit](../../docs/limits.md#what-no-rule-prevents).
+
 **Found by** the project's own notes, and shown by an independent test of stress (model-run).
 
 **How it showed.** Each side confirmed its own value of one key. When the partition healed, one history replaced the other, and nothing said so.

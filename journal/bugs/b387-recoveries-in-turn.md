@@ -1,6 +1,6 @@
 # B387: the return of a master that was recovered as often empties a later recovery's cache
 
-Open. **Found by** an independent test of [B104](b104-earlier-recovery-wins.md)'s fix (model-run), as a lead, and then shown on the real programs.
+**Found by** an independent test of [B104](b104-earlier-recovery-wins.md)'s fix (model-run), as a lead, and then shown on the real programs.
 
 **How it shows.** Master A goes on alone, is recovered twice, and dies. B is recovered, empties the cache, and serves. When A returns, `history_lost` is raised, and B's objects are lost. No wrong value is served.
 
@@ -13,4 +13,7 @@ But a lower count gives way quietly unless the clocks say that it served later. 
 B served the key's earlier value with no alarm, in two runs of two. Today's code raises the alarm there. Making the leap depend on every node being in reach did not help, since by then B has forgotten the others.
 A wrong value is worse, so it was undone.
 
-**Script.** `tests/known_bugs/witnesses/recoveries_in_turn.py`
+**Fix.** [The disks store the number of each recovery](../recover.md), so B takes a higher one than A's, and A stands down when it returns. What undid the first try was `--nodes-lost`,
+which now makes another cluster.
+
+**Test.** `a_master_that_was_recovered_twice_stands_down_for_a_later_recovery_which_keeps_its_objects`. It replaces a script that showed the bug at 6b3d1a5.

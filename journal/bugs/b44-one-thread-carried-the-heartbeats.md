@@ -20,5 +20,5 @@ Its pauses now add up, and time without one takes from the sum (`a_primary_whose
 
 **What is left.** Nothing covers a master whose every thread stands still, which can't be told from a frozen one. That may be what happened at [load averages of 300](b44-weakened-tests.md).
 
-`tests/known_bugs/cluster/starved_primary_is_replaced.py` shows that: the primary's threads get the lowest priority on one core, beside eight busy loops, and it is replaced within a second.
+A script showed that: the primary's threads got the lowest priority on one core, beside eight busy loops, and it was replaced within a second. It is a [limit](../../docs/limits.md#what-no-rule-prevents).
 No fix exists that keeps failovers as quick. Until a starved primary runs again, the standbys hear just what they would from a frozen one, so any timeout that spares the one also waits for the other.
