@@ -20,15 +20,13 @@ pub(crate) struct NearDisk {
     heard: Time,
 }
 
+/// By link too, since a disk and its clone each store a recovery for themselves.
 #[derive(Default)]
-pub(crate) struct NearDisks(BTreeMap<NamespaceId, NearDisk>);
+pub(crate) struct NearDisks(BTreeMap<(NamespaceId, ConnectionId), NearDisk>);
 
 impl NearDisks {
     pub fn heard(&mut self, now: Time, link: ConnectionId, disk: NamespaceId, is_lent: bool) -> &mut NearDisk {
-        let near = self.0.entry(disk).or_default();
-        if near.link != link {
-            *near = NearDisk::default();
-        }
+        let near = self.0.entry((disk, link)).or_default();
         (near.link, near.is_lent, near.heard) = (link, is_lent, now);
         near
     }
@@ -38,15 +36,17 @@ impl NearDisks {
     }
 
     pub fn all(&self) -> impl Iterator<Item = (NamespaceId, &NearDisk)> {
-        self.0.iter().map(|(&disk, near)| (disk, near))
+        self.0.iter().map(|(&(disk, _), near)| (disk, near))
     }
 
     pub fn of_nodes(&self) -> impl Iterator<Item = (NamespaceId, &NearDisk)> {
         self.all().filter(|(_, near)| !near.is_lent)
     }
 
+    /// Of a node's files with this id, the one that has stored the latest recovery.
     pub fn of_node(&self, disk: NamespaceId) -> Option<&NearDisk> {
-        self.0.get(&disk).filter(|near| !near.is_lent)
+        let files = self.0.range((disk, ConnectionId(0))..=(disk, ConnectionId(u64::MAX)));
+        files.map(|(_, near)| near).filter(|near| !near.is_lent).max_by_key(|near| near.stored)
     }
 
     pub fn latest_recovery(&self) -> Recovery {

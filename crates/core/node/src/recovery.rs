@@ -10,6 +10,10 @@ use kvkeep_protocol::{
 use crate::{Effect, Node};
 
 impl Node {
+    pub fn recovery(&self) -> Recovery {
+        self.superblock.recovery
+    }
+
     pub(crate) fn say_if_leaderless(&mut self) {
         if self.session.primary.is_none() && self.stopped.is_none() {
             let message = ToMaster::Node(self.namespace(), NodeMessage::Leaderless(self.superblock.recovery));
