@@ -27,7 +27,6 @@ from kvkeep.adapter.pages import Pages, stack_layers
 from kvkeep.adapter.staging import mover_for
 from kvkeep.adapter.store import Settings, Store
 from kvkeep.transformers import BLOCK_TOKENS, PrefixCache
-from kvkeep.transformers.prefix_cache import _chain
 
 LAYERS, HEADS, HEAD_SIZE, PAGE_TOKENS = 32, 8, 128, 16
 CONFIG = LlamaConfig(
@@ -69,10 +68,11 @@ def source(name, parent):
 
 
 def timed(function, *arguments):
-    torch.cuda.synchronize()
+    device = torch.cuda if torch.cuda.is_available() else torch.cpu
+    device.synchronize()
     started = time.perf_counter()
     result = function(*arguments)
-    torch.cuda.synchronize()
+    device.synchronize()
     return time.perf_counter() - started, result
 
 
@@ -127,7 +127,7 @@ def transformers_run(model, cache, client, tokens):
         rest = ids if past is None else ids[:, past.get_seq_length() :]
         return model(rest, past_key_values=past, logits_to_keep=1).logits.argmax().item(), past
 
-    ids = torch.randint(model.config.vocab_size, (1, tokens), device="cuda")
+    ids = torch.randint(model.config.vocab_size, (1, tokens), device=model.device)
     recompute = timed(answer, None)[0]
     miss, (_, computed) = timed(lambda: answer(cache.load(ids)))
     loaded = cache.save(ids, computed)
@@ -136,7 +136,7 @@ def transformers_run(model, cache, client, tokens):
         for name in "keys", "values":
             assert torch.equal(*(getattr(layer, name)[:, :, : loaded - BLOCK_TOKENS] for layer in (ours, theirs)))
     assert counters.take()["loaded_objects"] == (tokens - 1) // BLOCK_TOKENS
-    client.remove_many(_chain(past.keyspace, ids[0].tolist(), ""))
+    client.remove_many(cache._chain(past.trial, ids[0].tolist(), ""))
     return {"without kvkeep, s": recompute, "a miss, s": miss, "a hit, s": hit, "miss / without": miss / recompute}
 
 

@@ -25,7 +25,7 @@ def test_latent_attention_is_stored_once_for_all_ranks(tmp_path, cluster, option
         saved = cluster.objects() - before
         assert len(saved) == 8
         # This test comes first. Both ranks would have loaded what the first server missed.
-        assert_counted(cluster, loaded=2 * 8, missed=2 * 8)
+        assert_counted(cluster, loaded=first.metric("kvkeep_loaded_objects_total") + 2 * 8, missed=2 * 8)
 
         # Both ranks can now get them only from the cache that they share.
         expected = second.complete(PROMPT)

@@ -3,10 +3,9 @@
 Every rank holds that head, as it does a latent. As `--worker-extension-cls vllm_replicas.Extension`, this declares so.
 """
 
-import dataclasses
-
-from vllm.model_executor.layers.attention import Attention
+from vllm.v1 import kv_cache_interface
 from vllm_kernels import Extension  # noqa: F401
 
-_describe = Attention.get_kv_cache_spec
-Attention.get_kv_cache_spec = lambda *arguments: dataclasses.replace(_describe(*arguments), max_tp_shards=1)
+_Spec = getattr(kv_cache_interface, "FullAttentionSpec", kv_cache_interface.AttentionSpec)
+_init = _Spec.__init__
+_Spec.__init__ = lambda *arguments, **fields: _init(*arguments, **fields | {"max_tp_shards": 1})
