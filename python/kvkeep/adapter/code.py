@@ -79,8 +79,12 @@ def _is_installed(place: Path) -> bool:
 
 def python_files(package: str) -> list[Path]:
     """None unless it has been imported."""
-    places = filter(Path.is_absolute, _places(package))
-    return [file for place in places for file in (sorted(place.rglob("*.py")) if place.is_dir() else [place])]
+    return [file for place in filter(Path.is_absolute, _places(package)) for file in _files_at(place)]
+
+
+@functools.cache
+def _files_at(place: Path) -> list[Path]:
+    return sorted(place.rglob("*.py")) if place.is_dir() else [place]
 
 
 def _places(package: str) -> list[Path]:
