@@ -49,7 +49,7 @@ Both are in docs/limits.md.
 | Equal AWQ or GPTQ servers | vLLM makes its list of quantised layers from a set | The order of any list of names in a `QuantizationConfig` is left out. A search found the same in transformers' quantisers, which get the same rule |
 | `vllm serve` against `--headless` or `LLM`, and hosts' variables | The launcher writes a variable | 37 more variables are harmless. DeepEP's two that choose a data type and a reduction still count |
 | `HF_HUB_OFFLINE` | A library copies it into a global, which a function names | A global with a harmless variable's name is left out |
-| `HF_HUB_OFFLINE`, for a model from the Hub | vLLM then reads the cache as a local folder, which was known by its files and not its commit | It is known by its commit if each file has the hash by which the cache links to it. Trusting the path alone would have let an edited file through |
+| `HF_HUB_OFFLINE`, for a model from the Hub | vLLM then reads the cache as a local folder, which was known by its files and not its commit | It is known by its commit if each file has the hash by which the cache links to it. Trusting the path alone would have let an edited file through. An offline server of SmolLM2 then loaded what an online one had saved |
 | Data parallelism over experts | Each layer holds its share of the width | That attribute is left out |
 
 A list that is made from a set can't be told from its value, so the general guard is `python -m kvkeep.qualify`, which starts two processes and names the fact that differs.
@@ -61,6 +61,14 @@ A list that is made from a set can't be told from its value, so the general guar
 An inspection of 32 tiny layers took 0.35 s of CPU, three quarters of it in the search of vLLM's files for patches. A quick test for plain functions cut the calls from 3.2 to 2.1 million,
 with no gain that could be measured on a loaded machine, and was dropped. Instead the search is kept until the next import, if nothing but vLLM's own code can run: no `model_id`, no sign, no package
 built on vLLM, and no program that holds the engine. Any other server still pays in full.
+
+| A request of 8 tokens, vLLM 0.36 on a loaded machine, three alternating starts with three requests each | Plain | After a reset |
+|---|---|---|
+| 6b3d1a5 | 0.05 to 0.07 s | 0.42 to 0.63 s |
+| With the search kept | 0.05 to 0.07 s | 0.16 to 0.19 s |
+
+What is left reads the modules and the weights, which a call can change. The first search, at SGLang's start, listed the engine's files 81 times. Listing them once took it from 9.6 to 10.5 s of CPU to
+6.9 to 8.5 s, in three alternating runs.
 
 ## Qualifying a release
 

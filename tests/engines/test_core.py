@@ -110,6 +110,8 @@ def test_the_hubs_cache_is_known_by_its_commit_unless_it_was_edited(tmp_path):
         (snapshot / name).write_text("{ }")
         assert identify(snapshot) != online
         (snapshot / name).write_text("{}")
+    (snapshot / "model.safetensors").rename(snapshot / "pytorch_model.bin")
+    assert identify(snapshot) != online
     (snapshot / "added.safetensors").write_text("{}")
     assert identify(snapshot) != online
 

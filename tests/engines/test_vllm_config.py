@@ -47,7 +47,7 @@ from kvkeep.vllm.provenance import Provenance
 from kvkeep.vllm.tracked import Tracked
 from kvkeep.vllm.tracker import Tracker
 from kvkeep.vllm.weights import ServerWeights, identify_weights
-from kvkeep.vllm.worker_weights import digest_weights
+from kvkeep.vllm.worker_weights import WorkerWeights, digest_weights
 
 BLOCKS = 16
 
@@ -400,6 +400,24 @@ def test_what_is_declared_harmless_is_left_out_among_servers_that_declare_it(con
     before = key(*names)
     monkeypatch.setenv("VLLM_OURS_TOO", "1")
     assert key(*names) != before
+
+
+@pytest.mark.parametrize("company", ["none", "a name", "a package that is built on vLLM"])
+def test_the_search_for_patches_is_kept_only_while_no_other_code_can_run(config, install, monkeypatch, company):
+    # This test's own file is built on vLLM.
+    if company != "a package that is built on vLLM":
+        monkeypatch.setattr("kvkeep.adapter.addons.dependants", lambda packages: set())
+    weights = WorkerWeights(None, model_id := "a name" if company == "a name" else None, [], [])
+
+    def key():
+        weights._add_patches(facts := identity.describe_models(config, {}, model_id))
+        return facts.digest_or_secret("worker")
+
+    plain = key()
+    with mock.patch.object(attention_utils, "PAD_SLOT_ID", 7):
+        assert (key() == plain) == (company == "none")
+        install(GENERIC)
+        assert key() != plain
 
 
 def test_a_parser_of_ones_own_changes_no_key(config):

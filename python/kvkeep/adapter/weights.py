@@ -59,7 +59,8 @@ def served_weights(
             raise UnknownWeights(f"load format {load_format!r} does not read a known checkpoint")
         if Path(model).exists():
             converted = ["np/*"] if load_format == "npcache" else []
-            return digest_files(Path(model), unchanged_since=started, patterns=[*patterns, *converted]), model_id
+            digests = _digest_each(Path(model), started, [*patterns, *converted])
+            return _snapshot_commit(Path(model), digests) or _digest_all(Path(model), digests), model_id
         if not uses_hub:
             raise UnknownWeights("it is neither a local path nor from Hugging Face")
         return _hub_commit(model, revision, download_dir, started), model_id
@@ -78,17 +79,31 @@ def served_weights(
 
 
 def digest_files(path: Path, *, unchanged_since: float, patterns: Collection[str] = ()) -> str:
-    """Hashes a checkpoint, which is a folder or one file. One that is as the Hub sent it is known by its commit."""
+    """Hashes a checkpoint, which is a folder or one file."""
+    return _digest_all(path, _digest_each(path, unchanged_since, patterns))
+
+
+def _digest_each(path: Path, unchanged_since: float, patterns: Collection[str]) -> dict[Path, str]:
     files = _checkpoint_files(path, patterns)
-    names = [file.name if file == path else os.path.relpath(file, path) for file in files]
     with ThreadPoolExecutor(16) as pool:
-        digests = list(zip(names, pool.map(_digest_file, files), strict=True))
+        digests = dict(zip(files, pool.map(_digest_file, files), strict=True))
     _require_unchanged(path, files, unchanged_since)
-    # Under `HF_HUB_OFFLINE`, vLLM puts this folder in the place of the model's name.
+    return digests
+
+
+def _digest_all(path: Path, digests: dict[Path, str]) -> str:
+    named = [(file.name if file == path else os.path.relpath(file, path), it) for file, it in digests.items()]
+    return hashlib.sha256(json.dumps(named).encode()).hexdigest()
+
+
+def _snapshot_commit(path: Path, digests: dict[Path, str]) -> str | None:
+    """Under `HF_HUB_OFFLINE`, vLLM puts a folder of the Hub's cache in the place of the model's name."""
     snapshot = re.search(r"/models--([^/]+)/snapshots/([0-9a-f]{40})$", str(path))
-    if snapshot and all(_is_as_downloaded(file, digest) for file, (_, digest) in zip(files, digests, strict=True)):
+    # It may hold only a part of the commit, and an engine that is online prefers safetensors to any other weights.
+    has_safetensors = any(file.suffix == ".safetensors" for file in digests)
+    if snapshot and has_safetensors and all(map(_is_as_downloaded, digests, digests.values())):
         return f"{snapshot[1].replace('--', '/')}@{snapshot[2]}"
-    return hashlib.sha256(json.dumps(digests).encode()).hexdigest()
+    return None
 
 
 def _is_as_downloaded(file: Path, digest: str) -> bool:
