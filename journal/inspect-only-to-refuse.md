@@ -16,13 +16,14 @@ and SGLang's custom weight loaders.
 
 | Option | Result |
 |---|---|
-| The rule, with no fingerprint under a `model_id` | Built: "Refuse to share with the user's code unless model_id names it, and follow none of it". `adapter/` lost 90 lines. But 7 of 28 tests of patched models in transformers then loaded 384 tokens of another model's state. Their `model_id` was equal, and a helper, a global, a class attribute or a closure was not |
+| The rule, with no fingerprint under a `model_id` | Built: "Refuse to share with the user's code unless model_id names it, and follow none of it". `adapter/` lost 96 lines. But 7 of 28 tests of patched models in transformers then loaded 384 tokens of another model's state. Their `model_id` was equal, and a helper, a global, a class attribute, a closure or a package's setting was not |
 | The rule, with the bytecode and the values that it names kept as a net | **Chosen.** Those 7 miss again. The proof is what went: the lists of pure modules, impure built-ins and readers, and the search for operators written in Python |
 | A second option that names only the code | Safe, and the net could go. But `model_id` alone would no longer be enough, and users would have two names to keep |
 | Refuse all of the user's code | Trainers that update weights through an extension could never share |
 
 Why the first lost: people set `model_id` for other reasons, such as weights in object storage. The manual told them that their patches were covered. The 7 cases were misses in
-6b3d1a5, and would have become wrong tokens at an upgrade. So the guess of 600 lines saved was wrong. Most of those lines are detectors, which the rule needs.
+6b3d1a5, and would have become wrong tokens at an upgrade. So the guess of 600 lines saved was wrong. Most of those lines are detectors, which the rule needs. With the net, the new signs
+and the fixes below, the adapters grew by 97 lines.
 
 **Cost.** More servers need a `model_id`, among them all that use `--trust-remote-code` for a configuration class. Each says so once in its log.
 
