@@ -13,9 +13,9 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
-use kvkeep_protocol::{KeyDigest, TenantId};
+use kvkeep_protocol::{Few, KeyDigest, TenantId};
 
-use crate::{Catalog, Change, Name, Record, Slot, TenantNumber};
+use crate::{Catalog, Change, Name, Record, TenantNumber};
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Pin {
@@ -58,16 +58,10 @@ impl Pinned {
 
 /// An image shares these with the catalog, and a change copies only the one that it is in.
 #[derive(Clone, Debug)]
-pub(crate) struct Shards(Vec<Arc<BTreeMap<Name, Pin>>>);
+pub(crate) struct Shards(Vec<Arc<HashMap<Name, Pin, FixedState>>>);
 
 /// Pins as they are stored: all of them in a snapshot, and those that have changed in an increment.
 pub(crate) type StoredPins = Vec<(Name, Option<Pin>)>;
-
-impl Default for Shards {
-    fn default() -> Self {
-        Self(vec![Arc::default(); 1 << u8::BITS])
-    }
-}
 
 impl Shards {
     fn number(name: Name) -> usize {
@@ -78,10 +72,20 @@ impl Shards {
         self.0[Self::number(name)].get(&name)
     }
 
+    /// Gives the pin that it had.
+    fn set(&mut self, name: Name, pin: Option<Pin>) -> Option<Pin> {
+        let shard = Arc::make_mut(&mut self.0[Self::number(name)]);
+        if let Some(pin) = pin { shard.insert(name, pin) } else { shard.remove(&name) }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&Name, &Pin)> {
+        self.0.iter().flat_map(|shard| shard.iter())
+    }
+
     /// Writes them as [`StoredPins`].
     pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
         (self.0.iter().map(|shard| shard.len()).sum::<usize>() as u32).serialize(out)?;
-        self.0.iter().flat_map(|shard| shard.iter()).try_for_each(|(name, pin)| (name, Some(pin)).serialize(out))
+        self.iter().try_for_each(|(name, pin)| (name, Some(pin)).serialize(out))
     }
 }
 
@@ -103,8 +107,9 @@ struct TenantPins {
 
 impl Pins {
     pub(crate) fn new(hash_seed: u64) -> Self {
-        let followers = HashMap::with_hasher(FixedState::with_seed(hash_seed));
-        Self { shards: Shards::default(), followers, tenants: BTreeMap::new(), all: Pinned::default() }
+        let hasher = FixedState::with_seed(hash_seed);
+        let shards = Shards((0..=u8::MAX).map(|_| Arc::new(HashMap::with_hasher(hasher.clone()))).collect());
+        Self { shards, followers: HashMap::with_hasher(hasher), tenants: BTreeMap::new(), all: Pinned::default() }
     }
 
     pub fn get(&self, name: Name) -> Option<&Pin> {
@@ -132,7 +137,9 @@ impl Pins {
 
     /// This key and those before it, as far back as their pins tell.
     pub fn leading_to(&self, name: Name) -> impl Iterator<Item = Name> {
-        iter::successors(Some(name), |&name| Some(Name { key: self.get(name)?.follows?, ..name }))
+        // A snapshot is not searched for rings.
+        let most = self.all.records as usize + 1;
+        iter::successors(Some(name), |&name| Some(Name { key: self.get(name)?.follows?, ..name })).take(most)
     }
 
     /// Whether this would close no ring.
@@ -141,8 +148,10 @@ impl Pins {
     }
 
     fn set(&mut self, name: Name, new: Option<Pin>) {
-        let shard = Arc::make_mut(&mut self.shards.0[Shards::number(name)]);
-        let old = if let Some(pin) = new { shard.insert(name, pin) } else { shard.remove(&name) };
+        let old = self.shards.set(name, new);
+        if let Some((pin, tenant)) = old.zip(self.tenants.get_mut(&name.tenant)) {
+            tenant.tails.remove(&(pin.end_unix_s, name.key));
+        }
         old.into_iter().for_each(|pin| self.count(name, pin, |sum, less| sum - less));
         new.into_iter().for_each(|pin| self.count(name, pin, |sum, more| sum + more));
         let parents = [old, new].map(|pin| Some(Name { key: pin?.follows?, ..name }));
@@ -159,9 +168,7 @@ impl Pins {
     }
 
     fn count(&mut self, name: Name, pin: Pin, step: fn(u64, u64) -> u64) {
-        let tenant = self.tenants.entry(name.tenant).or_default();
-        tenant.tails.remove(&(pin.end_unix_s, name.key));
-        tenant.held.count(pin.holds(), step);
+        self.tenants.entry(name.tenant).or_default().held.count(pin.holds(), step);
         self.all.count(pin.holds(), step);
         if let Some(parent) = pin.follows.map(|key| Name { key, ..name }) {
             match step(self.followers(parent).into(), 1) {
@@ -197,11 +204,14 @@ impl Catalog {
 
     pub(crate) fn set_pin(&mut self, name: Name, pin: Option<Pin>) {
         self.pins.set(name, pin);
-        let differs = |&slot: &Slot| self.record(slot).is_pinned() != pin.is_some();
-        for slot in Vec::from_iter(self.copies(name).filter(differs)) {
-            self.pages.flag(slot, if pin.is_some() { Record::pinned } else { Record::unpinned });
+        self.flag_copies(name, pin.is_some());
+    }
+
+    fn flag_copies(&mut self, name: Name, is_pinned: bool) {
+        for slot in Few::from_iter(self.copies(name).filter(|&slot| self.record(slot).is_pinned() != is_pinned)) {
+            self.pages.flag(slot, if is_pinned { Record::pinned } else { Record::unpinned });
             let (copy, home) = (Pinned::of(self.record(slot)), self.namespace_of(slot));
-            let step = if pin.is_some() { u64::saturating_add } else { u64::saturating_sub };
+            let step = if is_pinned { u64::saturating_add } else { u64::saturating_sub };
             self.namespace_mut(home).usage.pinned.count(copy, step);
         }
     }
@@ -217,10 +227,17 @@ impl Catalog {
 
     /// For a catalog whose records have just been read. `layers` are the snapshot's pins, and then each increment's.
     pub(crate) fn load_pins(&mut self, layers: Vec<StoredPins>) {
-        for (name, pin) in BTreeMap::from_iter(layers.into_iter().flatten()) {
-            if let Some((pin, &record)) = pin.zip(self.holder(name)) {
-                self.pin(name, record, pin.follows, pin.end_unix_s);
-            }
+        for (name, pin) in layers.into_iter().flatten() {
+            let pin = pin.filter(|pin| pin.copies > 0 && self.holder(name).is_some());
+            self.pins.shards.set(name, pin);
+        }
+        let shards = self.pins.shards.clone();
+        for (&name, &pin) in shards.iter() {
+            self.pins.count(name, pin, |sum, more| sum + more);
+            self.flag_copies(name, true);
+        }
+        for (&name, pin) in shards.iter().filter(|(name, _)| !self.pins.followers.contains_key(name)) {
+            self.pins.tenants.entry(name.tenant).or_default().tails.insert((pin.end_unix_s, name.key));
         }
     }
 }
