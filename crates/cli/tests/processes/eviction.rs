@@ -6,7 +6,7 @@ use std::{
 };
 
 use flate2::{Compression, write::GzEncoder};
-use kvkeep::PutOptions;
+use kvkeep::{PutOptions, Status};
 
 use crate::support::*;
 
@@ -46,6 +46,25 @@ fn pins_outlast_a_scan() -> Result<()> {
     scan(&rig, "first", 1000)?;
     rig.all_hit(&few)?;
     rig.all_miss(&plain)?;
+    rig.finish()
+}
+
+#[test]
+fn pinned_prompts_keep_their_heads_through_a_drain_a_failover_and_large_puts() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 16 << 20, ..spec(3) })?;
+    let pinning = rig.client.with_options(PutOptions { pin: true, ..PutOptions::default() });
+    let prompts = Vec::from_iter((0..10).map(|at| rig.put(&format!("prompt{at}"), 10, &[BLOCK])));
+    let prompts = Result::<Vec<_>>::from_iter(prompts)?;
+    for (at, prompt) in prompts.iter().enumerate() {
+        // The last block is new, or exists.
+        let keys = Vec::from_iter(prompt.keys().into_iter().chain((at < 5).then(|| format!("after{at}"))));
+        assert_ne!(pinning.save_prefix(&keys, [&vec![0; BLOCK][..]])?[0].status, Status::Unavailable);
+    }
+    rig.run(&["drain", rig.nodes[0].address.as_str()]).succeeds();
+    rig.primary_process()?.kill();
+    scan(&rig, "small", 1000)?;
+    (0..10).try_for_each(|at| Objects::new(&format!("large{at}"), 1, &[70 * BLOCK]).try_put(&rig.client).map(drop))?;
+    prompts.iter().try_for_each(|prompt| rig.all_hit(prompt))?;
     rig.finish()
 }
 
