@@ -90,3 +90,12 @@ of four reads, its node sent the first alone with one buffer, and all four with 
 - `MultiConnector` forwards one start-up handshake, and NIXL needs it. Workers describe themselves in an ordinary step's report.
 - If another process takes its port while it starts, vLLM reports a complete start and serves nothing. The tests claim their ports as
   `kvkeep up` does.
+
+## Latent attention beside linear attention
+
+vLLM says how many ranks hold the same bytes, as the common divisor over all layers. One recurrent layer makes that 1, so Kimi Linear's latents
+would be stored eight times on eight ranks. The connector now counts replicas for each KV cache group, from the same declarations. On two ranks, two chunks
+take 8 objects where they took 10. vLLM has no CPU path for Kimi's linear layers, so the test declares Qwen3-Next's single KV head as replicated, which it is.
+
+vLLM declares nothing for ordinary attention with fewer KV heads than ranks, though the docs had said that it was stored once. Inferring it from the model's
+configuration was not built: layers may differ, and a wrong guess would give one rank another's heads.
