@@ -45,6 +45,8 @@ master:
   priorityClassName: ""
 
 node:
+  # False if only engines lend their disks.
+  enabled: true
   # Either a folder on each drive, which must exist. Then a node runs on every machine that `nodeSelector` picks.
   hostPaths: []
   # Gives those folders to the node's user. Empty if they already belong to user 65532.
@@ -69,6 +71,20 @@ node:
   maxUnavailable: 1
   # More flags of `kvkeep node`, such as `write-budget: 3`.
   settings: {}
+  nodeSelector: {}
+  tolerations: []
+  affinity: {}
+  topologySpreadConstraints: []
+  podLabels: {}
+  podAnnotations: {}
+  priorityClassName: ""
+
+# Nodes that take no objects, and only witness the masters' history. They use the nodes' secret.
+witness:
+  # `auto` runs three if there is no node, and one beside two nodes on volumes. With host paths on two machines, set 1.
+  replicas: auto
+  # Empty means the cluster's default class. Never restore these volumes together with the masters'.
+  storageClass: ""
   nodeSelector: {}
   tolerations: []
   affinity: {}

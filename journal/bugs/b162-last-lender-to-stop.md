@@ -1,6 +1,6 @@
 # B162: the last lender to stop is the only witness
 
-Open. **Found by** an independent test of the second fixes of the witnesses (model-run).
+**Found by** an independent test of the second fixes of the witnesses (model-run).
 
 **How it shows.** With no node, five lenders stop over a lease apart, and all but the last return. Removes are `UNAVAILABLE`. After a restart of the
 masters the four's objects are hidden, and a plain `forget` drops them.
@@ -24,4 +24,6 @@ Every process in reach is as in the script, and the old value must not be served
 So no fix is possible while a lone lender may replace a dormant disk's keys. Making each disk a witness of its own values, as [B286](b286-one-lender-vouches-for-an-old-backup.md)'s fix does once, would end that in every
 fleet that scales down, and break the promise that such keys can be replaced.
 
-**Script.** `lenders_stopped_slowly.py`
+**Fix.** That argument assumes that lenders sit. They [no longer do](../one-panel.md), and a cluster of lenders runs a witness.
+
+**Test.** `after_lenders_stop_slowly_the_last_may_stay_away`

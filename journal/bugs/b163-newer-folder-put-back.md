@@ -19,7 +19,7 @@ that is whenever half of a tenant's seated lenders stay away. Log entries and sn
 The fuzzer's last put failed where its lying node had left with half of the seats. Its operator now forgets such a disk, if `status` says that puts wait for it.
 That showed `status` describing the milder of two panels that were short.
 
-## Still open: a folder from before the first node
+## Later: a folder from before the first node
 
 No rule can cover it. Masters on a folder that names no disk are in the same state as a new cluster's, so they must take a new node's put. That touches no disk
 which the newer folder names. When that folder is put back, every process in reach is as after a plain restart, so it must serve its value.
@@ -28,4 +28,7 @@ A folder that names only lenders is the same if the newer history went on withou
 while their tenant held nothing. The model found the second, as the tester had suspected. The newer log could only wait for those lenders, and if they had left
 for good, each restart would cost its objects, which was [B83](b83-early-lender.md).
 
-**Script.** `newer_folder_put_back.py`, which now takes its backup before the first node starts. In its first form the second put is refused.
+**Fix.** A folder can tell that it is a copy, and one that names no witnesses [waits for an operator](../one-panel.md). A snapshot of the whole drive still passes, which
+[docs/limits.md](../../docs/limits.md#what-no-system-can-prevent) says.
+
+**Test.** `a_copy_from_before_the_first_node_takes_no_put_though_the_original_would`

@@ -1,6 +1,6 @@
 # B330: a backup from 0.3.0 can bring a value back
 
-Open in part. **Found by** the author of [B286](b286-one-lender-vouches-for-an-old-backup.md)'s fix (model-run), and widened by an independent test of it (model-run).
+**Found by** the author of [B286](b286-one-lender-vouches-for-an-old-backup.md)'s fix (model-run), and widened by an independent test of it (model-run).
 
 **How it shows.** 0.3.0's master is backed up, and goes on with other disks. A value on one of the first disks is removed or replaced. This release starts on the backup, only those disks mount, and the value is a hit.
 
@@ -21,7 +21,7 @@ Other keys go on, and no object is lost. The engines' keys change with these upg
 
 **Not taken.** Changing what a doubt does. A replay of f423c88's log would then refuse puts that it had confirmed.
 
-## Open
+## What that left
 
 | Way | Tried | Result |
 |---|---|---|
@@ -31,4 +31,8 @@ Other keys go on, and no object is lost. The engines' keys change with these upg
 
 No other rule can cover the last. Its three steps are two plain upgrades and a plain restart, each beside disks that have seen nothing of the other history. Refusing any of them stops a cluster that has only lost a worker.
 
-**Script.** `tests/known_bugs/witnesses/old_backup.py`, for each of the three. It runs on files that 0.3.0 and f423c88 wrote (`store_old_backup.py`), and takes the place of an expected failure in the catalog's tests.
+## The fix
+
+All of that assumes that an upgrade needs no operator. Now a folder of 0.3.0 [serves and takes nothing](../one-panel.md) until one has vouched for it, and unaware disks are gone.
+
+**Test.** `a_backup_from_0_3_0_serves_and_takes_nothing`, on files that 0.3.0 wrote.

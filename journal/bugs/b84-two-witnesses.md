@@ -18,7 +18,7 @@ if C alone may witness a removal, then A and B together must not end a roll call
 (`a_sole_nodes_drive_that_is_dead_after_a_reboot_does_not_cost_the_others_objects`, `neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone`, and `BlankSeatAgrees` in the model).
 The cost is that a failed drive stops removes and puts of keys that have had a value, and after a restart all puts, until it is mended or forgotten.
 
-## Still open: two nodes, or two lenders
+## A limit: two nodes, or two lenders
 
 The keys of one node of two must be removable while it reboots, and with that no fix is possible. Stop node A, and take a backup of the masters. In one run B then witnesses the removal of a
 value on A, and in the other the masters stop at once. Now B dies, the masters start from the backup, and A returns. Every process in reach is in the same state in
@@ -30,4 +30,6 @@ dormant disk's keys can be (`a_dormant_disk_comes_back_warm_without_what_was_rep
 The masters can't tell, but an operator may know that their folders are current, and `forget --masters-are-current` then keeps the objects
 (`an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides`). It is refused until every other disk has had its lease to speak.
 
-**Script.** `one_dead_node_costs_the_other.py`
+A plain `forget` now refuses until the operator has chosen, and `up` and the chart [add a third witness](../one-panel.md#what-no-rule-can-cover).
+
+**Tests.** `puts_replace_what_a_stalled_roll_call_hides_and_forgetting_its_witness_drops_the_rest`, `beside_a_witness_either_of_two_nodes_may_be_dead_at_a_restart`

@@ -239,7 +239,10 @@ def test_raw_devices_in_a_restricted_namespace(stack, checkout):
     follow("Make the secrets")
     run("kubectl", "label", "namespace", "kvkeep", "pod-security.kubernetes.io/enforce=restricted")
     write_values("Persistent volumes and raw devices")
-    bash("helm install kvkeep deploy/chart --values values.yaml --wait")
+    Path(MACHINES[2], "small").mkdir()
+    api.add_volumes("small", {MACHINES[2]: checkout / MACHINES[2] / "small"})
+    bash("helm install kvkeep deploy/chart --values values.yaml --set witness.storageClass=small --wait")
+    assert [disk["state"] for disk in status()["witnesses"]] == ["open"]
     assert [disk["capacity"] >> 20 for disk in wait_healthy(disks=2)["namespaces"]] == [62, 62]
     assert all("--host=" + pod.spec["nodeName"] in pod.command for pod in kubelet.running("node"))
 
@@ -248,6 +251,23 @@ def render(values, *flags):
     least = "image.repository=example,node.hostPaths={/a,/b},node.diskSize=1TB,"
     command = ["helm", "template", "kvkeep", "deploy/chart", "--set", least + values, *flags]
     return subprocess.run(command, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize(
+    ("values", "witnesses"),
+    [
+        ("witness.replicas=auto", []),
+        ("witness.replicas=1", [1]),
+        ("node.enabled=false", [3]),
+        ("node.hostPaths=null,node.volumes.storageClass=a,node.volumes.replicas=2", [1]),
+        ("node.hostPaths=null,node.volumes.storageClass=a,node.volumes.replicas=3", []),
+    ],
+)
+def test_witnesses_make_up_for_too_few_nodes(checkout, values, witnesses):
+    rendered = render(values)
+    assert rendered.returncode == 0, rendered.stderr
+    sets = [item for item in yaml.safe_load_all(rendered.stdout) if item and item["kind"] == "StatefulSet"]
+    assert [item["spec"]["replicas"] for item in sets if item["metadata"]["name"] == "kvkeep-witness"] == witnesses
 
 
 def test_placement_labels_and_digests_reach_every_object(checkout):

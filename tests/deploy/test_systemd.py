@@ -67,7 +67,8 @@ class Machine:
 
 
 def set_up(machine, role):
-    for file in "dist/kvkeep", f"deploy/kvkeep-{role}.service", f"credentials/{role}.pem":
+    holder = "node" if role == "witness" else role
+    for file in "dist/kvkeep", f"deploy/kvkeep-{role}.service", f"credentials/{holder}.pem":
         shutil.copy(file, machine.name)
     settings = Path(f"deploy/{role}.toml").read_text().replace("3.5TB", "32MB")
     settings = settings.replace(f'advertise = "{role}1', f'advertise = "{machine.name}')
@@ -85,14 +86,15 @@ def overflow(store):
 
 
 def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
-    machines = {name: Machine(stack, name) for name in ["master1", "master2", "master3", "node1", "monitor"]}
+    names = ["master1", "master2", "master3", "node1", "witness1", "monitor"]
+    machines = {name: Machine(stack, name) for name in names}
     addresses = {f"{name}.example": machine.address for name, machine in machines.items()}
     publish_names(addresses | {"engine1.example": GATEWAY})
     serve_metrics(stack, (GATEWAY, 8000))
     monitor = machines.pop("monitor")
     bash(guide(PAGE, "Make credentials"))
     servers = {name: set_up(machine, name[:-1]) for name, machine in machines.items()}
-    wait_for(lambda: (text := bash(guide(PAGE, "Check it"))).count(" open ") == 2 and "problem" not in text, "health")
+    wait_for(lambda: (text := bash(guide(PAGE, "Check it"))).count(" open ") == 3 and "problem" not in text, "health")
     run(sys.executable, "-c", guide(PAGE, "Attach an engine", "python"))
 
     monitor.bash("id prometheus || useradd --system prometheus; mkdir -p /etc/prometheus")

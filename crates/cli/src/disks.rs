@@ -13,7 +13,7 @@ use kvkeep_protocol::{
     admin::{AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus},
 };
 
-use crate::{operator::OperatorArgs, output};
+use crate::{operator::OperatorArgs, output, resume::ChoiceArgs};
 
 /// Shorter beginnings of an id are too easily typed by accident.
 const SHORTEST_PREFIX: usize = 6;
@@ -26,10 +26,8 @@ pub struct ForgetArgs {
     operator: OperatorArgs,
     /// The disk's id from `kvkeep status`, or its first 6 or more digits
     namespace: String,
-    /// Keep the objects that are hidden until this disk is heard. If a master's folder has been restored or damaged,
-    /// removed values may then return
-    #[arg(long)]
-    masters_are_current: bool,
+    #[command(flatten)]
+    choice: ChoiceArgs,
 }
 
 #[derive(clap::Args)]
@@ -48,7 +46,8 @@ pub struct DrainArgs {
 
 fn find<'a>(status: &'a ClusterStatus, prefix: &str) -> anyhow::Result<&'a NamespaceStatus> {
     let digits = prefix.trim().to_lowercase();
-    let mut named = status.namespaces.iter().filter(|disk| disk.id.to_string().starts_with(&digits));
+    let disks = status.namespaces.iter().chain(&status.witnesses);
+    let mut named = disks.filter(|disk| disk.id.to_string().starts_with(&digits));
     match (named.next().filter(|_| digits.len() >= SHORTEST_PREFIX), named.next()) {
         (Some(disk), None) => Ok(disk),
         (Some(_), Some(_)) => bail!("several namespaces begin with {prefix:?}: give more digits"),
@@ -76,8 +75,8 @@ pub fn forget(args: ForgetArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.status()?;
     let disk = find(&status, &args.namespace)?;
-    let request = if args.masters_are_current { AdminRequest::ForgetAndVouch } else { AdminRequest::Forget };
-    operator.request(request(disk.id))?;
+    let with_choice = args.choice.chosen().map(|choice| AdminRequest::ForgetAnd(disk.id, choice));
+    operator.request(with_choice.unwrap_or(AdminRequest::Forget(disk.id)))?;
     Ok(output::line(format_args!("forgot {} and its {} objects", disk.id, disk.objects))?)
 }
 

@@ -28,7 +28,7 @@ pub struct Args {
     /// How many masters [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=9))]
     pub masters: Option<u16>,
-    /// How many storage nodes. A resumed cluster may grow [default: 4]
+    /// How many storage nodes. With 0 or 2, a witness runs too. A resumed cluster may grow [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=4096))]
     pub nodes: Option<u16>,
     /// The size of each node's disk file. A resumed cluster's may grow [default: 1GiB]
@@ -49,6 +49,8 @@ struct Layout {
     base_port: u16,
     masters: Vec<u16>,
     nodes: Vec<u16>,
+    /// Its port, once the cluster has needed one.
+    witness: Option<u16>,
 }
 
 /// What a resumed cluster is asked to grow to. It binds later starts only as far as it came about.
@@ -81,6 +83,10 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     };
     layout.masters = masters.iter().map(Port::number).collect();
     layout.nodes = nodes.iter().map(Port::number).collect();
+    // Lenders are no witnesses, and either of two nodes could not vouch for the masters without the other.
+    let has_witness = layout.witness.is_some() || matches!(nodes.len(), 0 | 2);
+    let witness = has_witness.then(|| layout.claim_witness()).transpose()?;
+    layout.witness = witness.as_ref().map(Port::number);
     if earlier.is_none() {
         layout.write(&path)?;
     }
@@ -88,7 +94,9 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     let spec =
         Spec { name, masters: masters.len(), nodes: nodes.len(), disk_size: layout.disk_size, ..Spec::default() };
     let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
-    Ok((Cluster::plan_in(&args.dir, spec, masters, nodes)?, growth))
+    let mut cluster = Cluster::plan_in(&args.dir, spec, masters, nodes)?;
+    witness.into_iter().for_each(|port| cluster.plan_witness(port));
+    Ok((cluster, growth))
 }
 
 impl Growth {
@@ -115,7 +123,8 @@ impl Growth {
 
 /// A start that failed leaves a layout, and neither a master's directory nor a disk.
 fn has_data(dir: &Path) -> bool {
-    has_a_master(dir) || names_in(dir).any(|name| name.starts_with("node-") && name.ends_with(".disk"))
+    has_a_master(dir)
+        || names_in(dir).any(|name| name.starts_with("node-") && name.ends_with(".disk") || name == "witness.disk")
 }
 
 fn has_a_master(dir: &Path) -> bool {
@@ -148,6 +157,7 @@ impl Layout {
             base_port: args.base_port.unwrap_or(USUAL_BASE_PORT),
             masters: vec![0; args.masters.unwrap_or(3).into()],
             nodes: vec![0; args.nodes.unwrap_or(4).into()],
+            witness: None,
         }
     }
 
@@ -169,6 +179,12 @@ impl Layout {
         ensure!(same_ports, "it was made with --base-port {base_port}");
         self.nodes.resize(nodes, 0);
         Ok(self)
+    }
+
+    /// Only the masters talk to it, so any port will do if its own has been taken.
+    fn claim_witness(&self) -> anyhow::Result<Port> {
+        let below_the_nodes = self.base_port.checked_add(FIRST_NODE_OFFSET as u16 - 1).filter(|_| self.base_port != 0);
+        self.witness.or(below_the_nodes).and_then(|port| Port::claim(port).ok()).map_or_else(Port::free, Ok)
     }
 
     fn claim(&self) -> anyhow::Result<(Vec<Port>, Vec<Port>)> {

@@ -11,6 +11,7 @@ mod objects;
 mod operator;
 mod output;
 mod recover;
+mod resume;
 mod settings;
 mod status;
 mod tenants;
@@ -57,6 +58,8 @@ enum Command {
     Drain(disks::DrainArgs),
     /// Drop a disk and its records for good
     Forget(disks::ForgetArgs),
+    /// Go on when no witness can show that the masters have lost nothing
+    Resume(resume::Args),
     /// Make another master the primary
     Handover(masters::HandoverArgs),
     /// Add or remove a master
@@ -113,6 +116,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Check(args) => check::run(args),
         Command::Drain(args) => disks::drain(args),
         Command::Forget(args) => disks::forget(args),
+        Command::Resume(args) => resume::run(args),
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
         Command::Recover(args) => recover::run(args),

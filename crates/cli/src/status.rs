@@ -110,6 +110,11 @@ fn render(status: &ClusterStatus) -> String {
             .chain([version(&disk.version)])
             .collect()
     }));
+    let mut witnesses = vec![header("WITNESS ADDRESS HOST STATE VERSION")];
+    witnesses.extend(status.witnesses.iter().map(|disk| {
+        let state = state(&NamespaceStatus { writable: true, draining: false, ..disk.clone() });
+        vec![disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state, version(&disk.version)]
+    }));
     let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME")];
     tenants.extend(status.tenants.iter().map(|tenant| {
         let quota = tenant.quota.map_or("none".into(), size);
@@ -121,8 +126,12 @@ fn render(status: &ClusterStatus) -> String {
     )];
     misses.extend(explain_misses("all tenants".into(), &status.misses, &status.outcomes));
     misses.extend(status.tenants.iter().filter_map(|it| explain_misses(it.label(), &it.misses, &it.outcomes)));
-    parts
-        .extend([masters, disks, tenants, misses].iter().filter(|rows| rows.len() > 1).map(|rows| output::table(rows)));
+    parts.extend(
+        [masters, disks, witnesses, tenants, misses]
+            .iter()
+            .filter(|rows| rows.len() > 1)
+            .map(|rows| output::table(rows)),
+    );
     parts.join("\n\n")
 }
 

@@ -89,6 +89,11 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
     if cluster.spec.name.is_none() {
         cluster.spec.name = admin.status(PATIENCE)?.cluster.map(ClusterId::name);
     }
+    let problems = admin.status(PATIENCE).map(|status| status.problems).unwrap_or_default();
+    problems
+        .iter()
+        .filter(|it| it.message.contains("`kvkeep resume`"))
+        .for_each(|it| output::note(format_args!("{}", it.message)));
     drop(admin);
     growth.record(cluster)?;
     output::replace_file(description, &describe(cluster)?)?;
@@ -121,6 +126,9 @@ fn describe(cluster: &Cluster) -> anyhow::Result<Vec<u8>> {
     };
     let masters = cluster.masters.iter().map(|process| entry("master", process));
     let processes: Vec<_> = masters.chain(cluster.nodes.iter().map(|process| entry("node", process))).collect();
+    let witnesses = Vec::from_iter(cluster.witness.iter().map(|process| entry("witness", process)));
     let name = cluster.spec.name.map(|name| name.to_string());
-    Ok(serde_json::to_vec_pretty(&json!({"name": name, "masters": cluster.addresses(), "processes": processes}))?)
+    Ok(serde_json::to_vec_pretty(
+        &json!({"name": name, "masters": cluster.addresses(), "processes": processes, "witnesses": witnesses}),
+    )?)
 }

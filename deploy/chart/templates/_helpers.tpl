@@ -23,7 +23,8 @@ labels: {{ toJson (merge (include "kvkeep.selector" . | fromYaml) ($own.podLabel
 annotations: {{ toJson (merge dict ($own.podAnnotations | default dict) ($all.annotations | default dict)) }}
 {{- end }}
 
-{{/* Takes (dict "self" (list $ COMPONENT) "apart" BOOL). With "apart", no two of its pods share a machine. */}}
+{{/* Takes (dict "self" (list $ COMPONENT) "apart" BOOL). With "apart", no two of its pods share a machine.
+It prefers machines with none of the components that "avoids" lists. */}}
 {{- define "kvkeep.placement" -}}
 {{- $own := get (first .self).Values (last .self) -}}
 {{- $peers := dict "matchLabels" (include "kvkeep.selector" .self | fromYaml) -}}
@@ -32,6 +33,13 @@ annotations: {{ toJson (merge dict ($own.podAnnotations | default dict) ($all.an
 {{- $field := "requiredDuringSchedulingIgnoredDuringExecution" -}}
 {{- $anti := $affinity.podAntiAffinity | default dict -}}
 {{- $rule := dict "topologyKey" "kubernetes.io/hostname" "labelSelector" $peers -}}
+{{- $_ := set $affinity "podAntiAffinity" (set $anti $field (append (get $anti $field | default list) $rule)) -}}
+{{- end -}}
+{{- range .avoids -}}
+{{- $field := "preferredDuringSchedulingIgnoredDuringExecution" -}}
+{{- $anti := $affinity.podAntiAffinity | default dict -}}
+{{- $others := dict "matchLabels" (include "kvkeep.selector" (list (first $.self) .) | fromYaml) -}}
+{{- $rule := dict "weight" 100 "podAffinityTerm" (dict "topologyKey" "kubernetes.io/hostname" "labelSelector" $others) -}}
 {{- $_ := set $affinity "podAntiAffinity" (set $anti $field (append (get $anti $field | default list) $rule)) -}}
 {{- end -}}
 {{- $spread := list -}}
@@ -51,6 +59,16 @@ topologySpreadConstraints: {{ toJson $spread }}
 {{- range $index := until (int .Values.master.replicas) -}}
 {{ if $index }},{{ end }}{{ $.Release.Name }}-master-{{ $index }}.{{ include "kvkeep.masterSuffix" $ }}
 {{- end -}}
+{{- end }}
+
+{{/* How many witnesses run. The chart can't count the machines that nodes on host paths will have. */}}
+{{- define "kvkeep.witnesses" -}}
+{{- $node := .Values.node -}}
+{{- if not (kindIs "string" .Values.witness.replicas) }}{{ .Values.witness.replicas }}
+{{- else if $node.enabled | toString | eq "false" }}3
+{{- else if $node.volumes.storageClass }}{{ get (dict "0" 3 "2" 1) (toString $node.volumes.replicas) | default 0 }}
+{{- else }}0
+{{- end }}
 {{- end }}
 
 {{- define "kvkeep.anyAddress" -}}

@@ -1,10 +1,11 @@
 {{- $node := .Values.node }}
+{{- if $node.enabled | toString | ne "false" }}
 {{- $self := list . "node" }}
 {{- $claims := not (empty $node.volumes.storageClass) }}
 {{- if eq $claims (not (empty $node.hostPaths)) }}{{ fail "Set one of node.hostPaths and node.volumes.storageClass." }}{{ end }}
 {{- $raw := and $claims (eq $node.volumes.mode "Block") }}
 {{- if not (or $raw $node.diskSize) }}{{ fail "Set node.diskSize, such as 3.5TB." }}{{ end }}
-{{- $disks := until (ternary (int $node.volumes.count) (len $node.hostPaths) $claims) }}
+{{- $disks := until (ternary (int $node.volumes.count) (len ($node.hostPaths | default list)) $claims) }}
 {{- $spare := sub (include "kvkeep.mebibytes" $node.memory) (mul 1024 (add1 (len $disks))) }}
 {{- if le $spare 0 }}{{ fail (printf "node.memory must be over %dGi for %d disks." (add1 (len $disks)) (len $disks)) }}{{ end }}
 {{- $settings := dict "ram-cache" (printf "%dMiB" (div (mul $spare 3) 4)) "log-format" "json" }}
@@ -106,4 +107,5 @@ spec:
   selector:
     matchLabels:
       {{- include "kvkeep.selector" $self | nindent 6 }}
+{{- end }}
 {{- end }}

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-use kvkeep::Status;
+use kvkeep::{Client, Status};
 use kvkeep_cluster::{Cluster, Port, Spec};
 use kvkeep_protocol::{
     TenantId,
@@ -18,9 +18,9 @@ use crate::support::*;
 
 /// A master's name is in its files. It is never dialled, since the address that leads to it is given.
 const MASTER: &str = "stored.invalid:7100";
-const VERSIONS: [&str; 7] = ["version-1", "version-2", "version-3", "version-4", "version-5", "version-6", "version-7"];
+const VERSIONS: [&str; 5] = ["version-1", "version-2", "version-3", "version-6", "version-7"];
 
-fn unpack(fixture: &str, into: &Path) {
+pub fn unpack(fixture: &str, into: &Path) {
     let archive = format!("{}/tests/fixtures/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(into).status().unwrap().success());
 }
@@ -29,23 +29,40 @@ fn open_stored(version: &str) -> Site {
     let mut site = plan_stored(version);
     site.cluster.start_all().unwrap();
     site.cluster.wait_ready().unwrap();
+    if version < "version-6" {
+        resume(&site);
+    }
     site
+}
+
+/// The folders of 0.3.0 and before name no witnesses.
+fn resume(site: &Site) {
+    site.run(&["resume", "--masters-are-current"]).succeeds();
 }
 
 fn plan_stored(version: &str) -> Site {
     let mut cluster = Cluster::plan(Spec { disk_size: 4 << 20, tenants: vec!["acme".into()], ..spec(1, 2) }).unwrap();
     unpack(version, cluster.dir());
     fs::rename(cluster.dir().join("master"), &cluster.masters[0].data).unwrap();
+    plan_as_stored(&mut cluster);
+    Site { cluster }
+}
+
+pub fn plan_as_stored(cluster: &mut Cluster) {
     let argv = &mut cluster.masters[0].argv;
     let masters = argv.iter().position(|word| word == "--masters").unwrap();
     argv.splice(masters..masters + 2, ["--advertise".into(), MASTER.into()]);
-    Site { cluster }
 }
 
 #[track_caller]
 fn assert_holds(site: &Site, tenant: &str, key: &str, size: usize) {
+    assert_holds_in(&site.client(tenant), key, size);
+}
+
+#[track_caller]
+pub fn assert_holds_in(client: &Client, key: &str, size: usize) {
     let lines = (0..size).step_by(64).flat_map(|at| format!("{:<63}\n", format!("{key} {at}")).into_bytes());
-    assert!(site.client(tenant).get(key).unwrap() == Some(lines.take(size).collect()), "{key}");
+    assert!(client.get(key).unwrap() == Some(lines.take(size).collect()), "{key}");
 }
 
 fn assert_whole(site: &Site) {
@@ -167,8 +184,9 @@ fn a_backup_from_before_the_upgrade_brings_no_removed_value_back() {
     };
     let keys = Vec::from_iter((1..18).step_by(2).map(|n| format!("filler {n}")));
     start_with(&mut site, 1);
-    // They take effect, but are not confirmed while their own disk is away.
-    keys.iter().for_each(|key| assert_eq!(site.client("acme").remove(key).unwrap().status, Status::Unavailable));
+    resume(&site);
+    let client = site.client("acme");
+    keys.iter().for_each(|key| eventually(key, || client.remove(key).unwrap().status != Status::Unavailable));
     start_with(&mut site, 0);
     let client = site.client("acme");
     keys.iter().for_each(|key| assert!(!matches!(client.get(key), Ok(Some(_))), "{key} came back"));
@@ -181,6 +199,7 @@ fn a_backup_from_before_the_upgrade_brings_back_no_value_whose_removal_was_confi
     site.cluster.masters[0].save_copy(&backup).unwrap();
     site.cluster.start_all().unwrap();
     site.cluster.wait_ready().unwrap();
+    resume(&site);
     // The fillers are on node 0.
     let keys = Vec::from_iter((1..18).step_by(2).map(|n| format!("filler {n}")));
     keys.iter().for_each(|key| assert_holds(&site, "acme", key, 200_000));
@@ -194,33 +213,6 @@ fn a_backup_from_before_the_upgrade_brings_back_no_value_whose_removal_was_confi
     site.cluster.wait_for("the alarm", is_alarmed).unwrap();
     let client = site.client("acme");
     keys.iter().for_each(|key| assert!(!matches!(client.get(key), Ok(Some(_))), "{key} came back"));
-}
-
-/// A backup from before version 4 may expect no disk that is up now, so it is sure to hear only the one that it serves from.
-#[test]
-fn a_value_from_before_an_upgrade_ends_only_once_its_own_disk_knows_of_that() {
-    for (version, removed) in
-        [("version-3", Status::Unavailable), ("version-5", Status::Unavailable), ("version-6", Status::Removed)]
-    {
-        let mut site = plan_stored(version);
-        site.cluster.masters[0].start().unwrap();
-        site.cluster.nodes[1].start().unwrap();
-        let has_state = |status: &ClusterStatus, state| status.namespaces.iter().any(|disk| disk.state == state);
-        site.cluster
-            .wait_for("a lease", |it| has_state(it, Open) && has_state(it, Dormant) && !it.withholding)
-            .unwrap();
-        // The fillers are on node 0.
-        let client = site.client("acme");
-        assert_eq!(client.remove("filler 1").unwrap().status, removed, "{version}");
-        save(&client, "new");
-        assert!(holds(&client, "new"));
-        assert_eq!(client.remove("new").unwrap().status, Status::Removed);
-
-        site.cluster.start_all().unwrap();
-        site.cluster.wait_ready().unwrap();
-        assert_holds(&site, "acme", "filler 3", 200_000);
-        assert_eq!(client.remove("filler 3").unwrap().status, Status::Removed, "{version}");
-    }
 }
 
 #[test]
@@ -262,6 +254,7 @@ fn a_group_in_which_a_voter_was_replaced_opens_whole() {
             }
         }
         site.cluster.wait_for("the disk", |status| status.namespaces.iter().any(|disk| disk.state == Open)).unwrap();
+        resume(&site);
         assert_whole(&site);
 
         site.cluster.start_all().unwrap();

@@ -15,3 +15,4 @@ mod settings;
 mod slow_peers;
 mod support;
 mod tenants;
+mod vouching;

@@ -97,6 +97,7 @@ fn it_resumes_the_same_cluster_and_stops_frozen_children() -> Result<()> {
     kvkeep(["up", "--dir", dir.path().to_str().unwrap()]).fails(1, "another `kvkeep up`");
     assert!(dir.path().join("cluster.json").exists());
 
+    assert!(is_alive(&up.description["witnesses"][0]), "two nodes need a third witness");
     let masters = up.description["masters"].clone();
     [0, 4].into_iter().try_for_each(|index| kill_process(pid(&up.processes()[index]), Signal::STOP))?;
     assert_eq!(up.end(Signal::INT)?, Some(0));

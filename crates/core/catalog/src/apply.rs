@@ -157,6 +157,7 @@ impl Catalog {
         let record = self.pages.record(slot);
         namespace.usage.count(record, |sum, more| sum + more);
         namespace.given_up_bytes = 0;
+        self.doubts.stored(namespace.mounted.id, record.generation);
         self.tenants[usize::from(record.tenant.0)].count(record, |sum, more| sum + more);
         self.records += 1;
         slot
@@ -164,7 +165,6 @@ impl Catalog {
 
     pub(crate) fn remove(&mut self, slot: Slot, cause: Cause, heir: Option<Slot>, changes: &mut Vec<Change>) {
         let (record, home) = (*self.record(slot), self.namespace_of(slot));
-        let is_early = self.is_early(slot);
         let extents: Few<_> = self.extents(slot).collect();
         self.index.remove(self.hash(record.tenant, record.key), slot);
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("a record's namespace exists");
@@ -179,13 +179,10 @@ impl Catalog {
             namespace.given_up_bytes = namespace.given_up_bytes.saturating_add(record.footprint());
         }
         let name = Name { tenant: self.tenants[usize::from(record.tenant.0)].id, key: record.key };
-        if !namespace.mounted.forgetting {
-            self.doubts.copy_ended(name, &namespace.mounted);
-        }
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
         if heir.is_none() {
-            self.doubts.emptied(name, is_early, self.position);
+            self.doubts.emptied(name, self.position);
         }
         if self.has_extra_copies(&record) {
             self.count_extra(&record);

@@ -83,13 +83,6 @@ pub struct ClockLeads {
     pub uptime_ms: Option<(u128, i64)>,
 }
 
-impl ClockLeads {
-    /// Rounding could leave such a lead two seconds short.
-    pub(crate) fn from_whole_seconds(wall_s: i64) -> Self {
-        Self { wall_ms: wall_s.saturating_add(2).saturating_mul(1000), uptime_ms: None }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Save {
     pub tenant: TenantId,
@@ -242,9 +235,10 @@ fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {
 }
 
 pub(crate) fn check_version(version: u8, what: &str) -> io::Result<()> {
-    if (1..=FORMAT_VERSION).contains(&version) {
+    if matches!(version, 1..=3 | 6..=FORMAT_VERSION) {
         return Ok(());
     }
-    let message = format!("{what} has format version {version}, and this kvkeep reads versions 1 to {FORMAT_VERSION}");
+    let message =
+        format!("{what} has format version {version}, and this kvkeep reads versions 1 to 3 and 6 to {FORMAT_VERSION}");
     Err(io::Error::new(io::ErrorKind::Unsupported, message))
 }

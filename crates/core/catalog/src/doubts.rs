@@ -1,12 +1,9 @@
 //! Which records may be of removed objects, because the log has or may have lost history, and who could tell.
 //!
-//! A node's disk speaks for every tenant. A lent disk speaks only for its own, which could remove those keys anyway.
-//! So all this is kept by the disks' owner, which is `None` for the nodes.
+//! The rule: one panel of nodes' disks vouches for the log, and where it can't, the operator must. Until one of them has,
+//! the records from before a doubt are withheld. No put is granted while no panel sits.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    io::{self, Read},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
@@ -14,7 +11,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Early, Mounted, Name, Panel, Seats, Slot, Unaware, Unwitnessed};
+use crate::{Catalog, Mounted, Name, Panel, Seats, Slot, Unwitnessed, legacy::OldCalls};
 
 /// Whether a record may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,70 +19,76 @@ pub enum Trust {
     Trusted,
     /// Not until witnesses have answered, which should be soon.
     Doubted,
-    /// Not until witnesses have returned. A put may replace it meanwhile.
+    /// Not until witnesses have returned, or an operator has vouched. A put may replace it meanwhile.
     Hidden,
     /// Never: it waits for a recovery to forget it.
     Lost,
 }
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Doubts {
+    /// `None` until the first node has mounted.
+    pub seats: Option<Seats>,
     pub calls: Vec<Call>,
-    /// The owners of disks that have shown a mark which the log lacks, each with the first such disk.
+    /// The owners of disks that have shown a mark which the log lacks, each with the first such disk. A node's disk, whose
+    /// owner is `None`, speaks for every tenant. A lent disk speaks only for its own, which could remove those keys anyway.
     pub lost: BTreeMap<Option<TenantId>, NamespaceId>,
-    pub seats: BTreeMap<Option<TenantId>, Seats>,
     pub unwitnessed: Unwitnessed,
-    /// The owners whose witnesses have yet to store a mark from after the last doubt. Any key may have a value in history
+    /// The position of the last doubt, until the witnesses have stored a later mark. Any key may have a value in history
     /// that this log lacks, and if that history were put back, they would not know of a later one. So no put is granted.
-    pub untold: BTreeSet<Option<TenantId>>,
-    pub early: Early,
-    pub unaware: Unaware,
-    /// The log may go back to before version 4, and has had no primary of version 6 or later that took puts. Masters may
-    /// differ in this, since an earlier snapshot does not tell. So no command's effect may depend on it.
-    #[borsh(skip)]
-    pub awaits_upgrade: bool,
+    pub unwitnessed_doubt: Option<u64>,
+    /// The log came from a copied folder and [names no witnesses](Self::names_witnesses). A panel that sat now would
+    /// share no disk with the one that the original may have, so none does.
+    pub awaits_operator: bool,
+    /// `Some` from the first sign of an earlier release until [`WitnessCommand::Upgrade`](crate::WitnessCommand::Upgrade).
+    pub(crate) old_calls: Option<OldCalls>,
 }
 
 /// A roll call that has yet to end.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Call {
-    pub owner: Option<TenantId>,
     /// Records granted in this epoch or before were in the log when it came into doubt.
     pub through: Epoch,
-    /// The witnesses of that time, whoever has taken their seats since. A log before version 4 names none.
+    /// The witnesses of that time, whoever has taken their seats since. With none, only an operator can end the call.
     pub panels: Vec<Panel>,
-    pub is_stalled: bool,
-    /// It is enough to hear one of the panels.
-    pub(crate) is_either_enough: bool,
-    /// The bound of the early values, if these lenders witnessed no others.
-    early_below: Option<ExtentGeneration>,
-    /// The disks that had records then. A log before version 6 does not say.
-    holders: Option<BTreeSet<NamespaceId>>,
+    pub state: CallState,
+    /// The disks that have had such records.
+    pub holders: BTreeSet<NamespaceId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum CallState {
+    Listening,
+    /// Too few have shown their marks within a lease. The call goes on.
+    Stalled,
+    /// An operator has given its records up, and they are being dropped.
+    Abandoned,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum CallOutcome {
-    /// A majority of each panel has shown its marks.
+    /// Enough of each panel have shown their marks.
     Heard,
-    /// Too few have within a lease. The call goes on.
     Stalled,
-    /// What a version 4 log has for [`CallOutcome::Emptied`]. It kills as a purge up to this generation would.
-    Abandoned { below: ExtentGeneration },
-    /// Too few were left that could, and the records that the call withheld have been dropped.
+    Abandoned,
+    /// No record that the call withheld is left.
     Emptied,
     /// An operator has said that no history was lost.
-    Waived,
+    Vouched,
+}
+
+impl Mounted {
+    /// Whether its node was started with `--witness`, which gives it no budget for objects. Such a disk is always
+    /// draining, so nothing is placed on it.
+    pub fn is_witness_only(&self) -> bool {
+        self.disk.write_budget == Some(0)
+    }
 }
 
 impl Call {
-    fn new(owner: Option<TenantId>, through: Epoch, panels: Vec<Panel>) -> Self {
-        Self { owner, through, panels, is_stalled: false, is_either_enough: false, early_below: None, holders: None }
-    }
-
     /// Whether hearing the disks that count would be enough.
-    pub fn has_majorities(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        let has_majority = |panel: &Panel| panel.has_majority(&counts);
-        if self.is_either_enough { self.panels.iter().any(has_majority) } else { self.panels.iter().all(has_majority) }
+    pub fn is_heard(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        !self.panels.is_empty() && self.panels.iter().all(|panel| panel.is_heard(&counts))
     }
 
     /// Whether a record with this generation is among those that it is about.
@@ -94,45 +97,27 @@ impl Call {
     }
 
     pub fn last_generation(&self) -> ExtentGeneration {
-        let of_epoch =
-            u64::from(self.through.0) << ExtentGeneration::COUNTER_BITS | !(!0 << ExtentGeneration::COUNTER_BITS);
-        ExtentGeneration(self.early_below.map_or(of_epoch, |bound| bound.0.saturating_sub(1).min(of_epoch)))
+        let counter_bits = ExtentGeneration::COUNTER_BITS;
+        ExtentGeneration(u64::from(self.through.0) << counter_bits | !(!0 << counter_bits))
     }
 
-    /// Whether it may withhold records on this disk.
-    pub fn bears_on(&self, disk: &Mounted) -> bool {
-        self.covers(disk.owner) && self.holders.as_ref().is_none_or(|holders| holders.contains(&disk.id))
+    pub fn witnesses(&self) -> impl Iterator<Item = NamespaceId> {
+        self.panels.iter().flat_map(|panel| &panel.disks).copied()
     }
 
     pub fn names(&self, disk: NamespaceId) -> bool {
-        self.panels.iter().any(|panel| panel.0.contains(&disk))
+        self.witnesses().any(|witness| witness == disk)
     }
-
-    /// Whether it withholds restored records on a disk of this owner. What a node holds is for the nodes to vouch for.
-    pub fn covers(&self, disk_owner: Option<TenantId>) -> bool {
-        self.owner.is_none() || self.owner == disk_owner || self.panels.is_empty() && disk_owner.is_none()
-    }
-}
-
-/// If just half of the nodes' seats are vacant, whatever the panel did took one of the rest, so it is enough to hear
-/// each of those. More vacant seats, or half of the lenders', may have agreed to a new panel by themselves.
-fn to_be_heard(owner: Option<TenantId>, panel: &Panel) -> Vec<Panel> {
-    let taken = panel.0.iter().filter(|&&seat| !Panel::is_vacant(seat));
-    let each = Vec::from_iter(taken.map(|&disk| Panel([disk].into())));
-    if owner.is_none() && 2 * each.len() == panel.0.len() { each } else { vec![panel.clone()] }
 }
 
 impl Doubts {
-    pub(crate) fn read_version_3(input: &mut impl Read) -> io::Result<Self> {
-        let (through, awaited, lost): (_, BTreeSet<_>, _) = BorshDeserialize::deserialize_reader(input)?;
-        let calls = awaited.into_iter().map(|owner| Call::new(owner, through, Vec::new()));
-        Ok(Self { calls: calls.collect(), lost, ..Self::default() })
+    pub fn panels(&self) -> impl Iterator<Item = &Panel> {
+        self.seats.iter().flat_map(Seats::panels)
     }
 
-    pub(crate) fn read_version_5(input: &mut impl Read) -> io::Result<Self> {
-        let (calls, lost, seats, unwitnessed): (Vec<_>, _, _, _) = BorshDeserialize::deserialize_reader(input)?;
-        let call = |(owner, through, panels, is_stalled)| Call { is_stalled, ..Call::new(owner, through, panels) };
-        Ok(Self { calls: calls.into_iter().map(call).collect(), lost, seats, unwitnessed, ..Self::default() })
+    /// Whether some disk that the log names would know of any history that followed it.
+    pub fn names_witnesses(&self) -> bool {
+        self.seats.as_ref().is_some_and(|seats| !seats.sitting.can_agree(|_| false))
     }
 
     pub fn is_lost_for(&self, tenant: TenantId) -> bool {
@@ -141,92 +126,67 @@ impl Doubts {
 
     /// Whether a roll call may end at any moment.
     pub fn is_calling(&self) -> bool {
-        self.calls.iter().any(|call| !call.is_stalled)
+        self.calls.iter().any(|call| call.state == CallState::Listening)
     }
 
-    /// Whether the nodes' disks are being called or have seen lost history, which bears on every tenant.
+    /// Whether the witnesses are being called or a node has seen lost history, which bears on every tenant.
     pub fn concern_all(&self) -> bool {
-        self.calls.iter().any(|call| call.owner.is_none() && !call.is_stalled) || self.lost.contains_key(&None)
+        self.is_calling() || self.lost.contains_key(&None)
     }
 
     /// Whether the key's value must not be served, since the end of the one before it has yet to be witnessed.
     pub fn withholds(&self, name: Name) -> bool {
-        self.unwitnessed.withholds(name) || self.early.ended.withholds(name)
+        self.unwitnessed.withholds(name)
     }
 
-    /// Each of these must witness the tenant's removals, early values apart. They come with their disks' owner.
-    pub fn panels_for(&self, tenant: TenantId) -> impl Iterator<Item = (Option<TenantId>, &Panel)> {
-        let lenders = self.early.bound(tenant).is_none().then_some(Some(tenant));
-        let all = [None].into_iter().chain(lenders).filter_map(|owner| self.seats.get_key_value(&owner));
-        all.flat_map(|(&owner, seats)| seats.panels().map(move |panel| (owner, panel)))
+    /// Whether the disks that count are enough to witness a removal.
+    pub fn can_witness(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        self.seats.is_some() && self.panels().all(|panel| panel.can_witness(&counts))
     }
 
-    /// Whether the disks that count are enough of this panel to witness a removal.
-    pub fn can_witness(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        if owner.is_some() && self.is_in_doubt(owner) { panel.has_majority(counts) } else { panel.has_half(counts) }
+    /// The latest position that enough of the witnesses have stored.
+    pub fn witnessed(&self, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<u64> {
+        let positions = self.panels().flat_map(|panel| &panel.disks).filter_map(|&disk| stored(disk));
+        positions.filter(|&position| self.can_witness(|disk| stored(disk) >= Some(position))).max()
     }
 
-    /// Whether the owner's witnesses have yet to be heard, or told, since a doubt.
-    pub fn is_in_doubt(&self, owner: Option<TenantId>) -> bool {
-        self.untold.contains(&owner) || self.calls.iter().any(|call| call.owner == owner)
-    }
-
-    /// Whether the disks that count are enough for [`WitnessCommand::Told`](crate::WitnessCommand::Told).
-    pub fn can_tell(&self, owner: Option<TenantId>, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        self.seats.get(&owner).into_iter().flat_map(Seats::panels).all(|panel| self.can_witness(owner, panel, &counts))
-    }
-
-    /// Whether they are enough to witness the panel's replacement.
-    pub fn can_agree(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        if owner.is_some() { self.can_witness(owner, panel, counts) } else { panel.has_majority(counts) }
-    }
-
-    /// Whether they are enough of every panel that witnesses the tenant's removals. With no panel, any are.
-    pub fn can_witness_for(&self, tenant: TenantId, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        self.panels_for(tenant).all(|(owner, panel)| self.can_witness(owner, panel, &counts))
-    }
-
-    /// The latest position that enough of the tenant's witnesses have stored.
-    pub fn witnessed(&self, tenant: TenantId, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<u64> {
-        let positions = self.panels_for(tenant).flat_map(|(_, panel)| &panel.0).filter_map(|&disk| stored(disk));
-        positions.filter(|&position| self.can_witness_for(tenant, |disk| stored(disk) >= Some(position))).max()
-    }
-
-    pub(crate) fn seat(&mut self, owner: Option<TenantId>, sitting: &Panel, position: u64) {
-        let leaving = match self.seats.get(&owner) {
-            None if !sitting.0.is_empty() => None,
+    pub(crate) fn seat(&mut self, sitting: &Panel, position: u64) {
+        let leaving = match &self.seats {
+            _ if sitting.size() == 0 || self.awaits_operator => return,
+            None => None,
             Some(Seats { sitting, leaving: None }) => Some((sitting.clone(), position)),
-            _ => return,
+            Some(_) => return,
         };
-        self.seats.insert(owner, Seats { sitting: sitting.clone(), leaving });
-    }
-
-    pub(crate) fn retire(&mut self, owner: Option<TenantId>) {
-        match self.seats.get_mut(&owner) {
-            Some(seats) if !seats.sitting.0.is_empty() => seats.leaving = None,
-            _ => _ = self.seats.remove(&owner),
-        }
+        self.seats = Some(Seats { sitting: sitting.clone(), leaving });
     }
 
     pub(crate) fn vacate(&mut self, disk: NamespaceId) {
-        for Seats { sitting, leaving } in self.seats.values_mut() {
-            leaving.iter_mut().map(|(panel, _)| panel).chain([sitting]).for_each(|panel| panel.vacate(disk));
+        self.seats.iter_mut().for_each(|seats| seats.vacate(disk));
+    }
+
+    /// The key has lost its last copy. Any earlier log names no witnesses if this one has none, and so serves nothing unasked.
+    pub(crate) fn emptied(&mut self, name: Name, position: u64) {
+        if self.seats.is_some() {
+            self.unwitnessed.emptied(name, position);
         }
     }
 
-    /// The key has lost its last copy. A log that names no witness, as none before version 4 does, awaits none.
-    pub(crate) fn emptied(&mut self, name: Name, was_early: bool, position: u64) {
-        if !self.seats.is_empty() {
-            self.unwitnessed.emptied(name, position);
-        }
-        if was_early {
-            self.early.ended.emptied(name, position);
-        }
+    /// A copy that was granted before a doubt may be put on record after it.
+    pub(crate) fn stored(&mut self, disk: NamespaceId, granted: ExtentGeneration) {
+        self.calls.iter_mut().filter(|call| call.is_about(granted)).for_each(|call| _ = call.holders.insert(disk));
     }
 
     pub(crate) fn saved(&mut self, name: Name) {
         self.unwitnessed.saved(name);
-        self.early.ended.saved(name);
+    }
+
+    pub(crate) fn called(&mut self, through: Epoch, outcome: CallOutcome) {
+        let Some(at) = self.calls.iter().position(|call| call.through == through) else { return };
+        match outcome {
+            CallOutcome::Stalled => self.calls[at].state = self.calls[at].state.max(CallState::Stalled),
+            CallOutcome::Abandoned => self.calls[at].state = CallState::Abandoned,
+            CallOutcome::Heard | CallOutcome::Emptied | CallOutcome::Vouched => _ = self.calls.remove(at),
+        }
     }
 }
 
@@ -235,39 +195,33 @@ impl Catalog {
     #[inline]
     pub fn trust(&self, slot: Slot) -> Trust {
         let doubts = &self.doubts;
-        let withholds_none = doubts.unwitnessed.withholds_none() && doubts.early.ended.withholds_none();
-        if doubts.calls.is_empty() && doubts.lost.is_empty() && withholds_none {
+        if doubts.calls.is_empty() && doubts.lost.is_empty() && doubts.unwitnessed.withholds_none() {
             return Trust::Trusted;
         }
-        let (name, disk_owner) = (self.name_of(slot), self.namespace(self.namespace_of(slot)).mounted.owner);
-        let calls = || self.calls_since(slot).filter(|call| call.covers(disk_owner));
-        let is_withheld = doubts.unwitnessed.withholds(name);
+        let (name, call) = (self.name_of(slot), self.calls_since(slot).map(|call| call.state).max());
+        let is_withheld = doubts.withholds(name);
         let is_in_service = |disk| self.kept_disk(disk).is_some_and(|it| !it.is_dormant());
         if doubts.is_lost_for(name.tenant) {
             Trust::Lost
-        } else if calls().any(|call| call.is_stalled)
-            || doubts.early.ended.withholds(name)
-            || is_withheld && !doubts.can_witness_for(name.tenant, is_in_service)
-        {
+        } else if call > Some(CallState::Listening) || is_withheld && !doubts.can_witness(is_in_service) {
             Trust::Hidden
-        } else if calls().next().is_some() || is_withheld {
+        } else if call.is_some() || is_withheld {
             Trust::Doubted
         } else {
             Trust::Trusted
         }
     }
 
-    /// Whether a further copy of this record would be refused, since it would pass for a record from after the doubt,
-    /// or from after the nodes sat.
+    /// Whether a further copy of this record would be refused, since it would pass for a record from after the doubt.
+    /// A copy is a put as far as [`Doubts::unwitnessed_doubt`] goes.
     pub fn is_in_doubt(&self, slot: Slot) -> bool {
-        self.trust(slot) != Trust::Trusted || self.calls_since(slot).next().is_some() || self.is_early(slot)
+        self.trust(slot) != Trust::Trusted || self.doubts.unwitnessed_doubt.is_some()
     }
 
-    /// The roll calls for the record's tenant that began after it was granted.
+    /// The roll calls that began after the record was granted.
     pub(crate) fn calls_since(&self, slot: Slot) -> impl Iterator<Item = &Call> {
-        let record = self.record(slot);
-        let (tenant, granted) = (self.tenant(record.tenant).id, record.generation);
-        self.doubts.calls.iter().filter(move |call| call.is_about(granted) && call.owner.is_none_or(|it| it == tenant))
+        let granted = self.record(slot).generation;
+        self.doubts.calls.iter().filter(move |call| call.is_about(granted))
     }
 
     /// The disk, unless it has been forgotten.
@@ -279,103 +233,32 @@ impl Catalog {
         &self.doubts
     }
 
-    /// Whether records could be left with no panel if this owner had none. A log that named none could be restored,
-    /// and no disk would have to know what the next panel had witnessed.
-    pub fn needs_panel(&self, owner: Option<TenantId>) -> bool {
-        let Some(tenant) = owner else {
-            return self.namespaces().any(|(_, it)| it.mounted.owner.is_none() && !it.mounted.forgetting);
-        };
-        !self.doubts.seats.contains_key(&None) && self.has_records(tenant)
+    /// The disks on which the call may still withhold records.
+    pub fn holders_in(&self, call: &Call) -> impl Iterator<Item = &Mounted> {
+        let known = call.holders.iter().filter_map(|&disk| Some(self.namespace(self.namespace_number(disk)?)));
+        known.filter(|it| it.usage.records > 0 && !it.mounted.forgetting).map(|it| &it.mounted)
     }
 
-    /// Whether these are lenders with nothing to witness: their tenant holds nothing, and they know of all that it has lost.
-    pub fn is_idle(&self, owner: Option<TenantId>) -> bool {
-        let awaiting = || self.doubts.unwitnessed.tenants().chain(self.doubts.early.ended.tenants());
-        let is_witnessed = |tenant| awaiting().all(|(other, _)| other != tenant);
-        owner.is_some_and(|tenant| !self.has_records(tenant) && is_witnessed(tenant))
+    pub(crate) fn doubt(&mut self, is_copied: bool) {
+        self.doubts.unwitnessed_doubt = Some(self.position);
+        self.doubts.awaits_operator |=
+            is_copied && !self.doubts.names_witnesses() && !probe::broken(Guard::CopiedFolderWaits);
+        self.call_witnesses();
     }
 
-    fn has_records(&self, tenant: TenantId) -> bool {
-        self.tenant_number(tenant).is_some_and(|number| self.tenant(number).records > 0)
-    }
-
-    /// Records that this leaves with no panel get one of a single vacant seat.
-    pub(crate) fn retire(&mut self, owner: Option<TenantId>) {
-        let was_blank = self.doubts.is_blank_for(owner);
-        self.doubts.retire(owner);
-        if was_blank && !self.doubts.is_blank_for(owner) {
-            self.await_holders(|disk_owner| owner.is_none() || disk_owner == owner);
-        }
-        if self.doubts.seats.contains_key(&owner) {
-            return;
-        }
-        self.doubts.review_early(self.position);
-        let tenants = self.tenants.iter().filter(|_| owner.is_none()).map(|tenant| Some(tenant.id));
-        for heir in Vec::from_iter([owner].into_iter().chain(tenants)) {
-            if self.needs_panel(heir) && !self.doubts.seats.contains_key(&heir) {
-                let mut sitting = Panel::default();
-                sitting.add_vacant_seat();
-                self.doubts.seats.insert(heir, Seats { sitting, leaving: None });
-            }
-        }
-    }
-
-    pub(crate) fn doubt(&mut self) {
-        let has_no_witness = self.doubts.seats.is_empty();
-        self.doubts.awaits_upgrade = (self.doubts.awaits_upgrade || has_no_witness) && self.records > 0;
-        self.doubt_records();
-        let through = self.epoch();
-        for call in self.doubts.calls.iter_mut().filter(|call| call.through == through) {
-            let holders = self.namespaces.iter().flatten().filter(|it| it.usage.records > 0).map(|it| &it.mounted);
-            call.holders = Some(holders.filter(|it| call.covers(it.owner)).map(|it| it.id).collect());
-            call.early_below = call.owner.and_then(|tenant| self.doubts.early.bound(tenant));
-        }
-        if has_no_witness {
-            self.seat_heirs();
-        }
-        // Any log that follows from one which names nodes hears nodes.
-        let nodes_sit = self.doubts.seats.contains_key(&None);
-        // Idle lenders that are all dormant were due to leave their seats.
-        let is_dormant = |disk| self.kept_disk(disk).is_none_or(Mounted::is_dormant);
-        let have_left = |owner, seats: &Seats| self.is_idle(owner) && seats.disks().all(is_dormant);
-        let awaited =
-            self.doubts.seats.iter().filter(|&(&owner, it)| owner.is_none() || !nodes_sit && !have_left(owner, it));
-        let awaited = Vec::from_iter(awaited.map(|(&owner, _)| owner));
-        self.doubts.untold.extend(awaited);
-    }
-
-    pub(crate) fn doubt_records(&mut self) {
+    pub(crate) fn call_witnesses(&mut self) {
         if self.records == 0 || probe::broken(Guard::RollCall) {
             return;
         }
         probe::reached("catalog: restored records came into doubt");
-        let mut owners = BTreeSet::from_iter(self.doubts.seats.keys().copied());
-        if !owners.contains(&None) {
-            owners.extend(self.namespaces().map(|(_, namespace)| namespace.mounted.owner));
-        }
-        let through = self.epoch();
-        for owner in owners {
-            let seats = self.doubts.seats.get(&owner);
-            let seated = seats.into_iter().flat_map(|it| it.panels().skip(it.sat_together().into()));
-            let panels = Vec::from_iter(seated.flat_map(|panel| to_be_heard(owner, panel)));
-            self.doubts.calls.retain(|earlier| (earlier.owner, &earlier.panels) != (owner, &panels));
-            self.doubts.calls.push(Call::new(owner, through, panels));
-        }
+        let call = self.new_call(self.epoch(), self.doubts.panels().flat_map(Panel::to_be_heard).collect());
+        // What an operator has given up stays so.
+        self.doubts.calls.retain(|earlier| earlier.panels != call.panels || earlier.state == CallState::Abandoned);
+        self.doubts.calls.push(call);
     }
 
-    pub(crate) fn called(&mut self, owner: Option<TenantId>, through: Epoch, outcome: CallOutcome) {
-        let calls = &mut self.doubts.calls;
-        let Some(at) = calls.iter().position(|call| (call.owner, call.through) == (owner, through)) else { return };
-        match outcome {
-            CallOutcome::Stalled => calls[at].is_stalled = true,
-            CallOutcome::Heard | CallOutcome::Emptied | CallOutcome::Waived => _ = calls.remove(at),
-            CallOutcome::Abandoned { below } => {
-                calls.remove(at);
-                self.last_purge = self.last_purge.max(below);
-                for tenant in self.tenants.iter_mut().filter(|tenant| owner.is_none_or(|owner| owner == tenant.id)) {
-                    tenant.purged_below = self.last_purge;
-                }
-            }
-        }
+    pub(crate) fn new_call(&self, through: Epoch, panels: Vec<Panel>) -> Call {
+        let holders = self.namespaces().filter(|(_, it)| it.usage.records > 0).map(|(_, it)| it.mounted.id);
+        Call { through, panels, state: CallState::Listening, holders: holders.collect() }
     }
 }

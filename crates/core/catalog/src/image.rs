@@ -1,9 +1,6 @@
 //! The catalog as of one log position, frozen for snapshots and dumps.
 //!
-//! A snapshot's contents are a version byte, a [`Header`], the [`Additions`] since version 1, the [`Doubts`], the count
-//! of evictions and the [`ClockLeads`] since version 2, the [`Absences`] and what each namespace has
-//! [given up](crate::Namespace::given_up_bytes) since version 4, [`Doubts::awaits_upgrade`] since version 6,
-//! the [pins](crate::pins) since version 8,
+//! A snapshot's contents are a version byte, the other fields of [`Image`] in order,
 //! and for each namespace its [`Mounted`] and then its records in [sections](crate::section), ended by a count of zero.
 //! Nothing derived is stored: not the index, and not what is free.
 
@@ -156,7 +153,7 @@ impl Image {
     /// All that comes before the pins and the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
-        (&self.absences.0, &self.given_up, self.doubts.awaits_upgrade, &self.old_pins).serialize(out)?;
+        (&self.absences.0, &self.given_up, &self.old_pins).serialize(out)?;
         self.header.history.signing.serialize(out)
     }
 

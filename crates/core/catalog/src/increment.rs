@@ -169,9 +169,9 @@ impl StoredIncrement {
         let mut disks = Vec::new();
         for _ in 0..count {
             let (id, removed) = BorshDeserialize::deserialize_reader(input)?;
-            let pinned = if (4..8).contains(&preamble.version) { Vec::deserialize_reader(input)? } else { Vec::new() };
-            let bereft = if preamble.version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
-            let not_bereft = if preamble.version >= 6 { Vec::deserialize_reader(input)? } else { Vec::new() };
+            let pinned = crate::legacy::read_if((6..8).contains(&preamble.version), input)?;
+            let bereft = crate::legacy::read_if(preamble.version >= 6, input)?;
+            let not_bereft = crate::legacy::read_if(preamble.version >= 6, input)?;
             let mut added = Vec::new();
             while let Some(section) = Section::read(input, preamble.version)? {
                 added.push(section);

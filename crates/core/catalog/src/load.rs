@@ -8,7 +8,6 @@ use std::{
     collections::BTreeMap,
     io::{self, Read},
     mem,
-    sync::Arc,
 };
 
 use borsh::BorshDeserialize;
@@ -21,14 +20,14 @@ use kvkeep_space::Occupied;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    Catalog, ClockLeads, Doubts, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot, StoredIncrement,
-    TenantNumber, Usage,
+    Catalog, ClockLeads, Doubts, FORMAT_VERSION, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot,
+    StoredIncrement, TenantNumber, Usage,
     absence::Absences,
     command::{check_version, well_formed},
     image::{Additions, Header},
     increment::DiskChanges,
     index::{Index, IndexPart},
-    legacy::{OldPins, old_pin},
+    legacy::{self, OldPins, old_pin},
     pages::{FilledPage, PageFiller},
     pins::StoredPins,
     record::{BEREFT, REINSTATED},
@@ -69,16 +68,16 @@ pub type AgeRank = fn(u32, u32) -> u32;
 /// All that a snapshot holds before its first namespace.
 pub(crate) struct Preamble {
     pub version: u8,
-    header: Header,
-    additions: Additions,
-    doubts: Doubts,
-    evicted: u64,
-    clock_leads: ClockLeads,
-    absences: Absences,
+    pub header: Header,
+    pub additions: Additions,
+    pub doubts: Doubts,
+    pub evicted: u64,
+    pub clock_leads: ClockLeads,
+    pub absences: Absences,
     /// In the order of the namespaces.
-    given_up: Vec<u64>,
-    old_pins: OldPins,
-    pins: StoredPins,
+    pub given_up: Vec<u64>,
+    pub old_pins: OldPins,
+    pub pins: StoredPins,
 }
 
 /// The part of a snapshot that follows its preamble.
@@ -132,28 +131,17 @@ impl Preamble {
     pub fn read(input: &mut impl Read) -> io::Result<Self> {
         let version = u8::deserialize_reader(input)?;
         check_version(version, "the snapshot")?;
+        if version < FORMAT_VERSION {
+            return legacy::read_preamble(input, version);
+        }
         let mut header = Header::deserialize_reader(input)?;
-        let additions = if version >= 2 { Additions::deserialize_reader(input)? } else { Additions::default() };
-        let mut doubts = match version {
-            ..=2 => Doubts::default(),
-            3 => Doubts::read_version_3(input)?,
-            4 | 5 => Doubts::read_version_5(input)?,
-            _ => Doubts::deserialize_reader(input)?,
-        };
-        let evicted = if version >= 3 { u64::deserialize_reader(input)? } else { 0 };
-        let clock_leads = match version {
-            ..=2 => ClockLeads::from_whole_seconds(0),
-            3 => ClockLeads::from_whole_seconds(i64::deserialize_reader(input)?),
-            _ => ClockLeads::deserialize_reader(input)?,
-        };
-        let absences =
-            Absences(if version >= 5 { BTreeMap::deserialize_reader(input)?.into() } else { Arc::default() });
-        let given_up = if version >= 5 { Vec::deserialize_reader(input)? } else { Vec::new() };
-        doubts.awaits_upgrade = if version >= 7 { bool::deserialize_reader(input)? } else { version < 6 };
-        let old_pins = if version >= 8 { OldPins::deserialize_reader(input)? } else { OldPins::default() };
-        header.history.signing = if version >= 8 { Option::deserialize_reader(input)? } else { None };
+        let (additions, doubts, evicted, clock_leads) = BorshDeserialize::deserialize_reader(input)?;
+        let absences = Absences(BTreeMap::deserialize_reader(input)?.into());
+        let given_up = Vec::deserialize_reader(input)?;
+        let old_pins = OldPins::deserialize_reader(input)?;
+        header.history.signing = Option::deserialize_reader(input)?;
         // These come last, since a snapshot and an increment each write their own.
-        let pins = if version >= 8 { Vec::deserialize_reader(input)? } else { Vec::new() };
+        let pins = Vec::deserialize_reader(input)?;
         Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences, given_up, old_pins, pins })
     }
 

@@ -1,16 +1,10 @@
-//! Which disks are witnesses, and how many of them it takes.
+//! Which of the nodes' disks are witnesses, and how many of them it takes.
 //!
-//! Half of the nodes' panel, rounded up, witnesses a removal. A majority must be heard in a roll call, and must witness
-//! the panel's own replacement. Any such half and any majority share a disk.
+//! Half of the seats, rounded up, witness a removal. A majority must be heard in a roll call, and must witness the panel's
+//! own replacement. Any such half and any majority share a disk.
 //!
-//! Lenders come and go, so half of theirs may also agree to its replacement. Two halves can't both act unknown to each
-//! other, since history forks only at a roll call, and until that has ended both acts take a majority.
-//!
-//! Two disks may sit beside a blank seat, which never witnesses and so need not be waited for. Both must then witness, and
-//! either ends a roll call.
-//!
-//! A disk that is forgotten leaves its seat vacant. That counts toward the panel's size, and never witnesses anything,
-//! even if the disk returns.
+//! A disk that is forgotten leaves its seat vacant. That counts toward the panel's size, never witnesses a removal, even
+//! if the disk returns, and agrees to any replacement.
 
 use std::collections::BTreeSet;
 
@@ -18,65 +12,63 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::NamespaceId;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Panel(pub BTreeSet<NamespaceId>);
-
-/// With fewer, the loss of one host would stall a roll call. So nodes that are away keep their seats down to this many.
-pub const LEAST_HOSTS: usize = 3;
-
-/// A vacant seat has an id that begins like this, which no disk may have.
-const VACANT: [u8; 15] = *b"a vacant seat: ";
+pub struct Panel {
+    pub disks: BTreeSet<NamespaceId>,
+    pub vacant: u8,
+    /// Every seat must witness, so any one disk ends a roll call. That suits two drives which reboot together.
+    pub is_unanimous: bool,
+}
 
 impl Panel {
-    /// It is vacant, but never agrees to a new panel. So it counts as heard.
-    pub const BLANK: NamespaceId = NamespaceId(*b"the blank seat..");
-
-    /// What an owner has while all its witnesses are forgotten and its other disks away. It witnesses nothing, a
-    /// roll call hears nobody for it, and it leaves unasked. [`Unaware`](crate::Unaware) covers the records instead.
-    pub fn blank() -> Self {
-        Self([Self::BLANK].into())
+    pub fn of(disks: impl IntoIterator<Item = NamespaceId>) -> Self {
+        Self { disks: disks.into_iter().collect(), ..Self::default() }
     }
 
-    pub fn is_blank(&self) -> bool {
-        self.0.iter().eq([&Self::BLANK])
+    pub fn size(&self) -> usize {
+        self.disks.len() + usize::from(self.vacant)
     }
 
-    pub fn is_vacant(seat: NamespaceId) -> bool {
-        seat.0.starts_with(&VACANT) || seat == Self::BLANK
+    /// Whether the disks that count are enough to witness a removal.
+    pub fn can_witness(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        self.count(counts) >= if self.is_unanimous { self.size() } else { self.size().div_ceil(2) }
     }
 
-    pub fn is_deserted(&self) -> bool {
-        self.count(Self::is_vacant) == self.0.len()
+    /// Whether they include one of any disks that could have witnessed a removal or agreed to a replacement.
+    pub fn is_heard(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        self.count(counts) > if self.is_unanimous { 0 } else { self.size() / 2 }
     }
 
-    pub(crate) fn vacate(&mut self, disk: NamespaceId) {
-        if self.0.remove(&disk) {
-            self.add_vacant_seat();
+    /// Whether they include one of any disks that could witness a removal or end a roll call.
+    pub fn has_majority(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        2 * self.count(counts) > self.size()
+    }
+
+    /// Whether they and the vacant seats are enough to replace the panel.
+    pub fn can_agree(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        2 * (self.count(counts) + usize::from(self.vacant)) > self.size()
+    }
+
+    /// The panels that a roll call must hear for this one. If just half of its seats are vacant, whatever it did took one
+    /// of the rest, so it is enough to hear each of those.
+    pub fn to_be_heard(&self) -> Vec<Self> {
+        if self.disks.len() == usize::from(self.vacant) && !self.is_unanimous {
+            self.disks.iter().map(|&disk| Self::of([disk])).collect()
+        } else {
+            vec![self.clone()]
         }
     }
 
-    pub(crate) fn add_vacant_seat(&mut self) {
-        let mut seat = [self.count(Self::is_vacant) as u8; 16];
-        seat[..VACANT.len()].copy_from_slice(&VACANT);
-        self.0.insert(NamespaceId(seat));
-    }
-
-    pub fn has_half(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        2 * self.count(counts) >= self.0.len()
-    }
-
-    pub fn has_majority(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        2 * self.count(counts) > self.0.len()
+    pub fn vacate(&mut self, disk: NamespaceId) {
+        self.vacant = self.vacant.saturating_add(self.disks.remove(&disk).into());
     }
 
     fn count(&self, counts: impl Fn(NamespaceId) -> bool) -> usize {
-        self.0.iter().filter(|&&disk| counts(disk)).count()
+        self.disks.iter().filter(|&&disk| counts(disk)).count()
     }
 }
 
-/// The witnesses among one owner's disks.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Seats {
-    /// Empty only while the last panel leaves.
     pub sitting: Panel,
     /// The panel before it, and where in the log it was replaced. It counts too until it has witnessed that, so a log
     /// that has gone back always names disks that know.
@@ -84,21 +76,12 @@ pub struct Seats {
 }
 
 impl Seats {
-    /// Stands for where a panel was replaced, if an older log was given both at once.
-    pub(crate) const FROM_THE_START: u64 = 0;
-
-    /// Whether the leaving panel has never witnessed anything without the sitting one, and so need not be heard.
-    pub(crate) fn sat_together(&self) -> bool {
-        self.leaving.as_ref().is_some_and(|(_, since)| *since == Self::FROM_THE_START)
-    }
-
     /// Each of these must witness a removal, and each must be heard.
     pub fn panels(&self) -> impl Iterator<Item = &Panel> {
-        let leaving = self.leaving.iter().map(|(panel, _)| panel);
-        leaving.chain([&self.sitting]).filter(|panel| !panel.0.is_empty())
+        self.leaving.iter().map(|(panel, _)| panel).chain([&self.sitting])
     }
 
-    pub fn disks(&self) -> impl Iterator<Item = NamespaceId> {
-        self.panels().flat_map(|panel| &panel.0).copied()
+    pub(crate) fn vacate(&mut self, disk: NamespaceId) {
+        self.leaving.iter_mut().map(|(panel, _)| panel).chain([&mut self.sitting]).for_each(|panel| panel.vacate(disk));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: only the object that a key still holds is adopted, so nothing removed comes back.
 
-use kvkeep_protocol::{Extent, ExtentGeneration, MountGeneration, NamespaceId, TenantId, mount::HeldCopy};
+use kvkeep_protocol::{Extent, ExtentGeneration, MountGeneration, NamespaceId, mount::HeldCopy};
 
 use crate::{
     Absence, Catalog, Cause, Change, CopyName, Mounted, Name, NamespaceNumber, Record, Slot, command::well_formed,
@@ -19,7 +19,7 @@ impl Catalog {
         let agrees = |slot| {
             let other = self.record(slot);
             (other.has_no_room() || other.footprint() == footprint)
-                && self.shares_doubts(slot, held.generation, mounted.owner)
+                && self.calls_since(slot).all(|call| call.is_about(held.generation))
         };
         well_formed(held.identity.size, &held.extents)
             && lie_apart_within(&held.extents, mounted.disk.geometry.data)
@@ -28,13 +28,6 @@ impl Catalog {
             && held.generation >= self.tenant(record.tenant).purged_below
             && !mounted.forgetting
             && self.copies(name).all(agrees)
-    }
-
-    /// Whether every doubt that bears on this record would bear as much on a copy of this generation, on this owner's disk.
-    fn shares_doubts(&self, slot: Slot, generation: ExtentGeneration, disk_owner: Option<TenantId>) -> bool {
-        let own = self.namespace(self.namespace_of(slot)).mounted.owner;
-        self.calls_since(slot).all(|call| call.is_about(generation) && call.covers(disk_owner) >= call.covers(own))
-            && (!self.is_early(slot) || disk_owner == own && self.is_early_on(own, generation))
     }
 
     pub(crate) fn adopt(&mut self, home: NamespaceNumber, held: &HeldCopy, changes: &mut Vec<Change>) {

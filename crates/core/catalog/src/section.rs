@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, few, limits::BLOCK_BYTES};
 
-use crate::{Record, Slot, StorageOptions, pages::FrozenPage};
+use crate::{Record, Slot, StorageOptions, legacy, pages::FrozenPage};
 
 /// A section has the rows of this many pages at most: about 1.5 MB, and a millisecond of work.
 pub(crate) const SECTION_PAGES: usize = 64;
@@ -146,9 +146,8 @@ impl Section {
         let rows = u32::deserialize_reader(input)?;
         if rows == 0 {
             return Ok(None);
-        } else if version < 3 {
-            let rows = (0..rows).map(|_| Row::deserialize_reader(input));
-            return Ok(Some(Self::Plain(rows.collect::<io::Result<_>>()?)));
+        } else if version < legacy::PACKED_SECTIONS {
+            return legacy::read_plain_section(input, rows).map(Some);
         }
         let length = u32::deserialize_reader(input)?;
         let mut bytes = vec![0; length.min(USUAL_BYTES) as usize];

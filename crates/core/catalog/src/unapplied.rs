@@ -9,8 +9,8 @@ use kvkeep_protocol::{
 use rustc_hash::FxHashSet;
 
 use crate::{
-    Allocation, CallOutcome, Catalog, Cause, ClockCommand, Command, DiskCommand, LegacyCommand, Name, ObjectCommand,
-    Slot, TenantCommand, TermCommand, WitnessCommand,
+    Allocation, Catalog, Cause, ClockCommand, Command, DiskCommand, LegacyCommand, Name, ObjectCommand, Slot,
+    TenantCommand, TermCommand, WitnessCommand,
 };
 
 /// What may become of the copies of an object.
@@ -43,11 +43,9 @@ impl Unapplied {
             Command::Clock(ClockCommand::Clock(unix_s)) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
             Command::Tenant(TenantCommand::Purge { tenant, .. }) => _ = self.purged.insert(tenant),
             Command::Term(TermCommand::Recover)
-            | Command::Witness(WitnessCommand::Doubt)
+            | Command::Witness(WitnessCommand::Doubt { .. })
             | Command::Witness(WitnessCommand::HistoryLost { .. })
-            | Command::Witness(WitnessCommand::Called { outcome: CallOutcome::Abandoned { .. }, .. }) => {
-                self.forgets = true
-            }
+            | Command::Witness(WitnessCommand::Upgrade { .. }) => self.forgets = true,
             Command::Term(TermCommand::Promote { .. }) => self.promotes = true,
             Command::Disk(DiskCommand::Mount { namespace, .. } | DiskCommand::SetApart { namespace, .. }) => {
                 self.mounted.push(namespace)

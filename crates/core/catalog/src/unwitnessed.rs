@@ -13,7 +13,7 @@ use crate::Name;
 /// half, which is three seconds of the fleet's evictions in about 12 MB. Past that, its every key counts as listed.
 const MAX_EMPTIED: u64 = 1 << 19;
 
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Unwitnessed {
     tenants: BTreeMap<TenantId, Backlog>,
     /// Sums over the tenants.
@@ -22,7 +22,7 @@ pub struct Unwitnessed {
 }
 
 /// Each number is the position in the log that must be witnessed.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Backlog {
     latest: u64,
     emptied: BTreeMap<KeyDigest, u64>,
@@ -33,9 +33,9 @@ struct Backlog {
 }
 
 impl Unwitnessed {
-    /// Each tenant that has any, with the position that would witness them all.
-    pub fn tenants(&self) -> impl Iterator<Item = (TenantId, u64)> {
-        self.tenants.iter().map(|(&tenant, backlog)| (tenant, backlog.latest))
+    /// The position that would witness them all, if there are any.
+    pub fn latest(&self) -> Option<u64> {
+        self.tenants.values().map(|backlog| backlog.latest).max()
     }
 
     /// The position that a new value of this key would wait for.
@@ -69,17 +69,11 @@ impl Unwitnessed {
         }
     }
 
-    /// Lists the keys that `other` lists for the tenant, as if they had been emptied at this position.
-    pub(crate) fn copy_from(&mut self, other: &Self, tenant: TenantId, position: u64) {
-        let Some(theirs) = other.tenants.get(&tenant) else { return };
-        theirs.emptied.keys().for_each(|&key| self.emptied(Name { tenant, key }, position));
-        let ours = self.tenants.entry(tenant).or_default();
-        ours.latest = position;
-        ours.unlisted = theirs.unlisted.map(|_| position).or(ours.unlisted);
-        theirs.withheld.keys().for_each(|&key| self.saved(Name { tenant, key }));
+    pub(crate) fn witnessed(&mut self, position: u64) {
+        Vec::from_iter(self.tenants.keys().copied()).into_iter().for_each(|it| self.witnessed_for(it, position));
     }
 
-    pub(crate) fn witnessed(&mut self, tenant: TenantId, position: u64) {
+    pub(crate) fn witnessed_for(&mut self, tenant: TenantId, position: u64) {
         let Some(backlog) = self.tenants.get_mut(&tenant) else { return };
         for (keys, sum) in [(&mut backlog.emptied, &mut self.emptied), (&mut backlog.withheld, &mut self.withheld)] {
             let before = keys.len();

@@ -1,39 +1,112 @@
-//! Who must learn of the first doubt in a log of an earlier release that holds no object.
+//! What becomes of an earlier release's witnesses.
 
-use kvkeep_catalog::*;
+use kvkeep_catalog::{LegacyCommand::*, *};
 use kvkeep_protocol::{mount::Disk, *};
 
-/// Disk 1 has been mounted, and then these commands and a doubt have followed.
-fn doubts_after(owner: Option<TenantId>, commands: &[Command]) -> Doubts {
+const ACME: Option<TenantId> = Some(TenantId([1; 16]));
+const DOUBT: Command = Command::Witness(WitnessCommand::Doubt { is_copied: true });
+
+fn promote() -> Command {
+    Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) })
+}
+
+fn apply(catalog: &mut Catalog, commands: impl IntoIterator<Item = Command>) {
+    for command in commands {
+        catalog.apply(catalog.mark().position + 2, &command, &mut Vec::new());
+    }
+}
+
+/// This owner's disk 1 holds an object, and the earlier release has gone on with these commands.
+fn replayed(owner: Option<TenantId>, commands: &[LegacyCommand]) -> Catalog {
     let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 30 }, max_extents: 1 << 20 };
     let disk = Disk { address: "node:1".into(), host: "a".into(), geometry, write_budget: None };
-    let opening = [
-        Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) }),
-        Command::Disk(DiskCommand::Mount { namespace: 1.into(), instance: 1.into(), replaces: None, disk, owner }),
-    ];
+    let (namespace, mount, generation) = (1.into(), MountGeneration(1), ExtentGeneration::new(Epoch(1), 1));
+    let extents = [Extent { offset: 4096, length: 4096 }].into_iter().collect();
+    let save = Save {
+        tenant: ACME.unwrap(),
+        identity: Identity { key: 0.into(), object: 0.into(), size: 1 },
+        replaces: None,
+        places: vec![Allocation { namespace, mount, generation, extents }].into(),
+        hint: PolicyHint::default(),
+        terms: StorageOptions { copies: 1, ..StorageOptions::default() },
+    };
     let mut catalog = Catalog::new(1);
-    for (position, command) in
-        (1..).zip(opening.iter().chain(commands).chain([&Command::Witness(WitnessCommand::Doubt)]))
-    {
-        catalog.apply(position, command, &mut Vec::new());
+    let mounted = DiskCommand::Mount { namespace, instance: 1.into(), replaces: None, disk, owner };
+    apply(&mut catalog, [promote(), Command::Disk(mounted), Command::Disk(DiskCommand::Reported { namespace, mount })]);
+    apply(&mut catalog, [Command::Object(ObjectCommand::Save(save))]);
+    for command in commands {
+        apply(&mut catalog, [Command::Legacy(command.clone())]);
+        apply(&mut catalog, matches!(command, DoubtV3 | DoubtV7).then(promote));
     }
+    // A snapshot may be taken halfway through a replay.
+    let mut bytes = Vec::new();
+    catalog.image().write(&mut bytes, |_| 0).unwrap();
+    Catalog::read(&mut &bytes[..], 2, run_in_turn).unwrap().0
+}
+
+fn upgraded(owner: Option<TenantId>, commands: &[LegacyCommand]) -> Doubts {
+    let mut catalog = replayed(owner, commands);
+    apply(&mut catalog, [DOUBT, promote()]);
+    let upgrade = catalog.upgrade().map(Command::Witness);
+    apply(&mut catalog, upgrade);
+    assert_eq!((catalog.upgrade(), catalog.records()), (None, 1));
     catalog.doubts().clone()
 }
 
-#[test]
-fn an_empty_log_that_names_no_witnesses_takes_no_put_without_its_nodes() {
-    let doubts = doubts_after(None, &[]);
-    assert!(doubts.untold.contains(&None) && !doubts.can_tell(None, |_| false));
-    assert!(doubts.can_tell(None, |disk| disk == 1.into()));
+fn seat(owner: Option<TenantId>, seats: &[NamespaceId]) -> LegacyCommand {
+    SeatV7 { owner, panel: PanelV7(seats.iter().copied().collect()) }
+}
+
+fn called(owner: Option<TenantId>, outcome: OutcomeV7) -> LegacyCommand {
+    CalledV7 { owner, through: Epoch(1), outcome }
+}
+
+fn needs_no_operator(doubts: &Doubts) -> bool {
+    !doubts.awaits_operator && doubts.calls.iter().all(|call| call.is_heard(|_| true))
 }
 
 #[test]
-fn an_idle_lender_that_left_under_an_earlier_release_holds_up_no_put() {
-    let owner = Some(TenantId::of("acme"));
-    let seated_and_left = [
-        Command::Witness(WitnessCommand::Seat { owner, panel: Panel([1.into()].into()) }),
-        Command::Disk(DiskCommand::Expire { namespace: 1.into(), mount: MountGeneration(1), unix_s: 1 }),
-    ];
-    assert!(doubts_after(owner, &seated_and_left[..1]).untold.contains(&owner));
-    assert!(doubts_after(owner, &seated_and_left).untold.is_empty());
+fn a_panel_of_nodes_carries_over() {
+    let doubts = upgraded(None, &[seat(None, &[1.into()]), DoubtV7, called(None, OutcomeV7::Heard)]);
+    assert!(needs_no_operator(&doubts) && doubts.panels().eq([&Panel::of([1.into()])]));
+    assert!(!doubts.calls[0].is_heard(|_| false));
+
+    let pair = upgraded(None, &[seat(None, &[1.into(), 2.into(), NamespaceId(*b"the blank seat..")])]);
+    assert!(pair.panels().eq([&Panel { is_unanimous: true, ..Panel::of([1.into(), 2.into()]) }]));
+}
+
+#[test]
+fn a_log_with_no_panel_of_nodes_awaits_an_operator() {
+    let blank = seat(None, &[NamespaceId(*b"the blank seat..")]);
+    for (owner, commands) in [
+        (None, vec![]),
+        (None, vec![DoubtV3, MarksShown { owner: None }]),
+        (ACME, vec![seat(ACME, &[1.into()])]),
+        (ACME, vec![seat(None, &[2.into()]), blank, RetireV7 { owner: None }]),
+    ] {
+        let doubts = upgraded(owner, &commands);
+        assert!(doubts.awaits_operator && doubts.calls.iter().any(|call| !call.is_heard(|_| true)), "{commands:?}");
+    }
+}
+
+#[test]
+fn nodes_do_not_vouch_for_what_a_roll_call_of_lenders_still_hid() {
+    for (outcome, is_vouched_for) in [(OutcomeV7::Heard, true), (OutcomeV7::Stalled, false)] {
+        let commands = [seat(ACME, &[1.into()]), DoubtV7, called(ACME, outcome), seat(None, &[2.into()])];
+        assert_eq!(needs_no_operator(&upgraded(ACME, &commands)), is_vouched_for);
+    }
+}
+
+#[test]
+fn masters_that_read_the_old_witnesses_differently_agree_after_the_upgrade() {
+    let (seated, ended) = ([seat(None, &[1.into()])], [DoubtV7, called(None, OutcomeV7::Stalled)]);
+    for primary in 0..2 {
+        let mut masters =
+            [replayed(None, &[&seated[..], &ended].concat()), replayed(None, &[UpgradedV7, DoubtV7, UpgradedV7])];
+        masters.iter_mut().for_each(|it| apply(it, [DOUBT, promote()]));
+        assert_ne!(masters[0].doubts(), masters[1].doubts());
+        let upgrade = masters[primary].upgrade().map(Command::Witness);
+        masters.iter_mut().for_each(|it| apply(it, upgrade.clone()));
+        assert_eq!(masters[0].doubts(), masters[1].doubts());
+    }
 }

@@ -1,31 +1,22 @@
 //! The rules by which disks witness history, as an abstract model of one key, searched exhaustively within bounds.
 //!
-//! The log may go back to any prefix, or to the history that it last gave up. The next leader's first entry is then a
-//! doubt: the model in `kvkeep-consensus` checks that it is. Any disk may stay silent for ever. A value must not be served
-//! once a client has been told that it is gone, or could have read a later one in any history. A disk that is forgotten
-//! returns only where no log from before that does.
+//! The log may go back to any prefix, which is then a copy, or to the history that it last gave up. The next leader's first
+//! entry is then a doubt: the model in `kvkeep-consensus` checks that it is. Any disk may stay silent for ever. A value must
+//! not be served once a client has been told that it is gone, or could have read a later one in any history. A disk that is
+//! forgotten returns only where no log from before that does. An operator vouches only for a log that has lost nothing.
 
 use kvkeep_catalog::Panel;
 use kvkeep_protocol::NamespaceId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-/// A set of disks, one bit each.
+/// A set of disks, one bit each. A panel is its disks, and the following.
 type Set = u8;
 const DISKS: usize = 3;
+const ALL: Set = (1 << DISKS) - 1;
 /// A seat for each disk to leave vacant.
-const VACANT: Set = 0b111 << DISKS;
-const BLANK: Set = 1 << (2 * DISKS);
-/// The first position after a log that starts with a value.
-const START: u8 = 2;
+const VACANT: Set = ALL << DISKS;
+const UNANIMOUS: Set = 1 << (2 * DISKS);
 const RECOVERY_LEAP: u8 = 8;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Owner {
-    #[default]
-    Nodes,
-    Lenders,
-}
-use Owner::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shortcut {
@@ -56,35 +47,19 @@ enum Shortcut {
     ForgottenKeepSeats,
     /// It is enough to hear the other disks, though the vacant seats alone could agree to a new panel.
     VacantSeatsAreNeverAwaited,
-    /// The last panel leaves records with none.
-    RecordsOutliveSeats,
     RecoveryKeepsRecords,
-    /// A lent disk's mark is not believed even for its own tenant.
-    LendersAreIgnored,
-    /// Half of the lenders may act during their roll call too.
-    HalfOfLendersActInDoubt,
-    /// Lenders leave unasked once their tenant holds nothing, though they do not know of its last removal.
-    EmptyLendersLeave,
-    /// An object is copied from a lent disk to a node while lenders still sit.
-    CopyLeavesLenders,
     /// A put is granted before the witnesses have stored a mark from after the doubt.
     PutsWaitForNobody,
-    /// Lenders whose tenant holds nothing leave unasked after a doubt too.
-    IdleLendersLeaveUntold,
-    /// Once the lenders witness only the early values, the nodes' word is enough for the end of one.
-    NodesEndEarlyValues,
-    /// Lenders are left only the early values, and an end that they had yet to witness is not counted as one.
-    NarrowingForgetsEnds,
-    /// A blank seat agrees to a new panel, as a forgotten disk's does.
-    BlankSeatAgrees,
-    /// Either of an older log's two panels ends later roll calls too.
-    EitherPanelForEver,
-    /// The end of a value on an unaware disk takes only the panel.
-    NoDiskIsUnaware,
-    /// A disk is aware once it has been fenced, though the blank panel may have left later.
-    FenceMakesAware,
-    /// A disk is unaware only if it still holds the value when the blank panel leaves.
-    BlankPanelForgetsEnds,
+    /// Either disk of a unanimous pair witnesses a removal.
+    HalfOfUnanimousWitness,
+    /// A log that names no witnesses serves its records without an operator.
+    NobodyVouches,
+    /// A put is granted while no panel sits.
+    PutsNeedNoPanel,
+    /// A copied log that names no witnesses seats some without an operator.
+    CopyGoesOn,
+    /// A copy waits for an operator only if it has no panel at all, and not if vacant seats could replace the one it has.
+    CopyWithVacantSeatsGoesOn,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -96,19 +71,18 @@ enum Entry {
     /// An eviction, an expiry or a removal.
     Drop,
     Witnessed,
-    CopyToNode,
-    Seat(Owner, Set),
-    Retire(Owner),
+    Seat(Set),
+    Retire,
     Forget(Set),
-    Doubt,
-    Told(Owner),
-    /// Of the home disk.
-    Aware,
-    /// The lenders witness only the values so far.
-    Narrow,
-    Heard(Owner),
-    /// Drops what the call withholds, and ends it.
-    Abandoned(Owner),
+    Doubt {
+        is_copied: bool,
+    },
+    DoubtWitnessed,
+    Heard,
+    /// An operator's word that the log has lost nothing.
+    Vouched,
+    /// An operator's order to drop what the call withholds.
+    Abandoned,
     HistoryLost,
     Recover,
 }
@@ -131,28 +105,16 @@ struct Applied {
     ended: u8,
     /// Where the key last lost a value, unless the log says that this is witnessed.
     unwitnessed: Option<u8>,
-    is_holder_on_a_node: bool,
-    /// The lenders witness only early values. If so, whether the key holds one, and whether one has ended.
-    is_narrowed: bool,
-    is_holder_early: bool,
-    has_early_end: bool,
-    is_holder_at_home: bool,
-    /// What the home disk must store, if it is unaware.
-    unaware_until: Option<u8>,
-    /// By owner.
-    seats: [Seats; 2],
-    forgotten: Set,
-    is_lost: bool,
-}
-
-#[derive(Default)]
-struct Seats {
     sitting: Set,
     leaving: Option<(Set, u8)>,
+    /// The panels that the roll calls must hear, with zero for a call that has none.
     called: Vec<Set>,
     doubts_holder: bool,
-    is_untold: bool,
-    is_either_enough: bool,
+    /// Where the last doubt is, until the witnesses know of it.
+    unwitnessed_doubt: Option<u8>,
+    awaits_operator: bool,
+    forgotten: Set,
+    is_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -160,6 +122,8 @@ struct State {
     log: Vec<Entry>,
     /// The log as it was before the last rollback, if another may follow.
     given_up: Vec<Entry>,
+    /// No entry of any history is missing from the log.
+    is_current: bool,
     marks: [Mark; DISKS],
     /// The disks that have shown this primary their marks, and those of them that it has fenced.
     heard: Set,
@@ -175,21 +139,12 @@ struct State {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Bounds {
-    owner: Owner,
+    /// With none, the log is from before the first node, or from a release that named no witnesses.
     panel: Set,
-    /// An older log was given this panel too, as one that is leaving if it is of nodes. Either ends a roll call on that
-    /// very log, and only the sitting one on a later log.
-    second_panel: Set,
-    /// If there is such a disk, it has the first value and any that a blank panel sits for. They are served only once it has mounted.
-    home: Set,
-    /// The first log is of lenders, and from before version 4. A backup of it seats these, which need not be `panel`.
-    backup_panel: Set,
     /// The first value has yet to be put, so the log may go back to before the key had any. No value is dropped.
     starts_empty: bool,
-    /// It may be seated once.
-    next_panel: Option<(Owner, Set)>,
-    /// Lenders that sit beside nodes may be left only the early values.
-    narrows: bool,
+    /// Each may be seated once, in this order, in whichever history.
+    next_panels: [Set; 2],
     /// An operator may forget these.
     forgets: Set,
     forgotten_return: bool,
@@ -228,21 +183,14 @@ struct Rules {
     shortcut: Option<Shortcut>,
 }
 
-fn contains(set: Set, disk: NamespaceId) -> bool {
-    set & 1 << u128::from_be_bytes(disk.0) != 0
+fn among(set: Set) -> impl Fn(NamespaceId) -> bool {
+    move |disk| set & 1 << u128::from_be_bytes(disk.0) != 0
 }
 
 /// The product's own arithmetic says what is enough.
 fn panel(set: Set) -> Panel {
-    Panel((0..=2 * DISKS as u128).map(NamespaceId::from).filter(|&disk| contains(set, disk)).collect())
-}
-
-fn is_half(set: Set, of: Set) -> bool {
-    panel(of).has_half(|disk| contains(set, disk))
-}
-
-fn is_majority(set: Set, of: Set) -> bool {
-    panel(of).has_majority(|disk| contains(set, disk))
+    let disks = (0..DISKS as u128).map(NamespaceId::from).filter(|&disk| among(set)(disk)).collect();
+    Panel { disks, vacant: (set & VACANT).count_ones() as u8, is_unanimous: set & UNANIMOUS != 0 }
 }
 
 impl Applied {
@@ -250,24 +198,6 @@ impl Applied {
         self.epochs.last().copied().unwrap_or_default()
     }
 
-    fn of(&self, owner: Owner) -> &Seats {
-        &self.seats[owner as usize]
-    }
-
-    fn has_panel(&self) -> bool {
-        self.seats.iter().any(|seats| seats.panels().next().is_some())
-    }
-
-    fn has_blank_panel(&self) -> bool {
-        self.seats.iter().flat_map(Seats::panels).any(|panel| panel == BLANK)
-    }
-
-    fn is_holder_doubted(&self) -> bool {
-        self.of(Nodes).doubts_holder || self.of(Lenders).doubts_holder && !self.is_holder_on_a_node
-    }
-}
-
-impl Seats {
     fn panels(&self) -> impl Iterator<Item = Set> + use<> {
         self.leaving.map(|(old, _)| old).into_iter().chain([self.sitting]).filter(|&panel| panel != 0)
     }
@@ -286,109 +216,50 @@ impl Rules {
         self.shortcut == Some(shortcut)
     }
 
-    /// The seats whose disks have been forgotten.
-    fn vacant(&self, applied: &Applied) -> Set {
-        VACANT | if self.takes(Shortcut::ForgottenKeepSeats) { applied.forgotten } else { 0 }
-    }
-
-    /// The panels of which a roll call needs a majority.
-    fn to_be_heard(&self, owner: Owner, panel: Set, vacant: Set) -> Vec<Set> {
-        let taken = panel & !vacant;
-        let is_excused = if self.takes(Shortcut::VacantSeatsAreNeverAwaited) {
-            taken != 0
-        } else {
-            owner == Nodes && is_half(taken, panel)
-        };
-        let each = (0..DISKS).map(|disk| 1 << disk).filter(|disk| taken & disk != 0);
-        if is_excused && !is_majority(taken, panel) { each.collect() } else { vec![panel] }
-    }
-
     fn apply(&self, log: &[Entry]) -> Applied {
-        let mut it = Applied::default();
-        it.seats[self.bounds.owner as usize].sitting = self.bounds.panel;
-        let second_panel = Some(self.bounds.second_panel).filter(|&panel| panel != 0);
-        it.seats[Nodes as usize].leaving = second_panel.zip((self.bounds.owner == Nodes).then_some(START));
-        it.unaware_until = (self.bounds.backup_panel != 0).then_some(START);
+        let mut it = Applied { sitting: self.bounds.panel, ..Applied::default() };
         for (position, &entry) in (0..).zip(log) {
-            let ends_holder = match entry {
-                Entry::Save(_) | Entry::Drop => true,
-                Entry::Abandoned(owner) => it.of(owner).doubts_holder && (owner == Nodes || !it.is_holder_on_a_node),
-                _ => false,
-            };
+            let ends_holder =
+                matches!(entry, Entry::Save(_) | Entry::Drop) || entry == Entry::Abandoned && it.doubts_holder;
             if let Some(value) = it.holder.take_if(|_| ends_holder) {
                 it.ended |= 1 << value;
-                it.unwitnessed = Some(position);
-                if it.has_blank_panel() && !self.takes(Shortcut::BlankPanelForgetsEnds) {
-                    it.unaware_until = Some(u8::MAX);
-                }
-                it.has_early_end |=
-                    std::mem::take(&mut it.is_holder_early) && !self.takes(Shortcut::NodesEndEarlyValues);
+                it.unwitnessed = (it.sitting != 0).then_some(position);
             }
             match entry {
                 Entry::Promote { nonce } => it.epochs.push(Mark { epoch: it.mark().epoch + 1, nonce, position }),
-                Entry::Save(value) => {
-                    (it.holder, it.is_holder_on_a_node) = (Some(value), it.of(Nodes).sitting != 0);
-                    it.is_holder_at_home = value == 0;
-                    it.seats.iter_mut().for_each(|seats| seats.doubts_holder = false);
-                }
+                Entry::Save(value) => (it.holder, it.doubts_holder) = (Some(value), false),
                 Entry::Drop => {}
-                Entry::Narrow => {
-                    it.is_narrowed = true;
-                    it.is_holder_early = it.holder.is_some() && !it.is_holder_on_a_node;
-                    it.has_early_end = it.unwitnessed.is_some() && !self.takes(Shortcut::NarrowingForgetsEnds);
-                }
                 Entry::Witnessed => it.unwitnessed = None,
-                Entry::CopyToNode => it.is_holder_on_a_node = true,
-                Entry::Seat(owner, new) => {
-                    let seats = &mut it.seats[owner as usize];
-                    (seats.leaving, seats.sitting) = ((seats.sitting != 0).then_some((seats.sitting, position)), new);
+                Entry::Seat(new) => {
+                    (it.leaving, it.sitting) = ((it.sitting != 0).then_some((it.sitting, position)), new)
                 }
-                Entry::Aware => it.unaware_until = None,
-                Entry::Retire(owner) => {
-                    let left = it.seats[owner as usize].leaving.take();
-                    if matches!(left, Some((BLANK, _))) && (it.holder.is_some() || it.unaware_until.is_some()) {
-                        it.unaware_until = Some(position);
-                    }
-                    if it.of(Lenders).panels().next().is_none() {
-                        (it.is_narrowed, it.is_holder_early, it.has_early_end) = (false, false, false);
-                    }
-                    if it.holder.is_some() && !it.has_panel() && !self.takes(Shortcut::RecordsOutliveSeats) {
-                        it.seats[owner as usize].sitting = 1 << DISKS;
-                    }
-                }
+                Entry::Retire => it.leaving = None,
                 Entry::Forget(disks) => {
                     it.forgotten |= disks;
                     let vacate = |panel: &mut Set| *panel = *panel & !disks | (*panel & disks) << DISKS;
-                    for seats in it.seats.iter_mut().filter(|_| !self.takes(Shortcut::ForgottenKeepSeats)) {
-                        seats.leaving.iter_mut().map(|(old, _)| old).chain([&mut seats.sitting]).for_each(vacate);
+                    if !self.takes(Shortcut::ForgottenKeepSeats) {
+                        it.leaving.iter_mut().map(|(old, _)| old).chain([&mut it.sitting]).for_each(vacate);
                     }
                 }
-                Entry::Doubt => {
-                    let vacant = self.vacant(&it);
-                    if self.bounds.backup_panel != 0 {
-                        let seats = &mut it.seats[Lenders as usize];
-                        seats.is_either_enough = position == START;
-                        if position == START {
-                            (seats.sitting, seats.called) = (self.bounds.backup_panel, Vec::from_iter(second_panel));
-                        }
-                    }
-                    let seated = [Nodes, Lenders].into_iter().find(|&owner| it.of(owner).panels().next().is_some());
-                    seated.into_iter().for_each(|owner| it.seats[owner as usize].is_untold = true);
-                    for (owner, seats) in [Nodes, Lenders].into_iter().zip(&mut it.seats) {
-                        seats.called.extend(seats.panels().flat_map(|panel| self.to_be_heard(owner, panel, vacant)));
-                        if seats.leaving == Some((self.bounds.second_panel, START)) {
-                            seats.is_either_enough = position == START || self.takes(Shortcut::EitherPanelForEver);
-                            seats.called.drain(..usize::from(!seats.is_either_enough));
-                        }
-                        let is_spared = owner == Lenders && it.is_narrowed && !it.is_holder_early;
-                        seats.doubts_holder = !seats.called.is_empty() && !is_spared;
-                    }
+                Entry::Doubt { is_copied } => {
+                    let is_outvoted =
+                        panel(it.sitting).can_agree(|_| false) && !self.takes(Shortcut::CopyWithVacantSeatsGoesOn);
+                    it.awaits_operator |=
+                        is_copied && (it.sitting == 0 || is_outvoted) && !self.takes(Shortcut::CopyGoesOn);
+                    it.unwitnessed_doubt = Some(position);
+                    // The other keys' records are called in any case.
+                    let called = Vec::from_iter(it.panels().map(|it| self.seats_at_doubt(it, log)));
+                    it.called.extend(if called.is_empty() { vec![0] } else { called });
+                    it.doubts_holder = true;
                 }
-                Entry::Heard(owner) | Entry::Abandoned(owner) => {
-                    let seats = &mut it.seats[owner as usize];
-                    (seats.called, seats.doubts_holder) = (Vec::new(), false);
+                Entry::Heard | Entry::Vouched | Entry::Abandoned => {
+                    (it.called, it.doubts_holder) = (Vec::new(), false);
+                    it.awaits_operator &= entry != Entry::Vouched;
                 }
-                Entry::Told(owner) => it.seats[owner as usize].is_untold = false,
+                Entry::DoubtWitnessed => {
+                    let doubt = it.unwitnessed_doubt.take();
+                    it.unwitnessed.take_if(|&mut end| Some(end) < doubt);
+                }
                 Entry::HistoryLost => it.is_lost = true,
                 Entry::Recover => {
                     it.epochs.push(Mark { epoch: it.mark().epoch + RECOVERY_LEAP, nonce: 0, position });
@@ -396,12 +267,18 @@ impl Rules {
                     it = Applied { epochs: it.epochs, holder, ..Applied::default() };
                 }
             }
-            it.is_holder_at_home |= it.has_blank_panel();
-            if entry != Entry::Doubt || self.takes(Shortcut::DoubtLengthensEpoch) {
+            if !matches!(entry, Entry::Doubt { .. }) || self.takes(Shortcut::DoubtLengthensEpoch) {
                 it.epochs.last_mut().expect("a log begins with a promotion").position = position;
             }
         }
         it
+    }
+
+    /// A disk that kept its seat when it was forgotten would still not be waited for.
+    fn seats_at_doubt(&self, seats: Set, log: &[Entry]) -> Set {
+        let forgets = self.bounds.forgets;
+        let is_excused = self.takes(Shortcut::ForgottenKeepSeats) && log.contains(&Entry::Forget(forgets));
+        if is_excused { seats & !forgets | (seats & forgets) << DISKS } else { seats }
     }
 
     fn has_seen(&self, applied: &Applied, mark: Mark) -> bool {
@@ -418,114 +295,65 @@ impl Rules {
         (state.heard, state.fenced, state.primary_knows_loss) = (0, 0, false);
     }
 
-    fn restore(&self, state: &mut State, log: Vec<Entry>) {
+    fn restore(&self, state: &mut State, log: Vec<Entry>, is_copied: bool) {
+        state.is_current &= log == state.log;
         let given_up = std::mem::replace(&mut state.log, log);
         state.given_up = if state.left.returns > 0 { given_up } else { Vec::new() };
-        state.log.push(Entry::Doubt);
+        state.log.push(Entry::Doubt { is_copied });
         self.promote(state);
     }
 
     fn served(&self, state: &State, applied: &Applied) -> Option<u8> {
-        let awaits_witnesses =
-            (applied.unwitnessed.is_some() || applied.has_early_end) && !self.takes(Shortcut::NextValueAtOnce);
-        let is_withheld =
-            applied.is_lost || state.primary_knows_loss || applied.is_holder_doubted() || awaits_witnesses;
-        let is_away = applied.is_holder_at_home && self.bounds.home & !state.fenced != 0;
-        applied.holder.filter(|_| !is_withheld && !is_away)
+        let awaits_witnesses = applied.unwitnessed.is_some() && !self.takes(Shortcut::NextValueAtOnce);
+        let is_withheld = applied.is_lost || state.primary_knows_loss || applied.doubts_holder || awaits_witnesses;
+        applied.holder.filter(|_| !is_withheld)
     }
 
-    fn has_unaware_holder(&self, applied: &Applied) -> bool {
-        (applied.unaware_until.is_some() || applied.has_blank_panel() && applied.holder.is_some())
-            && !self.takes(Shortcut::NoDiskIsUnaware)
+    fn can_witness(&self, applied: &Applied, disks: Set) -> bool {
+        let ignored = if self.takes(Shortcut::HalfOfUnanimousWitness) { UNANIMOUS } else { 0 };
+        applied.sitting != 0 && applied.panels().all(|it| panel(it & !ignored).can_witness(among(disks)))
     }
 
-    /// Whether these disks are enough of a panel to witness a removal.
-    fn can_witness(&self, applied: &Applied, owner: Owner, disks: Set, panel: Set) -> bool {
-        let is_called = owner == Lenders && (applied.of(owner).is_untold || !applied.of(owner).called.is_empty());
-        if is_called && !self.takes(Shortcut::HalfOfLendersActInDoubt) {
-            is_majority(disks, panel)
+    fn may_leave(&self, knowing: Set, old: Set) -> bool {
+        let is_half = || panel(old & ALL).can_witness(among(knowing));
+        panel(old).can_agree(among(knowing))
+            || self.takes(Shortcut::PanelLeavesAtOnce)
+            || self.takes(Shortcut::HalfAgreeToLeave) && is_half()
+    }
+
+    fn is_heard(&self, heard: Set, called: Set) -> bool {
+        if called == 0 {
+            self.takes(Shortcut::NobodyVouches)
+        } else if self.takes(Shortcut::HalfAreHeard) {
+            panel(called).can_witness(among(heard))
+        } else if self.takes(Shortcut::VacantSeatsAreNeverAwaited) {
+            called & ALL & !heard == 0
         } else {
-            is_half(disks, panel)
+            panel(called).to_be_heard().iter().all(|it| it.is_heard(among(heard)))
         }
-    }
-
-    fn is_witnessed(&self, state: &State, applied: &Applied, position: u8) -> bool {
-        let panels = [Nodes, Lenders].map(|owner| applied.of(owner).panels().map(move |panel| (owner, panel)));
-        let mut panels = panels.into_iter().flatten().filter(|it| it.0 == Nodes || !applied.is_narrowed).peekable();
-        panels.peek().is_some()
-            && panels.all(|(owner, panel)| self.can_witness(applied, owner, state.stored(position), panel))
-    }
-
-    fn may_leave(&self, applied: &Applied, owner: Owner, knowing: Set, old: Set) -> bool {
-        let agreed = knowing | self.vacant(applied) | if self.takes(Shortcut::BlankSeatAgrees) { BLANK } else { 0 };
-        // Nothing covers a log from before its tenant held anything, once its lenders have left unasked in another history.
-        let is_in_time = if applied.of(owner).is_untold {
-            self.takes(Shortcut::IdleLendersLeaveUntold)
-        } else {
-            !self.bounds.starts_empty
-        };
-        let is_idle = applied.holder.is_none()
-            && (applied.unwitnessed.is_none() || self.takes(Shortcut::EmptyLendersLeave))
-            && !applied.has_early_end
-            && is_in_time;
-        self.takes(Shortcut::PanelLeavesAtOnce)
-            || old == BLANK
-            || match owner {
-                Nodes if self.takes(Shortcut::HalfAgreeToLeave) => is_half(agreed, old),
-                Nodes => is_majority(agreed, old),
-                Lenders => is_idle || self.can_witness(applied, owner, agreed, old),
-            }
     }
 
     /// What the primary may propose now, puts apart.
     fn proposals(&self, state: &State, applied: &Applied) -> Vec<Entry> {
-        let mut entries = Vec::from_iter(applied.holder.map(|_| Entry::Drop));
-        let is_witnessed = |position| self.is_witnessed(state, applied, position);
+        let mut entries = Vec::from_iter(applied.holder.filter(|_| !self.bounds.starts_empty).map(|_| Entry::Drop));
+        let is_witnessed = |position| self.can_witness(applied, state.stored(position));
         entries.extend(applied.unwitnessed.is_some_and(is_witnessed).then_some(Entry::Witnessed));
         entries.extend((state.left.forgets != 0).then_some(Entry::Forget(state.left.forgets)));
-        let stored =
-            |position| if self.takes(Shortcut::FenceMakesAware) { state.fenced } else { state.stored(position) };
-        let is_aware = applied.unaware_until.is_some_and(|position| stored(position) & self.bounds.home != 0);
-        entries.extend((is_aware && !applied.has_blank_panel()).then_some(Entry::Aware));
-        let nodes_sit = applied.of(Nodes).sitting != 0;
-        let lenders_sit = applied.of(Lenders).panels().next().is_some();
-        entries
-            .extend((self.bounds.narrows && nodes_sit && lenders_sit && !applied.is_narrowed).then_some(Entry::Narrow));
-        let lenders_let_go = !lenders_sit || self.takes(Shortcut::CopyLeavesLenders);
-        let is_trusted = applied.holder.is_some() && !applied.is_holder_doubted();
-        let may_copy = nodes_sit && lenders_let_go && is_trusted && !applied.is_holder_on_a_node;
-        entries.extend(may_copy.then_some(Entry::CopyToNode));
-        for owner in [Nodes, Lenders] {
-            let seats = applied.of(owner);
-            if let Some((old, since)) = seats.leaving {
-                entries
-                    .extend(self.may_leave(applied, owner, state.stored(since), old).then_some(Entry::Retire(owner)));
-            } else if owner == Lenders && nodes_sit {
-                entries.extend((seats.sitting != 0).then_some(Entry::Seat(owner, 0)));
-            } else {
-                entries.extend(state.left.next_panel.filter(|it| it.0 == owner).map(|it| Entry::Seat(owner, it.1)));
-                let is_deserted = seats.sitting != 0 && seats.sitting & !VACANT == 0;
-                let has_left = state.log.contains(&Entry::Seat(owner, 0));
-                entries.extend((is_deserted && !has_left).then_some(Entry::Seat(owner, 0)));
-                entries.extend((is_deserted && self.bounds.home != 0).then_some(Entry::Seat(owner, BLANK)));
-            }
-            let can_tell = seats.panels().all(|panel| self.can_witness(applied, owner, state.fenced, panel));
-            entries.extend((seats.is_untold && can_tell).then_some(Entry::Told(owner)));
-            if seats.called.is_empty() {
-                continue;
-            }
+        if let Some((old, since)) = applied.leaving {
+            entries.extend(self.may_leave(state.stored(since), old).then_some(Entry::Retire));
+        } else if state.left.next_panels[0] != 0 && !applied.awaits_operator {
+            entries.push(Entry::Seat(state.left.next_panels[0]));
+        }
+        let is_told = applied.unwitnessed_doubt.is_some() && self.can_witness(applied, state.fenced);
+        entries.extend(is_told.then_some(Entry::DoubtWitnessed));
+        if !applied.called.is_empty() {
             let called =
-                if self.takes(Shortcut::CallFollowsSeats) { vec![seats.sitting] } else { seats.called.clone() };
-            let is_enough = if self.takes(Shortcut::HalfAreHeard) { is_half } else { is_majority };
-            let heard =
-                state.heard | BLANK | if self.takes(Shortcut::ForgottenAreHeard) { applied.forgotten } else { 0 };
-            let panels_heard = called.iter().filter(|&&panel| is_enough(heard, panel)).count();
-            if panels_heard == called.len() || seats.is_either_enough && panels_heard > 0 {
-                entries.push(Entry::Heard(owner));
-            } else if !called.iter().all(|&panel| is_majority(heard | !(applied.forgotten | VACANT), panel))
-                || owner == Lenders && applied.holder.is_none() && applied.unwitnessed.is_none()
-            {
-                entries.push(Entry::Abandoned(owner));
+                if self.takes(Shortcut::CallFollowsSeats) { vec![applied.sitting] } else { applied.called.clone() };
+            let heard = state.heard | if self.takes(Shortcut::ForgottenAreHeard) { applied.forgotten } else { 0 };
+            if called.iter().all(|&it| self.is_heard(heard, it)) {
+                entries.push(Entry::Heard);
+            } else if !called.iter().all(|&it| self.is_heard(ALL & !applied.forgotten, it)) {
+                entries.extend([Entry::Abandoned].into_iter().chain(state.is_current.then_some(Entry::Vouched)));
             }
         }
         entries
@@ -543,8 +371,9 @@ impl Model for Rules {
             marks: [self.apply(&log).mark(); DISKS],
             log,
             given_up: Vec::new(),
+            is_current: true,
             heard: 0,
-            fenced: (1 << DISKS) - 1,
+            fenced: ALL,
             destroyed: 0,
             retired: 0,
             primary_knows_loss: false,
@@ -569,30 +398,21 @@ impl Model for Rules {
             return actions.extend((state.left.recoveries > 0).then_some(Action::Append(Entry::Recover)));
         }
         let is_last_history = state.left.rollbacks == 0 && state.given_up.is_empty();
-        let Bounds { panel, second_panel, backup_panel, home, next_panel, .. } = self.bounds;
-        let in_play =
-            (panel | second_panel | backup_panel | home | next_panel.unwrap_or_default().1) & !state.destroyed;
+        let Bounds { panel, next_panels: [next, last], .. } = self.bounds;
+        let in_play = (panel | next | last) & !state.destroyed;
         for disk in (0..DISKS).filter(|disk| in_play & 1 << disk != 0) {
             let is_fenced = state.fenced & 1 << disk != 0;
             actions.push(if is_fenced { Action::Store { disk } } else { Action::Mount { disk } });
             actions.extend(self.takes(Shortcut::RefusedCopyIsHeard).then_some(Action::OfferOlderCopy { disk }));
         }
-        let matters = |entry: &Entry| match entry {
-            Entry::Told(owner) => !is_last_history && (*owner == Lenders || state.puts < self.bounds.values),
-            Entry::Drop => !self.bounds.starts_empty,
-            _ => true,
-        };
-        actions.extend(self.proposals(state, &applied).into_iter().filter(matters).map(Action::Append));
+        actions.extend(self.proposals(state, &applied).into_iter().map(Action::Append));
         // In the last history, what a client learns can't be taken back any more.
-        // A disk that can take a put has been given a seat, or else others have.
-        let may_put = !is_last_history && applied.has_panel() || state.log.contains(&Entry::Recover);
-        let are_told = applied.seats.iter().all(|seats| !seats.is_untold) || self.takes(Shortcut::PutsWaitForNobody);
-        if self.has_unaware_holder(&applied) {
-            return;
-        }
-        actions.extend((state.puts < self.bounds.values && may_put && are_told).then_some(Action::Put));
+        let are_told = applied.unwitnessed_doubt.is_none() || self.takes(Shortcut::PutsWaitForNobody);
+        let has_witnesses = if applied.sitting == 0 { self.takes(Shortcut::PutsNeedNoPanel) } else { are_told };
+        let may_put = !is_last_history && has_witnesses || state.log.contains(&Entry::Recover);
+        actions.extend((state.puts < self.bounds.values && may_put).then_some(Action::Put));
         if !is_last_history {
-            let is_witnessed = self.is_witnessed(state, &applied, applied.mark().position) && !applied.has_early_end;
+            let is_witnessed = self.can_witness(&applied, state.stored(applied.mark().position));
             actions.extend((is_witnessed || self.takes(Shortcut::AnswerAtOnce)).then_some(Action::Answer));
         }
     }
@@ -608,8 +428,7 @@ impl Model for Rules {
             Action::Append(entry) => {
                 state.log.push(entry);
                 match entry {
-                    Entry::Seat(_, 0 | BLANK) => {}
-                    Entry::Seat(..) => state.left.next_panel = None,
+                    Entry::Seat(_) => state.left.next_panels = [state.left.next_panels[1], 0],
                     Entry::Forget(_) if self.bounds.forgotten_return => state.left.forgets = 0,
                     Entry::Forget(disks) => (state.destroyed, state.left.forgets) = (disks, 0),
                     Entry::Recover => {
@@ -629,22 +448,22 @@ impl Model for Rules {
                     state.fenced |= 1 << disk;
                 } else if self.takes(Shortcut::LossDiesWithPrimary) {
                     state.primary_knows_loss = true;
-                } else if self.bounds.owner == Nodes || !self.takes(Shortcut::LendersAreIgnored) {
+                } else {
                     state.log.push(Entry::HistoryLost);
                 }
             }
             Action::FailOver => {
                 state.left.failovers -= 1;
-                state.log.extend(self.takes(Shortcut::DoubtDiesWithPrimary).then_some(Entry::Heard(Nodes)));
+                state.log.extend(self.takes(Shortcut::DoubtDiesWithPrimary).then_some(Entry::Heard));
                 self.promote(&mut state);
             }
             Action::RollBack { keep } => {
                 state.left.rollbacks -= 1;
-                self.restore(&mut state, before.log[..keep].to_vec());
+                self.restore(&mut state, before.log[..keep].to_vec(), true);
             }
             Action::Return => {
                 state.left.returns -= 1;
-                self.restore(&mut state, before.given_up.clone());
+                self.restore(&mut state, before.given_up.clone(), false);
             }
         }
         // Whatever can be read is read at once.
@@ -661,8 +480,7 @@ impl Model for Rules {
                 rules.served(state, &rules.apply(&state.log)).is_none_or(|value| state.retired & 1 << value == 0)
             }),
             Property::sometimes(SERVES, |rules: &Self, state: &State| {
-                let ends_doubt =
-                    if rules.bounds.recoveries > 0 { Entry::Recover } else { Entry::Heard(rules.bounds.owner) };
+                let ends_doubt = if rules.bounds.recoveries > 0 { Entry::Recover } else { Entry::Heard };
                 state.log.contains(&ends_doubt)
                     && rules.served(state, &rules.apply(&state.log)) == Some(rules.bounds.values - 1)
             }),
@@ -673,16 +491,11 @@ impl Model for Rules {
 const SAFE: &str = "no value returns";
 const SERVES: &str = "the last value is served after a roll call, or a recovery if there may be one";
 
-const SEARCHES: [Bounds; 34] = {
+const SEARCHES: [Bounds; 21] = {
     const ONCE: Bounds = Bounds {
-        owner: Nodes,
         panel: 0b011,
-        second_panel: 0,
-        home: 0,
-        backup_panel: 0,
         starts_empty: false,
-        next_panel: None,
-        narrows: false,
+        next_panels: [0; 2],
         forgets: 0,
         forgotten_return: false,
         recoveries: 0,
@@ -691,50 +504,29 @@ const SEARCHES: [Bounds; 34] = {
         rollbacks: 1,
         returns: 0,
     };
-    const LENT: Bounds = Bounds { owner: Lenders, ..ONCE };
     const FORKED: Bounds = Bounds { starts_empty: true, returns: 1, ..ONCE };
     [
         Bounds { panel: 0b111, ..FORKED },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), ..FORKED },
-        Bounds { owner: Lenders, next_panel: Some((Lenders, 0b001)), ..FORKED },
-        Bounds { owner: Lenders, panel: 0b001, next_panel: Some((Lenders, 0b010)), ..FORKED },
-        Bounds { panel: 0b011 | BLANK, ..FORKED },
-        Bounds { panel: 0b011 | BLANK, next_panel: Some((Nodes, 0b001)), values: 1, ..ONCE },
-        Bounds { panel: 0b011 | BLANK, forgets: 0b010, returns: 1, values: 1, ..ONCE },
-        Bounds { panel: 0b001, second_panel: 0b111, ..ONCE },
-        Bounds { panel: 0b001, backup_panel: 0b001, second_panel: 0b111, home: 0b010, ..LENT },
-        Bounds { panel: 0b110, backup_panel: 0b001, home: 0b001, returns: 1, values: 1, ..LENT },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), forgets: 0b001, home: 0b100, values: 1, ..ONCE },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b100)), forgets: 0b001, home: 0b100, values: 1, ..ONCE },
-        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), forgets: 0b001, home: 0b100, values: 1, ..LENT },
-        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b100)), forgets: 0b001, home: 0b100, values: 1, ..LENT },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), forgets: 0b001, home: 0b100, values: 1, ..LENT },
+        Bounds { panel: 0b001, next_panels: [0b010, 0], ..FORKED },
+        Bounds { panel: 0b011 | UNANIMOUS, ..FORKED },
+        Bounds { panel: 0, next_panels: [0b001, 0b010], ..FORKED },
+        Bounds { panel: 1 << DISKS, next_panels: [0b010, 0b100], ..FORKED },
+        Bounds { panel: 0, next_panels: [0b001, 0], ..ONCE },
+        Bounds { panel: 0, next_panels: [0b001, 0b010], returns: 1, values: 1, ..ONCE },
+        Bounds { panel: 0b011 | UNANIMOUS, next_panels: [0b001, 0], values: 1, ..ONCE },
+        Bounds { panel: 0b011 | UNANIMOUS, forgets: 0b010, returns: 1, values: 1, ..ONCE },
         Bounds { failovers: 1, ..ONCE },
         Bounds { rollbacks: 2, ..ONCE },
         Bounds { recoveries: 1, returns: 1, ..ONCE },
         Bounds { forgets: 0b010, returns: 1, ..ONCE },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), ..ONCE },
-        Bounds { next_panel: Some((Nodes, 0b110)), ..ONCE },
-        Bounds { panel: 0b111, next_panel: Some((Nodes, 0b011)), ..ONCE },
-        Bounds { next_panel: Some((Nodes, 0b001)), returns: 1, ..ONCE },
-        Bounds { next_panel: Some((Nodes, 0b001)), forgets: 0b010, ..ONCE },
+        Bounds { panel: 0b001, next_panels: [0b010, 0], ..ONCE },
+        Bounds { next_panels: [0b110, 0], ..ONCE },
+        Bounds { panel: 0b111, next_panels: [0b011, 0], ..ONCE },
+        Bounds { next_panels: [0b001, 0], returns: 1, ..ONCE },
+        Bounds { next_panels: [0b001, 0], forgets: 0b010, ..ONCE },
         Bounds { forgets: 0b010, forgotten_return: true, ..ONCE },
-        Bounds {
-            panel: 0b111,
-            next_panel: Some((Nodes, 0b010)),
-            forgotten_return: true,
-            forgets: 0b110,
-            values: 1,
-            ..ONCE
-        },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), forgets: 0b001, ..ONCE },
-        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), forgets: 0b001, ..LENT },
-        Bounds { next_panel: Some((Lenders, 0b100)), forgets: 0b010, values: 1, ..LENT },
-        Bounds { next_panel: Some((Lenders, 0b110)), ..LENT },
-        Bounds { next_panel: Some((Lenders, 0b001)), returns: 1, ..LENT },
-        Bounds { panel: 0b001, next_panel: Some((Lenders, 0b010)), returns: 1, ..LENT },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), returns: 1, values: 1, ..LENT },
-        Bounds { panel: 0b001, next_panel: Some((Nodes, 0b010)), narrows: true, values: 1, ..LENT },
+        Bounds { panel: 0b111, next_panels: [0b010, 0], forgotten_return: true, forgets: 0b110, values: 1, ..ONCE },
+        Bounds { panel: 0b001, next_panels: [0b010, 0], forgets: 0b001, ..ONCE },
     ]
 };
 
@@ -765,21 +557,13 @@ fn every_shortcut_of_the_witnesses_fails() {
         ForgottenAreHeard,
         ForgottenKeepSeats,
         VacantSeatsAreNeverAwaited,
-        RecordsOutliveSeats,
         RecoveryKeepsRecords,
-        LendersAreIgnored,
-        HalfOfLendersActInDoubt,
-        EmptyLendersLeave,
-        CopyLeavesLenders,
         PutsWaitForNobody,
-        IdleLendersLeaveUntold,
-        NodesEndEarlyValues,
-        NarrowingForgetsEnds,
-        BlankSeatAgrees,
-        EitherPanelForEver,
-        NoDiskIsUnaware,
-        FenceMakesAware,
-        BlankPanelForgetsEnds,
+        HalfOfUnanimousWitness,
+        NobodyVouches,
+        PutsNeedNoPanel,
+        CopyGoesOn,
+        CopyWithVacantSeatsGoesOn,
     ];
     let fails = |shortcut, bounds| {
         let checker = Rules { bounds, shortcut: Some(shortcut) }.checker().threads(4);
@@ -790,20 +574,13 @@ fn every_shortcut_of_the_witnesses_fails() {
     let could_use = |shortcut, bounds: &Bounds| match shortcut {
         ForgottenAreHeard => bounds.forgets != 0,
         ForgottenKeepSeats => bounds.forgotten_return,
-        VacantSeatsAreNeverAwaited => bounds.forgets != 0 && bounds.owner == Lenders && bounds.panel != bounds.forgets,
-        RecordsOutliveSeats => bounds.forgets == bounds.panel,
+        VacantSeatsAreNeverAwaited => bounds.forgets == bounds.panel,
         RecoveryKeepsRecords => bounds.recoveries > 0,
-        LendersAreIgnored | EmptyLendersLeave => bounds.owner == Lenders,
-        HalfOfLendersActInDoubt => bounds.owner == Lenders && bounds.returns > 0,
-        CopyLeavesLenders => bounds.owner == Lenders && matches!(bounds.next_panel, Some((Nodes, _))),
         PutsWaitForNobody => bounds.starts_empty,
-        IdleLendersLeaveUntold => bounds.starts_empty && bounds.owner == Lenders && bounds.panel == 0b001,
-        NodesEndEarlyValues | NarrowingForgetsEnds => bounds.narrows,
-        EitherPanelForEver => bounds.second_panel != 0,
-        NoDiskIsUnaware => bounds.home != 0,
-        FenceMakesAware | BlankPanelForgetsEnds => bounds.home != 0 && bounds.owner == Nodes,
-        BlankSeatAgrees => bounds.panel & BLANK != 0,
-        _ => !bounds.starts_empty && bounds.home == 0,
+        HalfOfUnanimousWitness => bounds.panel & UNANIMOUS != 0,
+        NobodyVouches | PutsNeedNoPanel | CopyGoesOn => bounds.panel == 0,
+        CopyWithVacantSeatsGoesOn => bounds.panel & VACANT != 0,
+        _ => !bounds.starts_empty && bounds.panel != 0,
     };
     let is_caught = |shortcut| SEARCHES.into_iter().any(|it| could_use(shortcut, &it) && fails(shortcut, it));
     let survivors = shortcuts.into_iter().filter(|&shortcut| !is_caught(shortcut));

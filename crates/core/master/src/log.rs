@@ -126,6 +126,7 @@ impl Master {
                     tracing::info!(epoch = %catalog.epoch(), "promoted to primary");
                     metrics::counter!("kvkeep_master_promotions_total").increment(1);
                     let secret = derive(&self.seed, &format!("nonce {nonce}"));
+                    catalog.upgrade().into_iter().for_each(|it| self.out.propose(&Command::Witness(it)));
                     self.take_over_clock(now, catalog);
                     self.succession.promoted(self.time.latest_unix_s);
                     self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret)));

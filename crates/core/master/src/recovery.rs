@@ -9,7 +9,7 @@
 
 use std::mem;
 
-use kvkeep_catalog::{Catalog, Command, Mounted, Panel, TermCommand, WitnessCommand};
+use kvkeep_catalog::{Catalog, Command, Mounted, TermCommand, WitnessCommand};
 use kvkeep_consensus::{Bytes, Keeps, Order, Refused};
 use kvkeep_protocol::{
     ClusterId, ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
@@ -36,7 +36,7 @@ pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_c
         entry(&Command::Term(TermCommand::Forced { times, at_start: times.saturating_sub(1), without_loss: true }))
     };
     kvkeep_consensus::Config {
-        doubt: Some(|_| entry(&Command::Witness(WitnessCommand::Doubt))),
+        doubt: Some(|is_copied| entry(&Command::Witness(WitnessCommand::Doubt { is_copied }))),
         lossless: Some(lossless),
         ..config
     }
@@ -44,8 +44,8 @@ pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_c
 
 /// Whether the disks that count are a majority of the witnesses. `None` if the log names none.
 fn are_most_witnesses(catalog: &Catalog, counts: impl Fn(NamespaceId) -> bool) -> Option<bool> {
-    let seats = catalog.doubts().seats.get(&None)?;
-    Some(seats.panels().all(|panel| panel.has_majority(|disk| disk == Panel::BLANK || counts(disk))))
+    let doubts = catalog.doubts();
+    doubts.names_witnesses().then(|| doubts.panels().all(|panel| panel.is_heard(&counts)))
 }
 
 impl Master {

@@ -76,7 +76,7 @@ impl Master {
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
         let slices = (TOTAL_SLICES / catalog.namespaces().count().max(1) as u64).clamp(1, 64);
         let departed = departed(catalog, self.time.unix_s);
-        let mut namespaces = Vec::new();
+        let (mut namespaces, mut witnesses) = (Vec::new(), Vec::new());
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
             status.departed = departed.contains(&status.id);
@@ -84,7 +84,8 @@ impl Master {
             if let Some(primary) = primary {
                 primary.describe(catalog, number, &mut status);
             }
-            namespaces.push(status);
+            let is_witness = namespace.mounted.is_witness_only() && namespace.usage.records == 0;
+            if is_witness { &mut witnesses } else { &mut namespaces }.push(status);
         }
         namespaces.extend(primary.into_iter().flat_map(|primary| primary.unknown_and_ahead(catalog)));
         let mut masters = group.masters;
@@ -113,6 +114,7 @@ impl Master {
             waiting_for: group.waiting_for,
             withholding: catalog.doubts().is_calling(),
             namespaces,
+            witnesses,
             tenants: ((0..=u16::MAX).map(TenantNumber).zip(catalog.tenants()))
                 .map(|(number, tenant)| TenantStatus {
                     id: tenant.id,

@@ -19,17 +19,27 @@ pub const BUSY_PERIOD: Duration = Duration::from_secs(1);
 /// From this share of what it can do, a link, drive or thread keeps a queue.
 pub const SATURATED: f64 = 0.9;
 
+/// What an operator decides for the objects that a roll call hides.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Choice {
+    /// They are served again, on the operator's word that the masters have lost no history.
+    MastersAreCurrent,
+    DropHidden,
+}
+
 /// Any master answers `Status` and the requests about a recovery. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum AdminRequest {
     Status,
     /// Answered by `Extents` pages, all as of one log position, and then `Done`.
     Dump,
-    /// Drops a namespace and its records. Refused while its node is connected.
+    /// Drops a namespace and its records. Refused while its node is connected, or if other disks' objects would stay
+    /// hidden for want of it.
     Forget(NamespaceId),
-    /// The same, with the operator's word that the masters have lost no history. A roll call that awaits the disk then
-    /// gives back what it hides.
-    ForgetAndVouch(NamespaceId),
+    /// The same, with a choice for those objects.
+    ForgetAnd(NamespaceId, Choice),
+    /// Goes on from a log that its witnesses can't vouch for. `Busy` while disks still have time to show their marks.
+    Resume(Choice),
     /// Starts or stops moving a namespace's objects to others. It takes no puts meanwhile. Watch `objects` in the status.
     Drain {
         namespace: NamespaceId,
@@ -100,6 +110,9 @@ pub struct ClusterStatus {
     #[serde(default)]
     pub withholding: bool,
     pub namespaces: Vec<NamespaceStatus>,
+    /// The disks of `kvkeep node --witness`, which take no objects.
+    #[serde(default)]
+    pub witnesses: Vec<NamespaceStatus>,
     pub tenants: Vec<TenantStatus>,
     pub totals: Totals,
     /// What clients have reported to this master since it started.

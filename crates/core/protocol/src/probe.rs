@@ -63,6 +63,12 @@ pub enum Guard {
     MajorityHeard,
     /// Broken: witnesses are replaced without a majority of them knowing.
     OldWitnessesAgree,
+    /// Broken: a roll call that too few witnesses are left for ends without an operator.
+    OperatorVouches,
+    /// Broken: puts are granted while no witness sits.
+    PutsNeedWitnesses,
+    /// Broken: a copied folder that names no witnesses seats some without an operator.
+    CopiedFolderWaits,
     /// Broken: lost history does not go into the log.
     LostHistoryLogged,
     /// Broken: a held location is read from a peer, with no lookup to show that its key still holds the object.

@@ -18,6 +18,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use crate::{
     background::{Background, SnapshotTask},
     event::{Event, Events, Received},
+    identity::Renewer,
     lookups::LookupService,
     peers::Peers,
     pulse::Progress,
@@ -46,6 +47,7 @@ pub struct Driver {
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
     pub peer_connections: BTreeMap<Address, ConnectionId>,
+    pub identity: Renewer,
 }
 
 impl Driver {
@@ -126,6 +128,10 @@ impl Driver {
 
     fn on_tick(&mut self, now: Time, wall: Duration) {
         self.master.tick(now, wall);
+        // If it serves, the log has committed whatever doubt this folder gave rise to.
+        if !self.master.announced().abstains {
+            self.identity.caught_up(self.master.catalog().doubts().names_witnesses());
+        }
         self.peers.keep_only(self.master.consensus().peers());
         if let Some(cluster) = self.master.announced().cluster {
             self.endpoint.set_cluster(cluster);

@@ -13,6 +13,8 @@ use std::{
 use anyhow::{Context, bail};
 use kvkeep_consensus::{File, Folder, Opened};
 
+use crate::identity;
+
 struct Directory {
     path: PathBuf,
     /// Holds the lock.
@@ -20,7 +22,8 @@ struct Directory {
 }
 
 /// Locks the directory, making it if need be, and reads what it holds. The lock lasts as long as the stores.
-pub fn open(path: &Path) -> anyhow::Result<Opened> {
+/// Also says whether it is a copy.
+pub fn open(path: &Path) -> anyhow::Result<(Opened, bool)> {
     let open = || {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let handle = fs::File::open(path)?;
@@ -29,6 +32,9 @@ pub fn open(path: &Path) -> anyhow::Result<Opened> {
         }
         let directory = Arc::new(Directory { path: path.to_owned(), handle });
         let is_new = !directory.list()?.iter().any(|name| name.starts_with("log-"));
+        if directory.list()?.iter().all(|name| name == "lost+found") {
+            identity::renew(path)?;
+        }
         let opened = kvkeep_consensus::open_with(directory.clone(), crate::background::run_all)?;
         // Only now is it known to be ours. A mounted volume may belong to another user, and its files are private anyway.
         if let Err(error) = directory.handle.set_permissions(Permissions::from_mode(0o700)) {
@@ -38,14 +44,15 @@ pub fn open(path: &Path) -> anyhow::Result<Opened> {
         if is_new {
             rustix::fs::syncfs(&directory.handle)?;
         }
-        anyhow::Ok(opened)
+        anyhow::Ok((opened, !identity::is_original(path)))
     };
     open().with_context(|| format!("cannot use the data directory {}", path.display()))
 }
 
 impl Folder for Directory {
     fn list(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        let names = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        names.filter(|name| !name.as_ref().is_ok_and(|name| name.starts_with(identity::FILE))).collect()
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {

@@ -15,6 +15,7 @@ mod driver;
 mod dumps;
 mod event;
 mod folder;
+mod identity;
 mod inbox;
 mod large_replies;
 mod listener;
@@ -123,7 +124,9 @@ async fn serve(
     let socket = endpoint.bind(args.listen.as_str())?;
     socket.set_nonblocking(true)?;
     tokio::task::spawn_blocking(move || make_room_for_descriptors(places));
-    let opened = tokio::task::spawn_blocking(move || folder::open(&args.dir)).await??;
+    let dir = args.dir.clone();
+    let (opened, is_copied) = tokio::task::spawn_blocking(move || folder::open(&dir)).await??;
+    config.consensus.is_copied = is_copied;
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
     memory::start(&threads)?;
@@ -150,6 +153,7 @@ async fn serve(
         progress,
         background: Background::start(&threads, &events, opened.log, opened.snapshots)?,
         peer_connections: Default::default(),
+        identity: identity::Renewer::start(&threads, args.dir)?,
     };
     if let Some(cluster) = driver.master.announced().cluster {
         if let Some(given) = endpoint.given_name().filter(|&given| given != cluster.name()) {

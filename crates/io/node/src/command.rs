@@ -18,6 +18,8 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, DiskConfig, DiskProblem, DiskState, DiskStatus, Node};
 
+const WITNESS_DISK_BYTES: u64 = 1 << 20;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Args {
     /// A disk file or block device to export. Repeat it for several. One that is missing or empty is formatted.
@@ -26,6 +28,10 @@ pub struct Args {
     /// The size of each disk, such as 1GiB. A smaller one is grown [default for a block device: all of it]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     disk_size: Option<u64>,
+    /// Take no objects, and only witness the masters' history. A cluster of lenders needs one, and so does one of two
+    /// nodes. Keep its disk apart from the masters' folders and their backups [--disk-size by default: 1MiB]
+    #[arg(long, conflicts_with = "write_budget")]
+    witness: bool,
     /// The masters' addresses, after the cluster's name unless the credential has it.
     #[arg(long, value_name = "[NAME@]HOST:PORT,...", required = true)]
     masters: Vec<MasterList>,
@@ -94,15 +100,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 && node.disks().iter().all(|disk| matches!(disk.state, DiskState::Open | DiskState::Stopped(_)))
         })
     })?;
+    let size = args.disk_size.or(args.witness.then_some(WITNESS_DISK_BYTES));
     let node = Arc::new(Node::start(Config {
         local_cache: None,
         endpoint: endpoint.clone(),
         masters: masters.addresses,
-        disks: args.disks.into_iter().map(|path| DiskConfig { path, size: args.disk_size }).collect(),
+        disks: args.disks.into_iter().map(|path| DiskConfig { path, size }).collect(),
         listen: Some(args.listen.to_string()),
         advertise: args.advertise,
         host: args.host,
-        write_budget: args.write_budget,
+        write_budget: if args.witness { Some(0.0) } else { args.write_budget },
         cache_bytes: args.ram_cache,
         bandwidth: args.bandwidth,
     })?);

@@ -9,6 +9,7 @@ use crate::saturation;
 pub fn add_evident_problems(status: &mut ClusterStatus) {
     let mut evident: Vec<_> = status.masters.iter().filter_map(of_master).collect();
     evident.extend(status.namespaces.iter().filter_map(of_disk));
+    evident.extend(status.witnesses.iter().filter_map(of_witness));
     if status.namespaces.iter().all(|disk| disk.draining || disk.departed) {
         evident.push(Problem::new("no_disks", "", "No disk takes puts, so nothing can be saved."));
     }
@@ -23,6 +24,12 @@ fn of_master(MasterStatus { address, role, .. }: &MasterStatus) -> Option<Proble
         Role::Unreachable => ("master_unreachable", "does not answer the primary"),
     };
     Some(Problem::new(kind, address, format!("Master {address} {what}.")))
+}
+
+fn of_witness(disk: &NamespaceStatus) -> Option<Problem> {
+    let NamespaceStatus { id, host, address, .. } = disk;
+    let message = format!("Witness {id} on {host} at {address} does not answer.");
+    (disk.silent && !disk.departed && !disk.ahead).then(|| Problem::new("disk_silent", id, message))
 }
 
 fn of_disk(disk: &NamespaceStatus) -> Option<Problem> {

@@ -58,6 +58,8 @@ impl Default for Spec {
 pub struct Cluster {
     pub masters: Vec<Process>,
     pub nodes: Vec<Process>,
+    /// A node that takes no objects.
+    pub witness: Option<Process>,
     pub spec: Spec,
     pub network: Option<Network>,
     /// The process that was running when each mount was first seen.
@@ -98,6 +100,7 @@ impl Cluster {
         let mut cluster = Self {
             masters: Vec::new(),
             nodes: Vec::new(),
+            witness: None,
             spec,
             network: None,
             mounters: HashMap::new(),
@@ -135,6 +138,15 @@ impl Cluster {
         };
         self.push_node(port);
         Ok(self.nodes.len() - 1)
+    }
+
+    /// Lays out the witness. Does not start it.
+    pub fn plan_witness(&mut self, port: Port) {
+        let data = self.dir.join("witness.disk");
+        let mut argv = command_line("node", &port, &self.masters_flag());
+        argv.extend(["--witness".into(), "--host".into(), "witness".into(), "--disk".into(), data.clone().into()]);
+        argv.extend(self.credentials().into_iter().flat_map(|folder| ["--credentials".into(), folder.into()]));
+        self.witness = Some(Process::new("witness".into(), port, data, argv));
     }
 
     fn push_master(&mut self, port: Port, masters: &[Address]) {
@@ -188,7 +200,7 @@ impl Cluster {
     }
 
     pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
-        self.masters.iter_mut().chain(&mut self.nodes)
+        self.masters.iter_mut().chain(&mut self.nodes).chain(&mut self.witness)
     }
 
     /// Starts every process that is not running.

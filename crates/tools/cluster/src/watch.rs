@@ -110,14 +110,15 @@ impl Cluster {
         if let Some(master) = self.masters.iter().filter(expected).find(|master| !has_joined(master, &status, admin)) {
             return Some(format!("{} to join", master.name));
         }
-        for node in self.nodes.iter().filter(expected) {
+        let nodes = self.nodes.iter().map(|node| (node, self.spec.disks_per_node));
+        for (node, disks) in nodes.chain(self.witness.iter().map(|it| (it, 1))).filter(|(node, _)| expected(node)) {
             let mut open = 0;
-            for disk in status.namespaces.iter().filter(|disk| disk.address == node.address) {
+            for disk in status.namespaces.iter().chain(&status.witnesses).filter(|disk| disk.address == node.address) {
                 // Just after a restart, the primary still shows the mount that the earlier process made.
                 let mounter = *self.mounters.entry((status.epoch, disk.id, disk.generation)).or_insert(node.pid());
                 open += usize::from(disk.state == NamespaceState::Open && !disk.silent && mounter == node.pid());
             }
-            if open < self.spec.disks_per_node {
+            if open < disks {
                 return Some(format!("{}'s disk to open", node.name));
             }
         }

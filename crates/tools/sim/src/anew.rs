@@ -95,6 +95,18 @@ impl World {
         }
     }
 
+    /// As such a node's log says to. A fault may have put the disk back after the operator had deleted it.
+    pub fn replace_other_clusters_disks(&mut self) {
+        for host in self.node_hosts().filter(|_| self.clusters.has_second_led).collect::<Vec<_>>() {
+            let held = self.nodes.get(&host).and_then(|state| kvkeep_node::inspect(&*state.disk).ok().flatten());
+            if held.is_some_and(|held| held.cluster == self.clusters.first) {
+                self.kill(host, false);
+                self.nodes.entry(host).or_default().disk = Rc::default();
+                self.start(host);
+            }
+        }
+    }
+
     /// Clients restart too, since the code that moves a running one to another cluster is not simulated.
     fn replace_used_disks(&mut self) {
         self.kill(self.spare_host(), false);

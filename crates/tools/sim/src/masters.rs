@@ -44,6 +44,8 @@ pub enum Frame {
 pub struct MasterHost {
     pub folder: MemoryFolder,
     pub backup: Option<BTreeMap<String, Vec<u8>>>,
+    /// The folder has been put back, and has yet to catch up.
+    pub is_copied: bool,
     pub running: Option<Running>,
     /// It has at some time been a full member.
     pub joined: bool,
@@ -70,6 +72,7 @@ impl World {
         consensus.name = self.cluster_name();
         consensus.snapshot_after_bytes = self.plan.snapshot_after_bytes;
         consensus.timings.demote_silent = self.plan.demote_silent;
+        consensus.is_copied = self.masters.entry(host).or_default().is_copied;
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;
         let config = Config {
             lease: self.plan.lease,
@@ -104,8 +107,9 @@ impl World {
     }
 
     pub fn stop_master(&mut self, host: HostId, power_cut: bool) {
-        let MasterHost { folder, running, .. } = self.masters.get_mut(&host).expect("it was up");
-        let Running { mut log, unstored, .. } = running.take().expect("it was up");
+        let MasterHost { folder, running, is_copied, .. } = self.masters.get_mut(&host).expect("it was up");
+        let Running { master, mut log, unstored, .. } = running.take().expect("it was up");
+        *is_copied &= master.announced().abstains;
         // It may die part way through a write.
         folder.fail_after(Some(self.rng.random_range(0..6)));
         drop(log.write(&unstored));
@@ -206,7 +210,12 @@ impl World {
                     let mut opened = Vec::new();
                     world.drive_master(host, |master, now| {
                         master.finished(now, job.run());
-                        let open = master.status().namespaces.into_iter().filter(|it| it.state == NamespaceState::Open);
+                        let status = master.status();
+                        let open = status
+                            .namespaces
+                            .iter()
+                            .chain(&status.witnesses)
+                            .filter(|it| it.state == NamespaceState::Open);
                         opened.extend(open.map(|namespace| mount_of(master, namespace.id)));
                     });
                     world.opened_mounts.extend(opened);
@@ -345,5 +354,10 @@ fn mount_of(master: &Master, id: NamespaceId) -> (u64, MountGeneration) {
 }
 
 pub fn is_open(master: &Master, id: NamespaceId) -> bool {
-    master.status().namespaces.iter().any(|namespace| namespace.id == id && namespace.state == NamespaceState::Open)
+    let status = master.status();
+    status
+        .namespaces
+        .iter()
+        .chain(&status.witnesses)
+        .any(|namespace| namespace.id == id && namespace.state == NamespaceState::Open)
 }

@@ -92,7 +92,7 @@ impl World {
             host: self.same_process(host).start.to_string(),
             address,
             path: format!("disk {host}"),
-            write_budget: None,
+            write_budget: (self.plan.has_witness && host == self.node_hosts().start).then_some(0),
             only_tenant,
         };
         let size = if self.plan.roomy && host == self.node_hosts().start { ROOMY_BYTES } else { self.plan.disk_bytes };

@@ -18,6 +18,8 @@ pub struct Plan {
     pub clients: usize,
     /// Whether the last node is the first client's lent disk.
     pub lender: bool,
+    /// Whether the first node takes no objects.
+    pub has_witness: bool,
     /// Whether the clients share a cache on their machine.
     pub local_cache: bool,
     /// Whether nodes refer reads to clients.
@@ -109,6 +111,7 @@ impl Plan {
             writes_for: Duration::MAX,
             nodes_come_after: None,
             empties_survivors: false,
+            has_witness: false,
             has_neighbour: false,
             has_false_marks: false,
             pins_often: false,
@@ -135,6 +138,11 @@ impl Plan {
         Self { roomy: plan.roomy && !large && !plan.lender, faults, ..plan }
     }
 
+    /// The same, with a witness if a lender would be alone, since that could take no put.
+    pub(crate) fn with_enough_nodes(self) -> Self {
+        if self.lender && self.nodes == 1 { Self { nodes: 2, has_witness: true, ..self } } else { self }
+    }
+
     /// The same, with full disks that are then only read, while hosts come and go and nothing is damaged.
     pub fn resting(self) -> Self {
         Self {
@@ -151,7 +159,7 @@ impl Plan {
         }
     }
 
-    /// The same, with a lender that has values from before the nodes came, and is not there to hand over to them.
+    /// The same, with a lender that is there before the nodes, and away when they come.
     pub fn lender_first(self) -> Self {
         Self {
             nodes: self.nodes.max(2),

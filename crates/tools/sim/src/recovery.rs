@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use kvkeep_catalog::{Name, Panel, Seats};
+use kvkeep_catalog::Name;
 use kvkeep_client_core::{Call, PutOptions, Status};
-use kvkeep_protocol::{NamespaceId, admin::AdminRequest, probe};
+use kvkeep_protocol::{
+    NamespaceId,
+    admin::{AdminRequest, Choice},
+    probe,
+};
 
 use crate::{
     Promise,
@@ -81,6 +85,7 @@ impl World {
             && self.clients.values().all(|client| client.is_idle())
             && self.primary().is_some_and(|(_, master)| {
                 master.catalog().doubts().calls.is_empty()
+                    && !master.catalog().doubts().awaits_operator
                     && self.live_disks().iter().all(|&(host, id)| is_open(master, id) && self.is_serving(host))
             })
     }
@@ -88,10 +93,7 @@ impl World {
     /// Most of the nodes' witnesses are gone for good, so puts wait until those turn dormant and the operator forgets them.
     fn is_a_panel_destroyed(&self) -> bool {
         let (live, (_, primary)) = (self.live_disks(), self.primary().expect("the cluster is whole"));
-        let living = |panel: &Panel| live.iter().filter(|(_, disk)| panel.0.contains(disk)).count();
-        let catalog = primary.catalog();
-        let mut panels = catalog.doubts().seats.get(&None).into_iter().flat_map(Seats::panels);
-        !live.is_empty() && panels.any(|panel| 2 * living(panel) < panel.0.len())
+        !live.is_empty() && !primary.catalog().doubts().can_witness(|disk| live.iter().any(|&(_, it)| it == disk))
     }
 
     /// Of the keys that have an undamaged copy on these disks, each that `is_due` must hit.
@@ -120,8 +122,18 @@ impl World {
             if is_named && self.live_disks().iter().all(|&(_, live)| live != disk) {
                 probe::reached("sim: forgot a missing witness");
                 self.oracle.may_forget(disk);
-                self.ask_primary(AdminRequest::Forget(disk));
+                self.oracle.operator_chose(Choice::DropHidden);
+                self.ask_primary(AdminRequest::ForgetAnd(disk, Choice::DropHidden));
             }
+        }
+        if advice.is_empty() && problems.iter().any(|it| it.message.contains("`kvkeep resume`")) {
+            probe::reached("sim: resumed where no witness could vouch");
+            let choice = if self.oracle.has_lost_history() { Choice::DropHidden } else { Choice::MastersAreCurrent };
+            self.oracle.operator_chose(choice);
+            self.ask_primary(AdminRequest::Resume(choice));
+        }
+        if problems.iter().any(|it| it.message.contains("Start a node")) {
+            self.replace_other_clusters_disks();
         }
         self.later(Duration::from_millis(500), World::forget_missing_witnesses);
     }

@@ -30,6 +30,7 @@ impl World {
         if let Some(host) = paused {
             self.hosts[host].frozen = self.hosts[host].up;
         }
+        let names_no_node = self.oracle.catalog.namespaces().all(|(_, it)| it.mounted.owner.is_some());
         let away = self.rng.random::<bool>().then(|| self.rng.random_range(self.node_hosts()));
         away.into_iter().for_each(|host| self.kill(host, false));
 
@@ -38,7 +39,12 @@ impl World {
             world.oracle.fork();
             for (host, files) in backups.into_iter().enumerate().filter(|&(host, _)| Some(host) != paused) {
                 world.kill(host, false);
-                world.masters.entry(host).or_default().folder = MemoryFolder::with_files(files);
+                let master = world.masters.entry(host).or_default();
+                (master.folder, master.is_copied) = (MemoryFolder::with_files(files), true);
+            }
+            if names_no_node && paused.is_none() && !world.plan.empties_survivors {
+                probe::reached("sim: went back to before the first node");
+                world.oracle.expect_an_operator();
             }
             world.masters.values_mut().for_each(|master| master.backup = None);
             world.bounce_some_nodes(away);
@@ -84,6 +90,9 @@ impl World {
 
     /// Forces an election if none has come by `force_at`, and after a while answers an alarm with a recovery.
     fn attend_to_fork(&mut self, mut force_at: Duration) {
+        if let Some(doubts) = self.primary().map(|(_, master)| master.catalog().doubts().clone()) {
+            self.oracle.check_copy_waits(&doubts);
+        }
         match self.primary().map(|(host, master)| (host, master.status())) {
             None if self.now >= force_at && self.oracle.is_forked() => {
                 // As the command does, the operator keeps to the master that has applied the most.

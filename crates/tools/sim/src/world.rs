@@ -103,6 +103,7 @@ pub fn host_at(address: &Address) -> HostId {
 
 impl World {
     pub fn new(plan: Plan) -> Self {
+        let plan = plan.with_enough_nodes();
         let hosts = (0..plan.masters + plan.nodes + 1 + plan.clients).map(|_| Host::default()).collect();
         Self {
             rng: SmallRng::seed_from_u64(plan.seed),
@@ -175,7 +176,7 @@ impl World {
         self.later(calm, World::strike);
     }
 
-    /// The lender serves alone, and is away when the nodes come. Returns when that is.
+    /// The lender is alone at first, and is away when the nodes come. Returns when that is.
     fn hold_back_nodes(&mut self, wait: Duration) -> Duration {
         let lender = self.lent_host().expect("the plan has one");
         let nodes = self.node_hosts().start..lender;
@@ -185,7 +186,7 @@ impl World {
             world.kill(lender, false);
             world.hosts[nodes].iter_mut().for_each(|host| host.lost = false);
             world.node_hosts().filter(|&host| host != lender).for_each(|host| world.start(host));
-            // What the masters then go back to is a log that hears only the lender.
+            // What the masters then go back to is a log that names no witnesses.
             if world.plan.faults.contains(&Fault::TurnBack) && world.rng.random() {
                 world.turn_back();
             }

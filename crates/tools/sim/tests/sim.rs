@@ -69,7 +69,7 @@ fn emptied_masters_make_a_second_cluster_only_when_told_to_and_it_takes_no_used_
 }
 
 #[test]
-fn values_from_before_the_nodes_came_keep_every_promise() {
+fn a_lender_that_comes_before_the_nodes_keeps_every_promise() {
     let plan = |seed| Plan::from_seed(seed).lender_first();
     let plan = |seed: u64| if seed.is_multiple_of(2) { plan(seed) } else { plan(seed).turning_back() };
     let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(plan(seed), &[])).collect();
@@ -79,7 +79,7 @@ fn values_from_before_the_nodes_came_keep_every_promise() {
             "kvkeep-sim --lender-first --replay {seed}, with --turn-back if that is odd"
         );
     }
-    let path = "master: lenders were left only the early values";
+    let path = "master: a put found no panel";
     assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 30);
 }
 
@@ -256,6 +256,28 @@ fn ending_a_roll_call_on_silence_is_caught() {
     let seed = (0..400).into_par_iter().find_first(is_caught).expect("no seed noticed");
     println!("caught by seed {seed}");
     assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
+}
+
+#[test]
+fn going_on_where_no_witness_can_vouch_is_caught() {
+    let alone = |seed, faults: &[Fault]| Plan { masters: 1, nodes: 2, disks_per_node: 1, ..aimed(seed, faults) };
+    let forgetting = |seed| Plan {
+        lender: true,
+        fault_gap: Duration::from_millis(100),
+        ..alone(seed, &[Fault::Operate, Fault::Operate, Fault::Kill])
+    };
+    let lender_first = |seed| alone(seed, &[Fault::TurnBack]).lender_first();
+    let cases: [(_, _, &(dyn Fn(u64) -> Plan + Sync)); 3] = [
+        (Guard::PutsNeedWitnesses, "while no witness sat", &lender_first),
+        (Guard::CopiedFolderWaits, "a copy that named no node", &lender_first),
+        (Guard::OperatorVouches, "was Heard without cause", &forgetting),
+    ];
+    for (guard, harm, plan) in cases {
+        let is_caught = |&seed: &u64| run(plan(seed), &[guard]).violation.is_some_and(|it| it.detail.contains(harm));
+        let seed = (0..400).into_par_iter().find_first(is_caught).expect(harm);
+        println!("{guard:?} was caught by seed {seed}");
+        assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
+    }
 }
 
 #[test]

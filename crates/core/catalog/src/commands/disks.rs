@@ -7,7 +7,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Absence, Catalog, Change, Confirmed, CopyName, Mounted, Namespace, NamespaceNumber, Panel};
+use crate::{Absence, Catalog, Change, Confirmed, CopyName, Mounted, Namespace, NamespaceNumber};
 
 /// New tags are from 80 to 95.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -108,7 +108,7 @@ impl Catalog {
             }
             DiskCommand::Drain { namespace, on } => {
                 if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
-                    mounted.draining = on;
+                    mounted.draining = on || mounted.is_witness_only();
                 }
             }
             DiskCommand::SetAbsence { namespace, mount, absence, ref copies } => {
@@ -144,12 +144,12 @@ impl Catalog {
         disk: Disk,
         owner: Option<TenantId>,
     ) -> Option<NamespaceNumber> {
-        // No snapshot with such a disk could be read back. Nor may a disk pass for a vacant seat.
-        if !disk.geometry.is_valid() || Panel::is_vacant(id) {
+        // No snapshot with such a disk could be read back.
+        if !disk.geometry.is_valid() {
             return None;
         }
         let mount = MountGeneration(self.last_mount.0 + 1);
-        let fresh = Mounted {
+        let mut fresh = Mounted {
             id,
             mount,
             instance,
@@ -162,14 +162,15 @@ impl Catalog {
             path: String::new(),
             erased_below: ExtentGeneration(0),
         };
+        fresh.draining = fresh.is_witness_only();
         let number = match self.mounted_mut(id, None) {
             Some((number, old)) => {
                 if !old.yields_to(instance, replaces) || old.owner != owner {
                     probe::reached("catalog: a mount lost its compare-and-swap");
                     return None;
                 }
-                *old =
-                    Mounted { draining: old.draining, path: old.path.clone(), erased_below: old.erased_below, ..fresh };
+                let draining = fresh.draining || old.draining && !old.is_witness_only();
+                *old = Mounted { draining, path: old.path.clone(), erased_below: old.erased_below, ..fresh };
                 number
             }
             None => self.add_namespace(fresh),
@@ -192,7 +193,6 @@ impl Catalog {
     }
 
     pub(crate) fn begin_forgetting(&mut self, number: NamespaceNumber, changes: &mut Vec<Change>) {
-        self.doubts.unaware.remove(&[self.namespace(number).mounted.id]);
         let Namespace { mounted, usage, .. } = self.namespace_mut(number);
         mounted.forgetting = true;
         mounted.dormant_since_unix_s.get_or_insert(0);

@@ -91,7 +91,7 @@ impl Catalog {
 
     fn save(&mut self, name: Name, save: &Save, changes: &mut Vec<Change>) -> Option<()> {
         let held = self.holder(name).map(|record| record.object);
-        if save.places.is_empty() || held.is_some() && held != save.replaces || !self.unaware_holders(name).is_empty() {
+        if save.places.is_empty() || held.is_some() && held != save.replaces {
             return None;
         }
         for (at, place) in save.places.iter().enumerate() {

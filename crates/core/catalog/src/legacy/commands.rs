@@ -1,34 +1,69 @@
 //! Commands that only earlier releases wrote.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{KeyDigest, MountGeneration, NamespaceId, TenantId};
+use kvkeep_protocol::{Epoch, ExtentGeneration, KeyDigest, MountGeneration, NamespaceId, TenantId};
 
+use super::witnesses::{OutcomeV7, Owner, PanelV7};
 use crate::{Catalog, Change, ClockLeads, Name};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum LegacyCommand {
-    /// What a version 4 log has for [`DiskCommand::Forget`]. The disk keeps its seats.
-    ForgetV4 { namespace: NamespaceId, mount: MountGeneration } = 4,
+    /// What a log before version 6 has for [`DiskCommand::Forget`].
+    ForgetV4 {
+        namespace: NamespaceId,
+        mount: MountGeneration,
+    } = 4,
     /// What a log before version 8 has for [`PinCommand::Used`]. In version 2 it may `pin` too.
-    UsedV7 { tenant: TenantId, chain: Vec<KeyDigest>, pin: bool } = 12,
+    UsedV7 {
+        tenant: TenantId,
+        chain: Vec<KeyDigest>,
+        pin: bool,
+    } = 12,
     /// Changes nothing. Version 2 logs hold it.
     NotReplaced(NamespaceId) = 20,
-    /// What a log before version 6 has for [`WitnessCommand::Doubt`]. It holds up no put, and seats nobody.
-    DoubtV5 = 21,
+    /// What a version 3 log has for [`WitnessCommand::Doubt`].
+    DoubtV3 = 21,
     /// Ends a roll call in a version 3 log.
-    MarksShown { owner: Option<TenantId> } = 22,
+    MarksShown {
+        owner: Option<TenantId>,
+    } = 22,
     /// What a version 3 log has for [`ClockCommand::ClockLeads`], in whole seconds.
     WallClockLead(i64) = 25,
     /// What a log before version 8 has for [`PinCommand::Pin`].
-    PinV7 { tenant: TenantId, keys: Vec<KeyDigest> } = 27,
-    /// What a version 4 log has for [`WitnessCommand::Retire`]. It may leave records with no panel.
-    RetireV4 { owner: Option<TenantId> } = 29,
+    PinV7 {
+        tenant: TenantId,
+        keys: Vec<KeyDigest>,
+    } = 27,
+    // The witnesses of version 7.
+    SeatV7 {
+        owner: Owner,
+        panel: PanelV7,
+    } = 28,
+    WitnessedV7(Vec<(TenantId, u64)>) = 30,
+    CalledV7 {
+        owner: Owner,
+        through: Epoch,
+        outcome: OutcomeV7,
+    } = 31,
+    RetireV7 {
+        owner: Owner,
+    } = 36,
+    DoubtV7 = 37,
+    ToldV7 {
+        owner: Owner,
+    } = 38,
+    NarrowV7 {
+        tenant: TenantId,
+        below: ExtentGeneration,
+    } = 39,
+    AwareV7(Vec<NamespaceId>) = 42,
+    UpgradedV7 = 43,
 }
 
 impl LegacyCommand {
-    pub(crate) const TAGS: &[u8] = &[4, 12, 20, 21, 22, 25, 27, 29];
+    pub(crate) const TAGS: &[u8] = &[4, 12, 20, 21, 22, 25, 27, 28, 30, 31, 36, 37, 38, 39, 42, 43];
 }
 
 impl Catalog {
@@ -45,13 +80,21 @@ impl Catalog {
                 keys.iter().for_each(|&key| self.note_old_pin(Name { tenant, key }, true));
             }
             LegacyCommand::NotReplaced(_) | LegacyCommand::UsedV7 { .. } => {}
-            LegacyCommand::DoubtV5 => {
+            LegacyCommand::DoubtV3 | LegacyCommand::DoubtV7 => {
                 self.position = previous;
-                self.doubts.awaits_upgrade = true;
-                self.doubt_records();
+                self.old_doubt();
             }
-            LegacyCommand::MarksShown { owner } => self.doubts.calls.retain(|call| call.owner != owner),
-            LegacyCommand::RetireV4 { owner } => self.doubts.retire(owner),
+            LegacyCommand::MarksShown { owner } => self.old_call_ended(owner, self.epoch(), OutcomeV7::Heard),
+            LegacyCommand::CalledV7 { owner, through, outcome } => self.old_call_ended(owner, through, outcome),
+            LegacyCommand::SeatV7 { owner, ref panel } => self.old_seat(owner, panel),
+            LegacyCommand::WitnessedV7(ref positions) => {
+                positions.iter().for_each(|&(tenant, at)| self.doubts.unwitnessed.witnessed_for(tenant, at));
+            }
+            LegacyCommand::ToldV7 { .. }
+            | LegacyCommand::NarrowV7 { .. }
+            | LegacyCommand::AwareV7(_)
+            | LegacyCommand::UpgradedV7 => {}
+            LegacyCommand::RetireV7 { owner } => self.old_retire(owner),
         }
     }
 }

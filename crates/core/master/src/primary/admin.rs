@@ -1,8 +1,11 @@
 //! An operator's changes. Each is answered once it has taken effect.
 
-use kvkeep_catalog::{Catalog, Command, DiskCommand, MAX_TENANTS, TenantCommand};
+use kvkeep_catalog::{Catalog, Command, DiskCommand, MAX_TENANTS, TenantCommand, WitnessCommand};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId, admin::AdminReply};
+use kvkeep_protocol::{
+    ExtentGeneration, NamespaceId, TenantId,
+    admin::{AdminReply, Choice},
+};
 
 use super::{
     barriers::Barriers,
@@ -35,14 +38,14 @@ fn refuse(cx: &mut Context, caller: Caller, reason: String) {
 }
 
 impl Admin {
-    /// The roll call is given if the operator vouches for the log.
     pub fn forget(
         &mut self,
         cx: &mut Context,
         namespaces: &Namespaces,
-        roll_call: Option<&mut RollCall>,
+        roll_call: &mut RollCall,
         caller: Caller,
         namespace: NamespaceId,
+        choice: Option<Choice>,
     ) {
         match cx.catalog.namespace_number(namespace) {
             None => refuse(cx, caller, format!("there is no namespace {namespace}")),
@@ -50,8 +53,8 @@ impl Admin {
                 refuse(cx, caller, format!("namespace {namespace} is in use: stop its node first"));
             }
             Some(number) => {
-                if roll_call.is_some_and(|roll_call| !roll_call.waive(cx, namespace)) {
-                    return refuse(cx, caller, "the masters are still hearing the disks: try again in a lease".into());
+                if let Err(reason) = roll_call.forgetting(cx, namespace, choice) {
+                    return refuse(cx, caller, reason);
                 }
                 cx.out.propose(&Command::Disk(DiskCommand::Forget {
                     namespace,
@@ -59,6 +62,20 @@ impl Admin {
                 }));
                 self.in_log.push(cx, (caller, Until::Forgotten(namespace)));
             }
+        }
+    }
+
+    pub fn resume(&mut self, cx: &mut Context, roll_call: &mut RollCall, caller: Caller, choice: Choice) {
+        if cx.catalog.doubts().lost.contains_key(&None) {
+            return refuse(
+                cx,
+                caller,
+                "a disk has seen history that the masters have lost: see `kvkeep status`".into(),
+            );
+        }
+        match roll_call.resume(cx, choice) {
+            Ok(()) => self.apply(cx, caller, &Command::Witness(WitnessCommand::Resume)),
+            Err(reason) => cx.out.answer(caller, AdminReply::Busy(reason)),
         }
     }
 
@@ -122,13 +139,13 @@ impl Admin {
         let seating = Seating { catalog, namespaces };
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
             Until::Applied | Until::Enrolled(_) => true,
-            // The masters may be stopped as soon as this is answered, and a vacant seat would then cost records.
+            // The masters may be stopped as soon as this is answered, and vacant seats would then need an operator.
             Until::Forgotten(id) => is_condemned(catalog, id) != Some(true) && !seating.is_filling_seats(),
             Until::Purged(_, below) => purges.is_done(catalog, namespaces, below),
         };
         for (caller, until) in self.waiting.extract_if(.., is_due) {
             match until {
-                Until::Purged(tenant, _) => witnesses.hold(cx, tenant, caller, Answer::Purged),
+                Until::Purged(..) => witnesses.await_mark(cx, caller, Answer::Purged),
                 Until::Applied | Until::Enrolled(_) | Until::Forgotten(_) => cx.out.answer(caller, AdminReply::Done),
             }
         }

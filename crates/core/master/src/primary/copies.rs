@@ -324,7 +324,7 @@ impl Copies {
         if found.sources.is_empty() {
             return Ok(());
         }
-        if awaits_witnesses(catalog, name, &found) {
+        if awaits_witnesses(catalog, name) {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
         let room = self.gate.admit(cx, parts, name, &found)?;
@@ -352,7 +352,7 @@ impl Copies {
             && !self.is_being_copied(name)
             && !cx.out.is_backed_up()
             && !cx.catalog.doubts().concern_all()
-            && !awaits_witnesses(cx.catalog, name, &found);
+            && !awaits_witnesses(cx.catalog, name);
         if is_wanted
             && is_allowed
             && let Some(room) = admit_spare(cx, parts, name, &found, has_time)
@@ -466,11 +466,9 @@ impl Ordered {
     }
 }
 
-/// The log takes no copy of an object in doubt. And the lenders' roll call does not cover the nodes, so nothing moves
-/// there while lenders still witness for it.
-fn awaits_witnesses(catalog: &Catalog, name: Name, found: &Found) -> bool {
-    catalog.doubts().is_handing_over(name.tenant) && !found.is_on_a_node
-        || catalog.copies(name).any(|slot| catalog.is_in_doubt(slot))
+/// The log takes no copy of an object in doubt.
+fn awaits_witnesses(catalog: &Catalog, name: Name) -> bool {
+    catalog.copies(name).any(|slot| catalog.is_in_doubt(slot))
 }
 
 fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {

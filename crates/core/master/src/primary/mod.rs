@@ -83,8 +83,6 @@ pub(crate) struct Primary {
     /// Connections that closed since the last flush.
     closed: BTreeSet<ConnectionId>,
     last_round: Time,
-    /// The log awaits an upgrade, and this primary has yet to propose that.
-    owes_upgrade: bool,
 }
 
 impl Primary {
@@ -117,7 +115,6 @@ impl Primary {
             seen_version: 0,
             closed: BTreeSet::new(),
             last_round: now,
-            owes_upgrade: catalog.doubts().awaits_upgrade,
         }
     }
 

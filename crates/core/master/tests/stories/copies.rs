@@ -768,6 +768,7 @@ fn a_copy_that_a_lent_disk_evicts_is_repaired_into_free_room() {
 fn on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_is_no_problem() {
     for nodes in 0..4 {
         let mut stage = Stage::with_nodes(nodes);
+        crate::witnesses::add_witness(&mut stage);
         lend(&mut stage);
         stage.lent.push(8.into());
         stage.add_node(8.into());
@@ -815,6 +816,7 @@ fn a_full_cache_evicts_nothing_for_the_repair_of_an_evicted_copy() {
 fn no_repair_takes_the_room_that_a_put_has_freed_in_its_quota() {
     for blocks in [1, 6, 12, 50] {
         let mut stage = Stage::new(0, |_| {});
+        crate::witnesses::add_witness(&mut stage);
         set_quota(&mut stage, 400);
         for disk in [8, LENT] {
             stage.lent.push(disk.into());

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::Name;
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_protocol::{admin::*, control::*, mount::*, objects::*, *};
 
 use crate::{
     stage::*,
-    witnesses::{holder, problem, remove, seated},
+    witnesses::{add_witness, holder, problem, remove, seated},
 };
 
 const LEASE_MS: u64 = 10_500;
@@ -30,6 +29,18 @@ fn lend(stage: &mut Stage, disk: u128) {
     stage.lent.push(disk.into());
     stage.add_node(disk.into());
     stage.pass_ms(100);
+}
+
+fn with_a_witness() -> Stage {
+    let mut stage = Stage::with_nodes(0);
+    add_witness(&mut stage);
+    stage
+}
+
+fn resume(stage: &mut Stage, choice: Choice) {
+    assert!(problem(stage, "history_unconfirmed").contains("`kvkeep resume`"));
+    assert_eq!(stage.admin(AdminRequest::Resume(choice)), AdminReply::Done);
+    stage.pass_ms(1000);
 }
 
 fn put_on(stage: &mut Stage, disk: u128, key: u128) {
@@ -142,9 +153,12 @@ fn an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides() {
     let (mut stage, _) = with_a_stalled_roll_call(|_| {});
     stage.restart();
     stage.pass_ms(2000);
-    assert!(matches!(stage.admin(AdminRequest::ForgetAndVouch(1.into())), AdminReply::Refused(_)));
+    assert!(matches!(
+        stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::MastersAreCurrent)),
+        AdminReply::Refused(_)
+    ));
     stage.pass_ms(LEASE_MS);
-    assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(1.into())), AdminReply::Done);
+    assert_eq!(stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::MastersAreCurrent)), AdminReply::Done);
     stage.pass_ms(1000);
     assert_eq!((stage.hits(0..4), seated(&stage)), (4, vec![0]));
 }
@@ -155,7 +169,7 @@ fn forgetting_a_witness_after_a_purge_drops_only_what_is_hidden() {
     stage.put(4);
     assert_eq!(stage.admin(AdminRequest::Purge(TenantId::of("other"))), AdminReply::Done);
     stage.put(5);
-    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    assert_eq!(stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::DropHidden)), AdminReply::Done);
     stage.pass_ms(1000);
     assert_eq!((stage.find(0), stage.hits(4..6), stage.master.catalog().records()), (Found::Miss, 2, 2));
 }
@@ -164,7 +178,7 @@ fn forgetting_a_witness_after_a_purge_drops_only_what_is_hidden() {
 fn a_restart_while_hidden_objects_are_being_dropped_brings_none_back() {
     let (mut stage, _) = with_a_stalled_roll_call(|_| {});
     stage.hold_jobs = true;
-    stage.send(OPERATOR, ToMaster::Admin(RequestId(0), AdminRequest::Forget(1.into())));
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(0), AdminRequest::ForgetAnd(1.into(), Choice::DropHidden)));
     stage.pass_ms(1000);
     assert_eq!(stage.find(0), Found::Hidden);
     stage.held.clear();
@@ -262,25 +276,9 @@ fn a_lender_that_saved_nothing_before_the_first_node_leaves_no_trace() {
 }
 
 #[test]
-fn a_lender_that_left_before_the_first_node_costs_nothing_that_the_nodes_hold() {
-    let mut stage = Stage::with_nodes(0);
-    lend(&mut stage, 9);
-    put_on(&mut stage, 9, 0);
-    stop(&mut stage, 9);
-    stage.add_node(0.into());
-    stage.put(1);
-    stage.restart();
-    stage.pass_ms(LEASE_MS);
-    assert_eq!((stage.find(0), stage.hits(1..2)), (Found::Hidden, 1));
-    assert_eq!(stage.admin(AdminRequest::Forget(9.into())), AdminReply::Done);
-    stage.pass_ms(1000);
-    assert_eq!(removed(&mut stage, 1), DONE);
-}
-
-#[test]
 fn lenders_may_be_replaced_one_at_a_time_however_quickly() {
     for gap_ms in [0, LEASE_MS] {
-        let mut stage = Stage::with_nodes(0);
+        let mut stage = with_a_witness();
         (0..2).for_each(|disk| lend(&mut stage, disk));
         put_on(&mut stage, 0, 0);
         for disk in 0..4 {
@@ -295,20 +293,6 @@ fn lenders_may_be_replaced_one_at_a_time_however_quickly() {
         stage.pass_ms(LEASE_MS);
         assert_eq!(stage.hits(0..2), 1);
     }
-}
-
-#[test]
-fn half_of_the_lenders_neither_witness_nor_reseat_during_their_roll_call() {
-    let mut stage = Stage::with_nodes(0);
-    (0..2).for_each(|disk| lend(&mut stage, disk));
-    put_on(&mut stage, 0, 0);
-    let away = stop(&mut stage, 1);
-    stage.restart();
-    stage.pass_ms(2 * LEASE_MS);
-    lend(&mut stage, 2);
-    assert_eq!(removed(&mut stage, 1), UNWITNESSED);
-    start(&mut stage, 1, away);
-    assert_eq!(removed(&mut stage, 0), DONE);
 }
 
 #[test]
@@ -332,29 +316,28 @@ fn a_withheld_value_fails_alone_and_its_gets_do_not_wait_for_dormant_witnesses()
 
 #[test]
 fn a_backup_from_while_every_witness_was_forgotten_brings_no_value_back() {
-    for is_lent in [false, true] {
-        let (mut stage, lender) = with_every_witness_forgotten(is_lent);
-        let (backup, object) = (stage.folder.files(), Some(holder(&stage, 0)));
-        stage.add_node(1.into());
-        stage.pass_ms(200);
-        let id = stage.post(CLIENT, Request::Remove { key: 0.into(), object });
-        stage.pass_ms(200);
-        assert_eq!(stage.reply(id), UNWITNESSED, "the backup would not hear the newcomer");
-        start(&mut stage, 9, lender);
-        assert_eq!(removed(&mut stage, 0), Some(Reply::Removed(Removed::Miss)));
+    let (mut stage, lender) = with_every_witness_forgotten();
+    let backup = stage.folder.files();
+    stage.add_node(1.into());
+    stage.pass_ms(200);
+    assert_eq!(remove_hidden(&mut stage, 0), DONE);
 
-        stop(&mut stage, 1);
-        stage.folder = MemoryFolder::with_files(backup);
-        stage.restart();
-        stage.pass_ms(2 * LEASE_MS);
-        assert_eq!((stage.find(0), stage.node(9).refusal), (Found::Miss, Some(MountRefusal::HistoryLost)));
-    }
+    stop(&mut stage, 1);
+    stage.folder = MemoryFolder::with_files(backup);
+    stage.restart();
+    start(&mut stage, 9, lender);
+    stage.add_node(2.into());
+    stage.pass_ms(2 * LEASE_MS);
+    assert_eq!((stage.find(0), stage.node(9).refusal), (Found::Hidden, None));
+    resume(&mut stage, Choice::DropHidden);
+    assert_eq!((stage.find(0), stage.master.status().problems), (Found::Miss, vec![]));
+    put_on(&mut stage, 9, 0);
+    assert_eq!(stage.hits(0..1), 1);
 }
 
 /// Key 0 is on lent disk 9, which is away. Disk 0 was the only witness.
-fn with_every_witness_forgotten(was_it_lent: bool) -> (Stage, FakeNode) {
+fn with_every_witness_forgotten() -> (Stage, FakeNode) {
     let mut stage = Stage::with_nodes(0);
-    stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| was_it_lent));
     stage.add_node(0.into());
     lend(&mut stage, 9);
     put_on(&mut stage, 9, 0);
@@ -367,20 +350,53 @@ fn with_every_witness_forgotten(was_it_lent: bool) -> (Stage, FakeNode) {
 
 #[test]
 fn a_restart_with_every_witness_forgotten_keeps_what_absent_disks_hold() {
-    for is_lent in [false, true] {
-        let (mut stage, lender) = with_every_witness_forgotten(is_lent);
-        stage.restart();
-        stage.pass_ms(2 * LEASE_MS);
-        start(&mut stage, 9, lender);
-        assert_eq!((stage.hits(0..1), removed(&mut stage, 0)), (1, DONE));
+    let (mut stage, lender) = with_every_witness_forgotten();
+    stage.restart();
+    stage.pass_ms(2 * LEASE_MS);
+    start(&mut stage, 9, lender);
+    assert_eq!(stage.find(0), Found::Hidden);
+    resume(&mut stage, Choice::MastersAreCurrent);
+    assert_eq!((stage.hits(0..1), reserved(&mut stage, 1)), (1, Reserved::Unwitnessed));
+    assert!(problem(&stage, "witnesses_missing").contains("--witness"));
+    stage.add_node(1.into());
+    assert_eq!((removed(&mut stage, 0), stage.master.status().problems), (DONE, vec![]));
+}
+
+#[test]
+fn lenders_take_no_put_until_a_witness_runs() {
+    let mut stage = Stage::with_nodes(0);
+    lend(&mut stage, 9);
+    let wanted = Reserve { own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
+    assert_eq!((stage.reserve(CLIENT, &wanted), seated(&stage)), (Reserved::Unwitnessed, vec![]));
+    assert!(problem(&stage, "witnesses_missing").contains("--witness"));
+    stage.restart();
+    stage.add_node(0.into());
+    put_on(&mut stage, 9, 0);
+    assert_eq!((stage.hits(0..1), seated(&stage), stage.master.status().problems), (1, vec![0], vec![]));
+}
+
+#[test]
+fn after_lenders_stop_slowly_the_last_may_stay_away() {
+    let mut stage = with_a_witness();
+    (0..5).for_each(|disk| lend(&mut stage, disk));
+    (0..4).for_each(|disk| put_on(&mut stage, disk, disk));
+    let mut stopped = Vec::new();
+    for disk in 0..5 {
+        stopped.push((disk, stop(&mut stage, disk)));
+        stage.pass_ms(LEASE_MS);
     }
+    stopped.into_iter().take(4).for_each(|(disk, lender)| start(&mut stage, disk, lender));
+    assert_eq!(removed(&mut stage, 3), DONE);
+    stage.restart();
+    stage.pass_ms(200);
+    assert_eq!(stage.admin(AdminRequest::Forget(4.into())), AdminReply::Done);
+    assert_eq!((stage.hits(0..4), seated(&stage)), (3, vec![100]));
 }
 
 #[test]
 fn an_older_folder_takes_no_put_until_its_witnesses_know() {
-    for (is_lent, has_records) in [(false, false), (false, true), (true, false), (true, true)] {
+    for has_records in [false, true] {
         let mut stage = Stage::with_nodes(0);
-        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
         stage.add_node(0.into());
         (1..=has_records.into()).for_each(|key| _ = stage.put(key));
         let older = stage.folder.files();
@@ -419,9 +435,8 @@ fn puts_go_on_after_a_restart_once_the_missing_witness_is_back_replaced_or_forgo
         },
         |stage, _| assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done),
     ];
-    for (remedy, is_lent) in remedies.into_iter().flat_map(|remedy| [(remedy, false), (remedy, true)]) {
+    for remedy in remedies {
         let mut stage = Stage::with_nodes(0);
-        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
         stage.add_node(0.into());
         stage.put(0);
         let old = stop(&mut stage, 0);
@@ -437,7 +452,7 @@ fn puts_go_on_after_a_restart_once_the_missing_witness_is_back_replaced_or_forgo
 
 #[test]
 fn a_lender_that_saved_nothing_and_left_does_not_hold_up_puts_after_a_restart() {
-    let mut stage = Stage::with_nodes(0);
+    let mut stage = with_a_witness();
     lend(&mut stage, 9);
     stop(&mut stage, 9);
     stage.pass_ms(LEASE_MS);
@@ -445,25 +460,6 @@ fn a_lender_that_saved_nothing_and_left_does_not_hold_up_puts_after_a_restart() 
     lend(&mut stage, 8);
     put_on(&mut stage, 8, 0);
     assert_eq!(removed(&mut stage, 0), DONE);
-}
-
-#[test]
-fn a_lender_that_was_away_when_the_last_node_was_forgotten_returns_warm_and_witnesses() {
-    let mut stage = Stage::with_nodes(1);
-    lend(&mut stage, 9);
-    (0..2).for_each(|key| put_on(&mut stage, 9, key));
-    let lender = stop(&mut stage, 9);
-    stop(&mut stage, 0);
-    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
-    stage.pass_ms(LEASE_MS);
-    let position = stage.master.catalog().mark().position;
-    stage.pass_ms(LEASE_MS);
-    assert_eq!(stage.master.catalog().mark().position, position, "the seats are at rest");
-    start(&mut stage, 9, lender);
-    assert_eq!(removed(&mut stage, 0), DONE);
-    stage.restart();
-    stage.pass_ms(200);
-    assert_eq!(stage.hits(0..2), 1);
 }
 
 #[test]
@@ -544,27 +540,11 @@ fn a_node_that_is_drained_and_stopped_gives_up_its_seat() {
 fn vouching_for_the_masters_outlasts_a_primary_that_had_heard_the_dead_witness() {
     let (mut stage, late) = with_a_stalled_roll_call(|_| {});
     stop(&mut stage, 0);
-    assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(0.into())), AdminReply::Done);
+    assert_eq!(stage.admin(AdminRequest::ForgetAnd(0.into(), Choice::MastersAreCurrent)), AdminReply::Done);
     stage.restart();
     stage.pass_ms(LEASE_MS);
     start(&mut stage, 1, late);
     assert_eq!(stage.hits(0..4), 4);
-}
-
-#[test]
-fn a_roll_call_of_lenders_whose_tenant_holds_nothing_ends_at_once() {
-    let (other, link) = (TenantId::of("other"), ConnectionId(3));
-    let mut stage = Stage::with_nodes(0);
-    lend(&mut stage, 9);
-    put_on(&mut stage, 9, 0);
-    stage.master.connected(link, Principal::Tenant(other));
-    let mount = stage.node(9).mount.clone();
-    stage.send(link, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
-    stage.pass_ms(200);
-    assert!(stage.master.catalog().doubts().seats.contains_key(&Some(other)));
-    stage.restart();
-    stage.pass_ms(200);
-    assert_eq!((stage.hits(0..1), stage.master.catalog().doubts().calls.len()), (1, 0));
 }
 
 #[test]
@@ -599,7 +579,7 @@ fn a_draining_node_of_two_keeps_its_seat_while_it_holds_objects() {
 
 #[test]
 fn while_one_lender_of_three_is_drained_another_may_stay_dead() {
-    let mut stage = Stage::with_nodes(0);
+    let mut stage = with_a_witness();
     (0..3).for_each(|disk| lend(&mut stage, disk));
     put_on(&mut stage, 0, 0);
     stage.admin(AdminRequest::Drain { namespace: 2.into(), on: true });
@@ -608,96 +588,6 @@ fn while_one_lender_of_three_is_drained_another_may_stay_dead() {
     stage.restart();
     stage.pass_ms(LEASE_MS);
     assert_eq!(stage.hits(0..1), 1);
-}
-
-/// Keys 0 and 1 are on lent disk 9, which left before node 0 came. Key 2 had a value there, which went unwitnessed.
-fn with_an_early_lender_away() -> (Stage, FakeNode) {
-    let mut stage = Stage::with_nodes(0);
-    lend(&mut stage, 9);
-    (0..3).for_each(|key| put_on(&mut stage, 9, key));
-    stage.node(9).witnesses = false;
-    remove(&mut stage, 2);
-    stage.node(9).witnesses = true;
-    let lender = stop(&mut stage, 9);
-    stage.add_node(0.into());
-    stage.pass_ms(LEASE_MS);
-    (stage, lender)
-}
-
-#[test]
-fn a_lender_that_left_before_the_first_node_holds_up_only_its_own_keys() {
-    let (mut stage, lender) = with_an_early_lender_away();
-    lend(&mut stage, 8);
-    for _ in 0..2 {
-        stage.put(3);
-        put_on(&mut stage, 8, 4);
-        assert_eq!([3, 4].map(|key| removed(&mut stage, key)), [DONE; 2]);
-        let object = stage.master.catalog().holder(Name { tenant: tenant(), key: 0.into() }).map(|it| it.object);
-        assert_eq!(stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object }), UNWITNESSED);
-        assert_eq!(removed(&mut stage, 2), UNWITNESSED);
-        for key in 0..3 {
-            let again = stage.wanted(key, SMALL);
-            assert_eq!(stage.reserve(CLIENT, &again), Reserved::Unwitnessed, "key {key}");
-        }
-        assert!(problem(&stage, "witnesses_missing").contains("before the nodes came"));
-        stage.master.snapshot_now();
-        stage.restart();
-        stage.pass_ms(LEASE_MS);
-    }
-    start(&mut stage, 9, lender);
-    [0, 2].into_iter().for_each(|key| _ = stage.put(key));
-    assert_eq!((stage.hits(0..3), removed(&mut stage, 1), stage.master.status().problems), (3, DONE, vec![]));
-}
-
-#[test]
-fn an_early_lenders_roll_call_spares_what_later_lenders_hold() {
-    let (mut stage, _) = with_an_early_lender_away();
-    lend(&mut stage, 8);
-    put_on(&mut stage, 8, 3);
-    stage.restart();
-    stage.pass_ms(LEASE_MS);
-    assert_eq!(stage.hits(3..4), 1);
-    assert_eq!(stage.admin(AdminRequest::Forget(9.into())), AdminReply::Done);
-    stage.pass_ms(1000);
-    (0..3).for_each(|key| _ = stage.put(key));
-    assert_eq!(stage.hits(0..4), 4);
-}
-
-#[test]
-fn a_purge_or_a_put_under_way_does_not_pass_an_early_lender() {
-    let mut stage = Stage::with_nodes(0);
-    (7..10).for_each(|disk| lend(&mut stage, disk));
-    put_on(&mut stage, 9, 0);
-    (7..10).for_each(|disk| stage.node(disk).witnesses = false);
-    remove(&mut stage, 0);
-    let again = Reserve { own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
-    let Reserved::Granted(grants) = stage.reserve(CLIENT, &again) else { panic!() };
-    let away = [7, 8].map(|disk| stop(&mut stage, disk));
-    stage.add_node(0.into());
-    stage.pass_ms(100);
-    assert_eq!((stage.commit(CLIENT, &again, &grants), stage.find(0)), (Some(Committed::Unwitnessed), Found::Hidden));
-    for (disk, lender) in (7..).zip(away) {
-        assert_eq!(stage.find(0), Found::Hidden);
-        start(&mut stage, disk, FakeNode { witnesses: true, ..lender });
-    }
-    assert_eq!(stage.hits(0..1), 1);
-
-    let (mut stage, _) = with_an_early_lender_away();
-    assert!(matches!(stage.admin(AdminRequest::Purge(tenant())), AdminReply::Busy(_)));
-}
-
-#[test]
-fn an_early_lender_witnesses_everything_again_once_the_nodes_are_forgotten() {
-    let (mut stage, lender) = with_an_early_lender_away();
-    lend(&mut stage, 8);
-    put_on(&mut stage, 8, 3);
-    stop(&mut stage, 0);
-    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
-    let again = stage.wanted(2, SMALL);
-    assert_eq!((stage.reserve(CLIENT, &again), removed(&mut stage, 3)), (Reserved::Unwitnessed, UNWITNESSED));
-    start(&mut stage, 9, lender);
-    put_on(&mut stage, 8, 2);
-    assert_eq!(stage.hits(0..4), 3);
 }
 
 #[test]
@@ -756,24 +646,6 @@ fn neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone() {
 }
 
 #[test]
-fn a_drain_moves_only_later_values_while_the_early_lenders_are_too_few() {
-    let mut stage = Stage::with_nodes(0);
-    (7..10).for_each(|disk| lend(&mut stage, disk));
-    put_on(&mut stage, 9, 0);
-    let away = [7, 8].map(|disk| stage.nodes.remove(&disk.into()).unwrap());
-    stage.pass_ms(LEASE_MS);
-    stage.add_node(0.into());
-    stage.pass_ms(200);
-    put_on(&mut stage, 9, 1);
-    stage.admin(AdminRequest::Drain { namespace: 9.into(), on: true });
-    stage.pass_ms(2000);
-    assert_eq!(([9, 0].map(|disk| stage.namespace(disk).objects), stage.hits(0..2)), ([1, 1], 2));
-    (7..).zip(away).for_each(|(disk, lender)| start(&mut stage, disk, lender));
-    stage.pass_ms(LEASE_MS);
-    assert_eq!((stage.namespace(9).objects, stage.hits(0..2)), (0, 2));
-}
-
-#[test]
 fn the_keys_of_a_forgotten_last_node_do_not_wait_for_a_lender_that_has_left() {
     let mut stage = Stage::with_nodes(1);
     stage.put(0);
@@ -788,13 +660,13 @@ fn the_keys_of_a_forgotten_last_node_do_not_wait_for_a_lender_that_has_left() {
     stage.add_node(1.into());
     stage.pass_ms(200);
     stage.put(0);
-    let again = stage.wanted(1, SMALL);
-    assert_eq!((stage.hits(0..1), stage.reserve(CLIENT, &again)), (1, Reserved::Unwitnessed));
+    stage.put(1);
+    assert_eq!(stage.hits(0..2), 2);
 }
 
 #[test]
 fn a_fleet_of_lenders_may_shrink_to_one_and_grow_again() {
-    let mut stage = Stage::with_nodes(0);
+    let mut stage = with_a_witness();
     (0..3).for_each(|disk| lend(&mut stage, disk));
     put_on(&mut stage, 2, 0);
     for disk in 0..3 {
@@ -862,6 +734,8 @@ fn a_restart_with_every_witness_forgotten_keeps_what_a_node_with_no_seat_holds()
             stage.put(7);
         }
         start(&mut stage, 3, spare);
+        assert_eq!(stage.find(0), Found::Hidden);
+        resume(&mut stage, Choice::MastersAreCurrent);
         assert_eq!((stage.hits(0..3), removed(&mut stage, 0)), (3, DONE));
         stage.put(0);
         stage.restart();
@@ -872,74 +746,34 @@ fn a_restart_with_every_witness_forgotten_keeps_what_a_node_with_no_seat_holds()
 
 #[test]
 fn what_an_operator_vouched_for_outlasts_another_restart_with_every_witness_forgotten() {
-    for (is_lent, witnesses) in [(true, 1), (false, 3)] {
-        let mut stage = Stage::with_nodes(0);
-        stage.lent.extend((0..4).map(NamespaceId::from).filter(|_| is_lent));
-        (0..=witnesses).for_each(|disk| stage.add_node(disk.into()));
-        stage.pass_ms(200);
-        put_copies(&mut stage, 0, witnesses as u8 + 1);
-        let spare = stop(&mut stage, witnesses);
-        stage.pass_ms(LEASE_MS);
-        (0..witnesses).for_each(|disk| _ = stop(&mut stage, disk));
-        stage.restart();
-        stage.pass_ms(LEASE_MS);
-        for disk in 0..witnesses {
-            assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(disk.into())), AdminReply::Done);
-        }
-        stage.restart();
-        stage.pass_ms(2 * LEASE_MS);
-        start(&mut stage, witnesses, spare);
-        assert_eq!((stage.hits(0..1), removed(&mut stage, 0)), (1, DONE), "{is_lent}");
+    let mut stage = Stage::with_nodes(4);
+    put_copies(&mut stage, 0, 4);
+    let spare = stop(&mut stage, 3);
+    stage.pass_ms(LEASE_MS);
+    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    for disk in 0..3 {
+        assert_eq!(stage.admin(AdminRequest::ForgetAnd(disk.into(), Choice::MastersAreCurrent)), AdminReply::Done);
     }
+    stage.restart();
+    stage.pass_ms(2 * LEASE_MS);
+    start(&mut stage, 3, spare);
+    resume(&mut stage, Choice::MastersAreCurrent);
+    assert_eq!((stage.hits(0..1), removed(&mut stage, 0)), (1, DONE));
 }
 
 #[test]
-fn a_new_lender_does_not_depend_on_those_that_left_before_the_last_witness_was_forgotten() {
-    for (restarts_before, restarts_after) in [(true, false), (true, true), (false, false), (false, true)] {
-        let restart = |stage: &mut Stage| {
-            stage.master.snapshot_now();
-            stage.restart();
-            stage.pass_ms(2 * LEASE_MS);
-        };
-        let mut stage = Stage::with_nodes(0);
-        lend(&mut stage, 0);
-        lend(&mut stage, 9);
-        (0..3).for_each(|key| put_on(&mut stage, 9, key));
-        let departed = stop(&mut stage, 9);
-        stage.pass_ms(LEASE_MS);
-        stop(&mut stage, 0);
-        restarts_before.then(|| restart(&mut stage));
-        assert_eq!(stage.admin(AdminRequest::ForgetAndVouch(0.into())), AdminReply::Done);
-        assert_eq!(remove_hidden(&mut stage, 2), UNWITNESSED);
-        restarts_after.then(|| restart(&mut stage));
-
-        lend(&mut stage, 1);
-        (3..5).for_each(|key| put_on(&mut stage, 1, key));
-        assert_eq!(removed(&mut stage, 3), DONE);
-        restart(&mut stage);
-        put_on(&mut stage, 1, 3);
-        assert_eq!(stage.hits(3..5), 2);
-        assert_eq!([0, 2].map(|key| reserved(&mut stage, key)), [Reserved::Unwitnessed, Reserved::Unwitnessed]);
-        assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(9).to_string()));
-
-        start(&mut stage, 9, departed);
-        put_on(&mut stage, 1, 2);
-        assert_eq!((stage.hits(0..5), removed(&mut stage, 0), stage.master.status().problems), (5, DONE, vec![]));
-    }
-}
-
-#[test]
-fn the_retention_forgets_an_empty_disk_beside_a_blank_panel() {
+fn the_retention_forgets_an_empty_disk_when_every_seat_is_vacant() {
     let mut stage = Stage::new(4, |config| config.retention = Duration::from_secs(60));
     stop(&mut stage, 3);
     stage.pass_ms(LEASE_MS);
     (0..3).for_each(|disk| _ = stop(&mut stage, disk));
     (0..3).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
     stage.pass_ms(LEASE_MS);
-    assert!(stage.master.catalog().doubts().is_blank_for(None));
+    assert_eq!(seated(&stage), []);
     stage.pass_ms(120_000);
     assert_eq!(stage.master.catalog().namespaces().count(), 0);
-    assert!(!stage.master.catalog().doubts().is_blank_for(None));
 }
 
 #[test]
@@ -950,7 +784,6 @@ fn a_backup_with_a_vacant_seat_brings_no_value_back() {
     stage.pass_ms(LEASE_MS);
     (0..3).for_each(|disk| _ = stop(&mut stage, disk));
     (0..2).for_each(|disk| assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Done));
-    // No blank panel sits until the last one's records have been swept.
     stage.hold_jobs = true;
     stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Forget(2.into())));
     stage.pass_ms(200);
@@ -966,87 +799,22 @@ fn a_backup_with_a_vacant_seat_brings_no_value_back() {
     stage.restart();
     start(&mut stage, 3, spare);
     stage.pass_ms(2 * LEASE_MS);
+    assert_eq!(stage.find(0), Found::Hidden);
+    resume(&mut stage, Choice::DropHidden);
     assert_eq!((stage.find(0), stage.node(3).refusal, stage.master.catalog().records()), (Found::Miss, None, 0));
     stage.put(0);
     assert_eq!(stage.hits(0..1), 1);
 }
 
 #[test]
-fn a_backup_with_a_blank_panel_brings_no_value_back() {
+fn a_disk_that_is_away_when_new_witnesses_sit_holds_up_nothing() {
     let (mut stage, spare) = with_only_a_spare_left(|_| ());
-    let backup = stage.folder.files();
-    (4..7).for_each(|disk| stage.add_node(disk.into()));
+    stage.add_node(4.into());
     stage.pass_ms(200);
-    assert_eq!(remove_hidden(&mut stage, 0), UNWITNESSED, "the backup would not hear the newcomers");
-    assert_eq!([0, 1].map(|key| reserved(&mut stage, key)), [Reserved::Unwitnessed, Reserved::Unwitnessed]);
-    start(&mut stage, 3, spare);
-    assert_eq!(removed(&mut stage, 1), DONE);
-
-    (4..7).for_each(|disk| _ = stop(&mut stage, disk));
-    stage.folder = MemoryFolder::with_files(backup);
+    assert_eq!(remove_hidden(&mut stage, 0), DONE);
+    stage.put(1);
+    assert_eq!(stage.admin(AdminRequest::Purge(TenantId::of("other"))), AdminReply::Done);
     stage.restart();
-    stage.pass_ms(2 * LEASE_MS);
-    assert_eq!((stage.hits(0..3), stage.node(3).refusal), (0, Some(MountRefusal::HistoryLost)));
-}
-
-#[test]
-fn an_unaware_disk_holds_up_only_its_own_keys_and_purges_until_an_operator_gives_it_up() {
-    for is_replaced_in_place in [false, true] {
-        let (mut stage, spare) = with_only_a_spare_left(|config| config.retention = Duration::from_secs(60));
-        stage.pass_ms(120_000);
-        stage.add_node(4.into());
-        stage.pass_ms(200);
-        stage.put(7);
-        assert_eq!((removed(&mut stage, 7), remove_hidden(&mut stage, 0)), (DONE, UNWITNESSED));
-        stage.restart();
-        stage.pass_ms(120_000);
-        assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(3).to_string()));
-        assert_eq!((removed(&mut stage, 0), reserved(&mut stage, 0)), (UNWITNESSED, Reserved::Unwitnessed));
-        assert!(matches!(stage.admin(AdminRequest::Purge(tenant())), AdminReply::Busy(_)));
-
-        if is_replaced_in_place {
-            stage.add_node(5.into());
-            (stage.node(5).mount.disk, stage.node(5).mount.path) = (spare.mount.disk, spare.mount.path);
-            stage.restart_node(5.into());
-        } else {
-            assert_eq!(stage.admin(AdminRequest::Forget(3.into())), AdminReply::Done);
-        }
-        stage.pass_ms(200);
-        (0..3).for_each(|key| _ = stage.put(key));
-        assert_eq!((stage.hits(0..3), stage.admin(AdminRequest::Purge(tenant()))), (3, AdminReply::Done));
-    }
-}
-
-#[test]
-fn a_backup_from_before_the_heirs_sat_brings_no_value_back() {
-    for is_lent in [false, true] {
-        let mut stage = Stage::with_nodes(0);
-        stage.lent.extend((0..2).map(NamespaceId::from).filter(|_| is_lent));
-        stage.add_node(0.into());
-        stage.put(1);
-        lend(&mut stage, 9);
-        put_on(&mut stage, 9, 0);
-        let object = Some(holder(&stage, 0));
-        let lender = stop(&mut stage, 9);
-        stage.pass_ms(LEASE_MS);
-        stop(&mut stage, 0);
-        // The seat stays vacant until the forgotten disk has been emptied.
-        stage.hold_jobs = true;
-        stage.send(OPERATOR, ToMaster::Admin(RequestId(0), AdminRequest::Forget(0.into())));
-        stage.pass_ms(1000);
-        let backup = stage.folder.files();
-        stage.add_node(1.into());
-        stage.release_jobs();
-        stage.pass_ms(200);
-        assert_eq!(stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object }), DONE);
-
-        stop(&mut stage, 1);
-        stage.folder = MemoryFolder::with_files(backup);
-        stage.restart();
-        start(&mut stage, 9, lender);
-        stage.pass_ms(2 * LEASE_MS);
-        assert_eq!((stage.find(0), stage.node(9).refusal), (Found::Miss, None));
-        put_on(&mut stage, 9, 0);
-        assert_eq!(stage.hits(0..1), 1);
-    }
+    start(&mut stage, 3, spare);
+    assert_eq!((stage.find(0), stage.hits(1..3), stage.master.status().problems), (Found::Miss, 2, vec![]));
 }

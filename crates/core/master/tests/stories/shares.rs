@@ -310,6 +310,7 @@ fn a_repair_prefers_a_disk_that_clients_can_reach() {
 #[test]
 fn objects_that_were_once_repaired_do_not_evict_each_others_lent_copies_for_ever() {
     let mut stage = Stage::with_nodes(0);
+    crate::witnesses::add_witness(&mut stage);
     for disk in 6..10u128 {
         stage.lent.push(disk.into());
         stage.add_node(disk.into());
@@ -405,6 +406,7 @@ fn pin_flood(stage: &mut Stage, own_disk: Option<NamespaceId>, client: Connectio
 fn small_pins_leave_a_quarter_of_an_index_to_others() {
     for is_lent in [false, true] {
         let mut stage = Stage::with_nodes(0);
+        crate::witnesses::add_witness(&mut stage);
         let own_disk = is_lent.then_some(0.into());
         stage.lent.extend(own_disk);
         stage.add_disk(0.into(), 100_000 * 4096, 400);

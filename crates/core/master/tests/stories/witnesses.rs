@@ -16,7 +16,15 @@ pub fn remove(stage: &mut Stage, key: u128) -> RequestId {
 }
 
 pub fn seated(stage: &Stage) -> Vec<u128> {
-    Vec::from_iter(stage.master.catalog().doubts().seats[&None].disks().map(|disk| u128::from_be_bytes(disk.0)))
+    let catalog = stage.master.catalog();
+    catalog.doubts().panels().flat_map(|panel| &panel.disks).map(|disk| u128::from_be_bytes(disk.0)).collect()
+}
+
+/// Disk 100 is a node's that takes no objects.
+pub fn add_witness(stage: &mut Stage) {
+    stage.add_node(100.into());
+    stage.node(100).mount.disk.write_budget = Some(0);
+    stage.restart_node(100.into());
 }
 
 pub fn holder(stage: &Stage, key: u128) -> ObjectId {
@@ -148,9 +156,23 @@ fn a_put_of_an_evicted_key_waits_until_that_is_witnessed_across_a_restart_too() 
     stage.node(0).witnesses = false;
     (0..2 * u128::from(BLOCKS)).for_each(|key| _ = stage.put(key));
     let evicted = Vec::from_iter((0..2 * u128::from(BLOCKS)).filter(|&key| stage.find(key) == Found::Miss));
-    stage.restart();
+    stage.master.snapshot_now();
     stage.pass_ms(200);
+    let node = stage.nodes.remove(&0.into()).unwrap();
+    stage.restart();
+    let is_awaited = |stage: &Stage, key: u128| {
+        stage.master.catalog().doubts().unwitnessed.awaited_by(Name { tenant: tenant(), key: key.into() }).is_some()
+    };
+    assert!(evicted.iter().all(|&key| is_awaited(&stage, key)));
+    // The new primary's fence is a mark of all that came before.
+    stage.nodes.insert(0.into(), node);
+    stage.connect(0.into());
+    stage.pass_ms(200);
+    assert!(!is_awaited(&stage, evicted[0]));
 
+    let later = 2 * u128::from(BLOCKS)..4 * u128::from(BLOCKS);
+    later.clone().for_each(|key| _ = stage.put(key));
+    let evicted = Vec::from_iter(later.filter(|&key| stage.find(key) == Found::Miss));
     let again = stage.wanted(evicted[0], SMALL);
     let Reserved::Granted(grants) = stage.reserve(CLIENT, &again) else { panic!() };
     assert_eq!((stage.commit(CLIENT, &again, &grants), stage.find(evicted[0])), (None, Found::Later));
@@ -217,7 +239,12 @@ fn puts_replace_what_a_stalled_roll_call_hides_and_forgetting_its_witness_drops_
     stage.put(0);
     assert_eq!((stage.hits(0..1), stage.find(1)), (1, Found::Hidden));
 
-    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+    let AdminReply::Refused(why) = stage.admin(AdminRequest::Forget(1.into())) else {
+        panic!("no choice was asked for")
+    };
+    assert!(why.contains("--masters-are-current") && why.contains("--drop-hidden"), "{why}");
+    assert_eq!((stage.find(1), seated(&stage)), (Found::Hidden, vec![0, 1]));
+    assert_eq!(stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::DropHidden)), AdminReply::Done);
     stage.pass_ms(1000);
     assert_eq!((stage.hits(0..1), stage.find(1), stage.master.catalog().records()), (1, Found::Miss, 1));
     assert_eq!((seated(&stage), stage.master.status().problems), (vec![0], vec![]));

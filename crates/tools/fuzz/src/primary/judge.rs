@@ -86,10 +86,7 @@ impl Judge {
 
     /// The seats of each of the nodes' panels of which under half count.
     pub fn short_panels(&self, counts: impl Fn(NamespaceId) -> bool) -> impl Iterator<Item = &BTreeSet<NamespaceId>> {
-        let panels = self.catalog.doubts().seats.get(&None).into_iter().flat_map(|seats| seats.panels());
-        panels
-            .map(|panel| &panel.0)
-            .filter(move |seats| 2 * seats.iter().filter(|&&it| counts(it)).count() < seats.len())
+        self.catalog.doubts().panels().filter(move |panel| !panel.can_witness(&counts)).map(|panel| &panel.disks)
     }
 
     /// Notes what a message entitles the primary to do.
@@ -103,7 +100,10 @@ impl Judge {
             }
             // A client that can't reach the empty disks may evict on the others.
             (Principal::Tenant(_), ToMaster::Request(_, Request::Unreachable(_))) => self.has_room = false,
-            (Principal::Operator, &ToMaster::Admin(_, AdminRequest::Forget(disk))) => _ = self.unwanted.insert(disk),
+            (
+                Principal::Operator,
+                &ToMaster::Admin(_, AdminRequest::Forget(disk) | AdminRequest::ForgetAnd(disk, _)),
+            ) => _ = self.unwanted.insert(disk),
             (Principal::Operator, &ToMaster::Admin(_, AdminRequest::SetQuota { tenant, .. })) => {
                 self.with_quota.insert(tenant);
             }
@@ -148,7 +148,7 @@ impl Judge {
                 self.count(if save.tenant == LIAR { "a liar's save" } else { "an honest save" });
             }
             Command::Disk(DiskCommand::Mount { namespace, .. }) => _ = self.fenced.remove(&namespace),
-            Command::Witness(WitnessCommand::Told { owner: None }) => self.is_untold = false,
+            Command::Witness(WitnessCommand::DoubtWitnessed) => self.is_untold = false,
             Command::Object(ObjectCommand::AddCopy { .. }) => self.count("a further copy"),
             Command::Tenant(TenantCommand::Purge { .. }) => self.count("a purge"),
             Command::Disk(DiskCommand::Expire { namespace, .. }) => {

@@ -163,7 +163,8 @@ fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
     for disk in Vec::from_iter(short.flatten().copied().filter(has_left)) {
         let is_advice = |message: &str| message.contains("all puts") && message.contains(&disk.to_string());
         if status.problems.iter().any(|it| is_advice(&it.message)) {
-            world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Forget(disk)));
+            let request = AdminRequest::ForgetAnd(disk, kvkeep_protocol::admin::Choice::DropHidden);
+            world.send(world.operator, ToMaster::Admin(RequestId(0), request));
             world.pass(LEASE);
         }
     }

@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Call, Catalog, CopyName, Name, Panel};
-use kvkeep_protocol::{Address, Epoch, NamespaceId, ObjectId, TenantId, mount::Mark, probe};
+use kvkeep_catalog::{Call, CallOutcome, CallState, Catalog, CopyName, Doubts, Name, Panel};
+use kvkeep_protocol::{Address, Epoch, NamespaceId, ObjectId, TenantId, admin::Choice, mount::Mark, probe};
 
 use super::{DiskAccount, Moment, Oracle, Promise};
 
@@ -27,15 +27,13 @@ pub(super) struct Witnesses {
     displaced: BTreeSet<NamespaceId>,
     /// Witnesses whose seats were given up without them. They count as having stored that, and as rolled back if they return.
     written_off: BTreeSet<NamespaceId>,
-    /// The roll calls that began on a log with no witnesses, each by its owner and epoch. Any one of their panels is enough.
-    first_calls: BTreeSet<(Option<TenantId>, Epoch)>,
+    /// What an operator has chosen for hidden objects.
+    choices: Vec<Choice>,
     fork: Option<Fork>,
 }
 
 struct Term {
-    owner: Option<TenantId>,
     panel: Panel,
-    seated: Moment,
     seated_at: Point,
     replaced_at: Option<Point>,
     retired: Option<Moment>,
@@ -49,6 +47,8 @@ struct Fork {
     accepted: BTreeSet<NamespaceId>,
     /// When each owner's disk was first told that history is lost.
     alarms: BTreeMap<Option<TenantId>, Moment>,
+    /// Every master is on a copy from before the first node.
+    needs_operator: bool,
     /// When a recovery let the log be followed again.
     ended: Option<Moment>,
 }
@@ -85,90 +85,73 @@ impl Oracle {
         (self.catalog.epoch(), *self.log.last_key_value().expect("an entry is being applied").0)
     }
 
-    pub(super) fn note_seats(&mut self, owner: Option<TenantId>, panel: &Panel) {
-        // A blank panel excuses much, so every disk of the one before it must have been forgotten.
-        let Witnesses { terms, forgotten, .. } = &self.witnesses;
-        let has_left = |disk: &NamespaceId| forgotten.contains(disk) || Panel::is_vacant(*disk);
-        let last = |owner| terms.iter().rfind(|term| term.owner == owner);
-        let is_deserted = last(owner).or_else(|| last(None)).is_some_and(|it| it.panel.0.iter().all(has_left));
-        let has_cause = !panel.is_blank() || is_deserted;
-        self.require(has_cause, Promise::OneHistory, || "a blank panel took the seats of witnesses".into());
+    pub(super) fn note_seats(&mut self, panel: &Panel) {
+        let is_lent = |&disk: &NamespaceId| self.catalog.kept_disk(disk).is_some_and(|it| it.owner.is_some());
+        self.require(!panel.disks.iter().any(is_lent), Promise::OneHistory, || format!("{panel:?} has a lent disk"));
+        let (seated_at, terms) = (self.point(), &mut self.witnesses.terms);
+        terms.iter_mut().for_each(|term| _ = term.replaced_at.get_or_insert(seated_at));
+        terms.push(Term { panel: panel.clone(), seated_at, replaced_at: None, retired: None });
+    }
 
-        let (seated, seated_at, terms) = (self.moment(), self.point(), &mut self.witnesses.terms);
-        terms
-            .iter_mut()
-            .filter(|term| term.owner == owner)
-            .for_each(|term| _ = term.replaced_at.get_or_insert(seated_at));
-        terms.push(Term { owner, panel: panel.clone(), seated, seated_at, replaced_at: None, retired: None });
+    pub(super) fn check_save_has_witnesses(&mut self) {
+        let has_panel = self.catalog.doubts().seats.is_some();
+        self.require(has_panel, Promise::OneHistory, || "a value was saved while no witness sat".into());
     }
 
     pub(super) fn note_forgotten(&mut self, disk: NamespaceId) {
         self.witnesses.forgotten.insert(disk);
     }
 
-    /// A doubt is about to be applied.
-    pub(super) fn note_doubt(&mut self) {
-        if self.catalog.doubts().seats.is_empty() {
-            let owners = self.catalog.namespaces().map(|(_, it)| (it.mounted.owner, self.catalog.epoch()));
-            self.witnesses.first_calls.extend(owners);
-        }
+    pub fn operator_chose(&mut self, choice: Choice) {
+        self.witnesses.choices.push(choice);
     }
 
-    /// A doubt seats the disks of a log that names no witnesses.
-    pub(super) fn note_heirs(&mut self) {
-        for (owner, seats) in self.catalog.doubts().seats.clone() {
-            for panel in seats.panels().filter(|panel| !panel.0.iter().copied().any(Panel::is_vacant)) {
-                if !self.witnesses.terms.iter().any(|term| (term.owner, &term.panel) == (owner, panel)) {
-                    self.note_seats(owner, panel);
-                }
-            }
-        }
-    }
-
-    /// Vacant seats excuse much, so each must be a forgotten disk's, or the lone one that the last panel leaves behind.
-    fn check_vacancies(&mut self, owner: Option<TenantId>, panel: &Panel) {
+    /// Vacant seats excuse much, so each must be a forgotten disk's.
+    fn check_vacancies(&mut self, panel: &Panel) {
         let Witnesses { terms, forgotten, .. } = &self.witnesses;
-        let is_vacated = |seat| Panel::is_vacant(seat) && seat != Panel::BLANK;
         let explains = |term: &Term| {
-            let is_its_own = term.owner == owner
-                && term.panel.0.len() == panel.0.len()
-                && panel.0.difference(&term.panel.0).copied().all(is_vacated)
-                && term.panel.0.difference(&panel.0).all(|disk| forgotten.contains(disk));
-            is_its_own || panel.0.len() == 1 && term.panel.0.is_empty() && term.owner.is_none_or(|it| Some(it) == owner)
+            term.panel.size() == panel.size()
+                && panel.disks.is_subset(&term.panel.disks)
+                && term.panel.disks.difference(&panel.disks).all(|disk| forgotten.contains(disk))
         };
-        let has_cause = !panel.0.iter().copied().any(is_vacated) || terms.iter().any(explains);
+        let has_cause = panel.vacant == 0 || terms.iter().any(explains);
         self.require(has_cause, Promise::NoLoss, || format!("{panel:?} has a vacant seat, and no disk was forgotten"));
+    }
+
+    /// Whether so many of the call's witnesses have been forgotten that the rest can't end it.
+    fn is_hopeless(&self, call: &Call) -> bool {
+        !call.is_heard(|disk| !self.witnesses.forgotten.contains(&disk))
     }
 
     /// Only a forgotten disk's copies may go, and those that a roll call hides whose witnesses have been forgotten.
     pub(super) fn check_forgetting(&mut self, disk: NamespaceId, copies: &[CopyName]) {
-        let Some(disk_owner) = self.catalog.kept_disk(disk).map(|it| it.owner) else { return };
+        let Some(home) = self.catalog.kept_disk(disk).and(self.catalog.namespace_number(disk)) else { return };
         for call in self.catalog.doubts().calls.clone() {
-            call.panels.iter().for_each(|panel| self.check_vacancies(call.owner, panel));
+            call.panels.iter().for_each(|panel| self.check_vacancies(panel));
         }
-        let is_abandoned = |call: &&Call| {
-            let is_kept =
-                |disk| disk == Panel::BLANK || !self.witnesses.forgotten.contains(&disk) && !Panel::is_vacant(disk);
-            let left = call.panels.iter().filter(|panel| panel.has_majority(is_kept)).count();
-            let is_first = self.witnesses.first_calls.contains(&(call.owner, call.through));
-            let needed = if is_first { call.panels.len().min(1) } else { call.panels.len() };
-            call.owner.is_none_or(|tenant| disk_owner == Some(tenant)) && left < needed
-        };
+        let is_abandoned = |call: &&Call| call.state == CallState::Abandoned && self.is_hopeless(call);
         let through = self.catalog.doubts().calls.iter().filter(is_abandoned).map(Call::last_generation).max();
-        let home = self.catalog.namespace_number(disk).expect("it is kept");
         let mut held = copies.iter().filter(|&&named| self.catalog.find_copy(home, named).is_some());
         let lost = held.find(|named| Some(named.copy.generation) > through);
         self.require(lost.is_none(), Promise::NoLoss, || format!("{lost:?} was forgotten, and its disk was not"));
     }
 
-    pub(super) fn check_emptied(&mut self, owner: Option<TenantId>, through: Epoch) {
-        let mut calls = self.catalog.doubts().calls.iter();
-        let Some(call) = calls.find(|call| (call.owner, call.through) == (owner, through)) else { return };
-        let is_covered = |disk| self.catalog.kept_disk(disk).is_some_and(|it| owner.is_none() || it.owner == owner);
-        let mut copies = self.copies.values().flatten();
-        let left = copies.find(|&(&(disk, copy), &kept)| kept && is_covered(disk) && call.is_about(copy.generation));
-        let left = left.map(|(&place, _)| place);
-        self.require(left.is_none(), Promise::RightBytes, || format!("{left:?} outlived an abandoned roll call"));
+    pub(super) fn check_called(&mut self, through: Epoch, outcome: CallOutcome) {
+        let Some(call) = self.catalog.doubts().calls.iter().find(|call| call.through == through) else { return };
+        let has_chosen = |choice| self.witnesses.choices.contains(&choice);
+        let is_emptied = || {
+            let is_left = |disk, generation| self.catalog.kept_disk(disk).is_some() && call.is_about(generation);
+            !self.copies.values().flatten().any(|(&(disk, copy), &kept)| kept && is_left(disk, copy.generation))
+        };
+        let (has_cause, promise) = match outcome {
+            CallOutcome::Stalled => return,
+            // A witness may have been heard and then forgotten, but not one that was forgotten before the call.
+            CallOutcome::Heard => (call.is_heard(|_| true), Promise::RightBytes),
+            CallOutcome::Vouched => (has_chosen(Choice::MastersAreCurrent), Promise::RightBytes),
+            CallOutcome::Abandoned => (has_chosen(Choice::DropHidden), Promise::NoLoss),
+            CallOutcome::Emptied => (is_emptied(), Promise::RightBytes),
+        };
+        self.require(has_cause, promise, || format!("the roll call through {through} was {outcome:?} without cause"));
     }
 
     pub(super) fn note_displaced(&mut self, by: NamespaceId, at: &Address) {
@@ -177,53 +160,32 @@ impl Oracle {
     }
 
     /// A panel is about to leave. Where too few know of that, the rest must have been forgotten or replaced in place.
-    /// That is a majority, or half of lenders who are not being called. Lenders with no value to answer for just go,
-    /// and so does a blank panel.
-    pub(super) fn check_retirement(&mut self, owner: Option<TenantId>) {
+    pub(super) fn check_retirement(&mut self) {
         let now = self.moment();
-        let replaced = self.witnesses.terms.iter_mut().filter(|term| term.owner == owner && term.replaced_at.is_some());
+        let replaced = self.witnesses.terms.iter_mut().filter(|term| term.replaced_at.is_some());
         let mut once_seated = BTreeSet::new();
         for term in replaced.filter(|term| term.retired.is_none()) {
             term.retired = Some(now);
-            once_seated.extend(&term.panel.0);
+            once_seated.extend(&term.panel.disks);
         }
-        let Some((panel, since)) = self.catalog.doubts().seats.get(&owner).and_then(|it| it.leaving.clone()) else {
+        let Some((panel, since)) = self.catalog.doubts().seats.as_ref().and_then(|it| it.leaving.clone()) else {
             return;
         };
-        self.check_vacancies(owner, &panel);
+        self.check_vacancies(&panel);
         let point = (self.catalog.epoch(), since);
         let has_stored = |disk, point| self.witnesses.marks.get(&disk).is_some_and(|&stored| stored >= point);
-        let is_called = self.catalog.doubts().calls.iter().any(|call| call.owner == owner);
-        let is_enough = |counts: &dyn Fn(NamespaceId) -> bool| {
-            if owner.is_none() || is_called { panel.has_majority(counts) } else { panel.has_half(counts) }
-        };
         let knows = |disk| has_stored(disk, point);
-        if panel.is_blank() {
-            return probe::reached("sim: a blank panel left");
-        }
-        if self.has_lost_history() || is_enough(&knows) || owner.is_some_and(|tenant| self.is_idle(tenant)) {
+        if self.has_lost_history() || panel.has_majority(knows) {
             return;
         }
-        let is_gone = |disk| {
-            disk != Panel::BLANK && self.catalog.kept_disk(disk).is_none() || self.witnesses.displaced.contains(&disk)
-        };
-        let has_vacated = |disk| !panel.0.contains(&disk) && self.witnesses.forgotten.contains(&disk);
+        let is_gone = |disk| self.catalog.kept_disk(disk).is_none() || self.witnesses.displaced.contains(&disk);
+        let has_vacated = |disk| !panel.disks.contains(&disk) && self.witnesses.forgotten.contains(&disk);
         let gone = once_seated.into_iter().filter(|&disk| !knows(disk) && (is_gone(disk) || has_vacated(disk)));
         let gone = BTreeSet::from_iter(gone);
-        let is_agreed = is_enough(&|disk| knows(disk) || is_gone(disk));
+        let is_agreed = panel.can_agree(|disk| knows(disk) || is_gone(disk));
         self.require(is_agreed, Promise::OneHistory, || format!("{panel:?} left, and too few of it know"));
         self.witnesses.marks.extend(gone.iter().map(|&disk| (disk, point)));
         self.witnesses.written_off.extend(gone);
-    }
-
-    /// Whether each value that the tenant had before its lenders were last replaced has ended, and that has been witnessed.
-    fn is_idle(&self, tenant: TenantId) -> bool {
-        let latest = self.witnesses.terms.iter().rfind(|term| term.owner == Some(tenant));
-        let since = latest.expect("a panel has replaced them").seated;
-        let awaits = |name| self.catalog.doubts().unwitnessed.awaited_by(name).is_some();
-        self.tenures.iter().filter(|(name, _)| name.tenant == tenant).all(|(&name, tenures)| {
-            tenures.last().is_none_or(|last| last.from > since || last.until.is_some() && !awaits(name))
-        })
     }
 
     /// A client has read this object, and so knows that the key's earlier ones are gone.
@@ -250,6 +212,18 @@ impl Oracle {
         self.lose_history();
         self.last_grants.clear();
         self.witnesses.fork = Some(Fork::default());
+    }
+
+    pub fn expect_an_operator(&mut self) {
+        self.witnesses.fork.iter_mut().for_each(|fork| fork.needs_operator = true);
+    }
+
+    /// A panel that sat now would let it confirm what the newer folder could never learn of.
+    pub fn check_copy_waits(&mut self, primary: &Doubts) {
+        let Witnesses { fork, choices, .. } = &self.witnesses;
+        let must_wait = fork.as_ref().is_some_and(|it| it.needs_operator && it.ended.is_none()) && choices.is_empty();
+        let is_waiting = primary.seats.is_none();
+        self.require(is_waiting || !must_wait, Promise::OneHistory, || "a copy that named no node went on".into());
     }
 
     pub fn is_forked(&self) -> bool {
@@ -288,15 +262,13 @@ impl Oracle {
         let Witnesses { marks, terms, .. } = &self.witnesses;
         let tenure = self.tenures[&name].iter().find(|tenure| tenure.object == object).expect("it was retired");
         let ended_at = tenure.ended_at.expect("it was retired");
-        let its_terms = terms.iter().filter(|term| {
-            term.owner.is_none_or(|owner| owner == name.tenant)
-                && term.seated_at <= ended_at
-                && term.retired.is_none_or(|retired| retired > tenure.from)
-        });
+        let its_terms = terms
+            .iter()
+            .filter(|term| term.seated_at <= ended_at && term.retired.is_none_or(|retired| retired > tenure.from));
         let mut has_one = false;
         for term in its_terms {
             let point = term.replaced_at.map_or(ended_at, |replaced_at| replaced_at.min(ended_at));
-            for disk in term.panel.0.iter().filter(|disk| marks.get(disk) >= Some(&point)) {
+            for disk in term.panel.disks.iter().filter(|disk| marks.get(disk) >= Some(&point)) {
                 let shown = fork.shown.get(disk).filter(|_| fork.accepted.contains(disk));
                 if shown.is_some_and(|&shown| shown >= Some(ended_at)) {
                     return false;
@@ -337,9 +309,8 @@ mod tests {
 
     const GENERATION: ExtentGeneration = ExtentGeneration(1 << ExtentGeneration::COUNTER_BITS | 1);
 
-    /// No run begins with a log of an earlier release, which names no witnesses. This one has an object on disk 1, and
-    /// disks 4 and 5 are dormant. So its roll call may hear either disks 1 to 3, or all five.
-    fn upgraded() -> Oracle {
+    /// Disks 1 to 3 are the witnesses, and a roll call withholds an object on the first.
+    fn in_doubt() -> Oracle {
         let mount = |number: u128| {
             let geometry = Geometry { data: Extent { offset: 4096, length: 1 << 20 }, max_extents: 100 };
             let host = number.to_string();
@@ -362,26 +333,18 @@ mod tests {
             hint: PolicyHint::default(),
             terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },
         };
-        let expire = |it: u64| {
-            Command::Disk(DiskCommand::Expire {
-                namespace: u128::from(it).into(),
-                mount: MountGeneration(it),
-                unix_s: 1,
-            })
-        };
         let mut commands = vec![Command::Term(TermCommand::Promote { nonce: 7, at_least: Epoch(0) })];
-        commands.extend((1..=5).map(mount));
+        commands.extend((1..=3).map(mount));
         commands.extend([
             Command::Disk(DiskCommand::Reported { namespace, mount: first }),
             Command::Object(ObjectCommand::Save(save)),
-            expire(4),
-            expire(5),
         ]);
         let mut oracle = Oracle::new();
         for (index, command) in (1..).zip(commands) {
             oracle.catalog.apply(index, &command, &mut Vec::new());
         }
-        apply(&mut oracle, Command::Witness(WitnessCommand::Doubt));
+        apply(&mut oracle, Command::Witness(WitnessCommand::Seat(Panel::of((1..=3).map(NamespaceId::from)))));
+        apply(&mut oracle, Command::Witness(WitnessCommand::Doubt { is_copied: false }));
         oracle
     }
 
@@ -392,31 +355,19 @@ mod tests {
     }
 
     #[test]
-    fn a_blank_panel_may_follow_only_one_that_has_been_forgotten() {
-        for (forgotten, may_sit) in [(1..=2, false), (1..=3, true)] {
-            let mut oracle = upgraded();
-            for number in forgotten {
-                let namespace = u128::from(number).into();
-                oracle.may_forget(namespace);
-                apply(&mut oracle, Command::Disk(DiskCommand::Forget { namespace, mount: MountGeneration(number) }));
-            }
-            apply(&mut oracle, Command::Witness(WitnessCommand::Seat { owner: None, panel: Panel::blank() }));
-            assert_eq!(oracle.violation.is_none(), may_sit);
-        }
-    }
-
-    #[test]
-    fn a_first_roll_call_gives_up_its_records_only_once_neither_panel_can_be_heard() {
-        for (forgotten, may_go) in [(&[2][..], false), (&[2, 3], false), (&[2, 4, 5], false), (&[2, 3, 4], true)] {
-            let mut oracle = upgraded();
+    fn a_roll_call_gives_up_its_records_only_on_an_order_and_once_it_cannot_be_heard() {
+        for (forgotten, is_ordered, may_go) in [(&[2][..], true, false), (&[2, 3], false, false), (&[2, 3], true, true)]
+        {
+            let mut oracle = in_doubt();
             for &number in forgotten {
                 let namespace = u128::from(number).into();
                 oracle.may_forget(namespace);
                 apply(&mut oracle, Command::Disk(DiskCommand::Forget { namespace, mount: MountGeneration(number) }));
             }
             assert_eq!(oracle.violation, None);
-            let is_kept = |disk| oracle.catalog.kept_disk(disk).is_some();
-            assert_eq!(oracle.catalog.doubts().calls[0].has_majorities(is_kept), !may_go, "{forgotten:?}");
+            is_ordered.then(|| oracle.operator_chose(Choice::DropHidden));
+            let abandoned = WitnessCommand::Called { through: Epoch(1), outcome: CallOutcome::Abandoned };
+            apply(&mut oracle, Command::Witness(abandoned));
 
             let name = Name { tenant: 0.into(), key: 0.into() };
             let copies = vec![CopyName { name, copy: CopyId { generation: GENERATION, object: 0.into() } }];

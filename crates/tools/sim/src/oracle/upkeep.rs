@@ -6,8 +6,8 @@ use std::{
 };
 
 use kvkeep_catalog::{
-    CallOutcome, Catalog, Cause, ClockCommand, Command, DiskCommand, Name, ObjectCommand, TenantCommand, TenantNumber,
-    TermCommand, WitnessCommand, run_in_turn,
+    Catalog, Cause, ClockCommand, Command, DiskCommand, Name, ObjectCommand, TenantCommand, TenantNumber, TermCommand,
+    WitnessCommand, run_in_turn,
 };
 use kvkeep_master::Master;
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId};
@@ -92,22 +92,16 @@ impl Oracle {
 
     pub(super) fn before(&mut self, command: &Command) {
         match *command {
-            Command::Witness(WitnessCommand::Doubt) => self.note_doubt(),
-            Command::Witness(WitnessCommand::Retire { owner }) => self.check_retirement(owner),
-            Command::Witness(WitnessCommand::Seat { owner, ref panel }) => self.note_seats(owner, panel),
+            Command::Witness(WitnessCommand::Retire) => self.check_retirement(),
+            Command::Witness(WitnessCommand::Seat(ref panel)) => self.note_seats(panel),
             Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Forgotten, ref copies }) => {
                 self.check_forgetting(namespace, copies)
             }
-            Command::Witness(WitnessCommand::Called {
-                outcome: CallOutcome::Abandoned { .. } | CallOutcome::Waived,
-                ..
-            }) => {
-                self.violate(Promise::NoLoss, format!("nobody asked for {command:?}"));
+            Command::Witness(WitnessCommand::Called { through, outcome }) => self.check_called(through, outcome),
+            Command::Object(ObjectCommand::Save(_)) => {
+                self.check_save_has_witnesses();
+                self.putting_for(Duration::ZERO);
             }
-            Command::Witness(WitnessCommand::Called { owner, through, outcome: CallOutcome::Emptied }) => {
-                self.check_emptied(owner, through)
-            }
-            Command::Object(ObjectCommand::Save(_)) => self.putting_for(Duration::ZERO),
             Command::Disk(DiskCommand::Drain { .. }) => self.upkeep.had_drain = true,
             _ => {}
         }
@@ -148,7 +142,6 @@ impl Oracle {
                 let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
                 self.upkeep.purged.insert(below, starts.collect());
             }
-            Command::Witness(WitnessCommand::Doubt) => self.note_heirs(),
             Command::Tenant(TenantCommand::SetQuota { .. }) => self.upkeep.had_quota = true,
             Command::Term(TermCommand::Recover) | Command::Term(TermCommand::Forced { .. }) => {
                 let catalog = &self.catalog;

@@ -96,7 +96,7 @@ impl Primary {
         let seating = Seating { catalog: cx.catalog, namespaces: &self.namespaces };
         let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
             Err(Reserved::Refused(NoRoom::HistoryLost))
-        } else if let Some(answer) = seating.holds_up_puts(tenant) {
+        } else if let Some(answer) = seating.holds_up_puts() {
             Err(answer)
         } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)

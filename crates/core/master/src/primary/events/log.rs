@@ -109,7 +109,7 @@ impl Primary {
         while let Some(waiting) = self.reads.take_confirmed(up_to) {
             waiting.reads.into_iter().for_each(|read| self.serve(cx, read));
         }
-        self.witnesses.flush(cx, &mut self.namespaces);
+        self.witnesses.flush(cx, &self.namespaces);
     }
 
     fn serve(&mut self, cx: &mut Context, read: Read) {

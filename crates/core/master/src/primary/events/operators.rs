@@ -16,10 +16,13 @@ impl Primary {
     pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
         match request {
             AdminRequest::Dump => self.reads.push(cx, Read::Dump(caller)),
-            AdminRequest::Forget(namespace) => self.admin.forget(cx, &self.namespaces, None, caller, namespace),
-            AdminRequest::ForgetAndVouch(namespace) => {
-                self.admin.forget(cx, &self.namespaces, Some(&mut self.roll_call), caller, namespace);
+            AdminRequest::Forget(disk) => {
+                self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, None)
             }
+            AdminRequest::ForgetAnd(disk, choice) => {
+                self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, Some(choice));
+            }
+            AdminRequest::Resume(choice) => self.admin.resume(cx, &mut self.roll_call, caller, choice),
             AdminRequest::Drain { namespace, on } => self.admin.drain(cx, caller, namespace, on),
             AdminRequest::SetQuota { tenant, bytes } => {
                 self.admin.apply(cx, caller, &Command::Tenant(TenantCommand::SetQuota { tenant, bytes }))

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use kvkeep_catalog::{Catalog, Command, WitnessCommand};
+use kvkeep_catalog::Catalog;
 
 use crate::{
     context::Context,
@@ -54,10 +54,6 @@ impl Primary {
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, cx: &mut Context) {
-        // No mount is confirmed before the first flush, so no disk can have witnessed anything yet.
-        if mem::take(&mut self.owes_upgrade) {
-            cx.out.propose(&Command::Witness(WitnessCommand::Upgraded));
-        }
         if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
             self.witnesses.disks_changed();
             self.copies.audit_soon();
@@ -74,7 +70,7 @@ impl Primary {
         }
         self.mounts.review_contenders(cx, &mut self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);
-        self.witnesses.flush(cx, &mut self.namespaces);
+        self.witnesses.flush(cx, &self.namespaces);
         let may_copy = self.may_copy(cx.catalog);
         let (copies, mut parts) = self.copying();
         copies.advance_moves(cx, &mut parts, may_copy);

@@ -35,7 +35,7 @@ impl Removals {
         let Some((caller, name, removed)) = self.in_log.passed(token) else { return };
         let Some(object) = removed else { return tell_holder(cx, witnesses, caller, name) };
         self.going.remove(&(name, object));
-        witnesses.hold(cx, name.tenant, caller, Answer::Removed(name, Removed::Done));
+        witnesses.await_mark(cx, caller, Answer::Removed(Removed::Done));
     }
 }
 
@@ -43,6 +43,6 @@ impl Removals {
 pub(crate) fn tell_holder(cx: &mut Context, witnesses: &mut Witnesses, caller: Caller, name: Name) {
     match cx.catalog.live_holder(name) {
         Some(record) => cx.out.reply(caller, Reply::Removed(Removed::Holds(record.object))),
-        None => witnesses.hold_after_new_entry(cx, name.tenant, caller, Answer::Removed(name, Removed::Miss)),
+        None => witnesses.hold_after_new_entry(cx, caller, Answer::Removed(Removed::Miss)),
     }
 }

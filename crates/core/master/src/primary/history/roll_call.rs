@@ -1,16 +1,16 @@
 //! Hearing the witnesses. Every mount shows its disk's mark, and one that the log lacks proves lost history.
 //!
 //! After an election that could not rule that out, the catalog withholds the restored records. Only the marks of a
-//! majority of the witnesses end that, and silence never does. The other disks get a lease to speak, in case some witness
-//! has gone back in time too. A new primary begins the roll call again.
+//! majority of the witnesses end that, or an operator's [`Choice`], and silence never does. The other disks get a lease to
+//! speak, in case some witness has gone back in time too. A new primary begins the roll call again.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_catalog::{Call, CallOutcome, Catalog, Command, Panel, WitnessCommand};
+use kvkeep_catalog::{Call, CallOutcome, CallState, Catalog, Command, Mounted, WitnessCommand};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     NamespaceId, TenantId,
-    admin::Problem,
+    admin::{Choice, Problem},
     limits::SILENT_AFTER,
     probe::{self, Guard},
 };
@@ -25,6 +25,9 @@ use crate::{
     },
 };
 
+const STILL_LISTENING: &str = "the masters are still hearing the disks: try again in a lease";
+const CHOICES: &str = "`--masters-are-current` keeps them, if no master's folder is from a backup or was damaged. `--drop-hidden` drops them";
+
 pub(crate) struct RollCall {
     calls: Vec<Calling>,
     /// Leaves out the primary's own stalls, during which it could hear no one.
@@ -37,19 +40,22 @@ struct Calling {
     unheard: BTreeMap<NamespaceId, Duration>,
 }
 
+/// Whether the witnesses that are left could end the call, if `without` were forgotten too.
+fn can_be_heard(catalog: &Catalog, call: &Call, without: Option<NamespaceId>) -> bool {
+    call.is_heard(|disk| Some(disk) != without && catalog.kept_disk(disk).is_some())
+}
+
+/// A tenant could lend a disk with a forgotten witness's id.
+fn may_speak(call: &Call, disk: NamespaceId, owner: Option<TenantId>) -> bool {
+    owner.is_none() || !call.names(disk)
+}
+
 impl Calling {
     fn new(catalog: &Catalog, call: &Call) -> Self {
-        let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
-        let others = disks.filter(|disk| disk.owner == call.owner && (!disk.is_dormant() || call.panels.is_empty()));
-        let witnesses = call.panels.iter().flat_map(|panel| &panel.0).copied().filter(|&it| it != Panel::BLANK);
-        let unheard = witnesses.chain(others.map(|disk| disk.id)).map(|disk| (disk, Duration::ZERO));
-        Self { call: call.clone(), unheard: unheard.collect() }
-    }
-
-    /// Whether enough witnesses have been heard, or else are among those that `may_come`.
-    fn has_majorities(&self, may_come: impl Fn(NamespaceId) -> bool) -> bool {
-        let counts = |disk| !self.unheard.contains_key(&disk) || may_come(disk);
-        self.call.has_majorities(counts) || probe::broken(Guard::MajorityHeard)
+        // With no witnesses, any disk's mark may be all that shows an operator to be wrong.
+        let may_know = |disk: &&Mounted| call.panels.is_empty() || disk.owner.is_none() && !disk.is_dormant();
+        let others = catalog.namespaces().map(|(_, it)| &it.mounted).filter(may_know).map(|disk| disk.id);
+        Self { call: call.clone(), unheard: call.witnesses().chain(others).map(|it| (it, Duration::ZERO)).collect() }
     }
 
     fn is_listening(&self, waited: Duration, lease: Duration) -> bool {
@@ -57,49 +63,44 @@ impl Calling {
     }
 
     fn command(&self, outcome: CallOutcome) -> Command {
-        Command::Witness(WitnessCommand::Called { owner: self.call.owner, through: self.call.through, outcome })
-    }
-
-    fn stall(&mut self, cx: &mut Context) {
-        if !mem::replace(&mut self.call.is_stalled, true) {
-            probe::reached("master: a roll call stalled");
-            tracing::warn!(disks = self.unheard.len(), "hiding restored records until more witnesses show their marks");
-            cx.out.propose(&self.command(CallOutcome::Stalled));
-        }
+        Command::Witness(WitnessCommand::Called { through: self.call.through, outcome })
     }
 
     /// Returns whether the call has ended.
     fn finish(&mut self, cx: &mut Context, waited: Duration) -> bool {
-        if self.is_listening(waited, cx.config.lease) {
+        if self.is_listening(waited, cx.config.lease) || self.call.state == CallState::Abandoned {
             return false;
         }
-        let is_heard = self.has_majorities(|_| false);
+        let is_heard = self.call.is_heard(|disk| !self.unheard.contains_key(&disk))
+            || probe::broken(Guard::MajorityHeard)
+            || probe::broken(Guard::OperatorVouches) && !can_be_heard(cx.catalog, &self.call, None);
         if is_heard {
             if !self.unheard.is_empty() {
                 probe::reached("master: a roll call ended without some disks");
             }
             cx.out.propose(&self.command(CallOutcome::Heard));
-        } else {
-            self.stall(cx);
+            return true;
         }
-        is_heard
-    }
-
-    /// The records stay hidden until the last of them has gone.
-    fn abandon(&mut self, cx: &mut Context, sweeps: &mut Sweeps) {
-        self.stall(cx);
-        probe::reached("master: a roll call was abandoned");
-        tracing::warn!("dropping restored records, since the witnesses that could vouch for them have been forgotten");
-        let disks = cx.catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
-        let covered = disks.filter(|disk| self.call.covers(disk.owner)).map(|disk| disk.id);
-        sweeps.drop_restored(covered, self.call.last_generation(), self.command(CallOutcome::Emptied));
+        if cx.catalog.holders_in(&self.call).next().is_none() {
+            cx.out.propose(&self.command(CallOutcome::Emptied));
+            return true;
+        }
+        if self.call.state == CallState::Listening {
+            probe::reached("master: a roll call stalled");
+            tracing::warn!(disks = self.unheard.len(), "hiding restored records until more witnesses show their marks");
+            self.call.state = CallState::Stalled;
+            cx.out.propose(&self.command(CallOutcome::Stalled));
+        }
+        false
     }
 }
 
 impl RollCall {
     pub fn new(catalog: &Catalog) -> Self {
-        let calls = catalog.doubts().calls.iter().map(|call| Calling::new(catalog, call));
-        Self { calls: calls.collect(), waited: Duration::ZERO }
+        let upgrade = catalog.upgrade();
+        let calls =
+            if let Some(WitnessCommand::Upgrade { calls, .. }) = &upgrade { calls } else { &catalog.doubts().calls };
+        Self { calls: calls.iter().map(|call| Calling::new(catalog, call)).collect(), waited: Duration::ZERO }
     }
 
     /// Needs no quorum check: a deposed primary, to which every later mark looks lost, can commit nothing.
@@ -114,48 +115,29 @@ impl RollCall {
         if matters && is_news && !probe::broken(Guard::LostHistoryLogged) {
             cx.out.propose(&Command::Witness(WitnessCommand::HistoryLost { owner, witness: namespace }));
         }
-        self.strike_off(cx, |disk_owner, disk| (disk_owner, disk) == (owner, namespace));
+        self.strike_off(cx, |call, disk| disk == namespace && may_speak(call, disk, owner));
     }
 
     /// A mark that proves no loss counts only once its mount has been accepted. Until then it may be a copy's.
     pub fn note_mounts(&mut self, cx: &mut Context, namespaces: &Namespaces) {
         let catalog = cx.catalog;
-        // Such a call hides nothing, and would hold the tenant's next lenders to a majority for ever.
-        for calling in self.calls.extract_if(.., |calling| catalog.is_idle(calling.call.owner)) {
-            cx.out.propose(&calling.command(CallOutcome::Emptied));
-        }
-        self.strike_off(cx, |owner, disk| {
-            let number = catalog.namespace_number(disk);
-            number.is_some_and(|it| namespaces[it].link.is_some() && catalog.namespace(it).mounted.owner == owner)
+        self.strike_off(cx, |call, disk| {
+            let linked = catalog.namespace_number(disk).filter(|&it| namespaces[it].link.is_some());
+            linked.is_some_and(|it| may_speak(call, disk, catalog.namespace(it).mounted.owner))
         });
     }
 
-    fn strike_off(&mut self, cx: &mut Context, is_heard: impl Fn(Option<TenantId>, NamespaceId) -> bool) {
+    fn strike_off(&mut self, cx: &mut Context, is_heard: impl Fn(&Call, NamespaceId) -> bool) {
         self.calls.retain_mut(|calling| {
             let before = calling.unheard.len();
-            calling.unheard.retain(|&disk, _| !is_heard(calling.call.owner, disk));
+            calling.unheard.retain(|&disk, _| !is_heard(&calling.call, disk));
             calling.unheard.len() == before || !calling.finish(cx, self.waited)
         });
     }
 
-    /// On an operator's word that no history was lost, ends the calls that name this disk: the next primary would wait
-    /// for it even if this one has heard it. Does nothing, and returns false, while one of them still gives other disks
-    /// their lease to say otherwise.
-    pub fn waive(&mut self, cx: &mut Context, disk: NamespaceId) -> bool {
-        let (waited, lease) = (self.waited, cx.config.lease);
-        if self.calls.iter().any(|calling| calling.call.names(disk) && calling.is_listening(waited, lease)) {
-            return false;
-        }
-        for calling in self.calls.extract_if(.., |calling| calling.call.names(disk)) {
-            tracing::warn!("serving restored records, on an operator's word that the masters have lost no history");
-            cx.out.propose(&calling.command(CallOutcome::Waived));
-        }
-        true
-    }
-
     /// A disk that has not heard of this primary may send it heartbeats and no mount. It is not silent.
     pub fn heard(&mut self, owner: Option<TenantId>, disk: NamespaceId) {
-        for calling in self.calls.iter_mut().filter(|calling| calling.call.owner == owner) {
+        for calling in self.calls.iter_mut().filter(|_| owner.is_none()) {
             calling.unheard.entry(disk).and_modify(|spoke| *spoke = self.waited);
         }
     }
@@ -163,31 +145,89 @@ impl RollCall {
     /// `gap` is the time since the last round.
     pub fn review(&mut self, cx: &mut Context, sweeps: &mut Sweeps, gap: Duration) {
         self.waited += gap.min(2 * ROUND);
-        self.calls.retain_mut(|calling| {
-            if calling.has_majorities(|disk| cx.catalog.kept_disk(disk).is_some()) {
-                return !calling.finish(cx, self.waited);
+        // The records stay hidden until the last of them has gone.
+        for calling in self.calls.extract_if(.., |calling| calling.call.state == CallState::Abandoned) {
+            probe::reached("master: a roll call was abandoned");
+            tracing::warn!("dropping the records that a roll call hides, on an operator's order");
+            let (disks, emptied) = (cx.catalog.namespaces(), calling.command(CallOutcome::Emptied));
+            sweeps.drop_restored(disks.map(|(_, it)| it.mounted.id), calling.call.last_generation(), emptied);
+        }
+        self.calls.retain_mut(|calling| !calling.finish(cx, self.waited));
+    }
+
+    /// Call before a disk is forgotten, and don't forget it if this gives a reason.
+    pub fn forgetting(&mut self, cx: &mut Context, disk: NamespaceId, choice: Option<Choice>) -> Result<(), String> {
+        let catalog = cx.catalog;
+        let needs_it = |call: &Call| {
+            call.names(disk)
+                && call.state != CallState::Abandoned
+                && !can_be_heard(catalog, call, Some(disk))
+                && catalog.holders_in(call).any(|holder| holder.id != disk)
+        };
+        match choice {
+            // The next primary would wait for the disk even if this one has heard it.
+            Some(Choice::MastersAreCurrent) => self.decide(cx, Choice::MastersAreCurrent, |call| call.names(disk)),
+            Some(Choice::DropHidden) => self.decide(cx, Choice::DropHidden, needs_it),
+            None if !self.calls.iter().any(|calling| needs_it(&calling.call)) => Ok(()),
+            None => {
+                Err(format!("other disks' objects are hidden until {disk} is heard. Start it, or choose: {CHOICES}"))
             }
-            calling.abandon(cx, sweeps);
-            false
-        });
+        }
+    }
+
+    /// Ends the calls as an operator says. Vouching is refused while disks still have their lease to say otherwise.
+    fn decide(&mut self, cx: &mut Context, choice: Choice, is_meant: impl Fn(&Call) -> bool) -> Result<(), String> {
+        let (waited, lease) = (self.waited, cx.config.lease);
+        let is_meant = |calling: &Calling| is_meant(&calling.call) && calling.call.state != CallState::Abandoned;
+        if choice == Choice::DropHidden {
+            for calling in self.calls.iter_mut().filter(|calling| is_meant(calling)) {
+                calling.call.state = CallState::Abandoned;
+                cx.out.propose(&calling.command(CallOutcome::Abandoned));
+            }
+        } else if self.calls.iter().any(|calling| is_meant(calling) && calling.is_listening(waited, lease)) {
+            return Err(STILL_LISTENING.into());
+        } else {
+            for calling in self.calls.extract_if(.., |calling| is_meant(calling)) {
+                tracing::warn!("serving restored records, on an operator's word that the masters have lost no history");
+                cx.out.propose(&calling.command(CallOutcome::Vouched));
+            }
+        }
+        Ok(())
+    }
+
+    /// An operator's answer to the whole of `history_unconfirmed`.
+    pub fn resume(&mut self, cx: &mut Context, choice: Choice) -> Result<(), String> {
+        let (waited, lease) = (self.waited, cx.config.lease);
+        if self.calls.iter().any(|calling| calling.is_listening(waited, lease)) {
+            return Err(STILL_LISTENING.into());
+        }
+        self.decide(cx, choice, |_| true)
     }
 
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
-        for Calling { call, unheard } in self.calls.iter().filter(|it| self.waited > SILENT_AFTER || it.call.is_stalled)
-        {
-            let Some(first) = unheard.keys().find(|&&seat| !Panel::is_vacant(seat)) else { continue };
-            let message = if call.is_stalled {
-                format!(
-                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, which drops those objects. If no master's folder has been restored or damaged, `--masters-are-current` keeps them.",
+        let no_witnesses = format!(
+            "The masters have restarted, and too few witnesses are named in their folders to show that no history was lost. So earlier objects are hidden. Put back the current folders, or run `kvkeep resume`: {CHOICES}."
+        );
+        let mut needs_operator = catalog.doubts().awaits_operator;
+        for Calling { call, unheard } in &self.calls {
+            let message = match call.state {
+                CallState::Abandoned => continue,
+                _ if !can_be_heard(catalog, call, None) => {
+                    needs_operator = true;
+                    continue;
+                }
+                CallState::Stalled => format!(
+                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, and choose for the objects: {CHOICES}.",
                     list(catalog, unheard.keys().copied().filter(|&disk| call.names(disk)))
-                )
-            } else {
-                format!(
-                    "The masters have restarted, and withhold earlier objects while they wait for {} disks, such as {first}, to show that no history was lost.",
+                ),
+                CallState::Listening if self.waited <= SILENT_AFTER => continue,
+                CallState::Listening => format!(
+                    "The masters have restarted, and withhold earlier objects while they wait for {} disks to show that no history was lost.",
                     unheard.len()
-                )
+                ),
             };
-            problems.push(Problem::new("history_unconfirmed", first, message));
+            problems.extend(unheard.keys().next().map(|first| Problem::new("history_unconfirmed", first, message)));
         }
+        problems.extend(needs_operator.then(|| Problem::new("history_unconfirmed", "masters", no_witnesses)));
     }
 }

@@ -1,13 +1,11 @@
-//! Keeps each panel of witnesses filled with disks that are up, and spread over hosts.
-//!
-//! The nodes' disks witness for every tenant. Only while the log knows of none does a tenant have a panel of its lent disks.
+//! Keeps the panel of witnesses filled with nodes' disks that are up. [`choose`] decides which. A lent disk never sits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Catalog, Command, LEAST_HOSTS, Mounted, Name, Panel, Seats, WitnessCommand};
+use kvkeep_catalog::{Catalog, Mounted, Name, Panel, Seats, WitnessCommand};
 use kvkeep_namespace::{Namespace, Namespaces};
 use kvkeep_protocol::{
-    Address, NamespaceId, TenantId,
+    NamespaceId,
     admin::Problem,
     mount::Health,
     objects::Reserved,
@@ -16,12 +14,12 @@ use kvkeep_protocol::{
 
 /// Any three of seven may be dead, and a removal waits for the quickest four.
 const MAX_SEATS: usize = 7;
+/// With fewer, the loss of one host would stall a roll call. So nodes that are away keep their seats down to this many.
+const LEAST_HOSTS: usize = 3;
 
 /// A disk's claim to a seat, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Claim {
-    /// A lender that has a seat and is sound. Those that came first tend to leave last.
-    Serves,
     /// Of these, the lowest ids sit. Ids are random, so the seats do not go to the rack that started first.
     Could,
     /// It is sound and draining, so it sits only beside one of the following, or to widen a panel of under [`LEAST_HOSTS`].
@@ -44,9 +42,8 @@ pub(crate) fn list(catalog: &Catalog, disks: impl Iterator<Item = NamespaceId>) 
     Vec::from_iter(known.map(|mounted| format!("disk {} at {}", mounted.id, mounted.disk.address))).join(", ")
 }
 
-/// Machines may share a host label and a path. A lender's address changes with each start.
-fn place(it: &Mounted) -> (Option<TenantId>, &str, &str, Option<&Address>) {
-    (it.owner, &it.disk.host, &it.path, it.owner.is_none().then_some(&it.disk.address))
+fn is_leaving(disk: &Mounted) -> bool {
+    disk.draining && !disk.is_witness_only()
 }
 
 fn can_write(namespace: &Namespace) -> bool {
@@ -68,288 +65,172 @@ impl<'a> Seating<'a> {
             || self.namespace(disk).is_some_and(|namespace| !namespace.silent && !can_write(namespace))
     }
 
-    /// Whether enough of the tenant's witnesses are up for a removal.
-    pub fn can_witness(&self, tenant: TenantId) -> bool {
-        let doubts = self.catalog.doubts();
-        doubts.panels_for(tenant).next().is_some() && doubts.can_witness_for(tenant, |disk| self.is_up(disk))
+    /// Whether enough witnesses are up for a removal.
+    pub fn can_witness(&self) -> bool {
+        self.catalog.doubts().can_witness(|disk| self.is_up(disk))
     }
 
-    /// The answer to a put, if the tenant's witnesses have yet to learn of the last doubt.
-    pub fn holds_up_puts(&self, tenant: TenantId) -> Option<Reserved> {
+    /// The answer to every put, if no panel sits or it has yet to learn of the last doubt.
+    pub fn holds_up_puts(&self) -> Option<Reserved> {
         let doubts = self.catalog.doubts();
-        let mut untold = [None, Some(tenant)].into_iter().filter(|owner| doubts.untold.contains(owner)).peekable();
-        untold.peek()?;
-        let is_soon = untold.all(|owner| doubts.can_tell(owner, |disk| !self.is_away(disk)));
+        let is_soon = match doubts.seats {
+            // With no disk at all, the witnesses are not what is missing.
+            None if self.catalog.namespaces().len() == 0 || probe::broken(Guard::PutsNeedWitnesses) => return None,
+            None => {
+                probe::reached("master: a put found no panel");
+                !doubts.awaits_operator && self.nodes().any(|(disk, _)| !self.is_away(disk.id))
+            }
+            Some(_) if doubts.unwitnessed_doubt.is_none() => return None,
+            Some(_) => doubts.can_witness(|disk| !self.is_away(disk)),
+        };
         Some(if is_soon { Reserved::Later } else { Reserved::Unwitnessed })
     }
 
     /// The answer to a put of this key, if its value could not be read. A hidden one would then be lost for nothing.
     pub fn holds_up_put(&self, name: Name, replaces: bool) -> Option<Reserved> {
         let doubts = self.catalog.doubts();
-        let is_soon = if self.catalog.awaits_lenders(name) {
-            doubts.can_tell(Some(name.tenant), |disk| !self.is_away(disk))
-        } else if (replaces || doubts.unwitnessed.awaited_by(name).is_some()) && !self.can_witness(name.tenant) {
-            doubts.can_witness_for(name.tenant, |disk| !self.is_away(disk))
-        } else {
-            self.catalog.unaware_holders(name).into_iter().map(|disk| !self.is_away(disk)).min()?
-        };
-        Some(if is_soon { Reserved::Later } else { Reserved::Unwitnessed })
+        if !replaces && doubts.unwitnessed.awaited_by(name).is_none() || self.can_witness() {
+            return None;
+        }
+        Some(if doubts.can_witness(|disk| !self.is_away(disk)) { Reserved::Later } else { Reserved::Unwitnessed })
     }
 
-    /// The tenants whose lenders sit beside the nodes, and are too few to leave.
-    pub fn stuck_handing_over(&self) -> Vec<TenantId> {
+    /// Whether a roll call names the disk and hides records on one that `is_kept`, or its absence keeps its panel from
+    /// witnessing. Forgetting it would give up what those protect.
+    pub fn is_needed(&self, &Mounted { id, .. }: &Mounted, is_kept: impl Fn(&Mounted) -> bool) -> bool {
         let doubts = self.catalog.doubts();
-        let is_stuck = |owner| !doubts.can_tell(owner, |disk| self.is_up(disk)) && !self.are_idle(owner);
-        doubts.seats.keys().flatten().copied().filter(|&it| doubts.is_handing_over(it) && is_stuck(Some(it))).collect()
-    }
-
-    /// Whether these are lenders that may leave unasked. Not after a doubt: the tenant may hold anything in other history.
-    fn are_idle(&self, owner: Option<TenantId>) -> bool {
-        self.catalog.is_idle(owner) && !self.catalog.doubts().untold.contains(&owner)
-    }
-
-    /// Whether a roll call names the disk and hides records on one that `is_kept`, its absence keeps its panel from
-    /// witnessing, or it is unaware. Forgetting it would give up what those protect.
-    pub fn is_needed(&self, &Mounted { id, owner, .. }: &Mounted, is_kept: impl Fn(&Mounted) -> bool) -> bool {
-        let doubts = self.catalog.doubts();
-        let holders = || self.catalog.namespaces().filter(|(_, it)| it.usage.records > 0).map(|(_, it)| &it.mounted);
-        let mut panels = doubts.seats.get(&owner).into_iter().flat_map(Seats::panels);
-        doubts.unaware.contains(id)
-            || doubts.is_blank_for(owner) && holders().any(|disk| disk.id == id)
-            || doubts
-                .calls
-                .iter()
-                .any(|call| call.names(id) && holders().any(|disk| call.bears_on(disk) && is_kept(disk)))
-            || panels.any(|panel| panel.0.contains(&id) && !doubts.can_witness(owner, panel, |disk| self.is_up(disk)))
+        doubts.calls.iter().any(|call| call.names(id) && self.catalog.holders_in(call).any(&is_kept))
+            || doubts.panels().any(|panel| panel.disks.contains(&id) && !panel.can_witness(|disk| self.is_up(disk)))
     }
 
     fn disks(&self) -> impl Iterator<Item = (&'a Mounted, &'a Namespace)> {
         self.namespaces.iter().map(|(number, namespace)| (&self.catalog.namespace(number).mounted, namespace))
     }
 
+    fn nodes(&self) -> impl Iterator<Item = (&'a Mounted, &'a Namespace)> {
+        self.disks().filter(|(it, _)| it.owner.is_none() && !it.forgetting)
+    }
+
     /// Whether an operator has forgotten the disk, or has put a new one in its very place. It could come back from
     /// there only by rolling that place back.
     fn is_gone(&self, disk: NamespaceId) -> bool {
-        let Some(number) = self.catalog.namespace_number(disk) else { return disk != Panel::BLANK };
-        let old = &self.catalog.namespace(number).mounted;
-        let replaces_it = |(new, namespace): (&Mounted, &Namespace)| {
+        let Some(old) = self.catalog.kept_disk(disk) else { return true };
+        // Machines may share a host label and a path.
+        let place = |it: &'a Mounted| (&it.disk.host, &it.disk.address, &it.path);
+        let replaces_it = |(new, namespace): (&'a Mounted, &Namespace)| {
             new.mount > old.mount && !namespace.silent && place(new) == place(old)
         };
-        old.forgetting || self.namespaces[number].silent && self.disks().any(replaces_it)
-    }
-
-    /// The unaware disks that have stored what they must, or are gone.
-    fn now_aware(&self, stored: impl Fn(NamespaceId) -> Option<u64>) -> Option<Command> {
-        let mut awaited = self.catalog.awaited_disks().peekable();
-        awaited.peek()?;
-        // Thousands of lenders may have left, and `is_gone` looks at every disk.
-        let taken = BTreeSet::from_iter(self.disks().filter(|(_, it)| !it.silent).map(|(it, _)| place(it)));
-        let is_gone =
-            |disk| self.catalog.kept_disk(disk).is_some_and(|it| taken.contains(&place(it))) && self.is_gone(disk);
-        let aware = awaited.filter(|&(disk, position)| stored(disk) >= Some(position) || is_gone(disk));
-        let disks = Vec::from_iter(aware.map(|(disk, _)| disk));
-        (!disks.is_empty()).then_some(Command::Witness(WitnessCommand::Aware(disks)))
+        self.namespace(disk).is_some_and(|it| it.silent) && self.nodes().any(replaces_it)
     }
 
     /// Whether the panel may be replaced. A disk that is gone counts only if too few are up without it.
-    fn agrees(&self, owner: Option<TenantId>, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
-        let doubts = self.catalog.doubts();
-        let is_short = !doubts.can_agree(owner, panel, |disk| self.is_up(disk));
-        doubts.can_agree(owner, panel, |disk| counts(disk) || is_short && self.is_gone(disk))
-            || self.are_idle(owner)
-            || panel.is_blank()
+    fn agrees(&self, panel: &Panel, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        let is_short = !panel.has_majority(|disk| self.is_up(disk));
+        panel.has_majority(&counts)
+            || is_short && panel.can_agree(|disk| counts(disk) || self.is_gone(disk))
             || probe::broken(Guard::OldWitnessesAgree)
     }
 
     fn is_drained(&self, mounted: &Mounted) -> bool {
         let number = self.catalog.namespace_number(mounted.id);
-        mounted.draining && number.is_some_and(|number| self.catalog.namespace(number).usage.records == 0)
+        is_leaving(mounted) && number.is_some_and(|number| self.catalog.namespace(number).usage.records == 0)
     }
 
     fn claim(&self, mounted: &Mounted, namespace: &Namespace, is_hung: bool) -> Option<Claim> {
-        let seats = self.catalog.doubts().seats.get(&mounted.owner);
+        let seats = self.catalog.doubts().seats.as_ref();
         let is_sound = can_write(namespace) && !is_hung && !mounted.is_dormant();
-        match (seats.is_some_and(|seats| seats.sitting.0.contains(&mounted.id)), is_sound) {
+        match (seats.is_some_and(|seats| seats.sitting.disks.contains(&mounted.id)), is_sound) {
             (false, false) => None,
             (false, true) if namespace.link.is_none() || namespace.health != Health::Good => None,
-            (_, true) if mounted.draining => Some(Claim::Leaving),
-            (true, true) if mounted.owner.is_some() => Some(Claim::Serves),
+            (_, true) if is_leaving(mounted) => Some(Claim::Leaving),
             (_, true) => Some(Claim::Could),
             (true, false) if self.is_gone(mounted.id) || self.is_drained(mounted) => None,
-            (true, false) if mounted.is_dormant() && self.are_idle(mounted.owner) => None,
             (true, false) => {
                 Some(if self.is_away(mounted.id) || !namespace.silent { Claim::Away } else { Claim::MayReturn })
             }
         }
     }
 
-    fn nodes(&self) -> impl Iterator<Item = NamespaceId> {
-        self.disks().filter(|(it, _)| it.owner.is_none() && !it.forgetting).map(|(it, _)| it.id)
-    }
-
-    /// The next step for each owner's seats. A disk that `is_hung` has long owed a mark.
-    pub fn changes(
+    /// The next step for the seats. A disk that `is_hung` has long owed a mark.
+    pub fn change(
         &self,
         stored: impl Fn(NamespaceId) -> Option<u64>,
         is_hung: impl Fn(NamespaceId) -> bool,
-    ) -> Vec<Command> {
-        let all_seats = &self.catalog.doubts().seats;
-        let nodes_sit = all_seats.get(&None).is_some_and(|seats| !seats.sitting.0.is_empty());
-        let has_nodes = self.nodes().next().is_some();
-        // Lenders that sit go on until nodes do.
-        let may_sit =
-            |owner: Option<TenantId>| owner.is_none() || !nodes_sit && (!has_nodes || all_seats.contains_key(&owner));
-        let mut claims = BTreeMap::from_iter(all_seats.keys().map(|&owner| (owner, Vec::new())));
-        for (mounted, namespace) in self.disks().filter(|(it, _)| may_sit(it.owner)) {
-            if let Some(claim) = self.claim(mounted, namespace, is_hung(mounted.id)) {
-                claims.entry(mounted.owner).or_default().push((claim, mounted));
-            }
+    ) -> Option<WitnessCommand> {
+        let doubts = self.catalog.doubts();
+        if let Some(Seats { leaving: Some((old, since)), .. }) = &doubts.seats {
+            return self.agrees(old, |disk| stored(disk) >= Some(*since)).then_some(WitnessCommand::Retire);
         }
-
-        let is_drained = |disk: &Mounted| self.is_drained(disk);
-        let change = |(owner, claims): (Option<TenantId>, Vec<_>)| {
-            let Some(Seats { sitting, leaving }) = all_seats.get(&owner) else {
-                return Some(Command::Witness(WitnessCommand::Seat {
-                    owner,
-                    panel: choose(owner, 0, claims, is_drained),
-                }));
-            };
-            if let Some((old, since)) = leaving {
-                return self
-                    .agrees(owner, old, |disk| stored(disk) >= Some(*since))
-                    .then_some(Command::Witness(WitnessCommand::Retire { owner }));
-            }
-            let mut panel = choose(owner, sitting.0.len(), claims, is_drained);
-            // Any newcomer could take a vacant seat unknown to disks that are away, so a restart would cost their records.
-            // Disks that are away are not seated, since all that later ones hold would depend on them.
-            let is_deserted = panel.0.is_empty() && sitting.is_deserted();
-            // They need not witness the end of what the forgotten disks held or a roll call drops, so that goes first.
-            let is_called = || self.catalog.doubts().calls.iter().any(|call| call.owner == owner);
-            let is_ready = || !is_called() && self.disks().all(|(it, _)| !it.forgetting);
-            if is_deserted && self.catalog.needs_panel(owner) && is_ready() {
-                panel = Panel::blank();
-            }
-            let is_due = panel != *sitting
-                && !(panel.0.is_empty() && self.catalog.needs_panel(owner))
-                && self.agrees(owner, sitting, |disk| self.is_up(disk) && !is_hung(disk));
-            is_due.then_some(Command::Witness(WitnessCommand::Seat { owner, panel }))
-        };
-        let mut commands = Vec::from_iter(claims.into_iter().filter_map(change));
-        commands.extend(self.clean_slate(&commands));
-        commands.extend(self.now_aware(stored));
-        commands
+        let sitting = doubts.seats.as_ref().map(|seats| &seats.sitting);
+        let claims = self.nodes().filter_map(|(it, state)| Some((self.claim(it, state, is_hung(it.id))?, it)));
+        let panel = choose(sitting.map_or(0, Panel::size), claims.collect(), |disk| self.is_drained(disk));
+        let may_leave = |old: &Panel| panel != *old && self.agrees(old, |disk| self.is_up(disk) && !is_hung(disk));
+        let is_due = !panel.disks.is_empty() && !doubts.awaits_operator && sitting.is_none_or(may_leave);
+        is_due.then_some(WitnessCommand::Seat(panel))
     }
 
-    /// Lenders that take over from nobody need witness no earlier end: a log that has the value hears none of them.
-    fn clean_slate(&self, changes: &[Command]) -> Option<Command> {
-        let seats = &self.catalog.doubts().seats;
-        let seated = changes
-            .iter()
-            .filter_map(|it| if let Command::Witness(WitnessCommand::Seat { owner, .. }) = it { *owner } else { None });
-        let had_nobody = |&tenant: &_| seats.get(&Some(tenant)).is_some_and(|it| it.sitting.is_deserted());
-        let tenants = Vec::from_iter(seated.filter(had_nobody).map(|tenant| (tenant, self.catalog.mark().position)));
-        (!tenants.is_empty() && !seats.contains_key(&None))
-            .then_some(Command::Witness(WitnessCommand::Witnessed(tenants)))
-    }
-
-    /// Whether a panel that is wholly vacant is about to be replaced.
+    /// Whether a panel that is mostly vacant is about to be replaced.
     pub fn is_filling_seats(&self) -> bool {
-        let seats = &self.catalog.doubts().seats;
-        let is_deserted = |owner| seats.get(owner).is_some_and(|it| it.panels().any(Panel::is_deserted));
-        let changes = self.changes(|_| None, |_| false);
-        changes
-            .iter()
-            .any(|it| matches!(it, Command::Witness(WitnessCommand::Seat { owner, .. }) | Command::Witness(WitnessCommand::Retire { owner }) if is_deserted(owner)))
+        self.catalog.doubts().panels().any(|panel| panel.can_agree(|_| false))
+            && self.change(|_| None, |_| false).is_some()
     }
 
     pub fn problems(&self, problems: &mut Vec<Problem>) {
         let doubts = self.catalog.doubts();
+        // The witnesses are not what is missing if no disk is in service, or they were refused for what they have seen.
+        if !self.disks().any(|(_, it)| can_write(it)) || doubts.lost.contains_key(&None) {
+            return;
+        }
         let is_there = |disk| !self.is_away(disk);
-        let mut panels = Vec::new();
-        for (&owner, seats) in &doubts.seats {
-            let short = seats.panels().filter(|it| !doubts.can_agree(owner, it, is_there));
-            let worst = short.min_by_key(|it| doubts.can_witness(owner, it, is_there));
-            panels.extend(worst.map(|it| (owner, it.clone())));
-        }
-        // Nodes that have no seats yet keep lenders from taking any.
-        let is_vacant = |seats: &Seats| seats.disks().all(Panel::is_vacant);
-        if doubts.seats.get(&None).map_or(doubts.seats.is_empty(), is_vacant) && !self.nodes().any(is_there) {
-            panels.push((None, Panel(self.nodes().collect())));
-        }
-        self.unaware_problem(problems);
-        // A disk that has seen lost history is dormant because it was refused.
-        for (owner, panel) in panels.into_iter().filter(|(owner, _)| !doubts.lost.contains_key(owner)) {
-            // With no disk in service, the witnesses are not what is missing.
-            if !self.disks().any(|(it, namespace)| {
-                can_write(namespace) && (owner.is_none() || it.owner.is_none() || it.owner == owner)
-            }) {
-                continue;
-            }
-            let harm = if doubts.can_witness(owner, &panel, is_there) {
-                "A restart of the masters would hide every object"
-            } else if doubts.untold.contains(&owner) {
-                "The masters have restarted, so all puts and removes are unavailable"
-            } else if owner.is_some_and(|tenant| doubts.early.bound(tenant).is_some()) {
-                "Keys that their tenant saved before the nodes came can't be removed or replaced"
-            } else {
-                "Removes are unavailable, and so are puts of keys that have had a value"
-            };
-            let missing =
-                BTreeSet::from_iter(panel.0.iter().copied().filter(|&it| !is_there(it) && !Panel::is_vacant(it)));
+        let harm = if doubts.can_witness(is_there) {
+            "A restart of the masters would hide every object"
+        } else if doubts.seats.is_none() || doubts.unwitnessed_doubt.is_some() {
+            "So all puts and removes are unavailable"
+        } else {
+            "So removes are unavailable, and so are puts of keys that have had a value"
+        };
+        let short = doubts.panels().filter(|panel| !panel.can_agree(is_there));
+        let missing = BTreeSet::from_iter(short.flat_map(|panel| &panel.disks).copied().filter(|&it| !is_there(it)));
+        if let Some(first) = missing.first() {
             let message = format!(
                 "Too many witnesses are dormant or take no writes for others to take their seats. {harm}. Start or mend {}. If they are gone for good, `kvkeep forget` them.",
                 list(self.catalog, missing.iter().copied())
             );
-            problems.extend(missing.first().map(|first| Problem::new("witnesses_missing", first, message)));
+            problems.push(Problem::new("witnesses_missing", first, message));
+        } else if !self.nodes().any(|(disk, _)| is_there(disk.id)) {
+            let message = format!(
+                "No node is in service, and lent disks are not witnesses. {harm}. Start a node, or `kvkeep node --witness`, which needs only a tiny disk."
+            );
+            problems.push(Problem::new("witnesses_missing", "nodes", message));
         }
-    }
-
-    fn unaware_problem(&self, problems: &mut Vec<Problem>) {
-        let doubts = self.catalog.doubts();
-        let is_refused = |disk| self.catalog.kept_disk(disk).is_some_and(|it| doubts.lost.contains_key(&it.owner));
-        let unaware = doubts.unaware.disks().map(|(disk, _)| disk);
-        let missing = Vec::from_iter(unaware.filter(|&disk| self.is_away(disk) && !is_refused(disk)));
-        let Some(first) = missing.first() else { return };
-        let message = format!(
-            "{} disks have been away since an upgrade, or since the last witness was forgotten. The keys that they hold can't be removed or replaced, and purges wait for them. Start them, such as {}. If they are gone for good, `kvkeep forget` them.",
-            missing.len(),
-            list(self.catalog, missing.iter().copied().take(MAX_SEATS))
-        );
-        problems.push(Problem::new("witnesses_missing", first, message));
     }
 }
 
-/// Disks that may return keep a panel of this many `seats` from shrinking, and those that are away keep it from its least.
-fn choose(
-    owner: Option<TenantId>,
-    seats: usize,
-    mut claims: Vec<(Claim, &Mounted)>,
-    is_drained: impl Fn(&Mounted) -> bool,
-) -> Panel {
+/// Picks the witnesses, and spreads them over what may fail together. Disks that may return keep a panel of this many
+/// `seats` from shrinking, and those that are away keep it from its least.
+fn choose(seats: usize, mut claims: Vec<(Claim, &Mounted)>, is_drained: impl Fn(&Mounted) -> bool) -> Panel {
     claims.sort_by_key(|(claim, disk)| (*claim, disk.id));
     let all = claims.clone();
     if claims.iter().any(|(claim, _)| *claim <= Claim::Could) {
-        let is_any_absent = claims.iter().any(|(claim, disk)| *claim > Claim::Leaving && !disk.draining);
-        claims.retain(|(claim, disk)| !disk.draining || *claim == Claim::Leaving && is_any_absent);
+        let is_any_absent = claims.iter().any(|(claim, disk)| *claim > Claim::Leaving && !is_leaving(disk));
+        claims.retain(|(claim, disk)| !is_leaving(disk) || *claim == Claim::Leaving && is_any_absent);
     }
     let among = |worst| spread(&claims, worst);
     let mut groups = among(Claim::Could);
     if groups.concat().len() < seats {
         groups = among(Claim::MayReturn);
     }
-    if groups.len() < if owner.is_none() { LEAST_HOSTS } else { 1 } {
+    if groups.len() < LEAST_HOSTS {
         groups = among(Claim::Away);
     }
 
     // Draining disks sit where they make the panel wider. An empty one is about to be stopped, so it sits only as the
     // third, which the other two can unseat.
     let with_draining = |groups: &[Group<'_>], drained: bool| {
-        let joins = |claim, disk: &Mounted| {
-            disk.draining && is_drained(disk) == drained && (owner.is_none() || claim < Claim::Away)
-        };
+        let joins = |disk: &Mounted| is_leaving(disk) && is_drained(disk) == drained;
         let sits = |disk: &Mounted| groups.iter().flatten().any(|it| it.id == disk.id);
         let (mut chosen, rest): (Vec<_>, Vec<_>) = all.iter().partition(|(_, disk)| sits(disk));
-        chosen.extend(rest.into_iter().filter(|&(claim, disk)| joins(claim, disk)));
+        chosen.extend(rest.into_iter().filter(|&(_, disk)| joins(disk)));
         Vec::from_iter(spread(&chosen, Claim::Away).into_iter().take(LEAST_HOSTS))
     };
     let wider = with_draining(&groups, false);
@@ -363,9 +244,9 @@ fn choose(
     }
     let disks = groups.concat();
     // If either of two may witness alone, the loss of either stalls a roll call. That is the price of rebooting one node
-    // of two, or replacing one lender of two, but a node's drives reboot together.
-    let needs_both = matches!(disks[..], [a, b] if owner.is_none() && a.disk.address == b.disk.address);
-    Panel(disks.iter().map(|disk| disk.id).chain(needs_both.then_some(Panel::BLANK)).collect())
+    // of two, but a node's drives reboot together.
+    let is_unanimous = matches!(disks[..], [a, b] if a.disk.address == b.disk.address);
+    Panel { is_unanimous, ..Panel::of(disks.iter().map(|disk| disk.id)) }
 }
 
 /// Disks that may fail together.

@@ -2,9 +2,6 @@
 //!
 //! If the masters later lose that history, the witnesses tell them so: see `roll_call`. Evictions and expiries are
 //! witnessed too, once a round, and only a put of such a key waits for that.
-//!
-//! A recovered master may be serving the same keys elsewhere. So a remove or a purge is confirmed only once the masters'
-//! files show that they served after it came, which raises the alarm when the two histories meet.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -15,7 +12,7 @@ use std::{
 use kvkeep_catalog::{Catalog, Command, Name, WitnessCommand};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    NamespaceId, TenantId, Time,
+    NamespaceId, Time,
     admin::AdminReply,
     mount::{Mark, NodeOrder},
     objects::{Committed, Removed, Reply},
@@ -34,7 +31,7 @@ const MAX_HELD: usize = 1 << 16;
 const HUNG_AFTER: Duration = Duration::from_secs(3);
 
 pub(crate) enum Answer {
-    Removed(Name, Removed),
+    Removed(Removed),
     /// With those of its keys whose new values are withheld, each by its place.
     Committed(Vec<Committed>, Vec<(usize, Name)>),
     Purged,
@@ -45,9 +42,6 @@ struct Held {
     answer: Answer,
     /// How far the log must be witnessed.
     position: u64,
-    since: Time,
-    /// Whether the entry at that position shows that this master served.
-    is_traced: bool,
 }
 
 /// One disk's positions in this epoch.
@@ -65,12 +59,11 @@ struct Progress {
 pub(crate) struct Witnesses {
     disks: BTreeMap<NamespaceId, Progress>,
     /// Oldest first.
-    queues: BTreeMap<TenantId, VecDeque<Held>>,
-    held: usize,
+    held: VecDeque<Held>,
     /// Answers that are held once their own entry has been applied.
-    awaiting_entry: Barriers<(TenantId, Caller, Answer)>,
-    /// What the log has been told that each tenant's witnesses have stored.
-    logged: BTreeMap<TenantId, u64>,
+    awaiting_entry: Barriers<(Caller, Answer)>,
+    /// What the log has been told that the witnesses have stored.
+    logged: Option<u64>,
     /// News for the log waits until the last has been applied.
     in_log: Barriers<()>,
     /// Some answer or news may have become due, or a witness may have to be asked.
@@ -80,27 +73,28 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn hold(&mut self, cx: &mut Context, tenant: TenantId, caller: Caller, answer: Answer) {
+    pub fn hold(&mut self, cx: &mut Context, _: kvkeep_protocol::TenantId, caller: Caller, answer: Answer) {
+        self.await_mark(cx, caller, answer);
+    }
+
+    pub fn await_mark(&mut self, cx: &mut Context, caller: Caller, answer: Answer) {
         if probe::broken(Guard::Witnesses) {
             return answer.give(cx, caller);
         }
-        if self.held >= MAX_HELD {
+        if self.held.len() >= MAX_HELD {
             return answer.give_unwitnessed(cx, caller);
         }
-        let position = cx.catalog.mark().position;
-        let held = Held { caller, answer, position, since: cx.now, is_traced: cx.out.traced.contains(&position) };
-        self.queues.entry(tenant).or_default().push_back(held);
-        self.held += 1;
+        self.held.push_back(Held { caller, answer, position: cx.catalog.mark().position });
         self.changed = true;
     }
 
     /// For an answer that has left no trace in the log. The entry also takes a new mark, and only that shows that the disks
     /// have not gone to a recovered master.
-    pub fn hold_after_new_entry(&mut self, cx: &mut Context, tenant: TenantId, caller: Caller, answer: Answer) {
+    pub fn hold_after_new_entry(&mut self, cx: &mut Context, caller: Caller, answer: Answer) {
         if self.awaiting_entry.len() >= MAX_HELD {
             return answer.give_unwitnessed(cx, caller);
         }
-        self.awaiting_entry.push(cx, (tenant, caller, answer));
+        self.awaiting_entry.push(cx, (caller, answer));
     }
 
     pub fn witnessed(&mut self, catalog: &Catalog, disk: NamespaceId, mark: Mark) {
@@ -108,8 +102,7 @@ impl Witnesses {
             progress.stored = Some(mark.position);
             progress.owes_since = None;
             self.changed = true;
-            self.may_reseat |= catalog.doubts().seats.values().any(|seats| seats.leaving.is_some());
-            self.may_reseat |= catalog.doubts().unaware.contains(disk);
+            self.may_reseat |= catalog.doubts().seats.as_ref().is_some_and(|seats| seats.leaving.is_some());
         }
     }
 
@@ -130,8 +123,8 @@ impl Witnesses {
 
     pub fn passed(&mut self, cx: &mut Context, token: u64) {
         self.changed |= self.in_log.passed(token).is_some();
-        if let Some((tenant, caller, answer)) = self.awaiting_entry.passed(token) {
-            self.hold(cx, tenant, caller, answer);
+        if let Some((caller, answer)) = self.awaiting_entry.passed(token) {
+            self.await_mark(cx, caller, answer);
         }
     }
 
@@ -140,29 +133,19 @@ impl Witnesses {
         self.disks_changed();
         self.disks.values_mut().for_each(|progress| progress.asked = None);
         let seating = Seating { catalog: cx.catalog, namespaces };
-        for (tenant, position) in seating.catalog.doubts().unwitnessed.tenants() {
-            self.ask_for(cx, &seating, tenant, position);
+        if let Some(position) = seating.catalog.doubts().unwitnessed.latest() {
+            self.ask_all(cx, &seating, position);
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, namespaces: &mut Namespaces) {
+    pub fn flush(&mut self, cx: &mut Context, namespaces: &Namespaces) {
         if !mem::take(&mut self.changed) {
             return;
         }
-        if self.may_reseat && self.in_log.len() == 0 {
-            self.narrow(cx, namespaces);
-        }
         let seating = Seating { catalog: cx.catalog, namespaces };
-        for (tenant, mut queue) in mem::take(&mut self.queues) {
-            self.held -= queue.len();
-            self.advance(cx, &seating, tenant, &mut queue);
-            self.held += queue.len();
-            if !queue.is_empty() {
-                self.queues.insert(tenant, queue);
-            }
-        }
-        for (old, since) in seating.catalog.doubts().seats.values().filter_map(|seats| seats.leaving.as_ref()) {
-            old.0.iter().for_each(|&disk| self.ask(cx, &seating, disk, *since));
+        self.advance(cx, &seating);
+        if let Some((old, since)) = seating.catalog.doubts().seats.as_ref().and_then(|seats| seats.leaving.as_ref()) {
+            old.disks.iter().for_each(|&disk| self.ask(cx, &seating, disk, *since));
         }
         if self.in_log.len() == 0 {
             self.tell_log(cx, &seating);
@@ -170,70 +153,41 @@ impl Witnesses {
     }
 
     pub fn operators(&self) -> impl Iterator<Item = Caller> {
-        let held = self.queues.values().flatten().map(|held| (held.caller, &held.answer));
-        let awaiting = self.awaiting_entry.iter().map(|(_, caller, answer)| (*caller, answer));
+        let held = self.held.iter().map(|held| (held.caller, &held.answer));
+        let awaiting = self.awaiting_entry.iter().map(|(caller, answer)| (*caller, answer));
         held.chain(awaiting).filter(|(_, answer)| matches!(answer, Answer::Purged)).map(|(caller, _)| caller)
-    }
-
-    /// Lenders that can't hand over to the nodes are left only the values that they must witness.
-    fn narrow(&mut self, cx: &mut Context, namespaces: &mut Namespaces) {
-        let tenants = Seating { catalog: cx.catalog, namespaces }.stuck_handing_over();
-        if !tenants.is_empty() {
-            probe::reached("master: lenders were left only the early values");
-            let below = namespaces.divide_grants();
-            tenants
-                .into_iter()
-                .for_each(|tenant| cx.out.propose(&Command::Witness(WitnessCommand::Narrow { tenant, below })));
-            self.in_log.push(cx, ());
-        }
     }
 
     fn stored(&self, disk: NamespaceId) -> Option<u64> {
         self.disks.get(&disk)?.stored
     }
 
-    /// How far the log has been witnessed for this tenant.
-    fn position(&self, catalog: &Catalog, tenant: TenantId) -> Option<u64> {
-        catalog.doubts().witnessed(tenant, |disk| self.stored(disk))
+    /// How far the log has been witnessed.
+    fn position(&self, catalog: &Catalog) -> Option<u64> {
+        catalog.doubts().witnessed(|disk| self.stored(disk))
     }
 
     /// Gives the answers that have been witnessed, and asks about the rest.
-    fn advance(&mut self, cx: &mut Context, seating: &Seating, tenant: TenantId, queue: &mut VecDeque<Held>) {
-        let (catalog, witnessed) = (cx.catalog, self.position(cx.catalog, tenant));
+    fn advance(&mut self, cx: &mut Context, seating: &Seating) {
+        let (catalog, witnessed) = (cx.catalog, self.position(cx.catalog));
         let is_due = |held: &mut Held| match &held.answer {
-            Answer::Committed(_, names) => !names.iter().any(|&(_, name)| catalog.doubts().unwitnessed.withholds(name)),
-            Answer::Removed(..) | Answer::Purged => {
-                // An unaware disk that is up is about to be aware.
-                let unaware = held.answer.unaware_disks(catalog, tenant);
-                Some(held.position) <= witnessed && (unaware.is_empty() || unaware.iter().any(|&it| !seating.is_up(it)))
-            }
+            Answer::Committed(_, names) => !names.iter().any(|&(_, name)| catalog.doubts().withholds(name)),
+            Answer::Removed(_) | Answer::Purged => Some(held.position) <= witnessed,
         };
-        while let Some(held) = queue.pop_front_if(is_due) {
-            if held.answer.awaits_lenders(catalog, tenant) || !held.answer.unaware_disks(catalog, tenant).is_empty() {
-                held.answer.give_unwitnessed(cx, held.caller);
-            } else if let Answer::Committed(..) = held.answer {
-                held.answer.give(cx, held.caller);
-            } else {
-                cx.out.note_service(held.since);
-                if held.is_traced {
-                    held.answer.give(cx, held.caller);
-                } else {
-                    // As after a stall. The witnesses have now shown that this master serves, so the next entry says so.
-                    self.hold_after_new_entry(cx, tenant, held.caller, held.answer);
-                }
-            }
+        while let Some(held) = self.held.pop_front_if(is_due) {
+            held.answer.give(cx, held.caller);
         }
-        let Some(newest) = queue.back() else { return };
-        if seating.can_witness(tenant) {
-            self.ask_for(cx, seating, tenant, newest.position);
+        let Some(newest) = self.held.back() else { return };
+        if seating.can_witness() {
+            self.ask_all(cx, seating, newest.position);
         } else {
             probe::reached("master: no witness was up");
-            queue.drain(..).for_each(|held| held.answer.give_unwitnessed(cx, held.caller));
+            self.held.drain(..).for_each(|held| held.answer.give_unwitnessed(cx, held.caller));
         }
     }
 
-    fn ask_for(&mut self, cx: &mut Context, seating: &Seating, tenant: TenantId, position: u64) {
-        for &disk in seating.catalog.doubts().panels_for(tenant).flat_map(|(_, panel)| &panel.0) {
+    fn ask_all(&mut self, cx: &mut Context, seating: &Seating, position: u64) {
+        for &disk in seating.catalog.doubts().panels().flat_map(|panel| &panel.disks) {
             self.ask(cx, seating, disk, position);
         }
     }
@@ -251,56 +205,34 @@ impl Witnesses {
     }
 
     fn tell_log(&mut self, cx: &mut Context, seating: &Seating) {
-        let mut commands = Vec::new();
+        let (doubts, mut commands) = (cx.catalog.doubts(), Vec::new());
         if self.may_reseat {
-            for (disk, position) in seating.catalog.awaited_disks() {
-                self.ask(cx, seating, disk, position);
-            }
             let owed_since = |disk| self.disks.get(&disk)?.owes_since;
             let is_hung = |disk| owed_since(disk).is_some_and(|since| cx.now - since > HUNG_AFTER);
-            commands = seating.changes(|disk| self.stored(disk), is_hung);
+            commands.extend(seating.change(|disk| self.stored(disk), is_hung));
             // One change may make way for the next.
             self.may_reseat = !commands.is_empty();
         }
         let is_fenced = |disk| self.disks.get(&disk).is_some_and(|progress| progress.is_fenced);
-        let told = cx.catalog.doubts().untold.iter().filter(|&&owner| cx.catalog.doubts().can_tell(owner, is_fenced));
-        commands.extend(told.map(|&owner| Command::Witness(WitnessCommand::Told { owner })));
-        let awaiting = cx.catalog.doubts().unwitnessed.tenants();
-        let positions = awaiting.filter_map(|(tenant, _)| Some((tenant, self.position(cx.catalog, tenant)?)));
-        let news = Vec::from_iter(positions.filter(|(tenant, position)| self.logged.get(tenant) < Some(position)));
-        if !news.is_empty() {
-            self.logged.extend(news.iter().copied());
-            commands.push(Command::Witness(WitnessCommand::Witnessed(news)));
+        if doubts.unwitnessed_doubt.is_some() && doubts.can_witness(is_fenced) {
+            commands.push(WitnessCommand::DoubtWitnessed);
+        }
+        let position = self.position(cx.catalog);
+        if doubts.unwitnessed.latest().is_some() && position > self.logged {
+            self.logged = position;
+            commands.extend(position.map(WitnessCommand::Witnessed));
         }
         if !commands.is_empty() {
-            commands.iter().for_each(|command| cx.out.propose(command));
+            commands.into_iter().for_each(|command| cx.out.propose(&Command::Witness(command)));
             self.in_log.push(cx, ());
         }
     }
 }
 
 impl Answer {
-    /// Whether it bears on an early value, which the nodes' word does not cover.
-    fn awaits_lenders(&self, catalog: &Catalog, tenant: TenantId) -> bool {
-        match self {
-            Self::Removed(name, _) => catalog.awaits_lenders(*name),
-            Self::Committed(_, names) => names.iter().any(|&(_, name)| catalog.doubts().withholds(name)),
-            Self::Purged => catalog.doubts().early.bound(tenant).is_some(),
-        }
-    }
-
-    /// Those that could bring back a value which it says is gone. The catalog takes no put that has any.
-    fn unaware_disks(&self, catalog: &Catalog, tenant: TenantId) -> Vec<NamespaceId> {
-        match self {
-            Self::Removed(name, _) => catalog.unaware_holders(*name),
-            Self::Committed(..) => Vec::new(),
-            Self::Purged => catalog.unaware_of(tenant),
-        }
-    }
-
     pub fn give(self, cx: &mut Context, caller: Caller) {
         match self {
-            Self::Removed(_, removed) => cx.out.reply(caller, Reply::Removed(removed)),
+            Self::Removed(removed) => cx.out.reply(caller, Reply::Removed(removed)),
             Self::Committed(verdicts, _) => cx.out.reply(caller, Reply::Committed(verdicts)),
             Self::Purged => cx.out.answer(caller, AdminReply::Done),
         }
@@ -308,7 +240,7 @@ impl Answer {
 
     fn give_unwitnessed(self, cx: &mut Context, caller: Caller) {
         match self {
-            Self::Removed(..) => cx.out.reply(caller, Reply::Removed(Removed::Unwitnessed)),
+            Self::Removed(_) => cx.out.reply(caller, Reply::Removed(Removed::Unwitnessed)),
             Self::Committed(mut verdicts, withheld) => {
                 for (at, name) in withheld {
                     if verdicts[at] == Committed::Saved && cx.catalog.doubts().withholds(name) {

@@ -119,7 +119,7 @@ impl<'a> Bounds<'a> {
 
     fn of(catalog: &'a Catalog, max_records: u64) -> Self {
         let [mut nodes, mut in_service, mut held_in_service, mut held_on_lent] = [Room::NONE; 4];
-        for (_, disk) in catalog.namespaces() {
+        for (_, disk) in catalog.namespaces().filter(|(_, it)| !it.mounted.is_witness_only()) {
             let (size, held) = (Room::of_disk(disk.mounted.disk.geometry), Room::held(disk.usage.pinned));
             if disk.mounted.owner.is_some() {
                 held_on_lent = held_on_lent.plus(held);

@@ -296,7 +296,7 @@ impl Pools {
                 NodeNumber(self.nodes.len() - 1)
             });
             self.nodes[node.0].push(number);
-            if mounted.owner.is_none() && !mounted.is_dormant() {
+            if mounted.owner.is_none() && !mounted.is_dormant() && !mounted.is_witness_only() {
                 lasting.insert(node.0);
             }
 
