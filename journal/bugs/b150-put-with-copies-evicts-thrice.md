@@ -1,6 +1,6 @@
 # A large put with copies evicts over twice its size
 
-**Found by.** An independent test of the core (model-run), as a lead. **Open.**
+**Found by.** An independent test of the core (model-run), as a lead.
 
 **How it shows.** On full disks of 16 KB objects with three copies, a put of 6 MB with three copies evicts over twice its size. With one copy each it
 evicts less than its size, and so does a put that fits in the headroom.
@@ -9,14 +9,16 @@ evicts less than its size, and so does a put that fits in the headroom.
 copies, and the three disks hold mostly different objects. So it evicts up to its size for each copy. The room that this frees on other disks is scattered,
 and goes to later puts.
 
-**Why it stays.** No choice of victims can fix it while a victim goes whole. Take nine full hosts in three groups, whose objects each have a copy on
+**Options.** No choice of victims can fix it while a victim goes whole. Take nine full hosts in three groups, whose objects each have a copy on
 every host of one group, and let the put find only one host of each group open. It needs its size on three disks that share no object, so three times its size in objects
-lose a copy, and go. In a large cluster nearly any three disks are like that. The ways out were considered, and none was built:
+lose a copy, and go. In a large cluster nearly any three disks are like that. The ways out:
 
-| Way | Why not |
+| Way | Cost |
 |---|---|
 | Take only the copy in the window | Objects on nodes would stay short of the copies that were asked for, or eviction would start repairs that evict |
 | Move the windows' objects to other disks first | The put waits while twice its size crosses the network in small objects, and has evicted already if it times out |
 | Decline the put | A full cache would never store such an object |
 
-**Test.** `tests/known_bugs/disks/put_with_copies_evicts_thrice.py`.
+**Fix.** The first. Such an object is a copy short until there is free room, since the repair of an evicted copy never evicts. A copy short is better than gone.
+
+**Test.** `a_large_put_takes_only_the_copies_that_lie_in_its_windows`.

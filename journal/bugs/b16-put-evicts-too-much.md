@@ -28,3 +28,7 @@ with a short deadline may time out. The moves are written to the disk, count tow
 
 **Guessed wrongly.** A wider stripe alone did not cure long saves. The first test of a long chain passed with no fix, because its keys were small numbers, which the
 policy took for evicted blocks that had returned. With random keys it loses 160 of 1,024 blocks without the fix.
+
+**What was left.** With 6 or 7% of a disk free, a put of 2 MB still evicted its size in 3 runs of 8. The window with the least to move could be one that an earlier large put filled. That object
+fitted in no holes either, so the disk gave up joining. Windows now hold only objects that can be moved (`a_large_put_is_not_given_the_windows_of_an_earlier_one_that_cannot_be_moved`). The first guess was
+that the moves under way made the disk look full.

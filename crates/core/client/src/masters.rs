@@ -78,6 +78,8 @@ struct Queue {
 
 struct Ask {
     call: CallId,
+    /// Its place among the unsent.
+    rank: Reverse<CallId>,
     request: Request,
     began: Time,
     sent: Time,
@@ -192,7 +194,7 @@ impl Masters {
         let shut = if self.pace.is_crowded && !self.asks.is_empty() { REQUEST_WINDOW } else { 0 };
         self.queues = [(); 2].map(|()| Queue { shut, ..Queue::default() });
         for (&id, ask) in &mut self.asks {
-            self.queues[ask.queue()].unsent.insert((Reverse(ask.call), id));
+            self.queues[ask.queue()].unsent.insert((ask.rank, id));
             if ask.sending.take().is_some() {
                 probe::reached("client: resent to a new primary");
                 ask.resent = true;
@@ -227,9 +229,20 @@ impl Masters {
         if let Request::Lookup(lookup) = request {
             self.lookups.begin(now, id, call, lookup);
         } else {
-            self.enqueue(id, Ask { call, request, began: now, sent: now, sending: None, resent: false });
+            self.enqueue(
+                id,
+                Ask { call, rank: Reverse(call), request, began: now, sent: now, sending: None, resent: false },
+            );
             self.send_due(now, out);
         }
+        id
+    }
+
+    /// For the rest of a save that has begun. It goes ahead of newer calls, since the primary keeps room and a half-saved chain for it.
+    pub fn ask_first(&mut self, now: Time, call: CallId, request: Request, out: &mut Vec<Effect>) -> RequestId {
+        let (id, rank) = (next_id(&mut self.last_id), Reverse(CallId(u64::MAX)));
+        self.enqueue(id, Ask { call, rank, request, began: now, sent: now, sending: None, resent: false });
+        self.send_due(now, out);
         id
     }
 
@@ -275,7 +288,7 @@ impl Masters {
     pub fn forget(&mut self, id: RequestId) -> bool {
         let Some(ask) = self.asks.remove(&id) else { return self.lookups.forget(id).is_some() };
         let queue = &mut self.queues[ask.queue()];
-        queue.unsent.remove(&(Reverse(ask.call), id));
+        queue.unsent.remove(&(ask.rank, id));
         if let Some(sending) = ask.sending {
             self.sendings.remove(&sending);
             queue.sent_keys -= ask.request.batch_len();
@@ -329,7 +342,7 @@ impl Masters {
     }
 
     fn enqueue(&mut self, id: RequestId, ask: Ask) {
-        self.queues[ask.queue()].unsent.insert((Reverse(ask.call), id));
+        self.queues[ask.queue()].unsent.insert((ask.rank, id));
         self.asks.insert(id, ask);
     }
 

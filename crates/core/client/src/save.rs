@@ -22,6 +22,7 @@ use kvkeep_protocol::{
 use crate::{
     Answer, CallError, Cause, Failure, Outcome, PutOptions, Status,
     context::{Context, Step, Task, unexpected_reply},
+    masters::Masters,
     timing::{Backoff, Terms, earliest},
 };
 
@@ -233,7 +234,8 @@ impl Save {
             pin: self.options.pin,
             leading: self.pinned_prefix[..depth.min(MAX_LEADING)].to_vec(),
         };
-        let id = cx.masters.ask(cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
+        let ask = if self.was_granted() { Masters::ask_first } else { Masters::ask };
+        let id = ask(&mut cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
         self.reserve = Some((id, indexes));
     }
 
@@ -246,6 +248,13 @@ impl Save {
 
     fn reserved(&mut self, cx: &mut Context, indexes: Vec<usize>, answers: Vec<Reserved>) {
         let mut is_cornered = false;
+        // A long save that gets its room in parts is not being turned away.
+        let is_first_grant = |(&index, answer): (&usize, &Reserved)| {
+            matches!(answer, Reserved::Granted(_)) && self.blocks[index].granted.is_none()
+        };
+        if indexes.iter().zip(&answers).any(is_first_grant) {
+            self.backoff = Backoff::default();
+        }
         for (index, answer) in indexes.into_iter().zip(answers) {
             match answer {
                 Reserved::Granted(_) | Reserved::Later if self.is_behind_declined(index) => {
@@ -304,9 +313,16 @@ impl Save {
         }
     }
 
-    /// Whether any reserved block is neither written nor being committed.
+    fn was_granted(&self) -> bool {
+        self.blocks.iter().any(|block| block.granted.is_some())
+    }
+
+    /// Whether any reserved block is neither written nor being committed. One that has been told to wait does not count, since
+    /// it may be waiting for the room that the written ones hold.
     fn is_writing(&self) -> bool {
-        self.reserved.len() > self.written.len() + self.commits.values().map(Vec::len).sum::<usize>()
+        let asked = self.reserve.iter().flat_map(|(_, indexes)| indexes);
+        let waiting = asked.filter(|&&index| self.blocks[index].obstacle == Some(Cause::NotReady)).count();
+        self.reserved.len() > waiting + self.written.len() + self.commits.values().map(Vec::len).sum::<usize>()
     }
 
     fn outcome(&self, cx: &mut Context) -> Outcome {
@@ -400,7 +416,7 @@ impl Task for Save {
         cx.masters.abort(&names, &mut cx.effects);
         let unwritten = self.blocks.iter().position(|block| block.wanted.link.is_some() && !block.writes.is_empty());
         self.shed_from = self.shed_from.into_iter().chain(unwritten).min();
-        let was_granted = self.blocks.iter().any(|block| block.granted.is_some());
+        let was_granted = self.was_granted();
         for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| block.answer.is_none()) {
             let is_held = self.unwritten.first().is_some_and(|&first| first < index);
             let is_behind = !block.writes.is_empty() || is_held || was_granted && self.waiting.contains(&index);

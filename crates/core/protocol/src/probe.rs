@@ -23,6 +23,8 @@ pub enum Guard {
     StopOldWriters,
     /// Broken: a range is granted again before the entry that frees it commits.
     FreeAfterCommit,
+    /// Broken: a put keeps its victims though it has no plan for some copy.
+    PlanBeforeEvicting,
     /// Broken: a master answers lookups, or a primary's other reads, without asking a majority.
     ReadBarrier,
     /// Broken: a standby answers for keys that its unapplied entries bear on.

@@ -154,6 +154,12 @@ impl FreeMap {
         wanted > 0 && max_extents > 0 && (wanted <= longest.into() || self.can_gather(wanted, max_extents))
     }
 
+    /// The most bytes that [`take`](Self::take) could give.
+    pub fn most_to_take(&self, max_extents: usize) -> u64 {
+        let holes = self.by_length.longest_first().take(max_extents.min(MAX_EXTENTS));
+        holes.map(|hole| u64::from(hole.length()) * BLOCK_BYTES).sum()
+    }
+
     fn can_gather(&self, wanted: u64, max_extents: usize) -> bool {
         let mut found = 0;
         wanted <= self.hole_blocks.into()

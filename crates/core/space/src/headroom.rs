@@ -21,8 +21,13 @@ pub fn is_full(capacity_bytes: u64, free_bytes: u64) -> bool {
 
 /// Whether a put that needs `more` of a full disk, index or quota must wait for those that already hold or await some, and
 /// evict nothing. They may all give up, so together they get no more than would count as full, or else one goes alone.
-pub fn is_crowded(capacity: u64, under_way: u64, more: u64) -> bool {
+pub fn exceeds_allowance(capacity: u64, under_way: u64, more: u64) -> bool {
     under_way > 0 && (under_way + more).saturating_mul(1000 / FULL_PERMILLE) > capacity
+}
+
+/// What puts under way may hold of a full disk, index or quota.
+pub fn allowance(capacity: u64) -> u64 {
+    capacity / (1000 / FULL_PERMILLE)
 }
 
 /// What the puts that have long been under way hold of one disk, index or quota.
@@ -37,7 +42,7 @@ pub struct Stalled {
 }
 
 impl Stalled {
-    /// For counting the same crowd's puts again.
+    /// For counting the same puts again.
     pub fn emptied(self) -> Self {
         Self { short_since: self.short_since, ..Self::default() }
     }
@@ -52,7 +57,7 @@ impl Stalled {
     /// stops nobody, and puts that stall one after another evict at most twice that.
     pub fn excuse(&mut self, now: Time, capacity: u64) -> u64 {
         self.short_since.get_or_insert(now);
-        self.total.min(self.largest.max(capacity / (1000 / FULL_PERMILLE))).max(self.early)
+        self.total.min(self.largest.max(allowance(capacity))).max(self.early)
     }
 }
 

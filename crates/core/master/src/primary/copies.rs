@@ -187,7 +187,7 @@ impl Copies {
             && !self.moved_keys.contains(&name)
         {
             room.charge = charge;
-            evictions.charge(name, charge);
+            evictions.charge(charge);
         }
     }
 
@@ -375,7 +375,7 @@ impl Copies {
         let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, tenant, &identity, bytes);
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
-        parts.evictions.charge(name, room.charge);
+        parts.evictions.charge(room.charge);
         self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
         true
     }

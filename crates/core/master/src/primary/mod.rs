@@ -36,7 +36,7 @@ use self::{
     reads::Reads,
     room::{
         eviction::Evictions,
-        grants::{Admission, Declined, Reserving},
+        grants::{Admission, Declined},
         placement::Placement,
         reservations::Reservations,
     },
@@ -72,9 +72,6 @@ pub(crate) struct Primary {
     purges: Purges,
     admin: Admin,
     briefer: Briefer,
-    /// Reserves that found no room while the policy was away, each with whether it is confirmed. They are tried again
-    /// when it is back, and told to ask again if that takes until the next round.
-    awaiting_policy: Vec<(Reserving, bool)>,
     removals: Removals,
     witnesses: Witnesses,
     roll_call: RollCall,
@@ -109,7 +106,6 @@ impl Primary {
             admin: Admin::default(),
             briefer: Briefer::default(),
             removals: Removals::default(),
-            awaiting_policy: Vec::new(),
             witnesses: Witnesses::default(),
             roll_call: RollCall::new(catalog),
             seen_version: 0,

@@ -28,7 +28,7 @@ const MAX_SPARED: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct Purges {
-    /// The latest purge that this primary has begun to sweep for.
+    /// The latest purge that this primary has seen. The next flush begins to sweep for it.
     begun: ExtentGeneration,
     /// The latest whose records are all gone.
     swept: ExtentGeneration,
@@ -68,12 +68,11 @@ fn cannot_erase(disk: &Namespace) -> bool {
 }
 
 impl Purges {
-    pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces, sweeps: &mut Sweeps) {
+    pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces, sweeps: &Sweeps) {
         let catalog = cx.catalog;
         let Some(latest) = unerased(catalog).map(|(_, mounted)| catalog.last_purge(mounted)).max() else { return };
         if latest > self.begun {
             self.begun = latest;
-            unerased(catalog).for_each(|(_, mounted)| sweeps.remove_dead(mounted.id));
         } else if sweeps.is_idle() {
             self.swept = self.begun;
         }

@@ -10,7 +10,7 @@ use kvkeep_catalog::Name;
 use kvkeep_consensus::{Consensus, ReadTicket};
 use kvkeep_protocol::{ConnectionId, KeyDigest, ObjectId, TenantId, objects::Reply};
 
-use super::{disks::mounts::MountRequest, room::grants::Reserving};
+use super::{disks::mounts::MountRequest, room::parked::Reserving};
 use crate::context::{Caller, Context};
 
 /// Keys of waiting puts. A third of a second at the fleet's peak, and 64 MB or so.
@@ -90,7 +90,8 @@ impl Reads {
     pub(super) fn push(&mut self, cx: &mut Context, read: Read) {
         let is_full = self.ticketed_weight + self.unticketed.weight > MAX_WAITING_KEYS;
         match read {
-            Read::Reserve(Reserving { caller, .. }) | Read::Holder(caller, _) if is_full => {
+            Read::Reserve(asked) if is_full => asked.turn_away(cx),
+            Read::Holder(caller, _) if is_full => {
                 cx.out.reply(caller, Reply::Overloaded);
             }
             Read::Abort(..) if is_full => {}

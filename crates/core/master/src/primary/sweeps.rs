@@ -8,7 +8,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use kvkeep_catalog::{Catalog, Cause, ClockCommand, Command, CopyName, DiskCommand, Name, ObjectCommand};
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, Time};
 
-use super::barriers::Barriers;
+use super::{barriers::Barriers, room::eviction::Unswept};
 use crate::{
     context::Context,
     job::{Filter, JobId, Work},
@@ -42,7 +42,8 @@ pub(super) struct Sweeps {
     last_busy: Time,
     reviewed_unix_s: u32,
     logged_unix_s: u32,
-    swept_unix_s: u32,
+    /// The disk whose dead records are being found or dropped, and the second of its scan.
+    removing: Option<(NamespaceId, u32)>,
 }
 
 impl Sweeps {
@@ -53,10 +54,6 @@ impl Sweeps {
 
     pub fn empty(&mut self, namespace: NamespaceId) {
         self.queue.push_front((namespace, Purpose::Forget));
-    }
-
-    pub fn remove_dead(&mut self, namespace: NamespaceId) {
-        self.queue.push_back((namespace, Purpose::RemoveDead));
     }
 
     /// Drops what these disks were granted up to this generation, and then logs a command.
@@ -121,22 +118,29 @@ impl Sweeps {
         }
     }
 
-    /// While any object has a time to live, logs each second, and then sweeps the expired away.
-    pub fn review_expiry(&mut self, cx: &mut Context) {
+    /// Sweeps for each purge. While any object has a time to live, logs each second, and then sweeps the expired away. Says
+    /// whether a disk's sweep has ended.
+    pub fn review_dead(&mut self, cx: &mut Context, unswept: &mut Unswept) -> bool {
         let catalog = cx.catalog;
         let expiring = || catalog.namespaces().map(|(_, it)| it).filter(|it| it.usage.expiring > 0);
         if mem::replace(&mut self.reviewed_unix_s, cx.unix_s) != cx.unix_s && expiring().next().is_some() {
             self.log_clock(cx);
         }
-        if !self.is_idle() {
+        let is_idle = self.is_idle();
+        if !is_idle {
             self.last_busy = cx.now;
-        } else if self.swept_unix_s != catalog.clock_unix_s() && cx.now >= self.last_busy + EXPIRY_REST {
-            self.swept_unix_s = catalog.clock_unix_s();
-            expiring().for_each(|namespace| self.remove_dead(namespace.mounted.id));
         }
+        for disk in unswept.list(catalog, is_idle && cx.now >= self.last_busy + EXPIRY_REST) {
+            self.queue.push_back((disk, Purpose::RemoveDead));
+        }
+        let is_done = self.scanning.is_none() && self.backlog.is_empty() && self.in_log.len() == 0;
+        // A purge may have listed it again.
+        let swept =
+            self.removing.take_if(|_| is_done).filter(|&(it, _)| !self.queue.contains(&(it, Purpose::RemoveDead)));
+        swept.inspect(|&(disk, unix_s)| unswept.swept(catalog, disk, unix_s)).is_some()
     }
 
-    pub fn advance(&mut self, cx: &mut Context, may_audit: bool) {
+    pub fn advance(&mut self, cx: &mut Context, unswept: &mut Unswept, may_audit: bool) {
         if self.in_log.iter().next().is_some() {
             return;
         }
@@ -146,9 +150,15 @@ impl Sweeps {
         if !self.backlog.is_empty() {
             return self.propose_batch(cx);
         }
-        while self.scanning.is_none() {
+        while self.scanning.is_none() && self.removing.is_none() {
+            let awaited = unswept.take_awaited().map(|disk| (disk, Purpose::RemoveDead));
+            if let Some(awaited) = awaited.filter(|it| self.queue.contains(it)) {
+                self.queue.retain(|&it| it != awaited);
+                self.queue.push_front(awaited);
+            }
             let audit = || Some((self.audits.pop_front_if(|_| may_audit)?, Purpose::Audit));
             let Some((namespace, purpose)) = self.queue.pop_front().or_else(audit) else { break };
+            self.removing = (purpose == Purpose::RemoveDead).then_some((namespace, cx.catalog.clock_unix_s()));
             self.scan(cx, namespace, purpose);
         }
     }

@@ -130,6 +130,11 @@ impl Crowd {
             if self.take_answers() {
                 return;
             }
+            for (_, asked) in &self.asked {
+                if let Asked::Reserve(chain, reserve) = asked {
+                    self.stage.end_wait(client_of(*chain), reserve);
+                }
+            }
         }
         panic!("{} requests were never answered", self.asked.len());
     }

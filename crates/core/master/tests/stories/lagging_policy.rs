@@ -37,9 +37,9 @@ fn puts_go_on_without_it_until_the_records_are_a_sixteenth_over_the_limit() {
     stage.settle();
     assert!(stage.reply(waiting).is_none());
     stage.end_policy_turn();
-    assert_eq!(stage.reply(waiting), Some(Reply::Reserved(vec![Reserved::Later])), "until the victims have gone");
+    assert!(stage.reply(waiting).is_none(), "until the victims have gone");
     stage.end_policy_turn();
-    let grants = granted(stage.try_ask(CLIENT, Request::Reserve(reserve.clone())));
+    let grants = granted(stage.reply(waiting));
     assert_eq!(stage.commit(CLIENT, &reserve, &grants), Some(Committed::Saved));
     (0..2).for_each(|_| stage.end_policy_turn());
     assert_eq!(stage.hits(0..over + 1), LIMIT as usize);

@@ -386,7 +386,7 @@ fn a_put_may_be_declined_after_the_disk_that_was_making_room_for_it_is_forgotten
         stage.save(CLIENT, &reserve);
     }
     let mut waiting = on_lent_disk(stage.wanted(100, 20 * SMALL));
-    assert_eq!(stage.reserve(CLIENT, &waiting), Reserved::Later);
+    stage.leave_waiting(CLIENT, &waiting);
     let lender = stage.nodes.remove(&1.into()).unwrap();
     stage.master.closed(lender.link);
     stage.settle();

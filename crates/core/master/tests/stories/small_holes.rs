@@ -151,7 +151,7 @@ fn large_puts_with_two_copies_take_their_turns() {
 fn a_put_that_gives_up_leaves_its_windows_to_others() {
     let mut stage = in_small_holes(1);
     let large = stage.wanted(90_000, 1900 * SMALL);
-    assert!(try_save(&mut stage, &large).is_none());
+    stage.leave_waiting(CLIENT, &large);
     stage.pass_ms(2000);
     (91_000..93_000).for_each(|key| _ = stage.put(key));
     assert_nothing_lost(&mut stage, 1);
@@ -260,4 +260,27 @@ fn a_large_put_does_not_wait_behind_repairs_that_join_holes() {
     assert!((0..100).any(is_saved));
     // The repairs would have taken its room.
     assert_nothing_lost(&mut stage, 1);
+}
+
+#[test]
+fn a_large_put_is_not_given_the_windows_of_an_earlier_one_that_cannot_be_moved() {
+    for pairs in (1900..2000).step_by(5) {
+        let (mut stage, capacity) = (Stage::with_nodes(0), pairs * (62 + 5) * 4096);
+        stage.add_disk(0.into(), capacity, 1 << 16);
+        for key in 0..2 * u128::from(pairs) {
+            let put = stage.wanted(key, if key % 2 == 0 { 250_000 } else { 20_000 });
+            stage.save(CLIENT, &put);
+        }
+        for key in (1..2 * u128::from(pairs)).step_by(2) {
+            let Found::Hit(stored) = stage.find(key) else { continue };
+            stage.try_ask(CLIENT, Request::Remove { key: key.into(), object: Some(stored.object) });
+        }
+        let (before, mut keys) = (stage.master.status().totals.evicted, 90_000..);
+        while stage.master.status().used < capacity * 94 / 100 {
+            let large = stage.wanted(keys.next().unwrap(), 2_000_000);
+            save_within_ms(&mut stage, &large, 1000);
+            assert_eq!(stage.master.status().totals.evicted, before, "{pairs} pairs");
+        }
+        assert!(stage.master.status().totals.copied > 0);
+    }
 }

@@ -404,11 +404,23 @@ impl Stage {
         self.master.receive(Time(self.now), link, ToMaster::Node(id, answer));
     }
 
-    /// `None` if there is no answer yet.
+    /// `None` if there is no answer yet. A reserve that waits for room is made to answer with what it has.
     pub fn try_ask(&mut self, connection: ConnectionId, request: Request) -> Option<Reply> {
-        let id = self.post(connection, request);
+        let id = self.post(connection, request.clone());
         self.settle();
+        if let (Request::Reserve(reserve), false) = (&request, self.replies.contains_key(&id)) {
+            self.end_wait(connection, reserve);
+        }
         self.reply(id)
+    }
+
+    /// Has the primary answer a parked reserve, as it would a moment later. The abort names no object, and so cancels none.
+    pub fn end_wait(&mut self, connection: ConnectionId, reserve: &Reserve) {
+        self.post(
+            connection,
+            Request::Abort(reserve.objects.iter().map(|it| (it.identity.key, ObjectId::default())).collect()),
+        );
+        self.settle();
     }
 
     /// The master has the request, but has not been flushed.
@@ -448,6 +460,14 @@ impl Stage {
             panic!()
         };
         answers.remove(0)
+    }
+
+    /// Asks while nothing commits, so that the put is left waiting for its victims or its moves.
+    #[track_caller]
+    pub fn leave_waiting(&mut self, connection: ConnectionId, reserve: &Reserve) {
+        self.hold_log = true;
+        assert_eq!(self.reserve(connection, reserve), Reserved::Later);
+        self.hold_log = false;
     }
 
     /// Writes the copies and commits.

@@ -217,15 +217,18 @@ fn a_frozen_writer_holds_up_no_put_at_the_record_limit_and_costs_no_object() {
 fn large_puts_at_a_quota_are_served_in_order() {
     let [_, _, mut stage, _] = full_in_each_way();
     let mut waiting = Vec::from_iter((9000..9005).map(|key| stage.wanted(key, 60 * SMALL)));
-    waiting.iter().for_each(|put| assert_eq!(stage.reserve(CLIENT, put), Reserved::Later));
+    waiting.iter().for_each(|put| stage.leave_waiting(CLIENT, put));
     let mut served = Vec::new();
     // Those that have waited least ask again soonest.
     waiting.reverse();
+    let mut asked = Vec::from_iter(waiting.iter().map(|put| (put, stage.post(CLIENT, Request::Reserve(put.clone())))));
+    stage.settle();
     for _ in 0..20 {
-        waiting.retain(|put| {
-            let Reserved::Granted(grants) = stage.reserve(CLIENT, put) else { return true };
+        asked.retain(|&(put, id)| {
+            let Some(Reply::Reserved(answers)) = stage.reply(id) else { return true };
+            let [Reserved::Granted(grants)] = &answers[..] else { panic!("{answers:?}") };
             served.push(put.objects[0].identity.key);
-            stage.commit(CLIENT, put, &grants) != Some(Committed::Saved)
+            stage.commit(CLIENT, put, grants) != Some(Committed::Saved)
         });
     }
     assert_eq!(served, Vec::from_iter((9000..9005u128).map(Into::into)));
@@ -235,7 +238,7 @@ fn large_puts_at_a_quota_are_served_in_order() {
 fn large_puts_that_have_given_up_keep_no_place_at_a_quota() {
     let [_, _, mut stage, _] = full_in_each_way();
     let first = stage.wanted(9000, 60 * SMALL);
-    assert_eq!(stage.reserve(CLIENT, &first), Reserved::Later);
+    stage.leave_waiting(CLIENT, &first);
     for key in 9001..9005 {
         let hasty = Reserve { hold_ms: 100, ..stage.wanted(key, 60 * SMALL) };
         assert_eq!(stage.reserve(CLIENT, &hasty), Reserved::Later);

@@ -9,10 +9,7 @@ use std::collections::BTreeSet;
 
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{
-    limits::MAX_RESERVATION,
-    objects::{NoRoom, Reserved},
-};
+use kvkeep_protocol::objects::{NoRoom, Reserved};
 
 use super::{MAX_UNCHECKED, found::Found};
 use crate::{
@@ -20,7 +17,7 @@ use crate::{
     primary::room::{
         eviction::{Charge, Evictions},
         loads::DiskLoad,
-        placement::{Debt, Need, Placed, Placement, Prefer},
+        placement::{Debt, Need, Placement, Position, Prefer, Put, Unplaced},
     },
 };
 
@@ -129,8 +126,8 @@ impl Gate {
         let is_counted = is_bereft || was_evicted;
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
         let is_within_limits = match was_evicted {
-            true => evictions.is_far_from_limits(cx, name, charge),
-            false => !is_counted || evictions.has_free_room(cx, name, charge),
+            true => evictions.is_far_from_limits(cx, charge),
+            false => !is_counted || evictions.has_free_room(cx, charge),
         };
         let may_evict = is_move || is_bereft;
 
@@ -142,19 +139,20 @@ impl Gate {
             free_room = placement.place_in_joined_holes(cx, namespaces, &need)?;
         }
         if let Some(home) = free_room {
-            placement.release_claim(name, found.lasting.len());
+            placement.queue.take(name);
             self.forget_starved(name);
             return Ok(Admitted { home, charge, debt: None, stands_in_for });
         }
-        match placement.foresee(cx, namespaces, evictions, &need) {
-            Err(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
-            Ok(_) | Err(Reserved::Refused(_)) if was_evicted => return Err(NotAdmitted::Displaced),
-            Err(Reserved::Refused(NoRoom::TooFewHosts)) => {
+        match placement.obstacle(cx, namespaces, &need) {
+            Some(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
+            None | Some(Reserved::Refused(_)) if was_evicted => return Err(NotAdmitted::Displaced),
+            Some(Reserved::Refused(NoRoom::TooFewHosts)) => {
                 let draining = found.draining.iter().map(|&slot| cx.catalog.namespace_of(slot));
                 return Err(NotAdmitted::TooFewHosts(draining.collect()));
             }
-            other => other?,
-        };
+            Some(answer) => return Err(answer.into()),
+            None => {}
+        }
         let out_of_reach = || {
             NotAdmitted::Stuck(
                 "the disks that have room are away, failing, unreachable or over their write budget".into(),
@@ -176,13 +174,19 @@ impl Gate {
             }
             return Err(why);
         }
-        if is_counted {
-            evictions.make_room_within_limits(cx, name, charge, MAX_RESERVATION)?;
-        }
-        let Placed::Now(home, debt) = placement.place(cx, namespaces, evictions, &need)? else {
-            return Err(NotAdmitted::RoomIsComing);
+        let put = Put {
+            need,
+            copies: 1,
+            charge,
+            ticket: placement.queue.new_ticket(true),
+            time_left: None,
+            position: Position::Alone,
         };
-        placement.release_claim(name, found.lasting.len());
+        let (home, debt) = match placement.plan(cx, namespaces, evictions, &put) {
+            Ok(placed) => placed[0],
+            Err(Unplaced::Waits(_)) => return Err(NotAdmitted::RoomIsComing),
+            Err(Unplaced::Answer(answer)) => return Err(answer.into()),
+        };
         self.paid.remove(&name);
         Ok(Admitted { home, charge, debt: Some(debt), stands_in_for })
     }

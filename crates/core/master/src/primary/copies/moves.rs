@@ -12,14 +12,14 @@ use std::{
 
 use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Slot};
 use kvkeep_namespace::Serving;
-use kvkeep_protocol::{ConnectionId, Time, mount::NodeOrder, probe};
+use kvkeep_protocol::{ConnectionId, Time, limits::MAX_EXTENTS, mount::NodeOrder, probe};
 
 use super::{Copies, Ordered, Parts, gate::Admitted};
 use crate::{
     context::Context,
     primary::room::{
         eviction::{Charge, Grid, REST_PER_RECORD, TooFew},
-        placement::Clearing,
+        queue::{Line, Next},
     },
 };
 
@@ -39,7 +39,7 @@ struct Moving {
     /// The connection that its orders went on.
     link: Option<ConnectionId>,
     /// The put that windows are set aside for, and their copies that have not been ordered yet.
-    plan: Option<(Clearing, Vec<CopyName>)>,
+    plan: Option<(Next, Vec<CopyName>)>,
     round: Option<Round>,
     /// The time that rounds have taken since one last moved anything.
     wasted: Duration,
@@ -56,8 +56,7 @@ struct Round {
 impl Copies {
     /// Unless it `may_order`, it only ends what is over.
     pub fn advance_moves(&mut self, cx: &mut Context, parts: &mut Parts, may_order: bool) {
-        parts.placement.end_unclaimed_clearings();
-        for home in BTreeSet::from_iter(parts.placement.clearings.disks().chain(self.moves.disks.keys().copied())) {
+        for home in BTreeSet::from_iter(parts.placement.queue.joining().chain(self.moves.disks.keys().copied())) {
             let mut moving = self.moves.disks.remove(&home).unwrap_or_default();
             let link = writable_link(cx.catalog, parts, home);
             if mem::replace(&mut moving.link, link) != link || link.is_none() {
@@ -66,20 +65,20 @@ impl Copies {
                 moving.drop_plan(parts, home);
             }
             self.end_round(cx, parts, home, &mut moving);
-            let clearing = parts.placement.clearings.on(home);
-            if moving.plan.as_ref().is_some_and(|&(planned_for, _)| Some(planned_for) != clearing) {
+            let put = parts.placement.queue.next(Line::Holes(home));
+            if moving.plan.as_ref().is_some_and(|&(planned_for, _)| Some(planned_for) != put) {
                 moving.drop_plan(parts, home);
             }
-            if let Some(clearing) = clearing
+            if let Some(put) = put
                 && link.is_some()
                 && may_order
                 && moving.round.is_none()
                 && cx.now >= moving.idle_until
             {
-                self.begin_round(cx, parts, home, clearing, &mut moving);
+                self.begin_round(cx, parts, home, put, &mut moving);
             }
-            parts.placement.clearings.set_moving(home, moving.round.is_some());
-            if clearing.is_some() || moving.round.is_some() || !moving.wasted.is_zero() {
+            parts.placement.joining.set_moving(home, moving.round.is_some());
+            if put.is_some() || moving.round.is_some() || !moving.wasted.is_zero() {
                 self.moves.disks.insert(home, moving);
             }
         }
@@ -98,7 +97,8 @@ impl Copies {
         moving.idle_until = cx.now + RETRY_GAP;
         moving.wasted += moving.idle_until - round.began;
         if moving.wasted >= PATIENCE {
-            parts.placement.clearings.rest(cx.now, home);
+            parts.placement.queue.fail_to_join(home);
+            parts.placement.joining.rest(cx.now, home);
         }
     }
 
@@ -107,15 +107,15 @@ impl Copies {
         cx: &mut Context,
         parts: &mut Parts,
         home: NamespaceNumber,
-        clearing: Clearing,
+        put: Next,
         moving: &mut Moving,
     ) {
         let (catalog, logged) = (cx.catalog, cx.catalog.namespace(home));
         let serving = parts.namespaces.serving(home).expect("it is writable");
         if moving.plan.is_some() && serving.is_aside_clear() {
-            if !serving.can_allocate_aside(logged, clearing.name, clearing.bytes) {
+            if !serving.can_allocate_aside(logged, put.name, put.bytes) {
                 // Its index is full.
-                parts.placement.clearings.fail(home);
+                parts.placement.queue.fail_to_join(home);
             }
             return;
         }
@@ -127,10 +127,10 @@ impl Copies {
                 return;
             }
             self.moves.next_scan = cx.now + 2 * REST_PER_RECORD * logged.usage.records as u32;
-            let planned = plan(catalog, home, serving, clearing);
+            let planned = plan(catalog, home, serving, put);
             may_change =
                 serving.is_aside_clear() || matches!(planned, Err(TooFew::AreSettled)) || catalog.doubts().is_calling();
-            moving.plan = planned.ok().map(|copies| (clearing, copies));
+            moving.plan = planned.ok().map(|copies| (put, copies));
         }
         while copies.len() < MOVES_PER_ROUND
             && let Some(copy) = moving.plan.as_mut().and_then(|(_, unordered)| unordered.pop())
@@ -147,7 +147,7 @@ impl Copies {
         } else if is_new_plan && may_change {
             moving.idle_until = cx.now + RETRY_GAP;
         } else if is_new_plan {
-            parts.placement.clearings.fail(home);
+            parts.placement.queue.fail_to_join(home);
         }
     }
 
@@ -183,16 +183,20 @@ fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Opt
 }
 
 /// Sets aside the windows that have the least to move, and lists their copies.
-fn plan(
-    catalog: &Catalog,
-    home: NamespaceNumber,
-    serving: &mut Serving,
-    put: Clearing,
-) -> Result<Vec<CopyName>, TooFew> {
+fn plan(catalog: &Catalog, home: NamespaceNumber, serving: &mut Serving, put: Next) -> Result<Vec<CopyName>, TooFew> {
     serving.end_aside();
-    let can_go = |slot| !catalog.is_live(slot) || catalog.absence(slot).is_none() && !catalog.is_in_doubt(slot);
-    let grid = Grid::of(catalog.namespace(home), put.bytes);
-    let (windows, records): (_, Vec<_>) = grid.emptiest(catalog, home, serving.free_map(), can_go)?.into_iter().unzip();
+    let (grid, free) = (Grid::of(catalog.namespace(home), put.bytes), serving.free_map());
+    let emptiest = |most_bytes| {
+        let can_move = |slot| {
+            catalog.record(slot).footprint() <= most_bytes
+                && catalog.absence(slot).is_none()
+                && !catalog.is_in_doubt(slot)
+        };
+        grid.emptiest(catalog, home, free, |slot| !catalog.is_live(slot) || can_move(slot))
+    };
+    // An object that fits in no holes can't be moved, and one that only just fits may not once the windows are set aside.
+    let most = free.most_to_take(MAX_EXTENTS);
+    let (windows, records): (_, Vec<_>) = emptiest(most / 2).or_else(|_| emptiest(most))?.into_iter().unzip();
     serving.set_aside(put.name, windows);
     let name = |slot| CopyName { name: catalog.name_of(slot), copy: catalog.record(slot).copy_id() };
     Ok(BTreeSet::from_iter(records.into_iter().flatten()).into_iter().map(name).collect())

@@ -1,13 +1,12 @@
 //! A client's requests. A put is reserved, and then committed, aborted or left to lapse.
 
-use std::{collections::BTreeMap, mem};
+use std::collections::BTreeMap;
 
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
 use kvkeep_protocol::{
     Address, ConnectionId, KeyDigest, NamespaceId, ObjectId, Principal, TenantId,
     mount::Health,
     objects::{NoRoom, Reply, Request, Reserve, Reserved},
-    probe,
 };
 
 use crate::{
@@ -17,7 +16,9 @@ use crate::{
         history::seating::Seating,
         reads::Read,
         room::{
-            grants::{self, Granting, Reserving},
+            grants::{self, Granting},
+            parked::{Reserving, Wait},
+            queue::Ticket,
             reservations::Reservation,
         },
     },
@@ -38,11 +39,14 @@ impl Primary {
             Request::Lookup(_) | Request::Report(_) => unreachable!("any master takes these"),
             Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
                 Some(mistake) => cx.out.reply(caller, Reply::Invalid(mistake)),
-                None => self.reserve(cx, Reserving { caller, tenant, request }, false),
+                None => self.reserve(cx, Reserving::new(cx.now, caller, tenant, request)),
             },
             Request::Commit(objects) => self.reservations.commit(cx, &mut self.witnesses, caller, tenant, objects),
             Request::Abort(objects) => {
-                self.end_waits_for_policy(cx, |asked| asked.caller.connection == caller.connection);
+                // Its call has ended, or has a block to start over, which it can't ask for until it has its answer.
+                self.placement
+                    .parked
+                    .end(cx, |asked| asked.caller.connection == caller.connection && asked.is_about(&objects));
                 self.abort(tenant, &objects);
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
@@ -81,13 +85,13 @@ impl Primary {
         self.placement.reachability.ask_others(cx, connections);
     }
 
-    /// It is `confirmed` if this master is known to have led since the request came.
-    pub(super) fn reserve(&mut self, cx: &mut Context, asked: Reserving, confirmed: bool) {
-        let Reserving { caller, tenant, ref request } = asked;
+    pub(super) fn reserve(&mut self, cx: &mut Context, mut asked: Reserving) {
+        let ticket = self.ticket(&asked);
+        let Reserving { caller, tenant, ref request, .. } = asked;
         self.abort(tenant, &request.given_up);
         let held = cx.catalog.find_all(request.objects.iter().map(|wanted| Name { tenant, key: wanted.identity.key }));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
-        if !held.all().is_empty() && !confirmed {
+        if !held.all().is_empty() && !asked.is_confirmed {
             return self.reads.push(cx, Read::Reserve(asked));
         }
         if request.ttl_s > 0 {
@@ -116,20 +120,25 @@ impl Primary {
             placement,
             declined,
             admission,
+            ticket,
+            wait: None,
+            is_held_up: false,
         };
-        // One that has had its search must not stay first in line, or it could use up every turn's.
-        let can_search = cx.ranking.is_at_hand();
-        let mut reply = granting.answer(cx, &held);
-        if let Reply::Reserved(answers) = &mut reply {
-            self.pins.answer(cx, &mut self.reservations, tenant, request, answers);
+        let Some((mut answers, wait)) = granting.answer(cx, &held) else { return asked.turn_away(cx) };
+        self.pins.answer(cx, &mut self.reservations, tenant, request, &mut answers);
+        asked.record(answers);
+        self.placement.parked.park(cx, asked, ticket, wait);
+    }
+
+    /// A request keeps the place of any of its keys that waits already.
+    fn ticket(&mut self, asked: &Reserving) -> Ticket {
+        let (queue, objects) = (&mut self.placement.queue, &asked.request.objects);
+        let waiters = objects.iter().filter_map(|it| queue.get(Name { tenant: asked.tenant, key: it.identity.key }));
+        let Some(ticket) = waiters.map(|waiter| waiter.ticket).min() else { return queue.new_ticket(false) };
+        if asked.is_new() {
+            self.placement.parked.withdraw(ticket, |object| objects.iter().any(|it| it.identity.object == object));
         }
-        match reply {
-            Reply::Reserved(answers) if !can_search && answers.iter().all(|it| *it == Reserved::Later) => {
-                probe::reached("master: a put waited for the policy");
-                self.awaiting_policy.push((asked, confirmed));
-            }
-            reply => cx.out.reply(caller, reply),
-        }
+        ticket
     }
 
     /// A put waits for the disk that its client lends, unless that has failed.
@@ -154,15 +163,15 @@ impl Primary {
     /// The policy has ended a turn on another thread.
     pub fn advised(&mut self, cx: &mut Context, advice: Advice) {
         self.evictions.take_advice(cx, advice);
-        for (asked, confirmed) in mem::take(&mut self.awaiting_policy) {
-            self.reserve(cx, asked, confirmed);
-        }
+        self.try_parked(cx, |wait| matches!(wait, Wait::Policy(_)));
     }
 
-    /// Tells the reserves that wait for the policy to ask again, if they are `over`.
-    pub(super) fn end_waits_for_policy(&mut self, cx: &mut Context, over: impl Fn(&Reserving) -> bool) {
-        for (asked, _) in self.awaiting_policy.extract_if(.., |(asked, _)| over(asked)) {
-            cx.out.reply(asked.caller, Reply::Reserved(vec![Reserved::Later; asked.request.objects.len()]));
+    /// Tries the parked reserves whose wait may be `over`, oldest first.
+    pub(super) fn try_parked(&mut self, cx: &mut Context, over: impl Fn(Wait) -> bool) {
+        for place in self.placement.parked.places(|_, wait| over(wait)) {
+            if let Some(asked) = self.placement.parked.take_to_try(place, cx.ranking.is_at_hand()) {
+                self.reserve(cx, asked);
+            }
         }
     }
 
@@ -180,7 +189,8 @@ impl Primary {
 
     fn abandon(&mut self, reservation: Reservation) {
         self.declined.abandoned(&reservation);
-        self.evictions.growing.abandoned(&reservation);
+        self.evictions.growing.abandoned(&reservation.in_chain());
+        self.placement.parked.is_due = true;
         reservation.cancel(&mut self.namespaces, &mut self.evictions);
     }
 }

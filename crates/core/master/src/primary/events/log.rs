@@ -11,6 +11,7 @@ use crate::{
 
 impl Primary {
     pub fn observe(&mut self, cx: &mut Context, change: &Change) {
+        self.placement.parked.is_due = true;
         match *change {
             Change::Mounted(number) => {
                 self.openings.abandon(number);
@@ -81,7 +82,7 @@ impl Primary {
             cx.out.totals.saved += 1;
             self.evictions.put_committed(reservation.charge);
             reservation.debts.iter().for_each(|&debt| self.placement.owe(&mut self.evictions, debt));
-            self.evictions.growing.stored(cx, &reservation);
+            self.evictions.growing.stored(cx, &reservation.in_chain());
         }
         self.reservations.settle(reservation, &mut self.namespaces, &mut self.evictions, verdict);
     }
@@ -114,7 +115,10 @@ impl Primary {
 
     fn serve(&mut self, cx: &mut Context, read: Read) {
         match read {
-            Read::Reserve(asked) => self.reserve(cx, asked, true),
+            Read::Reserve(mut asked) => {
+                asked.is_confirmed = true;
+                self.reserve(cx, asked);
+            }
             Read::Abort(tenant, objects) => self.abort(tenant, &objects),
             Read::Holder(caller, name) => removals::tell_holder(cx, &mut self.witnesses, caller, name),
             Read::Mount(request) => self.mounts.confirmed(cx, &mut self.namespaces, *request),

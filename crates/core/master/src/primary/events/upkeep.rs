@@ -23,6 +23,7 @@ impl Primary {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        self.placement.parked.end_overdue(cx);
         let gap = cx.now - self.last_round;
         if gap >= ROUND {
             self.last_round = cx.now;
@@ -33,13 +34,12 @@ impl Primary {
             self.witnesses.review(cx, &self.namespaces);
             let being_written = self.placement.loads.being_written();
             self.cancel_reservations(|reservation| reservation.has_lapsed(cx, &being_written));
-            self.end_waits_for_policy(cx, |_| true);
             self.declined.review(cx);
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
             self.evictions.review(cx);
             self.pins.review(cx, &self.reservations);
-            let ended = self.evictions.review_stalls(cx, self.reservations.iter());
+            let ended = self.reservations.review_stalls(cx, &mut self.evictions, &mut self.placement.stalls);
             if !ended.is_empty() {
                 self.cancel_reservations(|reservation| ended.contains(&reservation.name()));
             }
@@ -47,7 +47,7 @@ impl Primary {
             copies.review(cx, &mut parts);
             self.relief.review(cx, &self.namespaces, &self.placement.loads, &self.copies);
             self.copies.audit_if_due(cx.now, || self.sweeps.audit(cx.catalog));
-            self.purges.review(cx, &self.namespaces, &mut self.sweeps);
+            self.purges.review(cx, &self.namespaces, &self.sweeps);
             self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
         }
     }
@@ -65,12 +65,16 @@ impl Primary {
             self.namespaces.unlink(&closed);
             self.mounts.closed(&closed);
             self.reads.withdraw(&closed);
-            self.awaiting_policy.retain(|(asked, _)| !closed.contains(&asked.caller.connection));
+            self.placement.parked.end(cx, |asked| closed.contains(&asked.caller.connection));
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
         }
         self.mounts.review_contenders(cx, &mut self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);
         self.witnesses.flush(cx, &self.namespaces);
+        let has_swept = self.sweeps.review_dead(cx, &mut self.evictions.unswept);
+        if mem::take(&mut self.placement.parked.is_due) || has_swept {
+            self.try_parked(cx, |_| true);
+        }
         let may_copy = self.may_copy(cx.catalog);
         let (copies, mut parts) = self.copying();
         copies.advance_moves(cx, &mut parts, may_copy);
@@ -81,8 +85,7 @@ impl Primary {
         self.evict_ahead(cx);
         self.evictions.propose(cx, &mut self.namespaces);
         self.pins.flush(cx);
-        self.sweeps.review_expiry(cx);
-        self.sweeps.advance(cx, self.copies.is_idle());
+        self.sweeps.advance(cx, &mut self.evictions.unswept, self.copies.is_idle());
         for used in cx.ranking.take_news() {
             if !cx.out.is_backed_up() {
                 cx.out.propose(&used);

@@ -7,12 +7,12 @@
 //! Invariant: a victim counts as being freed once, from when it is chosen until its record goes, for whatever cause.
 
 mod contiguous;
-mod crowds;
+mod departed;
 mod growing;
 mod limits;
-mod line;
 mod shares;
 mod surplus;
+mod unswept;
 mod windows;
 
 use std::{collections::BTreeSet, mem};
@@ -25,16 +25,17 @@ use kvkeep_protocol::{
     Few, Time,
     probe::{self, Guard},
 };
-use kvkeep_space::Stalled;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(in crate::primary) use self::{
-    contiguous::{Cleared, REST_PER_RECORD},
-    crowds::Crowd,
-    limits::{CLAIM_LIFETIME, Charge},
+    contiguous::REST_PER_RECORD,
+    growing::InChain,
+    limits::{Charge, records_in_hand},
+    unswept::Unswept,
     windows::{Grid, TooFew},
 };
-use self::{growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
+use self::{departed::Departed, growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
+use super::queue::Line;
 pub(crate) use crate::ranking::{Amount, Effort};
 use crate::{
     context::Context,
@@ -53,13 +54,14 @@ pub(crate) struct Evictions {
     pub growing: Growing,
     /// As of the last review.
     pub over_share: OverShare,
-    /// As of the last review.
-    stalled: FxHashMap<Crowd, Stalled>,
+    pub unswept: Unswept,
+    departed: Departed,
     /// Copies that are granted, and not yet records.
     reserved_records: u64,
     /// Whether the record limit has kept a put waiting in this round.
-    awaits_records: bool,
-    accounts: FxHashMap<TenantNumber, limits::Account>,
+    pub awaits_records: bool,
+    /// The bytes of those, in each quota.
+    reserved: FxHashMap<Line, u64>,
     /// Tenants that may be near their quota.
     tenants_due: BTreeSet<TenantNumber>,
     record_search: RecordSearch,
@@ -76,10 +78,11 @@ impl Evictions {
             surplus: Surplus::default(),
             growing: Growing::new(hash_seed),
             over_share: OverShare::default(),
-            stalled: FxHashMap::default(),
+            unswept: Unswept::default(),
+            departed: Departed::default(),
             reserved_records: 0,
             awaits_records: false,
-            accounts: FxHashMap::default(),
+            reserved: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
             record_search: RecordSearch::Drawn,
             next_scan: Time::default(),
@@ -89,6 +92,20 @@ impl Evictions {
     /// What the victims whose removal has not committed yet will free.
     pub fn freeing(&self, scope: Scope) -> Amount {
         self.freeing.get(&scope).copied().unwrap_or_default()
+    }
+
+    /// The victims that are chosen from now on can be [taken back](Self::take_back), until the next flush.
+    pub fn begin_plan(&self) -> usize {
+        self.unproposed.len()
+    }
+
+    pub fn take_back(&mut self, cx: &mut Context, begun: usize) {
+        for (home, copy) in self.unproposed.split_off(begun) {
+            let slot = cx.catalog.find_copy(home, copy).expect("it has just been chosen");
+            self.unmark_victim(slot, home, cx.catalog.record(slot));
+            cx.ranking.restore(slot);
+            self.departed.search_again();
+        }
     }
 
     pub fn is_victim(&self, slot: Slot) -> bool {
@@ -177,9 +194,12 @@ impl Evictions {
         }
     }
 
-    /// Evicts this much and returns true, or else evicts nothing. The put must have found the policy at hand.
+    /// Evicts this much and returns true, or else evicts nothing that can be read. The put must have found the policy at hand.
     pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
-        let wanted = if matches!(scope, Scope::Tenant(_)) { wanted } else { self.drop_spares(cx, scope, wanted) };
+        let wanted = match scope {
+            Scope::Tenant(_) => self.evict_departed_bytes(cx.catalog, scope, wanted),
+            _ => self.drop_spares(cx, scope, wanted),
+        };
         if wanted == Amount::NONE {
             return true;
         }
@@ -276,6 +296,7 @@ impl Evictions {
         }
         self.over_share = OverShare::find(cx);
         self.growing.review(cx.now);
+        self.departed.review(cx);
         self.review_quotas(cx);
     }
 

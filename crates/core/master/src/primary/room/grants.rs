@@ -15,20 +15,19 @@ use kvkeep_protocol::{
     data::Grant,
     is_footprint,
     limits::{MAX_COPIES, MAX_LEADING, MAX_OBJECT_BYTES, MAX_RESERVATION},
-    objects::{Found, Reply, Reserve, Reserved, Wanted},
+    objects::{Found, Reserve, Reserved, Wanted},
 };
 
 use self::chain::{Chain, depth, parent};
 pub(in crate::primary) use self::{admission::Admission, declined::Declined};
 use super::{
     eviction::{Charge, Evictions},
-    placement::{Need, Placed, Placement},
+    parked::Wait,
+    placement::{Need, Placement, Position, Put, Unplaced},
+    queue::{Line, Ticket},
     reservations::{Reservation, Reservations},
 };
-use crate::{
-    context::{Caller, Context},
-    primary::history::seating::Seating,
-};
+use crate::{context::Context, primary::history::seating::Seating};
 
 /// Over half a second of the fleet's peak, in about 100 MB.
 const MAX_RESERVATIONS: usize = 1 << 18;
@@ -38,14 +37,8 @@ const GRACE: Duration = Duration::from_millis(250);
 const LONGEST_WRITE: Duration = Duration::from_secs(3600);
 const MAX_AVOIDED: usize = 64;
 
-pub(crate) struct Reserving {
-    pub caller: Caller,
-    pub tenant: TenantId,
-    pub request: Reserve,
-}
-
 /// One request, and the parts of the primary that granting it changes.
-pub(crate) struct Granting<'a> {
+pub(in crate::primary) struct Granting<'a> {
     pub writer: ConnectionId,
     pub tenant: TenantId,
     pub request: &'a Reserve,
@@ -57,6 +50,11 @@ pub(crate) struct Granting<'a> {
     pub placement: &'a mut Placement,
     pub declined: &'a mut Declined,
     pub admission: &'a Admission,
+    pub ticket: Ticket,
+    /// What the blocks so far wait for.
+    pub wait: Option<Wait>,
+    /// Whether one of them waits for something that all the rest would wait for too.
+    pub is_held_up: bool,
 }
 
 /// A block that is not stored, and what the eviction policy makes of it.
@@ -70,22 +68,7 @@ struct Block<'a> {
     /// Whether this request has just been granted the block before it.
     follows_grant: bool,
     next: Option<KeyDigest>,
-}
-
-/// Why a block has no grant.
-enum NotGranted {
-    /// Room is being made for it, and can be made for the blocks after it too.
-    RoomIsComing,
-    /// No room can be made yet, for it or for the blocks after it.
-    Blocked,
-    /// Asking again would not help.
-    Final(Reserved),
-}
-
-impl From<Reserved> for NotGranted {
-    fn from(answer: Reserved) -> Self {
-        if answer == Reserved::Later { Self::Blocked } else { Self::Final(answer) }
-    }
+    position: Position,
 }
 
 /// What is wrong with a request, if anything.
@@ -128,17 +111,17 @@ fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Fe
 }
 
 impl Granting<'_> {
-    /// `held` is what the request's keys hold.
-    pub fn answer(mut self, cx: &mut Context, held: &Held) -> Reply {
+    /// `held` is what the request's keys hold. `None` if the primary is too busy.
+    pub fn answer(mut self, cx: &mut Context, held: &Held) -> Option<(Vec<Reserved>, Option<Wait>)> {
         if cx.out.is_backed_up() || cx.ranking.is_backed_up() || self.reservations.len() > MAX_RESERVATIONS {
-            return Reply::Overloaded;
+            return None;
         }
         let mut answers = Vec::with_capacity(self.request.objects.len());
         let follows = |a: &Wanted, b: &Wanted| a.link.is_some() && parent(b) == Some(a.identity.key);
         for blocks in self.request.objects.chunk_by(follows) {
             self.answer_chain(cx, blocks, held, &mut answers);
         }
-        Reply::Reserved(answers)
+        Some((answers, self.wait))
     }
 
     fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], held: &Held, answers: &mut Vec<Reserved>) {
@@ -164,7 +147,7 @@ impl Granting<'_> {
         let unsaved = &blocks[existing..];
         let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, request);
         let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
-        let (mut standing, mut is_blocked) = (0.0f64, false);
+        let (mut standing, mut is_blocked, mut awaits_room) = (0.0f64, self.is_held_up, false);
         let place = admission::place_among_equals(head.identity.key);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
             // A disk that is still mounting has room that does not count yet.
@@ -176,21 +159,31 @@ impl Granting<'_> {
             let replaces = held.copies(first + at).first().map(|&slot| cx.catalog.record(slot).object);
             let next = blocks.get(at + 1).map(|next| next.identity.key);
             let follows_grant = at > 0 && matches!(answers.last(), Some(Reserved::Granted(_)));
-            let block = Block { wanted, replaces, rank: ranks[at], standing, follows_grant, next };
+            let position = match at == existing {
+                true => Position::Leads(unsaved[1..].iter().map(|it| it.footprint).sum()),
+                false if awaits_room && !is_blocked => Position::Follows,
+                false => Position::Alone,
+            };
+            let block = Block { wanted, replaces, rank: ranks[at], standing, follows_grant, next, position };
             let answer = match find(at, &mut readable) {
                 Ok(()) => Reserved::Exists,
                 Err(Found::Later) => Reserved::Later,
                 Err(_) if self.is_busy(wanted) => Reserved::Busy,
                 Err(_) if is_cut => Reserved::Declined,
-                Err(_) if is_blocked => Reserved::Later,
+                // A plan holds room, which the blocks before it may be waiting for.
+                Err(_) if is_blocked && !self.has_plan(wanted) => Reserved::Later,
                 Err(_) => match self.grant(cx, &mut chain, &block) {
                     Ok(grants) => Reserved::Granted(grants),
-                    Err(NotGranted::RoomIsComing) => Reserved::Later,
-                    Err(NotGranted::Blocked) => {
-                        is_blocked = true;
+                    Err(Unplaced::Waits(wait)) => {
+                        *(if matches!(wait, Wait::Room | Wait::Holes) { &mut awaits_room } else { &mut is_blocked }) =
+                            true;
+                        self.note(wait);
                         Reserved::Later
                     }
-                    Err(NotGranted::Final(answer)) => answer,
+                    Err(Unplaced::Answer(answer)) => {
+                        is_blocked |= answer == Reserved::Later;
+                        answer
+                    }
                 },
             };
             if answer == Reserved::Declined {
@@ -201,6 +194,20 @@ impl Granting<'_> {
                 self.end_chain_before(cx, wanted);
             }
             answers.push(answer);
+        }
+    }
+
+    fn has_plan(&self, wanted: &Wanted) -> bool {
+        self.placement.queue.get(Name { tenant: self.tenant, key: wanted.identity.key }).is_some_and(|it| it.has_plan)
+    }
+
+    /// A request waits for the policy, or else for the room that is coming, or else for what its first block does.
+    fn note(&mut self, wait: Wait) {
+        let is_for_policy = |wait| matches!(wait, Wait::Policy(_));
+        self.is_held_up |=
+            is_for_policy(wait) || matches!(wait, Wait::Turn(Line::Pool(_) | Line::Quota(_) | Line::Records));
+        if self.wait.is_none_or(|earlier| !is_for_policy(earlier) && (is_for_policy(wait) || wait == Wait::Room)) {
+            self.wait = Some(wait);
         }
     }
 
@@ -232,7 +239,7 @@ impl Granting<'_> {
 
     fn decline(&mut self, cx: &mut Context, block: &Block, ends_request: bool) {
         let name = Name { tenant: self.tenant, key: block.wanted.identity.key };
-        (0..self.request.copies.into()).for_each(|copy| self.placement.release_claim(name, copy));
+        self.placement.queue.take(name);
         cx.ranking.declined(name.key, block.rank);
         cx.out.totals.declined += 1;
         if ends_request && block.wanted.link.is_some() {
@@ -240,7 +247,7 @@ impl Granting<'_> {
         }
     }
 
-    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &Block) -> Result<Few<Grant>, NotGranted> {
+    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &Block) -> Result<Few<Grant>, Unplaced> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
@@ -252,9 +259,8 @@ impl Granting<'_> {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);
         }
         let charge = Charge::of(cx.catalog, name.tenant, bytes, request.copies);
-        let is_within_limits = self.evictions.is_within_limits(cx, name, charge);
         let avoid = &request.avoid[..request.avoid.len().min(MAX_AVOIDED)];
-        let first = Need {
+        let need = Need {
             name,
             bytes,
             writer: Some(self.writer),
@@ -265,42 +271,25 @@ impl Granting<'_> {
             nodes_only: false,
             needs_reach: false,
         };
-        // Nothing is evicted, for the quota or for one copy, until every copy is known to have somewhere to go.
-        if !is_within_limits || request.copies > 1 {
-            let mut homes = Few::new();
-            for _ in 0..request.copies {
-                homes.push(self.placement.foresee(cx, self.namespaces, self.evictions, &first.after(&homes))?);
-            }
-        }
-        match self.evictions.make_room_within_limits(cx, name, charge, Duration::from_millis(request.hold_ms.into())) {
-            Err(Reserved::Later) => return Err(NotGranted::RoomIsComing),
-            other => other?,
-        }
+        let time_left = Some(Duration::from_millis(request.hold_ms.into()));
+        let put = Put {
+            need,
+            copies: request.copies.into(),
+            charge,
+            ticket: self.ticket,
+            time_left,
+            position: block.position,
+        };
+        let placed = self.placement.plan(cx, self.namespaces, self.evictions, &put);
+        let home = match &placed {
+            Ok(placed) => Some(placed[0].0),
+            Err(_) => self.placement.queue.get(name).and_then(|waiter| Some(waiter.steps.first()?.home)),
+        };
+        home.into_iter().for_each(|home| chain.went_to(block.wanted, self.placement.node_of(home)));
 
-        let (mut homes, mut debts) = (Few::new(), Few::new());
-        for _ in 0..request.copies {
-            match self.placement.place(cx, self.namespaces, self.evictions, &first.after(&homes))? {
-                Placed::Now(home, debt) => {
-                    homes.push(home);
-                    debts.push(debt);
-                }
-                Placed::Soon(home) => homes.push(home),
-                Placed::Queued(home) => {
-                    // Or two puts could each keep the room that the other waits for.
-                    (0..request.copies.into()).for_each(|copy| self.placement.release_claim(name, copy));
-                    homes.push(home);
-                    break;
-                }
-            }
-        }
-        chain.went_to(block.wanted, self.placement.node_of(homes[0]));
-        if debts.len() < homes.len() {
-            return Err(NotGranted::RoomIsComing);
-        }
-
-        let (mut holds, mut grants) = (Few::new(), Few::new());
-        for (copy, &home) in homes.iter().enumerate() {
-            self.placement.release_claim(name, copy);
+        let (mut holds, mut grants, mut debts) = (Few::new(), Few::new(), Few::new());
+        for (home, debt) in placed? {
+            debts.push(debt);
             self.placement.spend(cx.now, home, bytes);
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
             let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
@@ -309,7 +298,7 @@ impl Granting<'_> {
             grants.push(Grant { priority, ..grant });
         }
         self.declined.granted(name);
-        self.evictions.charge(name, charge);
+        self.evictions.charge(charge);
         let expires_unix_s =
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: false };

@@ -18,8 +18,10 @@ use kvkeep_protocol::{
 };
 
 use super::{
-    eviction::{Charge, Evictions},
+    eviction::{Charge, Evictions, InChain, records_in_hand},
     placement::Debt,
+    queue::Line,
+    stalls::{STALL, Stalls},
 };
 use crate::{
     context::{Caller, Context},
@@ -56,6 +58,10 @@ pub(crate) struct Reservation {
 impl Reservation {
     pub fn name(&self) -> Name {
         Name { tenant: self.save.tenant, key: self.save.identity.key }
+    }
+
+    pub fn in_chain(&self) -> InChain {
+        InChain { name: self.name(), parent: self.save.hint.parent, next: self.next, deadline: self.deadline }
     }
 
     fn copies(&self) -> impl Iterator<Item = &Hold> {
@@ -153,6 +159,27 @@ impl Reservations {
 
     pub fn iter(&self) -> impl Iterator<Item = &Reservation> {
         self.by_name.values().map(Box::as_ref)
+    }
+
+    /// Gives the puts that must start over. The record limit is a bound on memory, so it excuses no stalled put. While it keeps
+    /// others waiting, the stalled ones keep half of what may be under way, the oldest first, so that slow ones still end.
+    pub fn review_stalls(&self, cx: &Context, evictions: &mut Evictions, stalls: &mut Stalls) -> BTreeSet<Name> {
+        let mut stalled = Vec::from_iter(self.iter().filter(|put| put.granted + STALL <= cx.now));
+        stalls.recount(stalled.iter().flat_map(|put| {
+            let on_disk = |home| [(Line::Disk(home), put.footprint()), (Line::Index(home), 1)];
+            let held = put.homes(cx.catalog).flat_map(on_disk).chain(put.charge.in_quota());
+            held.map(|(line, amount)| (put.granted, line, amount))
+        }));
+        if !mem::take(&mut evictions.awaits_records) {
+            return BTreeSet::new();
+        }
+        stalled.sort_unstable_by_key(|put| (put.granted, put.name()));
+        let (mut records, most) = (0, records_in_hand(cx) / 2);
+        let is_past = |(at, put): (usize, &&Reservation)| {
+            records += put.charge.records;
+            (at > 0 && records > most).then(|| put.name())
+        };
+        stalled.iter().enumerate().filter_map(is_past).collect()
     }
 
     pub fn forget_next(&mut self, name: Name, next: KeyDigest) {

@@ -19,20 +19,14 @@ use crate::context::Context;
 /// A scan reads each of the disk's records in some 10 ns. Scans get a tenth of the master's time at most.
 pub(in crate::primary) const REST_PER_RECORD: Duration = Duration::from_nanos(100);
 
-pub(in crate::primary) enum Cleared {
-    Yes,
-    /// Too few windows are clear of pins, of puts under way and of what is to be spared.
-    No,
-    TooMuchPinned,
-}
-
 impl Evictions {
     /// Whether a put may begin to call [`Self::evict_windows`], for one disk after another.
     pub fn may_scan(&self, now: Time) -> bool {
         now >= self.next_scan
     }
 
-    /// Evicts about `bytes` from the disk, in ranges that one object can take, or else nothing.
+    /// Evicts about `bytes` from the disk, in ranges that one object can take. An object's other copies stay, since they are
+    /// in nobody's way. Evicts nothing, and says so, if too few windows are clear of pins, of puts under way and of what it `spares`.
     pub fn evict_windows(
         &mut self,
         cx: &mut Context,
@@ -40,13 +34,9 @@ impl Evictions {
         free: &FreeMap,
         bytes: u64,
         spares: impl Fn(&Record) -> bool,
-    ) -> Cleared {
+    ) -> bool {
         let logged = cx.catalog.namespace(home);
         let ranker = cx.ranking.at_hand(cx.now);
-        let data = logged.mounted.disk.geometry.data;
-        if bytes + logged.usage.pinned.bytes > data.length {
-            return Cleared::TooMuchPinned;
-        }
         self.next_scan = self.next_scan.max(cx.now) + REST_PER_RECORD * logged.usage.records as u32;
         let grid = Grid::of(logged, bytes);
         // Every so many of the disk's windows are candidates.
@@ -61,8 +51,8 @@ impl Evictions {
             .filter_map(|(_, records)| Some((records.iter().map(loss).sum::<Option<f64>>()?, records)))
             .collect();
         candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let Some(chosen) = candidates.get(..grid.needed as usize) else { return Cleared::No };
-        chosen.iter().flat_map(|(_, records)| records).for_each(|&slot| self.evict(cx, slot));
-        Cleared::Yes
+        let Some(chosen) = candidates.get(..grid.needed as usize) else { return false };
+        chosen.iter().flat_map(|(_, records)| records).for_each(|&slot| self.add_victim(cx.catalog, slot));
+        true
     }
 }

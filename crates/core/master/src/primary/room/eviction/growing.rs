@@ -9,12 +9,20 @@ use kvkeep_catalog::Name;
 use kvkeep_eviction::End;
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, Time};
 
-use crate::{context::Context, primary::room::reservations::Reservation};
+use crate::context::Context;
 
 /// As many as there may be reservations.
 const MAX_ENTRIES: usize = 1 << 18;
 /// An entry may outlast its deadline by this much. Looking over them all takes up to a few milliseconds.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+
+/// A block of a save under way, and its neighbours there.
+pub(in crate::primary) struct InChain {
+    pub name: Name,
+    pub parent: Option<KeyDigest>,
+    pub next: Option<KeyDigest>,
+    pub deadline: Time,
+}
 
 pub(in crate::primary) struct Growing {
     /// By the key of a block, that of the next one, which is not stored yet, and their save's deadline.
@@ -41,9 +49,9 @@ impl Growing {
     }
 
     /// A block that starts over is asked for without those after it.
-    pub fn abandoned(&mut self, block: &Reservation) {
+    pub fn abandoned(&mut self, block: &InChain) {
         if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
-            self.successors.insert(block.name().key, (next, block.deadline));
+            self.successors.insert(block.name.key, (next, block.deadline));
         }
     }
 
@@ -59,8 +67,8 @@ impl Growing {
     }
 
     /// A chain's blocks mostly commit together, and then leave no entry here.
-    pub fn stored(&mut self, cx: &mut Context, block: &Reservation) {
-        let (catalog, name) = (cx.catalog, block.name());
+    pub fn stored(&mut self, cx: &mut Context, block: &InChain) {
+        let (catalog, name) = (cx.catalog, block.name);
         let previous = self.newest.replace(name.key);
         let is_awaited = |key: KeyDigest| catalog.holder(Name { key, ..name }).is_none();
 
@@ -69,7 +77,7 @@ impl Growing {
             self.expect(cx, name, next, deadline);
         }
 
-        let Some(parent) = block.save.hint.parent else { return };
+        let Some(parent) = block.parent else { return };
         self.end(cx, Name { key: parent, ..name });
         if previous != Some(parent) && is_awaited(parent) {
             catalog.copies(name).for_each(|slot| cx.ranking.growing(End::Head(slot), block.deadline));

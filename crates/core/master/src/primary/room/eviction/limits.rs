@@ -1,18 +1,16 @@
 //! Keeping each tenant to its quota, and the cluster to its record limit. Both count no more copies of an object than its
 //! put asked for. Spares take only what room is left below the line at which eviction starts.
 
-use std::{mem, time::Duration};
+use std::mem;
 
-use kvkeep_catalog::{Catalog, Name, Slot, TenantNumber};
-use kvkeep_protocol::{
-    Few, TenantId, Time,
-    objects::{NoRoom, Reserved},
-};
+use kvkeep_catalog::{Catalog, Slot, TenantNumber};
+use kvkeep_protocol::{Few, TenantId};
 use rand::Rng;
 
-use super::{Amount, Crowd, Effort, Evictions, line::Line};
+use super::{Amount, Effort, Evictions};
 use crate::{
     context::Context,
+    primary::room::queue::Line,
     ranking::{Goal, Order, Scope},
 };
 
@@ -29,8 +27,6 @@ const RECORD_OVERDRAFT: u64 = 16;
 const MAX_OVERDRAFT: u64 = 4096;
 /// Eviction keeps one part in this many of the record limit free, as room for a large cluster's puts under way.
 const RECORD_HEADROOM: u64 = 1024;
-/// A put that has not asked again for this long has given up.
-pub(in crate::primary) const CLAIM_LIFETIME: Duration = Duration::from_secs(1);
 /// A batch is about a chain long, but a negligible part of the records.
 const MAX_BATCH: u64 = 64;
 const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
@@ -58,38 +54,13 @@ impl RecordSearch {
     }
 }
 
-/// Bytes of a tenant that has a quota.
-#[derive(Default)]
-pub(super) struct Account {
-    /// Granted, and not yet records.
-    reserved: u64,
-    /// The part of that which large puts hold.
-    reserved_large: u64,
-    /// Of small puts told to wait since the last flush.
-    waiting: u64,
-    /// Room that is kept for the one large put that is evicting, so that smaller ones can't starve it.
-    claim: Option<(Name, u64, Time)>,
-    /// The large puts that wait for the claim.
-    line: Line,
-    /// The largest of the small puts that wait. Smaller ones leave it its room, or they would always fit first.
-    largest_waiting: Option<(Name, u64, Time)>,
-}
-
-impl Account {
-    fn end_claim(&mut self, name: Name) {
-        for claim in [&mut self.claim, &mut self.largest_waiting] {
-            claim.take_if(|&mut (holder, ..)| holder == name);
-        }
-    }
-}
-
 /// What the copies of one grant count against until they are records.
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::primary) struct Charge {
     /// If it has a quota.
     tenant: Option<TenantNumber>,
     bytes: u64,
-    pub(super) records: u64,
+    pub records: u64,
     /// Whether it takes more than the quota's headroom.
     is_large: bool,
 }
@@ -104,16 +75,13 @@ impl Charge {
         Self { tenant, bytes, records: copies.into(), is_large }
     }
 
-    fn crowd(self, tenant: TenantNumber) -> Crowd {
-        if self.is_large { Crowd::LargeInQuota(tenant) } else { Crowd::Quota(tenant) }
+    pub fn in_quota(self) -> Option<(Line, u64)> {
+        let line = if self.is_large { Line::LargeInQuota } else { Line::Quota };
+        self.tenant.map(|tenant| (line(tenant), self.bytes))
     }
 
-    fn large_bytes(self) -> u64 {
-        if self.is_large { self.bytes } else { 0 }
-    }
-
-    pub(super) fn in_quota(self) -> Option<(Crowd, u64)> {
-        self.tenant.map(|tenant| (self.crowd(tenant), self.bytes))
+    pub fn exceeds_quota(self, catalog: &Catalog) -> bool {
+        self.tenant.is_some_and(|tenant| self.bytes > quota(catalog, tenant))
     }
 }
 
@@ -132,7 +100,7 @@ fn most_records(cx: &Context) -> u64 {
 }
 
 /// How many copies can be under way at the record limit.
-pub(super) fn records_in_hand(cx: &Context) -> u64 {
+pub(in crate::primary) fn records_in_hand(cx: &Context) -> u64 {
     most_records(cx) - record_line(cx)
 }
 
@@ -141,46 +109,49 @@ fn record_line(cx: &Context) -> u64 {
 }
 
 impl Evictions {
-    fn reserved(&self, tenant: TenantNumber) -> u64 {
-        self.accounts.get(&tenant).map_or(0, |account| account.reserved)
+    pub fn reserved_in(&self, line: Line) -> u64 {
+        self.reserved.get(&line).copied().unwrap_or(0)
     }
 
-    /// The part of the tenant's quota that this put must leave to others.
-    fn claimed(&self, now: Time, tenant: TenantNumber, name: Name, charge: Charge) -> u64 {
-        let Some(account) = self.accounts.get(&tenant) else { return 0 };
-        let claims = [account.claim, account.largest_waiting.filter(|&(_, bytes, _)| bytes > charge.bytes)];
-        let holds = |&(holder, _, until): &(Name, u64, Time)| holder != name && now < until;
-        claims.into_iter().flatten().filter(holds).map(|(_, bytes, _)| bytes).sum()
+    pub fn reserved(&self, tenant: TenantNumber) -> u64 {
+        self.reserved_in(Line::Quota(tenant)) + self.reserved_in(Line::LargeInQuota(tenant))
     }
 
-    fn fits_quota(&self, catalog: &Catalog, charge: Charge, claimed: u64) -> bool {
-        let fits = |it| catalog.counted_bytes(it) + self.reserved(it) + claimed + charge.bytes <= quota(catalog, it);
+    /// How many more bytes its tenant must give up, for these copies to fit beside those that others wait for.
+    pub fn excess(&self, catalog: &Catalog, charge: Charge, held: u64) -> u64 {
+        charge.tenant.map_or(0, |it| {
+            let freeing = self.freeing(Scope::Tenant(it)).bytes;
+            (catalog.counted_bytes(it) + self.reserved(it) + held + charge.bytes)
+                .saturating_sub(quota(catalog, it) + freeing)
+        })
+    }
+
+    pub fn fits_quota(&self, catalog: &Catalog, charge: Charge, held: u64) -> bool {
+        let fits = |it| catalog.counted_bytes(it) + self.reserved(it) + held + charge.bytes <= quota(catalog, it);
         charge.tenant.is_none_or(fits)
     }
 
-    fn fits_record_limit(&self, cx: &Context, charge: Charge) -> bool {
+    /// Says whether these copies must wait at the record limit, where commits make the room.
+    pub fn await_records(&mut self, cx: &Context, charge: Charge) -> bool {
         let (limit, most, counted) = (cx.config.max_records, most_records(cx), cx.catalog.counted_records());
-        counted + self.reserved_records + charge.records <= most || self.reserved_records == 0 && counted <= limit
-    }
-
-    /// Whether a put can be granted now, as far as the limits go.
-    pub fn is_within_limits(&self, cx: &Context, name: Name, charge: Charge) -> bool {
-        let claimed = charge.tenant.map_or(0, |tenant| self.claimed(cx.now, tenant, name, charge));
-        self.fits_quota(cx.catalog, charge, claimed) && self.fits_record_limit(cx, charge)
+        let fits =
+            counted + self.reserved_records + charge.records <= most || self.reserved_records == 0 && counted <= limit;
+        let waits = !fits && charge.records > 0;
+        self.awaits_records |= waits;
+        waits
     }
 
     /// Whether these copies can become records, and have nothing evicted for them.
-    pub fn has_free_room(&self, cx: &Context, name: Name, charge: Charge) -> bool {
-        self.is_within_limits(cx, name, charge)
+    pub fn has_free_room(&self, cx: &Context, charge: Charge) -> bool {
+        self.fits_quota(cx.catalog, charge, 0)
             && cx.catalog.counted_records() + self.reserved_records + charge.records <= record_line(cx)
     }
 
     /// Whether these copies leave the limits a quota's headroom short of where eviction starts. So they take none of the room
     /// that eviction frees in a full cache, which is for the puts.
-    pub fn is_far_from_limits(&self, cx: &Context, name: Name, charge: Charge) -> bool {
+    pub fn is_far_from_limits(&self, cx: &Context, charge: Charge) -> bool {
         let (catalog, records) = (cx.catalog, cx.catalog.counted_records() + self.reserved_records + charge.records);
-        let margin =
-            |tenant| self.claimed(cx.now, tenant, name, charge) + 2 * (quota(catalog, tenant) / QUOTA_HEADROOM);
+        let margin = |tenant| 2 * (quota(catalog, tenant) / QUOTA_HEADROOM);
         self.fits_quota(catalog, charge, charge.tenant.map_or(0, margin))
             && records + cx.config.max_records / QUOTA_HEADROOM <= record_line(cx)
     }
@@ -191,107 +162,20 @@ impl Evictions {
         charge.tenant.is_none_or(fits) && catalog.records() + self.reserved_records + charge.records <= record_line(cx)
     }
 
-    /// If the tenant's quota is full, its own objects start to make way. At the record limit, commits make the room.
-    pub fn make_room_within_limits(
-        &mut self,
-        cx: &mut Context,
-        name: Name,
-        charge: Charge,
-        time_left: Duration,
-    ) -> Result<(), Reserved> {
-        if self.is_within_limits(cx, name, charge) {
-            return Ok(());
-        }
-        self.awaits_records |= !self.fits_record_limit(cx, charge);
-        let Some(number) = charge.tenant else { return Err(Reserved::Later) };
-        let (scope, quota, bytes) = (Scope::Tenant(number), quota(cx.catalog, number), charge.bytes);
-        if bytes > quota {
-            return Err(Reserved::Refused(NoRoom::LargerThanQuota));
-        }
-        let claimed = self.claimed(cx.now, number, name, charge);
-        let account = self.accounts.entry(number).or_default();
-        let has_claim = account.claim.is_some_and(|(holder, _, until)| holder == name && cx.now < until);
-        let is_behind =
-            charge.is_large && !has_claim && (!account.line.is_next(cx.now, name, time_left) || claimed > 0);
-        if is_behind || self.fits_quota(cx.catalog, charge, claimed) {
-            return Err(Reserved::Later);
-        }
-        self.tenants_due.insert(number);
-        if !charge.is_large {
-            let largest = &mut self.accounts.entry(number).or_default().largest_waiting;
-            if largest.is_none_or(|(holder, held, until)| holder == name || held < bytes || until <= cx.now) {
-                *largest = Some((name, bytes, cx.now + CLAIM_LIFETIME));
-            }
-        }
-        let freeing = self.freeing(scope).bytes;
-        let &mut Account { reserved, reserved_large, waiting, .. } = self.accounts.entry(number).or_default();
-        // Large puts and small ones each wait only for their like.
-        let ahead = if charge.is_large { reserved_large } else { reserved - reserved_large + waiting };
-        if !cx.ranking.is_at_hand() || self.is_crowded(cx.now, charge.crowd(number), quota, ahead, bytes) {
-            return Err(Reserved::Later);
-        }
-        let (account, under_way) = (self.accounts.entry(number).or_default(), reserved + waiting + claimed);
-        if charge.is_large {
-            account.line.leave(name);
-            account.claim = Some((name, bytes, cx.now + CLAIM_LIFETIME));
-        } else {
-            account.waiting += bytes;
-        }
-        // Any excess from before this put, as when the quota was lowered, goes a flush at a time.
-        let excess = (cx.catalog.counted_bytes(number) + under_way + bytes).saturating_sub(quota + freeing);
-        let wanted = Amount { bytes: excess.min(bytes), extents: 0 };
-        // It keeps its claim only if that can be met, since smaller puts evict until they fit beside it.
-        let alone = (cx.catalog.counted_bytes(number) + bytes).saturating_sub(quota + freeing);
-        // Puts that only wait end no save, so they are no reason to spare the chains that fill the quota.
-        if self.evict_all_of(cx, scope, wanted, Effort::Usual)
-            || reserved + freeing == 0 && self.evict_all_of(cx, scope, wanted, Effort::LastResort)
-            || self.could_evict(cx, scope, alone.min(bytes))
-        {
-            return Err(Reserved::Later);
-        }
-        self.accounts.entry(number).or_default().end_claim(name);
-        Err(Reserved::Refused(NoRoom::Pinned))
-    }
-
-    /// Whether the scope holds this much that is not pinned. It evicts nothing.
-    fn could_evict(&self, cx: &mut Context, scope: Scope, mut bytes: u64) -> bool {
-        let mut victims =
-            cx.ranking.at_hand(cx.now).victims(scope, Effort::LastResort).filter(|slot| !self.victims.contains(slot));
-        let mut seen = Vec::new();
-        while bytes > 0
-            && let Some(slot) = victims.next()
-        {
-            bytes = bytes.saturating_sub(cx.catalog.record(slot).footprint());
-            seen.push(slot);
-        }
-        drop(victims);
-        seen.into_iter().for_each(|slot| cx.ranking.restore(slot));
-        bytes == 0
-    }
-
-    pub fn charge(&mut self, name: Name, charge: Charge) {
+    pub fn charge(&mut self, charge: Charge) {
         self.reserved_records += charge.records;
-        if let Some(tenant) = charge.tenant {
-            let account = self.accounts.entry(tenant).or_default();
-            account.reserved += charge.bytes;
-            account.reserved_large += charge.large_bytes();
-            account.end_claim(name);
-            account.line.leave(name);
-        }
+        charge.in_quota().into_iter().for_each(|(line, bytes)| *self.reserved.entry(line).or_default() += bytes);
     }
 
     pub fn refund(&mut self, charge: Charge) {
         self.reserved_records -= charge.records;
-        if let Some(tenant) = charge.tenant {
-            let account = self.accounts.entry(tenant).or_default();
-            account.reserved -= charge.bytes;
-            account.reserved_large -= charge.large_bytes();
-        }
+        charge.in_quota().into_iter().for_each(|(line, bytes)| *self.reserved.entry(line).or_default() -= bytes);
     }
 
-    /// A put that has committed lets its tenant evict half as much again, which is how a quota gains its headroom.
+    /// A put that has committed lets its tenant evict half as much again, which is how a quota gains its headroom. One that is
+    /// larger than the headroom does not, since it could be its own victim.
     pub fn put_committed(&mut self, charge: Charge) {
-        if let Some(tenant) = charge.tenant {
+        if let Some(tenant) = charge.tenant.filter(|_| !charge.is_large) {
             self.owe(Scope::Tenant(tenant), charge.bytes + charge.bytes / 2);
             self.tenants_due.insert(tenant);
         }
@@ -309,19 +193,35 @@ impl Evictions {
         let (catalog, most) = (cx.catalog, VICTIMS_PER_TURN + self.reserved_records as usize + cx.ranking.backlog());
         for number in mem::take(&mut self.tenants_due) {
             let (scope, quota) = (Scope::Tenant(number), quota(catalog, number));
-            self.accounts.entry(number).or_default().waiting = 0;
+            let over = |this: &Self, used: u64, limit| {
+                Amount { bytes: used, extents: 0 }.less(this.freeing(scope)).less(Amount { bytes: limit, extents: 0 })
+            };
+            let short = over(self, catalog.tenant(number).used, quota_line(quota));
+            if short != Amount::NONE && self.unswept.holds_up(catalog, scope) {
+                self.tenants_due.insert(number);
+                continue;
+            }
             let freeing = self.freeing(scope).bytes;
-            let over =
-                |used: u64, limit| Amount { bytes: used.saturating_sub(freeing).saturating_sub(limit), extents: 0 };
-            self.drop_spares(cx, scope, over(catalog.tenant(number).used, quota_line(quota)));
-            match over(catalog.counted_bytes(number), quota) {
-                Amount::NONE => {
-                    self.evict_ahead(cx, scope, over(catalog.counted_bytes(number), quota_line(quota)), most)
-                }
-                excess => self.evict_up_to(cx, scope, excess, most, Effort::LastResort),
+            self.drop_spares(cx, scope, short);
+            let spares = self.freeing(scope).bytes - freeing;
+            self.evict_departed_bytes(
+                catalog,
+                scope,
+                over(self, catalog.counted_bytes(number) + spares, quota_line(quota)),
+            );
+            let over = |used: u64, limit| over(self, used + spares, limit);
+            match [quota, quota_line(quota)].map(|limit| over(catalog.counted_bytes(number), limit)) {
+                [Amount::NONE, short] => self.evict_ahead(cx, scope, short, most),
+                [excess, _] => self.evict_up_to(cx, scope, excess, most, Effort::LastResort),
             }
         }
-        while catalog.records() - self.victims.len() as u64 > record_line(cx) && self.drop_any_spare(cx) {}
+        // Hidden copies whose objects have stand-ins count here, though toward no limit. So they can't pile up.
+        let line = record_line(cx);
+        let is_over = |this: &Self| catalog.records() - this.victims.len() as u64 > line;
+        if is_over(self) && self.unswept.holds_up(catalog, Scope::Cluster) {
+            return;
+        }
+        while is_over(self) && (self.drop_any_spare(cx) || self.evict_departed(catalog, Scope::Cluster).is_some()) {}
         if self.record_search != RecordSearch::Resting {
             self.keep_to_record_limit(cx, most);
         }

@@ -13,12 +13,16 @@ use kvkeep_protocol::{NamespaceId, TenantId, Time, mount::Health};
 use kvkeep_space::{Headroom, Turns, is_full, weight};
 use rand::Rng;
 
-use super::{Clearings, Need, Prefer, Reachability};
+use super::{
+    need::{Need, NodeNumber, Prefer},
+    reachability::Reachability,
+};
 use crate::{
     context::Context,
     primary::room::{
         eviction::{Amount, Evictions},
         loads::{Loads, SATURATED},
+        queue::{Line, Queue},
     },
     ranking::Scope,
 };
@@ -30,10 +34,6 @@ pub(super) const INDEX_HEADROOM: u64 = 32;
 const DEFERRED_PART: u64 = 256;
 /// The pools are looked over again once one part in this many of the largest has been written, if no round ends sooner.
 const REFRESHES_PER_FILL: u64 = 1000;
-
-/// One node's link, and so all of its disks. It holds only until the namespaces next change.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(in crate::primary) struct NodeNumber(usize);
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -56,8 +56,6 @@ pub(super) struct Disk {
     pub node: NodeNumber,
     headroom: Headroom,
     pub budget: Option<WriteBudget>,
-    /// By puts that wait for room here.
-    pub claimed: u64,
     /// Its free bytes when it could last be written. An object is evicted with all of its copies, so a disk that is away
     /// gains room that nothing should wait for.
     free_before_away: Option<u64>,
@@ -170,6 +168,11 @@ impl Pools {
         &self.by_owner[&self[number].owner]
     }
 
+    /// That of the disk's pool.
+    pub fn line(&self, number: NamespaceNumber) -> Line {
+        Line::Pool(self[number].owner)
+    }
+
     /// The nodes' disks, if there are any.
     pub fn of_nodes(&self) -> Option<&Pool> {
         self.by_owner.get(&None)
@@ -214,6 +217,10 @@ impl Pools {
                 bytes: geometry.data.length - self[number].headroom.target_bytes(geometry.data.length),
                 extents: geometry.max_extents - geometry.max_extents / INDEX_HEADROOM,
             });
+            if short != Amount::NONE && evictions.unswept.holds_up(cx.catalog, scope) {
+                self.owing.insert(number);
+                continue;
+            }
             let is_deferred = short.extents == 0
                 && short.bytes > 0
                 && evictions.debt(scope) < cx.out.rng.random_range(0..=usage.bytes / DEFERRED_PART);
@@ -238,7 +245,7 @@ impl Pools {
         evictions: &Evictions,
         reachability: &Reachability,
         loads: &Loads,
-        clearings: &Clearings,
+        queue: &Queue,
     ) {
         if self.version.replace(namespaces.version()) != self.version {
             self.list_disks(cx, namespaces);
@@ -253,12 +260,11 @@ impl Pools {
             let (freeing, slots) = (evictions.freeing(Scope::Namespace(number)), mounted.disk.geometry.max_extents);
             // A disk is as full as its bytes or its index, whichever is fuller.
             let free_slots = (slots + freeing.extents).saturating_sub(logged.usage.extents);
-            // A put that waits for holes to be joined has evicted nothing, and must not make others evict.
-            let claimed = self[number].claimed.saturating_sub(clearings.on(number).map_or(0, |it| it.bytes));
-            let free = (unused + freeing.bytes).saturating_sub(claimed);
+            let planned = queue.planned(Line::Disk(number));
+            let free = (unused + freeing.bytes).saturating_sub(planned);
             let free = free.min((capacity as f64 * free_slots as f64 / slots.max(1) as f64) as u64);
             if serving.is_some() {
-                self[number].free_before_away = Some(free + claimed);
+                self[number].free_before_away = Some(free + planned);
             }
             let free = self[number].awaited_room(logged, free);
             let busy = loads.of(number).busy();

@@ -12,20 +12,24 @@ use kvkeep_protocol::{
 use kvkeep_space::is_full;
 
 use super::{
-    Need, Prefer, Reachability,
+    need::{Need, Prefer},
     pools::{INDEX_HEADROOM, Pools, is_broken},
-    room::Claim,
+    reachability::Reachability,
 };
 use crate::{
     context::Context,
     departures::{departed, location},
+    primary::room::queue::{Line, Queue, Step, Ticket, Waiter},
 };
+
+/// Bounds the work of one put where most disks can't make its room. Its next try starts at another.
+pub(super) const DISKS_TRIED: usize = 8;
 
 pub(super) struct Choice {
     /// Where the copy would go if every disk had room.
     pub first: NamespaceNumber,
-    /// Its claim, if that still holds.
-    pub claim: Option<Claim>,
+    /// Where it was to go when it was last tried, if it still can.
+    pub earlier: Option<Step>,
     /// A disk that can take it with no eviction.
     pub room: Option<NamespaceNumber>,
     /// Whether a disk that is away has room, so that none may evict for it.
@@ -36,6 +40,10 @@ pub(super) struct Choice {
 pub(super) struct Search<'a> {
     pub need: &'a Need<'a>,
     pub pools: &'a Pools,
+    pub queue: &'a Queue,
+    ticket: Ticket,
+    has_plan: bool,
+    is_patient: bool,
     now: Time,
     catalog: &'a Catalog,
     namespaces: &'a Namespaces,
@@ -49,21 +57,34 @@ impl<'a> Search<'a> {
         namespaces: &'a Namespaces,
         pools: &'a Pools,
         reachability: &'a Reachability,
+        queue: &'a Queue,
         need: &'a Need<'a>,
     ) -> Self {
-        Self { need, pools, now: cx.now, catalog: cx.catalog, namespaces, reachability: Some(reachability) }
+        let (now, catalog, reachability) = (cx.now, cx.catalog, Some(reachability));
+        let (ticket, has_plan, is_patient) = (Ticket::LAST, false, true);
+        Self { need, pools, queue, ticket, has_plan, is_patient, now, catalog, namespaces, reachability }
     }
 
-    pub fn choose(&mut self, claim: Option<Claim>) -> Result<Choice, Reserved> {
+    /// Without this, the copy leaves room for all that wait.
+    pub fn of(self, waiter: &Waiter) -> Self {
+        Self { ticket: waiter.ticket, has_plan: waiter.has_plan, is_patient: waiter.is_patient(), ..self }
+    }
+
+    /// The disk's bytes that the copy must leave to puts that wait.
+    pub fn held(&self, number: NamespaceNumber) -> u64 {
+        self.queue.held(Line::Disk(number), self.ticket)
+    }
+
+    pub fn choose(&mut self, earlier: Option<Step>) -> Result<Choice, Reserved> {
         // A put that has been waiting goes back to the disk that is making room for it.
-        let claim = claim.filter(|claim| self.open(claim.home).is_some());
-        let first = match claim {
-            Some(claim) => claim.home,
+        let earlier = earlier.filter(|step| self.open(step.home).is_some());
+        let first = match earlier {
+            Some(step) => step.home,
             None => self.first_choice()?,
         };
-        let room = self.free_room(first, claim.is_some());
+        let room = self.free_room(first, earlier.is_some());
         if self.need.is_own(first) {
-            return Ok(Choice { first, claim, room, awaits_room: false });
+            return Ok(Choice { first, earlier, room, awaits_room: false });
         }
         let (owner, is_full) = (self.mounted(first).owner, self.pools.beside(first).is_full);
         // A lent disk evicts for no other client while the nodes have room.
@@ -72,7 +93,7 @@ impl<'a> Search<'a> {
             && let Some(nodes) = self.pools.of_nodes().filter(|nodes| !nodes.is_full)
         {
             if let Some(disk) = nodes.in_turn().find(|&disk| self.has_room(disk)) {
-                return Ok(Choice { first: disk, claim: None, room: Some(disk), awaits_room: false });
+                return Ok(Choice { first: disk, earlier: None, room: Some(disk), awaits_room: false });
             }
             if self.is_room_opening(None) {
                 return Err(Reserved::Later);
@@ -82,7 +103,7 @@ impl<'a> Search<'a> {
         if awaits_room && !self.may_join_holes(first) {
             return Err(Reserved::Later);
         }
-        Ok(Choice { first, claim, room, awaits_room })
+        Ok(Choice { first, earlier, room, awaits_room })
     }
 
     /// Whether a disk that is here has the copy's room, though not in a form that it can take yet.
@@ -132,10 +153,9 @@ impl<'a> Search<'a> {
     }
 
     /// A disk that can take the copy with no eviction: `first`, or else another of its pool.
-    fn free_room(&self, first: NamespaceNumber, has_claim: bool) -> Option<NamespaceNumber> {
-        // A put that has waited need not leave room for those that came after it.
-        let claimed = if has_claim { 0 } else { self.pools[first].claimed };
-        if self.has_room_beside(first, claimed) {
+    fn free_room(&self, first: NamespaceNumber, has_waited: bool) -> Option<NamespaceNumber> {
+        // A put with a plan has made its own room.
+        if self.has_room_beside(first, if has_waited && self.has_plan { 0 } else { self.held(first) }) {
             return Some(first);
         }
         if self.need.is_own(first) {
@@ -147,8 +167,8 @@ impl<'a> Search<'a> {
             // Even a disk that the writer would avoid is better than an eviction.
             return roomy.clone().find(|&disk| self.is_welcome(disk)).or_else(|| roomy.next());
         }
-        // The gaps of a full pool are only headroom, and not worth leaving a stripe or a claim for.
-        let is_tied = has_claim || matches!(self.need.prefer, Prefer::Node(_));
+        // The gaps of a full pool are only headroom, and not worth leaving a stripe or a plan for.
+        let is_tied = has_waited || matches!(self.need.prefer, Prefer::Node(_));
         if is_tied { None } else { roomy.find(|&disk| self.is_welcome(disk)) }
     }
 
@@ -170,7 +190,7 @@ impl<'a> Search<'a> {
                 && self.need.bytes <= free
                 && !(namespace.silent && self.is_replaced(&logged.mounted))
         };
-        self.namespaces.iter().any(is_opening_with_room)
+        self.is_patient && self.namespaces.iter().any(is_opening_with_room)
     }
 
     /// Whether the node of a silent disk is back, with another in its place.
@@ -248,21 +268,21 @@ impl<'a> Search<'a> {
         (self.allows(self.mounted(number)) && !is_cut_off).then_some(serving)
     }
 
-    /// Whether the disk can take the copy now, and leave the room that others have claimed.
-    fn has_room(&self, number: NamespaceNumber) -> bool {
-        self.has_room_beside(number, self.pools[number].claimed)
+    /// Whether the disk can take the copy now, and leave the room that others wait for.
+    pub fn has_room(&self, number: NamespaceNumber) -> bool {
+        self.has_room_beside(number, self.held(number))
     }
 
     /// Whether the disk can take the copy now, and still be short of where eviction starts.
     pub fn has_room_to_spare(&self, number: NamespaceNumber) -> bool {
         let leaves_headroom = |serving: &Serving| {
-            let free = serving.free_bytes().saturating_sub(self.pools[number].claimed);
+            let free = serving.free_bytes().saturating_sub(self.held(number));
             self.leaves_headroom(number, free, serving.index_room(self.catalog.namespace(number)))
         };
         self.open(number).is_some_and(leaves_headroom) && self.has_room(number)
     }
 
-    /// The same, but in holes of any size, and with the room that puts have claimed.
+    /// The same, but in holes of any size, and with the room that puts wait for.
     pub fn has_bytes_to_spare(&self, number: NamespaceNumber) -> bool {
         let index_room = |serving: &Serving| serving.index_room(self.catalog.namespace(number));
         self.open(number).is_some_and(|serving| self.leaves_headroom(number, serving.free_bytes(), index_room(serving)))
@@ -274,10 +294,10 @@ impl<'a> Search<'a> {
             && index_room > geometry.max_extents / INDEX_HEADROOM
     }
 
-    pub fn has_room_beside(&self, number: NamespaceNumber, claimed: u64) -> bool {
+    fn has_room_beside(&self, number: NamespaceNumber, held: u64) -> bool {
         self.open(number).is_some_and(|serving| {
             let (logged, Need { name, bytes, .. }) = (self.catalog.namespace(number), *self.need);
-            serving.free_bytes() >= bytes + claimed
+            serving.free_bytes() >= bytes + held
                 && (serving.can_allocate(logged, bytes) || serving.can_allocate_aside(logged, name, bytes))
         })
     }

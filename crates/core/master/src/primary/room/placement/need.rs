@@ -1,0 +1,77 @@
+//! What one copy asks of a disk, and why it may not get that yet.
+
+use kvkeep_catalog::{Name, NamespaceNumber};
+use kvkeep_protocol::{ConnectionId, NamespaceId, objects::Reserved};
+use kvkeep_space::Next;
+
+use crate::primary::room::parked::Wait;
+
+/// One node's link, and so all of its disks. It holds only until the namespaces next change.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct NodeNumber(pub(super) usize);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Need<'a> {
+    pub name: Name,
+    pub bytes: u64,
+    /// `None` for a copy between nodes.
+    pub writer: Option<ConnectionId>,
+    /// The object's other copies. This one goes to another host.
+    pub beside: &'a [NamespaceNumber],
+    /// Passed over, unless no other disk has room.
+    pub avoid: &'a [NamespaceId],
+    pub prefer: Prefer<'a>,
+    /// For the write budget: from 0 for the copies that matter most, to 1.
+    pub standing: f64,
+    pub nodes_only: bool,
+    /// For a copy between nodes that is of no use on a disk that clients can't reach.
+    pub needs_reach: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Prefer<'a> {
+    /// The disk that the writer lends, which evicts for it whatever room the others have.
+    OwnDisk(NamespaceNumber),
+    /// The node that is next in its prefix's stripe.
+    Node(NodeNumber),
+    /// Any node but these.
+    Apart(&'a [NodeNumber]),
+}
+
+impl<'a> From<Next<'a, NodeNumber>> for Prefer<'a> {
+    fn from(next: Next<'a, NodeNumber>) -> Self {
+        match next {
+            Next::On(node) => Self::Node(node),
+            Next::Apart(nodes) => Self::Apart(nodes),
+        }
+    }
+}
+
+impl<'a> Need<'a> {
+    /// Of a put's first copy, gives the need of the one that follows those on `homes`.
+    pub fn after(self, homes: &'a [NamespaceNumber]) -> Self {
+        if homes.is_empty() { self } else { Self { beside: homes, prefer: Prefer::Apart(&[]), ..self } }
+    }
+
+    pub(super) fn is_own(&self, disk: NamespaceNumber) -> bool {
+        matches!(self.prefer, Prefer::OwnDisk(own) if own == disk)
+    }
+}
+
+pub(in crate::primary) enum Unplaced {
+    /// For something that the primary will hear of.
+    Waits(Wait),
+    Answer(Reserved),
+}
+
+impl From<Wait> for Unplaced {
+    fn from(wait: Wait) -> Self {
+        Self::Waits(wait)
+    }
+}
+
+impl From<Reserved> for Unplaced {
+    fn from(answer: Reserved) -> Self {
+        Self::Answer(answer)
+    }
+}

@@ -1,0 +1,49 @@
+# Room for puts: plan, then queue
+
+## The problem
+
+A put that found no room was told `Later`, and the primary had to recognise it when it asked again. Six devices remembered who waited: claims on disks,
+clearings, crowds, a line of large puts, the largest waiting put, and reserves that awaited the policy. Each step evicted as it went, and `foresee` repeated half of `place`
+to guess whether the later steps would succeed. Placement, eviction and reservations imported each other.
+
+| How we knew | Cause |
+|---|---|
+| [B406](bugs/b406-declined-put-has-evicted.md): a declined put had evicted its size | The guess did not cover windows |
+| [B376](bugs/b376-large-puts-time-out-at-a-quota.md): large puts timed out at a quota | The next put learned of its turn only after its client's backoff |
+| At 2.5 times their best rate, puts on small full disks fell to 0.08 of it | Every chain was granted in part. Half-saved chains can't be evicted, and the search for victims passed over them without end |
+| [B375](bugs/b375-live-evicted-beside-dead.md): live objects were evicted beside purged ones | Eviction did not know of sweeps |
+| Lenders that came and went under a quota pushed out every block that could be read | The policy ranks a hidden copy like any other |
+| [B150](bugs/b150-put-with-copies-evicts-thrice.md): a put with three copies evicted thrice its size | A window took whole objects |
+
+## The rules
+
+1. **Plan first.** Victims are only marked until every copy has a disk and the quota has room. If any step fails they are taken back, and nothing has reached the log. A copy that needs
+   holes joined may still fail, so nothing is evicted for the others until it has its room.
+2. **One queue.** Each waiting key has a ticket. A plan holds its room, and so does the oldest put in each line that has none yet. Repairs and drains have tickets that sort after all puts.
+3. **The reserve stays at the primary** for up to 50 ms, and is tried again whenever room comes free. No younger put passes it in its line. That is the gate for chains: only the oldest
+   is ever granted in part, and it gets the next room until it is whole. Its size is the allowance that was there already, 5% of a disk or quota.
+4. **What can't be read goes first.** A disk evicts nothing until it has been swept since the last purge and the last second. At a quota or the record limit, departed disks' records go next.
+5. **Patience is half of a put's time.** After that it stops waiting for an absent disk's room or for a sweep, and goes to the back unless it holds something.
+
+## Options
+
+All but the chosen ones were weighed by reading, and not built.
+
+| Option | Why not |
+|---|---|
+| A planner that changes nothing and returns a list of victims | One copy's victims free room for the next copy and for the quota, and the policy gives each victim only once. Marking them and taking them back reuses the sums that eviction keeps anyway |
+| Keep a reserve at the primary until it is served, with no entry by key | A client of a crowded cluster takes a slow answer for an overload, and a standby's silence for a dead relay. A call can't ask for a block that starts over while its reserve is out. Repairs ask by key anyway |
+| Let an absent put hold up its line | A client sends its newest call first, so under overload the oldest put may never come back. It only keeps its own bytes free |
+| A gate on the count of reserved keys | It needs a threshold for each cluster. An experiment with one set by hand kept 0.68 of the best rate |
+| A striped block waits for its own node | One slow disk would hold up the pool's line. The block goes to another disk, which widens that stripe |
+| Scan a disk for dead records on the primary's own thread | With times to live each disk is due each second. At 10 ns a record, 60 million records would take 0.6 s of every second |
+| Evict a window's objects whole (B150) | It costs a put's size for each copy. Now such an object is a copy short until there is free room, as after an eviction from a lent disk |
+
+Quotas and the record limit span all disks, and some disk of a large cluster is always a second behind. So they wait for a purge's whole sweep, but for expired objects only after a gap of two seconds.
+
+## Room on too few hosts (B404)
+
+This one can't be prevented. A put with two copies needs room on two hosts. If one host has all of the free room, the second copy has three choices: evict, be refused, or have another object
+moved to that host. Refusing means that a full cache stores no such object once one empty host has joined it ([B73](bugs/b73-large-puts-declined-beside-a-larger-host.md)). Moving helps only while some
+object has no copy on the roomy host, and ends there: if every object has two copies and one host is larger than the others together, no placement can use its room. Until then a move would save an object,
+at the price of a copy across the network in each put's path. The default evicts the second copy's size, which is what a cache without the new host would do for both copies.
