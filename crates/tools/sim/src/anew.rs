@@ -41,7 +41,7 @@ impl Clusters {
 }
 
 impl World {
-    fn cluster_of(&self, host: HostId) -> Option<ClusterId> {
+    pub fn cluster_of(&self, host: HostId) -> Option<ClusterId> {
         self.masters[&host].running.as_ref()?.master.consensus().cluster()
     }
 
@@ -74,6 +74,11 @@ impl World {
     pub fn check_cluster(&mut self, host: HostId, disk: NamespaceId) {
         let Some(cluster) = self.cluster_of(host) else { return };
         self.clusters.offered.insert(disk, cluster);
+        // Damage may leave a disk that has stored only its first fence with the superblock from before that.
+        let mut running = self.nodes.values().filter_map(|state| state.node.as_ref());
+        if running.any(|node| node.namespace() == disk && node.cluster().is_none() && node.objects() == 0) {
+            self.clusters.unbound(disk);
+        }
         let has_moved = |joined| self.clusters.may_move_disks && Some(joined) == self.clusters.first;
         if self.clusters.of_disks.get(&disk).is_some_and(|&joined| joined != cluster && !has_moved(joined)) {
             self.oracle.violate(Promise::OneHistory, format!("master {host} took {disk} from another cluster"));
@@ -109,6 +114,7 @@ impl World {
 
     /// Clients restart too, since the code that moves a running one to another cluster is not simulated.
     fn replace_used_disks(&mut self) {
+        self.oracle.upset(self.plan.lease);
         self.kill(self.spare_host(), false);
         for host in self.node_hosts().chain(self.client_hosts()) {
             self.kill(host, false);

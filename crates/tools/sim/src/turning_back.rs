@@ -1,4 +1,7 @@
 //! Most masters' disks go back in time together, which no rule of election can survive, and what an operator then does.
+//! Or else the operator parts the history: see `split`.
+
+mod split;
 
 use std::time::Duration;
 
@@ -24,6 +27,10 @@ impl World {
     pub fn turn_back(&mut self) -> Option<()> {
         (self.masters_have_joined() && !self.oracle.has_lost_history() && !self.is_turning_back).then_some(())?;
         self.is_turning_back = true;
+        if self.plan.masters > 1 && !self.plan.empties_survivors && self.rng.random_ratio(1, 4) {
+            self.split();
+            return Some(());
+        }
         let backups: Vec<_> = self.master_hosts().map(|host| self.masters[&host].folder.files()).collect();
         let is_group = self.plan.masters > 1;
         let paused = (is_group && self.rng.random()).then(|| self.rng.random_range(self.master_hosts()));
@@ -112,6 +119,13 @@ impl World {
                     let diverged = host_at(&problem.subject.as_str().into());
                     self.kill(diverged, false);
                     self.hosts[diverged].lost = true;
+                }
+                // A master that missed the start of a new cluster must be emptied too.
+                for other in self.master_hosts() {
+                    if self.cluster_of(other).is_some_and(|cluster| Some(cluster) != status.cluster) {
+                        self.kill(other, false);
+                        self.hosts[other].lost = true;
+                    }
                 }
                 self.replace_lost_masters();
                 // The oracle follows the log again after a recovery, so no master may still hold the lost one.
