@@ -26,6 +26,7 @@ and the roll call hears of it, or is never confirmed. Nothing has to be judged a
 | A lost log, with disks away | Trust a majority of the witnesses that it names; need every disk; store the panel on the disks | Every disk, or else a new cluster. See below |
 | How does a new cluster begin? | Delete the folders; go on in the same log under a new id | The same log. Quotas and the list of masters stay, and the catalog forgets every disk as it does after lost history |
 | Its disks | The operator deletes them all; any disk of the same name joins; an order moves those within reach | The order. By name alone, masters that had all been emptied by mistake would wipe every disk |
+| A node's number | Believed; signed as marks are | Signed, in 40 bits of its id. The first version believed it, which would have opened [B35](bugs/b35-refused-mount-believed.md) again |
 | A lender's number | Believed; ignored | It never gets one. One tenant could otherwise stop the cluster |
 
 ## What the model found

@@ -3,16 +3,40 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_protocol::{ConnectionId, NamespaceId, Time, limits::SILENT_AFTER, mount::Recovery};
+use kvkeep_catalog::Catalog;
+use kvkeep_protocol::{
+    ConnectionId, Epoch, NamespaceId, Time,
+    limits::SILENT_AFTER,
+    mount::{Mark, Recovery},
+};
 
 /// A disk speaks with each heartbeat. This leaves room for one that is as late as a primary would bear.
 const BELIEVED_FOR: Duration = SILENT_AFTER.saturating_mul(2);
+
+/// The low bits of a recovery's id are a signature, and the rest are random.
+const SIGNATURE: u64 = (1 << 40) - 1;
+
+/// No mark of the log has this position.
+fn as_mark(recovery: Recovery) -> Mark {
+    Mark { epoch: Epoch(recovery.number), position: u64::MAX, nonce: recovery.id & !SIGNATURE, signature: 0 }
+}
+
+/// Recoveries are signed as marks are, or any node could stop the cluster by inventing one.
+pub(crate) fn sign(catalog: &Catalog, recovery: Recovery) -> Recovery {
+    Recovery { id: recovery.id & !SIGNATURE | catalog.sign(as_mark(recovery)).signature & SIGNATURE, ..recovery }
+}
+
+pub(crate) fn may_be_genuine(catalog: &Catalog, recovery: Recovery) -> bool {
+    sign(catalog, recovery) == recovery || catalog.may_be_genuine(as_mark(recovery), None)
+}
 
 #[derive(Default)]
 pub(crate) struct NearDisk {
     pub link: ConnectionId,
     /// A lender's word on recoveries counts for nothing, or one tenant could stop the cluster.
     pub is_lent: bool,
+    /// It has named a later recovery that no master signed. It is then neither believed nor mounted.
+    pub is_false: bool,
     /// The latest recovery that it has named.
     pub latest: Recovery,
     /// The latest that it has said is durable.
@@ -40,13 +64,13 @@ impl NearDisks {
     }
 
     pub fn of_nodes(&self) -> impl Iterator<Item = (NamespaceId, &NearDisk)> {
-        self.all().filter(|(_, near)| !near.is_lent)
+        self.all().filter(|(_, near)| !near.is_lent && !near.is_false)
     }
 
     /// Of a node's files with this id, the one that has stored the latest recovery.
     pub fn of_node(&self, disk: NamespaceId) -> Option<&NearDisk> {
         let files = self.0.range((disk, ConnectionId(0))..=(disk, ConnectionId(u64::MAX)));
-        files.map(|(_, near)| near).filter(|near| !near.is_lent).max_by_key(|near| near.stored)
+        files.map(|(_, near)| near).filter(|near| !near.is_lent && !near.is_false).max_by_key(|near| near.stored)
     }
 
     pub fn latest_recovery(&self) -> Recovery {

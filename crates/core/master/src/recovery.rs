@@ -19,7 +19,13 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::{Master, context::Caller, departures::departed, role::Role};
+use crate::{
+    Master,
+    context::Caller,
+    departures::departed,
+    near_disks::{may_be_genuine, sign},
+    role::Role,
+};
 
 /// More failovers than a lost stretch of history is likely to hold.
 const PURGE_LEAP: u32 = 1024;
@@ -65,12 +71,21 @@ impl Master {
         let is_lent = *from != Principal::Node;
         let is_primary = matches!(self.role, Role::Primary(_));
         match *message {
-            NodeMessage::Leaderless(_) | NodeMessage::Heartbeat(..) if is_lent && !self.is_lender(from, disk) => {}
+            NodeMessage::Leaderless(_) if is_lent && !self.is_lender(from, disk) => {}
+            NodeMessage::Leaderless(latest) | NodeMessage::Recovered { latest, .. }
+                if !is_lent && self.is_false(latest) =>
+            {
+                self.near_disks.heard(now, link, disk, false).is_false = true;
+            }
             NodeMessage::Leaderless(latest) => self.near_disks.heard(now, link, disk, is_lent).latest = latest,
             NodeMessage::Heartbeat(..) if is_primary && !is_lent => _ = self.near_disks.heard(now, link, disk, false),
             NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
                 let recovery = self.consensus.committed_recovery();
-                let lacks_it = self.near_disks.heard(now, link, disk, false).stored.number < recovery.number;
+                let near = self.near_disks.heard(now, link, disk, false);
+                if near.is_false {
+                    return false;
+                }
+                let lacks_it = near.stored.number < recovery.number;
                 // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
                 if lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty() {
                     self.out.order(link, disk, NodeOrder::Recover(recovery));
@@ -92,6 +107,15 @@ impl Master {
             _ => {}
         }
         true
+    }
+
+    fn is_false(&self, named: Recovery) -> bool {
+        named.number > self.consensus.forced_recoveries() && !may_be_genuine(&self.catalog(), named)
+    }
+
+    fn next_recovery(&mut self, above: Recovery) -> Recovery {
+        let next = self.consensus.next_recovery(above);
+        sign(&self.catalog(), next)
     }
 
     fn is_lender(&self, from: &Principal, disk: NamespaceId) -> bool {
@@ -206,7 +230,7 @@ impl Master {
     fn store_on_witnesses(&mut self) -> Result<Recovery, String> {
         let on_disks = self.recovery_on_disks();
         self.stand_down_for(on_disks);
-        let next = self.consensus.next_recovery(on_disks);
+        let next = self.next_recovery(on_disks);
         self.begun_recovery.take_if(|begun| begun.number < next.number);
         let recovery = *self.begun_recovery.get_or_insert(next);
         if probe::broken(Guard::RecoveryFences) {
@@ -247,7 +271,7 @@ impl Master {
             self.near_disks.all().for_each(|(disk, near)| self.out.order(near.link, disk, NodeOrder::MoveTo(to)));
             keeps = Keeps::Nothing { from, to };
         }
-        let recovery = self.consensus.next_recovery(self.near_disks.latest_recovery());
+        let recovery = self.next_recovery(self.near_disks.latest_recovery());
         (self.begun_recovery, self.news) = (None, true);
         self.consensus.force_recovery(Order { recovery, keeps })
     }

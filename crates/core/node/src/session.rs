@@ -186,6 +186,7 @@ impl Node {
 
     fn mount(&mut self, now: Time) {
         self.send_wall_clock(now);
+        self.session.primary.into_iter().for_each(|(primary, _)| self.tell_of_recovery(primary));
         self.session.settled = false;
         self.session.next_heartbeat = self.session.next_heartbeat.min(now + HEARTBEAT);
         let disk = Disk {

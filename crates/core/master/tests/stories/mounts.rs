@@ -429,3 +429,16 @@ fn a_client_is_told_which_of_the_disks_that_it_cannot_reach_are_away() {
     assert_eq!(stage.try_ask(CLIENT, Request::Unreachable(vec![live.clone()])), None);
     assert_eq!(stage.try_ask(CLIENT, Request::Unreachable([&[live], &away[..]].concat())), Some(Reply::Away(away)));
 }
+
+#[test]
+fn a_recovery_that_no_master_signed_costs_only_the_disk_that_names_it() {
+    let mut stage = Stage::with_nodes(2);
+    (0..4).for_each(|key| _ = stage.put(key));
+    let (liar, mount) = (ConnectionId(5), stage.node(0).mount.clone());
+    let latest = kvkeep_protocol::mount::Recovery { number: 9, id: 9 };
+    stage.master.connected(liar, Principal::Node);
+    stage.send(liar, ToMaster::Node(7.into(), NodeMessage::Recovered { latest, is_durable: true }));
+    stage.send(liar, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
+    stage.pass_ms(1000);
+    assert_eq!((stage.hits(0..4), stage.master.status().namespaces.len()), (4, 2));
+}
