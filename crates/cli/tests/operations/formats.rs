@@ -265,3 +265,24 @@ fn a_group_in_which_a_voter_was_replaced_opens_whole() {
         assert_whole(&site);
     }
 }
+
+#[test]
+fn a_cluster_that_an_earlier_release_recovered_opens_whole_and_can_be_recovered_again() {
+    let assert_whole = |site: &Site| {
+        for key in ["first", "second", "third", "stored"] {
+            assert_eq!(site.client("acme").get(key).unwrap(), Some(key.into()));
+            assert_eq!(site.client("acme").get(format!("{key} removed")).unwrap(), None);
+        }
+    };
+    let mut site = open_stored("version-7-recovered");
+    assert_whole(&site);
+    site.cluster.kill_all();
+    site.cluster.masters[0]
+        .argv
+        .iter_mut()
+        .filter(|word| **word == MASTER)
+        .for_each(|word| *word = "moved.invalid:7100".into());
+    site.cluster.start_all().unwrap();
+    site.run(&["recover", "--accept-loss"]).succeeds();
+    assert_whole(&site);
+}
