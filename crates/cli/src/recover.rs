@@ -102,9 +102,10 @@ fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatu
         ),
         None => (
             AdminRequest::Recover { nodes_lost },
-            "the masters within reach would go on alone. Unless their log has all that the disks have seen, the cache \
-             would be emptied"
-                .into(),
+            format!(
+                "the masters within reach would go on alone. Unless their log has all that the disks have seen, {}",
+                if nodes_lost { "they may become a new, empty cluster" } else { "the cache would be emptied" }
+            ),
         ),
     };
     if !args.accept_loss {

@@ -213,3 +213,23 @@ fn two_masters_that_each_go_on_with_one_witness_of_two_are_two_clusters() -> Res
     rig.kill_all();
     Ok(())
 }
+
+#[test]
+fn a_log_that_has_lost_history_and_a_node_becomes_a_new_cluster_which_running_clients_follow() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let (removed, old_cluster) = (rig.put("removed", 10, &[KB])?, rig.status()?.cluster);
+    let [primary, standby, lone] = rig.roles()?;
+    rig.masters[lone].kill();
+    removed.remove(&rig.client)?;
+    [primary, standby].into_iter().for_each(|master| rig.masters[master].kill());
+    rig.nodes[2].kill();
+    rig.masters[lone].start()?;
+    await_view(&rig, lone, "the wait", |view| view.primary.is_none())?;
+    let masters = rig.masters_flag();
+    assert!(kvkeep([&["recover", "--masters", &masters], WITHOUT_NODES].concat()).succeeds().contains(NEW_CLUSTER));
+    assert_ne!(rig.status()?.cluster, old_cluster);
+    [0, 1].into_iter().try_for_each(|node| rig.disk_of(node).map(drop))?;
+    rig.all_miss(&removed)?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.finish()
+}
