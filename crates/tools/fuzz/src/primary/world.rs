@@ -87,7 +87,9 @@ impl World {
     }
 
     fn connect_once_it_leads(&mut self) {
+        let deadline = self.host.now + Duration::from_secs(60);
         while self.host.master.announced().leads.is_none() {
+            assert!(self.host.now < deadline, "the master never leads: {:?}", self.host.master.status().problems);
             self.pass(TICK);
         }
         self.operator = self.connect(Principal::Operator);
