@@ -74,4 +74,17 @@ The same holds after an operator has said `resume` and then puts back the folder
 
 ## The checks
 
-CHECKS
+The model in `crates/core/catalog/tests/witnesses.rs` holds in 21 searches, and each of its 21 shortcuts returns a value. It had 34 searches and 29 shortcuts.
+Five shortcuts are new: `NobodyVouches`, `PutsNeedNoPanel`, `CopyGoesOn`, `CopyWithVacantSeatsGoesOn` and `HalfOfUnanimousWitness`.
+
+The simulator held for 400 seeds each as it is, with `--turn-back`, and with `--lender-first --turn-back`. It catches each of the three new guards,
+`PutsNeedWitnesses`, `CopiedFolderWaits` and `OperatorVouches`, within ten seeds. There its oracle sees the rule broken and not a value return, since a run
+goes back only once. The model, which also puts the newer folder back, shows the value.
+
+## What failed on the way
+
+| Guess | What happened |
+|---|---|
+| It is enough that a witness-only disk is not writable | Four places count nodes' hosts or room. In a cluster of lenders, repairs stopped and pins were refused. Such a disk is now always draining, which nearly all of them honour |
+| A roll call may end once the disks that had its records are empty | By reading, a copy from before the doubt can be adopted on another disk. The call now notes each disk that gets such a record |
+| The simulator's operator needs nothing new | With `--emptied`, seed 32 left one node on another cluster's disk and a lender, which used to witness alone. The operator now starts a node, as `status` says |

@@ -29,6 +29,6 @@ while their tenant held nothing. The model found the second, as the tester had s
 for good, each restart would cost its objects, which was [B83](b83-early-lender.md).
 
 **Fix.** A folder can tell that it is a copy, and one that names no witnesses [waits for an operator](../one-panel.md). A snapshot of the whole drive still passes, which
-[docs/limits.md](../../docs/limits.md#what-no-system-can-prevent) says.
+[docs/limits.md](../../docs/limits.md#what-no-rule-prevents) says.
 
 **Test.** `a_copy_from_before_the_first_node_takes_no_put_though_the_original_would`
