@@ -67,12 +67,6 @@ impl Catalog {
         self.absences.get(self.namespace(self.namespace_of(slot)).mounted.id, self.record(slot).generation)
     }
 
-    /// Whether the copy keeps its key from being a miss.
-    #[inline]
-    pub fn is_held(&self, slot: Slot) -> bool {
-        self.is_live(slot) && self.absence(slot) != Some(Absence::Lacking)
-    }
-
     pub fn count_absent(&self, disk: NamespaceId, absence: Absence) -> u64 {
         self.absences.0.get(&disk).map_or(0, |copies| copies.sets[absence as usize].len() as u64)
     }

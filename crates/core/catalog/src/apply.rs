@@ -157,6 +157,7 @@ impl Catalog {
         let record = self.pages.record(slot);
         namespace.usage.count(record, |sum, more| sum + more);
         namespace.given_up_bytes = 0;
+        namespace.newest = namespace.newest.max(record.generation);
         self.doubts.stored(namespace.mounted.id, record.generation);
         self.tenants[usize::from(record.tenant.0)].count(record, |sum, more| sum + more);
         self.records += 1;

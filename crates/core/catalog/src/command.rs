@@ -168,7 +168,7 @@ impl Command {
         match self {
             Command::Object(ObjectCommand::Save(save)) => visit(Name { tenant: save.tenant, key: save.identity.key }),
             Command::Object(ObjectCommand::Remove { name, .. })
-            | Command::Disk(DiskCommand::YieldRoom { copy: CopyName { name, .. }, .. }) => visit(*name),
+            | Command::Legacy(LegacyCommand::YieldRoom { copy: CopyName { name, .. }, .. }) => visit(*name),
             Command::Object(ObjectCommand::Drop { copies, .. })
             | Command::Disk(DiskCommand::SetAbsence { copies, .. }) => {
                 copies.iter().for_each(|named| visit(named.name))

@@ -4,6 +4,7 @@
 //! who is alive. Whatever the log asks, no two of its records overlap, and a key's records are all of one object.
 
 mod absence;
+mod adopt;
 mod apply;
 mod command;
 mod commands;
@@ -23,7 +24,6 @@ mod panel;
 mod pins;
 mod prefetch;
 mod record;
-mod reinstate;
 mod rows;
 mod section;
 mod signing;
@@ -146,6 +146,8 @@ pub struct Namespace {
     /// What it has lost to evictions, or for any cause while it was dormant, since it last took a copy or was reported. If it
     /// is away, that is room which it may have gained only by being away.
     pub given_up_bytes: u64,
+    /// None of its records has a higher generation. Masters may differ in how close that is.
+    pub newest: ExtentGeneration,
     occupied: Occupied,
     list: PageList,
 }

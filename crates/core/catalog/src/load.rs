@@ -30,7 +30,7 @@ use crate::{
     legacy::{self, OldPins, old_pin},
     pages::{FilledPage, PageFiller},
     pins::StoredPins,
-    record::{BEREFT, REINSTATED},
+    record::{ADOPTED, BEREFT},
     rows::PAGE_RECORDS,
     section::{Row, Section},
 };
@@ -59,6 +59,7 @@ struct Decoded {
     pages: Vec<FilledPage>,
     ranks: Vec<Vec<u32>>,
     usage_by_tenant: FxHashMap<u16, Usage>,
+    newest: ExtentGeneration,
     old_pins: Vec<(u16, KeyDigest, bool)>,
 }
 
@@ -304,6 +305,7 @@ impl Catalog {
             ranks.by_page.push(page_ranks);
         }
         ranks.old_pins.extend(section.old_pins);
+        namespace.newest = namespace.newest.max(section.newest);
         for (tenant, usage) in section.usage_by_tenant {
             namespace.usage.add(&usage);
             self.tenants[usize::from(tenant)].used += usage.bytes;
@@ -373,6 +375,7 @@ impl Decoder {
         let bereft = self.bereft.get(home.0 as usize);
         let mut filler = PageFiller::default();
         let (mut ranks, mut old_pins) = (Vec::new(), Vec::new());
+        let mut newest = ExtentGeneration(0);
         let mut usage_by_tenant = FxHashMap::<u16, Usage>::default();
         for (section, layer, ticks) in sections {
             section.for_each_row(|row| {
@@ -382,10 +385,11 @@ impl Decoder {
                 let Row { tenant, identity, generation, terms, rank, extents } = row;
                 if removed.and_then(|removed| removed.get(&generation)).is_none_or(|&removed_in| removed_in <= layer) {
                     let record = Record::new(TenantNumber(tenant), identity, generation, terms)
-                        .with_reinstated(terms.copies & REINSTATED != 0);
+                        .with_adopted(terms.copies & ADOPTED != 0);
                     let is_bereft =
                         bereft.and_then(|it| it.get(&generation)).copied().unwrap_or(terms.copies & BEREFT != 0);
                     let record = filler.push(if is_bereft { record.bereft() } else { record.not_bereft() }, &extents);
+                    newest = newest.max(generation);
                     usage_by_tenant.entry(tenant).or_default().count(&record, |sum, more| sum + more);
                     ranks.push((self.age_rank)(rank, ticks));
                     if self.has_old_pins {
@@ -398,7 +402,7 @@ impl Decoder {
             })?;
         }
         let ranks = ranks.chunks(PAGE_RECORDS).map(<[u32]>::to_vec).collect();
-        Ok(Decoded { home, pages: filler.finish(), ranks, usage_by_tenant, old_pins })
+        Ok(Decoded { home, pages: filler.finish(), ranks, usage_by_tenant, newest, old_pins })
     }
 
     #[inline]

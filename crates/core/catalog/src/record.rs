@@ -37,8 +37,8 @@ const PINNED: u8 = 0x80;
 /// A snapshot holds this one in the count of copies too, since version 5.
 pub(crate) const BEREFT: u8 = 0x40;
 /// And this one, since version 6.
-pub(crate) const REINSTATED: u8 = 0x20;
-const COPIES: u8 = REINSTATED - 1;
+pub(crate) const ADOPTED: u8 = 0x20;
+const COPIES: u8 = ADOPTED - 1;
 
 impl Record {
     pub(crate) fn new(
@@ -70,7 +70,7 @@ impl Record {
         self.footprint.into()
     }
 
-    /// Whether it has given up its range to a [reinstated](crate::DiskCommand::Reinstate) copy.
+    /// Whether 6b3d1a5 had it give up its range.
     pub fn has_no_room(&self) -> bool {
         self.extent_count == 0
     }
@@ -123,14 +123,14 @@ impl Record {
         Self { copies_and_flags: self.copies_and_flags & !BEREFT, ..self }
     }
 
-    /// Whether this copy was found in a swapped file and put back on record unread. It may be torn, or leave again with its file.
-    pub fn is_reinstated(&self) -> bool {
-        self.copies_and_flags & REINSTATED != 0
+    /// Whether this copy was [adopted](crate::DiskCommand::Adopt). Its file may be a backup, and leave again.
+    pub fn is_adopted(&self) -> bool {
+        self.copies_and_flags & ADOPTED != 0
     }
 
-    pub(crate) fn with_reinstated(self, is_reinstated: bool) -> Self {
-        let flag = if is_reinstated { REINSTATED } else { 0 };
-        Self { copies_and_flags: self.copies_and_flags & !REINSTATED | flag, ..self }
+    pub(crate) fn with_adopted(self, is_adopted: bool) -> Self {
+        let flag = if is_adopted { ADOPTED } else { 0 };
+        Self { copies_and_flags: self.copies_and_flags & !ADOPTED | flag, ..self }
     }
 
     pub(crate) fn has_flags_of(&self, other: &Self) -> bool {

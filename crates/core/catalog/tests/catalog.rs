@@ -575,8 +575,9 @@ fn swap_file(generation: u64, lacking: &[&Save], holds: &[&Save]) -> Vec<Command
     let (namespace, at) = (1.into(), MountGeneration(generation));
     let copies = lacking.iter().map(|save| named(save)).collect();
     let hide = Command::Disk(DiskCommand::SetAbsence { namespace, mount: at, absence: Some(Absence::Lacking), copies });
-    let yields =
-        lacking.iter().map(|save| Command::Disk(DiskCommand::YieldRoom { namespace, mount: at, copy: named(save) }));
+    let yields = lacking
+        .iter()
+        .map(|save| Command::Legacy(LegacyCommand::YieldRoom { namespace, mount: at, copy: named(save) }));
     let puts_back =
         holds.iter().map(|save| Command::Disk(DiskCommand::Adopt { namespace, mount: at, copy: held(save) }));
     [mount(generation.into(), Some(generation - 1)), hide].into_iter().chain(yields).chain(puts_back).collect()
@@ -642,6 +643,10 @@ fn generations_that_leave_and_return_are_kept_by_snapshots_and_increments() {
             let read = Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0;
             assert_eq!([contents(&merged), contents(&read)], [(); 2].map(|()| contents(&catalog)));
             assert_eq!((catalog.records(), catalog.objects()), (2, 2));
+            for catalog in [&catalog, &merged, &read] {
+                let (number, disk) = catalog.namespaces().next().unwrap();
+                assert!(catalog.freeze(number).records().all(|(_, record)| record.generation <= disk.newest));
+            }
         }
         assert_eq!(contents(&catalog), at_first);
     }

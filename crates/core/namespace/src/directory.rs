@@ -157,7 +157,7 @@ fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumbe
     };
     each_readable(catalog, copies, access, locate).err().unwrap_or_else(|| {
         let record = catalog.record(copies[0]);
-        let has_hidden_copies = copies.iter().filter(|&&slot| catalog.is_held(slot)).nth(located.len()).is_some();
+        let has_hidden_copies = copies.iter().filter(|&&slot| catalog.is_live(slot)).nth(located.len()).is_some();
         Found::Hit(Stored { object: record.object, size: record.size(), copies: located, has_hidden_copies })
     })
 }
@@ -170,7 +170,7 @@ fn each_readable<'a>(
 ) -> Result<(), Found> {
     // The best that any copy offers.
     let mut best = Err(Found::Miss);
-    for &slot in copies.iter().filter(|&&slot| catalog.is_held(slot)) {
+    for &slot in copies.iter().filter(|&&slot| catalog.is_live(slot)) {
         let this = match catalog.trust(slot) {
             Trust::Trusted if catalog.absence(slot).is_some() => Err(Found::Hidden),
             Trust::Trusted => access(catalog.namespace_of(slot)).map(|site| visit(slot, site)),

@@ -198,7 +198,7 @@ macro_rules! guards {
 guards! {
     opening_with_an_empty_map_is_caught: RebuildFromRecords, under Kill, breaks NoOverlap;
     serving_in_quarantine_is_caught: Quarantine, under Kill, breaks Quarantine;
-    merging_a_report_is_caught: ReportReplaces, under OldDisk, breaks ReportReplaces;
+    merging_a_report_is_caught: ReportReplaces, under BitRot Kill, breaks ReportReplaces;
     expiring_without_the_generation_is_caught: ExpiryNamesGeneration, under RestartAtExpiry, breaks ReportReplaces;
     skipping_the_epoch_fence_is_caught: EpochFence, under CutOffPrimary, breaks Fenced;
     skipping_the_mount_fence_is_caught: MountFence, under Kill, breaks Fenced;

@@ -53,12 +53,6 @@ pub enum DiskCommand {
         namespace: NamespaceId,
         mount: MountGeneration,
     } = 35,
-    /// Only 6b3d1a5 wrote it: a copy that this mount lacks gives up its range.
-    YieldRoom {
-        namespace: NamespaceId,
-        mount: MountGeneration,
-        copy: CopyName,
-    } = 40,
     /// Puts this mount's copy of a key's present object on record. Void once it has reported.
     Adopt {
         namespace: NamespaceId,
@@ -73,7 +67,7 @@ pub enum DiskCommand {
 }
 
 impl DiskCommand {
-    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 40, 41, 80];
+    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 41, 80];
 }
 
 impl Catalog {
@@ -114,11 +108,6 @@ impl Catalog {
             DiskCommand::SetAbsence { namespace, mount, absence, ref copies } => {
                 if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
                     copies.iter().for_each(|&named| self.set_absence(number, named, absence, changes));
-                }
-            }
-            DiskCommand::YieldRoom { namespace, mount, copy } => {
-                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
-                    self.yield_room(number, copy, changes);
                 }
             }
             DiskCommand::Adopt { namespace, mount, ref copy } => {
@@ -187,8 +176,8 @@ impl Catalog {
         });
         self.namespace_numbers.insert(mounted.id, NamespaceNumber(at as u32));
         self.namespaces_by_id.insert(mounted.id, NamespaceNumber(at as u32));
-        let (usage, given_up_bytes, occupied, list) = Default::default();
-        self.namespaces[at] = Some(Namespace { mounted, usage, given_up_bytes, occupied, list });
+        let (usage, given_up_bytes, newest, occupied, list) = Default::default();
+        self.namespaces[at] = Some(Namespace { mounted, usage, given_up_bytes, newest, occupied, list });
         NamespaceNumber(at as u32)
     }
 

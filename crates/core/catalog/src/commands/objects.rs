@@ -8,7 +8,7 @@ use kvkeep_protocol::{
 
 use crate::{
     Absence, Allocation, Catalog, Cause, Change, CopyName, Name, Namespace, NamespaceNumber, Record, Save, Slot,
-    Verdict, command::well_formed, reinstate::lie_apart_within,
+    Verdict, adopt::lie_apart_within, command::well_formed,
 };
 
 /// New tags are from 64 to 79.
@@ -126,14 +126,14 @@ impl Catalog {
         is_move: bool,
         changes: &mut Vec<Change>,
     ) -> Option<()> {
-        let mut record = self.live_holder(name).filter(|record| record.object == object)?.with_reinstated(false);
+        let mut record = self.live_holder(name).filter(|record| record.object == object)?.with_adopted(false);
         // The new copy would pass for a record from after the doubt.
         if self.copies(name).any(|slot| self.is_in_doubt(slot)) {
             return None;
         }
         let home = self.admit(name.tenant, record.identity(), place)?;
         // A disk holds one copy of an object. The new one may take the place of one that can't be read, or is being
-        // moved. One that the file lacks stays beside it, for the file that has it, unless it has no room.
+        // moved. In a log of 6b3d1a5, a lacking one stays beside it unless it has no room.
         let is_here = |&slot: &Slot| self.namespace_of(slot) == home && self.absence(slot) != Some(Absence::Lacking);
         let earlier = self.copies(name).find(|slot| is_here(slot) || self.record(*slot).has_no_room());
         if place.footprint() != record.footprint() && !record.has_no_room()

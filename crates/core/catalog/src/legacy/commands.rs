@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Epoch, ExtentGeneration, KeyDigest, MountGeneration, NamespaceId, TenantId};
 
 use super::witnesses::{OutcomeV7, Owner, PanelV7};
-use crate::{Catalog, Change, ClockLeads, Name};
+use crate::{Catalog, Change, ClockLeads, CopyName, Name};
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -60,10 +60,16 @@ pub enum LegacyCommand {
     } = 39,
     AwareV7(Vec<NamespaceId>) = 42,
     UpgradedV7 = 43,
+    /// A copy that this mount lacks gives up its range.
+    YieldRoom {
+        namespace: NamespaceId,
+        mount: MountGeneration,
+        copy: CopyName,
+    } = 40,
 }
 
 impl LegacyCommand {
-    pub(crate) const TAGS: &[u8] = &[4, 12, 20, 21, 22, 25, 27, 28, 30, 31, 36, 37, 38, 39, 42, 43];
+    pub(crate) const TAGS: &[u8] = &[4, 12, 20, 21, 22, 25, 27, 28, 30, 31, 36, 37, 38, 39, 40, 42, 43];
 }
 
 impl Catalog {
@@ -72,6 +78,11 @@ impl Catalog {
             LegacyCommand::ForgetV4 { namespace, mount } => {
                 if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
                     self.begin_forgetting(number, changes);
+                }
+            }
+            LegacyCommand::YieldRoom { namespace, mount, copy } => {
+                if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
+                    self.yield_room(number, copy, changes);
                 }
             }
             LegacyCommand::WallClockLead(seconds) => self.clock_leads = ClockLeads::from_whole_seconds(seconds),

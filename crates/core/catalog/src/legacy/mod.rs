@@ -1,6 +1,7 @@
 //! What only reads the formats of earlier releases.
 
 mod commands;
+mod lacking;
 mod pins;
 mod snapshots;
 mod witnesses;

@@ -88,14 +88,14 @@ impl Found {
         others.sort_by_key(|&slot| {
             let (home, disk) = (catalog.namespace_of(slot), disk_of(catalog, slot));
             let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
-            (disk.owner.is_some(), catalog.record(slot).is_reinstated(), reach.is_in_doubt(cx.now, home), fullness)
+            (disk.owner.is_some(), catalog.record(slot).is_adopted(), reach.is_in_doubt(cx.now, home), fullness)
         });
         let (mut kept, mut surplus) = (Vec::new(), Vec::new());
         for slot in others {
             let has_same_host = |&other: &_| disk_of(catalog, other).disk.host == disk_of(catalog, slot).disk.host;
             if kept.len() < required && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }
         }
-        if kept.iter().any(|&slot| catalog.record(slot).is_reinstated()) {
+        if kept.iter().any(|&slot| catalog.record(slot).is_adopted()) {
             surplus.clear();
         }
         let surplus = [&self.draining[..], &self.unreadable, &surplus].concat();

@@ -25,7 +25,7 @@ impl Removals {
     pub fn propose(&mut self, cx: &mut Context, caller: Caller, name: Name, object: ObjectId) {
         // A record that makes no hit goes too, or its object could return. But its key was a miss.
         let is_held =
-            cx.catalog.copies(name).any(|slot| cx.catalog.record(slot).object == object && cx.catalog.is_held(slot));
+            cx.catalog.copies(name).any(|slot| cx.catalog.record(slot).object == object && cx.catalog.is_live(slot));
         let is_first = is_held && self.going.insert((name, object));
         cx.out.propose(&Command::Object(ObjectCommand::Remove { name, object }));
         self.in_log.push(cx, (caller, name, is_first.then_some(object)));

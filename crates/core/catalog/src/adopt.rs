@@ -2,11 +2,9 @@
 //!
 //! Invariant: only the object that a key still holds is adopted, so nothing removed comes back.
 
-use kvkeep_protocol::{Extent, ExtentGeneration, MountGeneration, NamespaceId, mount::HeldCopy};
+use kvkeep_protocol::{Extent, ExtentGeneration, mount::HeldCopy};
 
-use crate::{
-    Absence, Catalog, Cause, Change, CopyName, Mounted, Name, NamespaceNumber, Record, Slot, command::well_formed,
-};
+use crate::{Absence, Catalog, Cause, Change, Name, NamespaceNumber, Record, Slot, command::well_formed};
 
 impl Catalog {
     /// Whether the disk's file holds a key's present object in this copy, which would be as good as its records.
@@ -32,6 +30,7 @@ impl Catalog {
 
     pub(crate) fn adopt(&mut self, home: NamespaceNumber, held: &HeldCopy, changes: &mut Vec<Change>) {
         let name = Name { tenant: held.tenant, key: held.identity.key };
+        // Only in the data of 6b3d1a5 does any record give way.
         let gives_way = |&slot: &Slot| self.namespace_of(slot) == home || self.record(slot).has_no_room();
         let earlier = Vec::from_iter(self.copies(name).filter(gives_way));
         let is_present = |&slot: &Slot| self.namespace_of(slot) == home && self.absence(slot) != Some(Absence::Lacking);
@@ -39,47 +38,13 @@ impl Catalog {
             && !earlier.iter().any(is_present)
             && !held.extents.iter().any(|&extent| self.namespace(home).occupied.overlaps(extent))
         {
-            let record = self.holder(name).expect("it may be adopted").with_reinstated(true);
+            let record = self.holder(name).expect("it may be adopted").with_adopted(true);
             self.replace(home, record, held.generation, &held.extents, &earlier, changes);
         }
     }
 
-    pub(crate) fn yield_room(&mut self, home: NamespaceNumber, named: CopyName, changes: &mut Vec<Change>) {
-        let is_lacking = |&slot: &Slot| self.absence(slot) == Some(Absence::Lacking);
-        let Some(slot) = self.find_copy(home, named).filter(is_lacking) else { return };
-        let (record, mounted) = (*self.record(slot), &self.namespace(home).mounted);
-        let (id, cause) = (mounted.id, Cause::Lost(mounted.mount));
-        let heir = self.copies(named.name).find(|&other| other != slot && self.is_live(other));
-        if heir.is_some() {
-            self.remove(slot, cause, heir, changes);
-        } else {
-            self.replace(home, record, record.generation, &[], &[slot], changes);
-            self.absences.set(id, record.generation, Some(Absence::Lacking));
-        }
-    }
-
-    /// The file that has them is then like any other whose records lie under a former id.
-    pub(crate) fn set_apart(&mut self, id: NamespaceId, unix_s: u32, changes: &mut Vec<Change>) {
-        let Some(home) = self.namespace_number(id).filter(|&it| !self.namespace(it).mounted.forgetting) else { return };
-        let frozen = self.freeze(home);
-        let lacking = frozen.records().filter(|&(slot, _)| self.absence(slot) == Some(Absence::Lacking));
-        let lacking = Vec::from_iter(lacking.map(|(slot, _)| slot));
-        let mount = MountGeneration(self.last_mount.0 + 1);
-        let id = u128::from_be_bytes(id.0).wrapping_add(u128::from(mount.0) << 96).into();
-        if lacking.is_empty() || self.namespace_number(id).is_some() {
-            return;
-        }
-        self.last_mount = mount;
-        let dormant_since_unix_s = Some(unix_s);
-        let apart = self.add_namespace(Mounted { id, mount, dormant_since_unix_s, draining: false, ..frozen.mounted });
-        changes.push(Change::Mounted(apart));
-        for slot in lacking {
-            let (record, extents) = (*self.record(slot), Vec::from_iter(self.extents(slot)));
-            self.replace(apart, record, record.generation, &extents, &[slot], changes);
-        }
-    }
-
-    fn replace(
+    /// Records a copy in place of `earlier` ones.
+    pub(crate) fn replace(
         &mut self,
         home: NamespaceNumber,
         mut record: Record,
