@@ -1,6 +1,6 @@
 //! What the primary can see and do while it handles one event.
 
-use std::{collections::VecDeque, mem, ops::Range, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Command};
 use kvkeep_consensus::{Consensus, LogIndex, Refused};
@@ -53,9 +53,6 @@ pub(crate) struct Outbox {
     pub rng: SmallRng,
     /// Operators who are owed an image of the catalog, as it is now or later.
     pub dumps_due: VecDeque<Caller>,
-    /// Of the puts and removals that disks have lately carried out, when the newest was asked of them.
-    pub served_since: Option<Time>,
-    pub traced: Range<LogIndex>,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
     /// The log keeps an entry of the exact size, and this room is used again.
@@ -74,8 +71,6 @@ impl Outbox {
             totals: Totals::default(),
             rng,
             dumps_due: VecDeque::new(),
-            served_since: None,
-            traced: 0..LogIndex::MAX,
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
             proposed: VecDeque::new(),
@@ -98,10 +93,6 @@ impl Outbox {
 
     pub fn order(&mut self, connection: ConnectionId, namespace: NamespaceId, order: NodeOrder) {
         self.send(connection, FromMaster::Node(namespace, order));
-    }
-
-    pub fn note_service(&mut self, asked: Time) {
-        self.served_since = self.served_since.max(Some(asked));
     }
 
     pub fn count_drop(&mut self, cause: Cause) {

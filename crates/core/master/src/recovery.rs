@@ -27,6 +27,8 @@ use crate::{
     role::Role,
 };
 
+/// Even where no signature can be checked, a disk must not use up the numbers.
+const MAX_RECOVERIES_AHEAD: u32 = 1 << 16;
 /// More failovers than a lost stretch of history is likely to hold.
 const PURGE_LEAP: u32 = 1024;
 
@@ -110,7 +112,8 @@ impl Master {
     }
 
     fn is_false(&self, named: Recovery) -> bool {
-        named.number > self.consensus.forced_recoveries() && !may_be_genuine(&self.catalog(), named)
+        let ahead = named.number.saturating_sub(self.consensus.forced_recoveries());
+        ahead > MAX_RECOVERIES_AHEAD || ahead > 0 && !may_be_genuine(&self.catalog(), named)
     }
 
     fn next_recovery(&mut self, above: Recovery) -> Recovery {

@@ -104,7 +104,6 @@ impl Reservation {
             self.save.places.push(place);
         }
         pinning::log_save(cx, &mut self.save);
-        cx.out.note_service(self.granted);
     }
 
     /// Gives back what it holds, since it will never be committed.
@@ -133,10 +132,6 @@ pub(crate) struct Reservations {
     barriers: Barriers<usize>,
     /// How many have no barrier behind them yet.
     unbarred: usize,
-    /// When the newest put whose commit has been proposed was granted.
-    newest_grant: Time,
-    /// Answers that wait for an entry which shows that this master has served.
-    untraced: Barriers<(Caller, Answer)>,
 }
 
 impl Reservations {
@@ -148,8 +143,6 @@ impl Reservations {
             commits: VecDeque::new(),
             barriers: Barriers::default(),
             unbarred: 0,
-            newest_grant: Time::default(),
-            untraced: Barriers::default(),
         }
     }
 
@@ -248,7 +241,6 @@ impl Reservations {
             in_log = true;
             reservation.next.take_if(|next| objects.get(at + 1).is_some_and(|it| it.key == *next));
             if !reservation.is_proposed() {
-                self.newest_grant = self.newest_grant.max(reservation.granted);
                 reservation.propose(cx);
             }
         }
@@ -257,9 +249,7 @@ impl Reservations {
             self.commits.push_back(commit);
             self.unbarred += 1;
         } else {
-            // It may have been sent again, while its first answer still waits.
-            let must_wait = self.untraced.len() > 0;
-            commit.answer(cx, witnesses, must_wait.then_some(&mut self.untraced));
+            commit.answer(cx, witnesses);
         }
     }
 
@@ -271,17 +261,9 @@ impl Reservations {
     }
 
     pub fn passed(&mut self, cx: &mut Context, witnesses: &mut Witnesses, token: u64) {
-        if let Some((caller, answer)) = self.untraced.passed(token) {
-            return answer.give(cx, caller);
-        }
         let Some(count) = self.barriers.passed(token) else { return };
-        // After a stall, the entry may have been written before any standby had answered. By now a majority has.
-        let must_wait = !cx.out.traced.contains(&cx.catalog.mark().position);
-        if must_wait {
-            cx.out.note_service(self.newest_grant);
-        }
         for commit in self.commits.drain(..count) {
-            commit.answer(cx, witnesses, must_wait.then_some(&mut self.untraced));
+            commit.answer(cx, witnesses);
         }
     }
 
@@ -316,7 +298,7 @@ impl Reservations {
 
 impl Commit {
     /// What is applied is committed, so even a deposed primary's "saved" is true.
-    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses, wait_in: Option<&mut Barriers<(Caller, Answer)>>) {
+    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses) {
         let verdict = |&Written { key, object, .. }| match cx.catalog.holder(Name { tenant: self.tenant, key }) {
             Some(record) if record.object == object => Committed::Saved,
             _ => Committed::Gone,
@@ -326,10 +308,6 @@ impl Commit {
         let withheld = Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().withholds(name)));
         let is_withheld = !withheld.is_empty();
         let answer = Answer::Committed(verdicts, withheld);
-        match wait_in {
-            _ if is_withheld => witnesses.hold(cx, self.tenant, self.caller, answer),
-            Some(untraced) => untraced.push(cx, (self.caller, answer)),
-            None => answer.give(cx, self.caller),
-        }
+        if is_withheld { witnesses.hold(cx, self.tenant, self.caller, answer) } else { answer.give(cx, self.caller) }
     }
 }
