@@ -115,11 +115,19 @@ fn render(status: &ClusterStatus) -> String {
         let state = state(&NamespaceStatus { writable: true, draining: false, ..disk.clone() });
         vec![disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state, version(&disk.version)]
     }));
-    let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME")];
+    let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME PINNED")];
     tenants.extend(status.tenants.iter().map(|tenant| {
         let quota = tenant.quota.map_or("none".into(), size);
         let (hit_rate, on_time) = (share(tenant.outcomes.hit_rate()), share(tenant.outcomes.on_time_share()));
-        vec![tenant.label(), size(tenant.used), quota, compression(tenant.uncompressed, tenant.used), hit_rate, on_time]
+        vec![
+            tenant.label(),
+            size(tenant.used),
+            quota,
+            compression(tenant.uncompressed, tenant.used),
+            hit_rate,
+            on_time,
+            size(tenant.pinned),
+        ]
     }));
     let mut misses = vec![header(
         "MISSES-OF NEVER-SAVED EVICTED DECLINED HIDDEN REMOVED AGE-AT-EVICTION HIT-RATE AT-TWICE-THE-DISKS",

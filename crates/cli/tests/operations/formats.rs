@@ -223,7 +223,10 @@ fn stored_pins_outlast_a_flood() {
         for key in 0..100 {
             assert_ne!(client.put(key.to_string(), body(&key.to_string())).unwrap().status, Status::Unavailable);
         }
-        assert!(site.cluster.status().unwrap().totals.evicted > 0);
+        let status = site.cluster.status().unwrap();
+        let pinned: u64 = status.tenants.iter().map(|tenant| tenant.pinned).sum();
+        // Each takes one or two blocks, as its release compressed it or not.
+        assert!(status.totals.evicted > 0 && [2 * 4096, 4 * 4096].contains(&pinned), "{version}: {pinned}");
         ["snapshot pinned", "log pinned"].iter().for_each(|key| assert_holds(&site, "acme", key, 5000));
     }
 }

@@ -122,6 +122,7 @@ impl Master {
                     used: catalog.counted_bytes(number),
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,
+                    pinned: catalog.pinned_by(number).bytes,
                     outcomes: self.reports.of_tenant(tenant.id),
                     misses: self.ranking.misses.of_tenant(tenant.id),
                 })

@@ -255,6 +255,8 @@ pub struct TenantStatus {
     pub used: u64,
     pub uncompressed: u64,
     pub quota: Option<u64>,
+    /// The part of `used` that is pinned.
+    pub pinned: u64,
     /// What its clients have reported to this master since it started.
     pub outcomes: Outcomes,
     pub misses: Misses,
@@ -278,6 +280,8 @@ pub struct Totals {
     pub hidden: u64,
     pub saved: u64,
     pub declined: u64,
+    /// Blocks that asked for a pin, and did not fit the bounds on pins.
+    pub pins_refused: u64,
     /// Copies, as are the counts below.
     /// Since the cluster began, whichever master is asked.
     pub evicted: u64,

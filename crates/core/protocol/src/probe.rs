@@ -77,6 +77,10 @@ pub enum Guard {
     PeersNeedLookup,
     /// Broken: a peer that lacks an object makes its key a miss.
     PeersAreHints,
+    /// Broken: every pin is granted.
+    PinsFit,
+    /// Broken: the eviction policy hears of a pin only once the log has it.
+    PolicyHearsPinsFirst,
     /// Broken: a process listens to whichever cluster has spoken last.
     OneCluster,
     /// Broken: a process ignores the cluster's name that it was given, and goes by most of its addresses.

@@ -54,6 +54,11 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
     );
     let puts = [("saved", totals.saved), ("declined", totals.declined)];
     out.by("kvkeep_cluster_puts_total", "Puts by result.", "result", puts);
+    out.one(
+        "kvkeep_cluster_pins_refused_total",
+        "Blocks that were stored without the pin that they asked for.",
+        totals.pins_refused,
+    );
     let dropped = [("evicted", totals.evicted), ("lost", totals.lost), ("corrupt", totals.corrupt)];
     out.by("kvkeep_cluster_copies_dropped_total", "Copies dropped, by cause.", "cause", dropped);
     out.one("kvkeep_cluster_copies_made_total", "Copies repaired, moved or added.", totals.copied);
@@ -189,6 +194,7 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     };
     each("kvkeep_tenant_used_bytes", "Bytes of disk that a tenant holds.", |tenant| Some(tenant.used));
     each("kvkeep_tenant_uncompressed_bytes", "Their size before compression.", |tenant| Some(tenant.uncompressed));
+    each("kvkeep_tenant_pinned_bytes", "Those of its bytes that are pinned.", |tenant| Some(tenant.pinned));
     each("kvkeep_tenant_quota_bytes", "A tenant's quota.", |tenant| tenant.quota);
 }
 

@@ -16,6 +16,7 @@ use kvkeep_eviction::Used;
 use kvkeep_protocol::{
     KeyDigest, ObjectId, TenantId, Time,
     objects::{Reserve, Reserved, Wanted},
+    probe::{self, Guard},
 };
 use rustc_hash::FxHashSet;
 
@@ -142,6 +143,8 @@ impl Pins {
                 if is_in_log && *answer == Reserved::Exists {
                     *answer = Reserved::Later;
                 }
+                let is_stored = matches!(answer, Reserved::Exists | Reserved::Granted(_));
+                cx.out.totals.pins_refused += u64::from(is_stored && outcome == Outcome::Unpinned);
             }
         }
     }
@@ -229,7 +232,7 @@ impl Pins {
         let fits = |(&bound, &room): (&Bound, &Room)| {
             bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
         };
-        if !was_promised && (is_cut || !charges.0.iter().all(fits)) {
+        if !was_promised && (is_cut || !charges.0.iter().all(fits)) && !probe::broken(Guard::PinsFit) {
             return Outcome::Unpinned;
         }
         if let Some(record) = stored {
@@ -265,7 +268,9 @@ impl Pins {
 
     /// Pins a stored object.
     fn log(&mut self, cx: &mut Context, name: Name, object: ObjectId, promise: Promise, end_unix_s: u32) {
-        cx.ranking.set_pin(cx.catalog, name, true);
+        if !probe::broken(Guard::PolicyHearsPinsFirst) {
+            cx.ranking.set_pin(cx.catalog, name, true);
+        }
         self.unproposed
             .push((name, Command::Pin(PinCommand::Pin { name, object, follows: promise.follows, end_unix_s })));
         self.promise(name, promise);

@@ -407,7 +407,8 @@ fn each_tenant_keeps_its_share_of_the_pinned_records_through_a_failover() {
 fn a_prompt_past_the_bound_is_saved_and_keeps_its_head() {
     let mut stage = Stage::with_nodes(1);
     pin_chain(&mut stage, &Vec::from_iter(0..22), 0, 1, None);
-    assert_eq!(stage.hits(0..22), 22);
+    let status = stage.master.status();
+    assert_eq!((stage.hits(0..22), status.tenants[0].pinned, status.totals.pins_refused), (22, 16 * 4096, 6));
     flood(&mut stage, 2000);
     assert_eq!((stage.hits(0..16), stage.hits(16..22)), (16, 0));
 }
