@@ -220,6 +220,10 @@ class Client:
         """As `remove`, for each key."""
         return statuses(self._run(Request(Kind.REMOVE, keys, (), timeout)))
 
+    def set_key_space(self, model: str, id: str) -> None:
+        """Tells operators which model this worker serves. `id` should be equal for workers that make the same keys."""
+        self._native.set_key_space(model, id)
+
     def queue(self) -> Queue:
         """A new queue, for submitting calls and polling for their completions."""
         return Queue(self._native)

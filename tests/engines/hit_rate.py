@@ -13,3 +13,9 @@ def assert_counted(cluster, loaded, missed):
     wait_for(lambda: sum(counts()) >= loaded + missed, f"{loaded} hits and {missed} misses to be reported", 30)
     assert counts() == (loaded, missed)
     assert f"{100 * loaded / (loaded + missed):.1f}%" in cluster.ask("status").stdout
+
+    def key_spaces():
+        return [space for tenant in cluster.status()["tenants"] for space in tenant["key_spaces"]]
+
+    wait_for(lambda: any(space["recent"]["found"] for space in key_spaces()), "the key space's hits", 30)
+    assert all(space["model"] != "unnamed" and space["of_model"] == 1 for space in key_spaces()), key_spaces()

@@ -10,6 +10,7 @@ use kvkeep_net::{AdminError, ConnectArgs};
 use kvkeep_protocol::{
     Address,
     admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceStatus, Role},
+    key_spaces::{KeySpace, KeySpaceStatus},
     mount::Gauge,
     outcomes::{Misses, Outcomes},
 };
@@ -129,17 +130,36 @@ fn render(status: &ClusterStatus) -> String {
             size(tenant.pinned),
         ]
     }));
+    let mut key_spaces = vec![header("KEY-SPACE TENANT MODEL WORKERS HIT-RATE")];
+    let mut splits = Vec::new();
+    for tenant in &status.tenants {
+        for KeySpaceStatus { key_space: KeySpace { model, id }, workers, recent, of_model } in &tenant.key_spaces {
+            key_spaces.push(vec![
+                id.clone(),
+                tenant.label(),
+                model.clone(),
+                workers.to_string(),
+                share(recent.hit_rate()),
+            ]);
+            if *of_model > 1 {
+                let whose = format!("{}'s workers for {model}", tenant.label());
+                splits.push(vec![format!("note: {whose} have {of_model} key spaces, which share no blocks.")]);
+            }
+        }
+    }
+    splits.dedup();
     let mut misses = vec![header(
         "MISSES-OF NEVER-SAVED EVICTED DECLINED HIDDEN REMOVED AGE-AT-EVICTION HIT-RATE AT-TWICE-THE-DISKS",
     )];
     misses.extend(explain_misses("all tenants".into(), &status.misses, &status.outcomes));
     misses.extend(status.tenants.iter().filter_map(|it| explain_misses(it.label(), &it.misses, &it.outcomes)));
     parts.extend(
-        [masters, disks, witnesses, tenants, misses]
+        [masters, disks, witnesses, tenants, key_spaces, misses]
             .iter()
             .filter(|rows| rows.len() > 1)
             .map(|rows| output::table(rows)),
     );
+    parts.extend((!splits.is_empty()).then(|| output::table(&splits)));
     parts.join("\n\n")
 }
 

@@ -198,6 +198,10 @@ impl Client {
         Ok((read.answers, read.is_hit.then_some(body)))
     }
 
+    fn set_key_space(&self, py: Python<'_>, model: &str, id: &str) -> PyResult<()> {
+        py.detach(|| self.0.set_key_space(model, id)).map_err(raised)
+    }
+
     fn close(&self, py: Python<'_>) {
         py.detach(|| self.0.close());
     }

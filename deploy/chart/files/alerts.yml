@@ -46,6 +46,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The primary reports {{ $labels.kind }}. `kvkeep status` has the details."
+      - alert: KvkeepSplitFleet
+        expr: max by (tenant, model) (kvkeep_model_key_spaces) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The workers for {{ $labels.model }} of {{ $labels.tenant }} use {{ $value }} key spaces, which share no blocks. `kvkeep status` lists them."
       - alert: KvkeepDiskErrors
         expr: increase(kvkeep_node_disk_errors_total[15m]) > 0
         labels: {severity: warning}

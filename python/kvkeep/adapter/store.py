@@ -35,6 +35,8 @@ _WARNING_INTERVAL_S = 60.0
 _SAMPLE_BYTES = 64 << 20
 #: The share of the time that such reads may take.
 _SAMPLE_SHARE = 0.1
+#: The most that the masters take. The end of a path says the most.
+_MODEL_NAME_BYTES = 200
 _REFUSALS = (CredentialError, RefusedError)
 
 
@@ -73,6 +75,8 @@ class Store:
         self._outage_began: float | None = None
         self._next_warning = 0.0
         self._next_sample = 0.0
+        self._model = "unnamed"
+        self._shown: Keyspace | None = None
 
     def reach(self) -> None:
         """Waits briefly for the masters. Only a refused credential stops the start."""
@@ -91,8 +95,11 @@ class Store:
         """In place of `announce`: an outage that never ends."""
         self._outage_began = -math.inf
 
-    def announce(self, engine: str, keyspace: Keyspace) -> None:
-        """Logs the start-up line, after `reach` if that has not been called."""
+    def announce(self, engine: str, keyspace: Keyspace, model: str | None = None) -> None:
+        """Logs the start-up line, after `reach` if that has not been called. `model` is its served name."""
+        name = "".join(filter(str.isprintable, model or self.settings.model_id or ""))
+        self._model = name.encode()[-_MODEL_NAME_BYTES:].decode(errors="ignore") or "unnamed"
+        self.show_keyspace(keyspace)
         _show_info()
         if not self._has_tried:
             self.reach()
@@ -108,6 +115,12 @@ class Store:
             log.warning(
                 "kvkeep: can't reach %s (%s), so nothing is cached until they answer; %s", masters, cause, facts
             )
+
+    def show_keyspace(self, keyspace: Keyspace) -> None:
+        """Has the cluster's status count this server under its present key space."""
+        if keyspace != self._shown:
+            self._shown = keyspace
+            self.client.set_key_space(self._model, str(keyspace))
 
     @property
     def available(self) -> bool:

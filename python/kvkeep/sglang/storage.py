@@ -56,7 +56,8 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             self.publishes_kv_events = True
             self.kv_event_shard, self.kv_event_shard_count = shard_of(storage_config)
         try:
-            self._store.announce(f"SGLang {sglang.__version__}", self._model.start(self._store.costs))
+            keyspace = self._model.start(self._store.costs)
+            self._store.announce(f"SGLang {sglang.__version__}", keyspace, self._model.served_name)
         except BaseException:
             self.close()
             raise
@@ -73,6 +74,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         if (keyspace := self._model.for_loads()) is None:
             return 0
         pool, earlier = self._pools[_KV], _earlier(extra_info)
+        self._store.show_keyspace(keyspace)
         chain = pool.keys(keyspace, [*earlier, *keys])
         self._store.record(chain)
         return self._store.worth_loading(chain[len(earlier) :], pool.page_bytes, pool.page_tokens)

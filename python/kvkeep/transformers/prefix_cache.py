@@ -48,7 +48,7 @@ class PrefixCache:
         try:
             self._store.reach()
             keyspace = self._keyspace(trial) if trial else Keyspace()
-            self._store.announce(f"transformers {transformers.__version__}", keyspace)
+            self._store.announce(f"transformers {transformers.__version__}", keyspace, model.name_or_path)
             if trial:
                 self._mover(trial)
         except BaseException:

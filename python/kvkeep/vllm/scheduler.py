@@ -154,9 +154,12 @@ class Scheduler:
         earlier = self._weights.keyspace if self._weights.workers else None
         self._tracker.update(report)
         if earlier is None and report.inspections:
-            self._store.announce(f"vLLM {vllm.__version__}", self._weights.keyspace)
-        elif earlier not in (None, self._weights.keyspace) and self._events is not None:
-            self._events.withdraw_all()
+            model = self._config.model_config.served_model_name
+            self._store.announce(f"vLLM {vllm.__version__}", self._weights.keyspace, model)
+        elif earlier not in (None, self._weights.keyspace):
+            self._store.show_keyspace(self._weights.keyspace)
+            if self._events is not None:
+                self._events.withdraw_all()
 
     @never_raises(None)
     def finish(self, request: Any) -> None:

@@ -9,6 +9,7 @@ use kvkeep_protocol::{
     Address, ClusterId, ConnectionId, NamespaceId, Time,
     control::FromMaster,
     data::{Backlog, HolderNews, MAX_PEERS, Refusal, TransferId},
+    key_spaces::KeySpace,
     limits::BULK_BYTES,
     objects::{Reply, Request},
 };
@@ -83,6 +84,11 @@ impl Machine {
     /// Names the disk that this client lends, which then takes its puts.
     pub fn set_own_disk(&mut self, namespace: Option<NamespaceId>) {
         self.cx.own_disk = namespace;
+    }
+
+    /// Tells operators which keys this client makes. It must have passed [`KeySpace::check`].
+    pub fn set_key_space(&mut self, now: Time, key_space: KeySpace) {
+        self.cx.tally.set_key_space(now, key_space);
     }
 
     /// Has every load try the machine's cache before it reads from a node.
@@ -310,6 +316,7 @@ impl Machine {
             transfers.tick_at(),
             transfers.nodes.probe_at(),
             self.report_at(),
+            self.cx.tally.key_space_at().filter(|_| self.cx.masters.has_primary()),
         ])
     }
 
@@ -334,6 +341,11 @@ impl Machine {
         }
         if self.report_at().is_some_and(|at| at <= now) {
             self.report();
+        }
+        if self.cx.masters.has_primary()
+            && let Some(request) = self.cx.tally.take_key_space(now)
+        {
+            self.cx.masters.tell(request, &mut self.cx.effects);
         }
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();
         for call in due {

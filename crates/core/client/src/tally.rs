@@ -4,6 +4,8 @@ use std::mem;
 
 use kvkeep_protocol::{
     Time,
+    key_spaces::{KEY_SPACE_PERIOD, KeySpace, Matches},
+    objects::Request,
     outcomes::{Outcomes, REPORT_PERIOD},
     time_for,
 };
@@ -14,13 +16,19 @@ use crate::{Answer, Cause, Origin, Status, load::ON_TIME, slot::Slot};
 pub(crate) struct Tally {
     unreported: Outcomes,
     report_at: Option<Time>,
+    /// With when to name it next.
+    key_space: Option<(KeySpace, Time)>,
+    matches: Matches,
 }
 
 impl Tally {
     /// Counts a lookup that loads nothing. What it finds is counted by the load that follows it.
     pub fn probed(&mut self, now: Time, slots: &[Slot], weight: u16) {
-        let missed = slots.iter().filter(|slot| !slot.answer.is_some_and(|answer| answer.is_hit()));
-        self.add(now, Outcomes { missed_blocks: missed.count() as u64 * u64::from(weight), ..Outcomes::default() });
+        let missed = slots.iter().filter(|slot| !slot.answer.is_some_and(|answer| answer.is_hit())).count() as u64;
+        if weight > 0 {
+            self.matches = self.matches.plus(Matches { found: slots.len() as u64 - missed, missed });
+        }
+        self.add(now, Outcomes { missed_blocks: missed * u64::from(weight), ..Outcomes::default() });
     }
 
     /// Counts a load. Only its first `asked` slots can be misses, since a probe has counted the rest.
@@ -73,6 +81,22 @@ impl Tally {
             self.unreported += outcomes;
             self.report_at.get_or_insert(now + REPORT_PERIOD);
         }
+    }
+
+    pub fn set_key_space(&mut self, now: Time, key_space: KeySpace) {
+        if self.key_space.as_ref().is_none_or(|(present, _)| *present != key_space) {
+            (self.key_space, self.matches) = (Some((key_space, now)), Matches::default());
+        }
+    }
+
+    pub fn key_space_at(&self) -> Option<Time> {
+        self.key_space.as_ref().map(|&(_, at)| at)
+    }
+
+    pub fn take_key_space(&mut self, now: Time) -> Option<Request> {
+        let (key_space, at) = self.key_space.as_mut().filter(|(_, at)| *at <= now)?;
+        *at = now + KEY_SPACE_PERIOD;
+        Some(Request::KeySpace(key_space.clone().into(), mem::take(&mut self.matches)))
     }
 
     pub fn report_at(&self) -> Option<Time> {

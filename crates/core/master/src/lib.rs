@@ -15,6 +15,7 @@ mod effect;
 pub mod inbox;
 mod increments;
 mod job;
+mod key_spaces;
 mod log;
 mod lookups;
 mod misses;
@@ -89,6 +90,7 @@ pub struct Master {
     problem_log: status::ProblemLog,
     slow_disks: slow_disks::SlowDisks,
     reports: reports::Reports,
+    key_spaces: key_spaces::KeySpaces,
     near_disks: near_disks::NearDisks,
     /// The one that the witnesses are being asked to store.
     begun_recovery: Option<Recovery>,
@@ -140,6 +142,7 @@ impl Master {
             problem_log: Default::default(),
             slow_disks: Default::default(),
             reports: Default::default(),
+            key_spaces: Default::default(),
             near_disks: Default::default(),
             begun_recovery: None,
             slack: Default::default(),
@@ -180,6 +183,7 @@ impl Master {
     pub fn closed(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
         self.clock.closed(connection);
+        self.key_spaces.closed(connection);
         if let Role::Primary(primary) = &mut self.role {
             primary.closed(connection);
         }
@@ -256,6 +260,7 @@ impl Master {
         self.pass_on_uses();
         self.slow_disks.tick(now);
         self.reports.tick(now);
+        self.key_spaces.tick(now);
         self.slack.tick(now);
         self.near_disks.tick(now);
         self.traffic.tick(now, &self.lookups);

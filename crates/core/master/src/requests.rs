@@ -107,6 +107,11 @@ impl Master {
             // A driver of several masters passes lookups through a `LookupQueue` instead.
             let reply = self.lookups.answer_alone(tenant, &lookup, self.time.wall_unix_s);
             self.out.reply(caller, reply.unwrap_or(Reply::Overloaded));
+        } else if let Request::KeySpace(key_space, matches) = request {
+            match key_space.check() {
+                Ok(()) => self.key_spaces.add(caller.connection, tenant, *key_space, matches),
+                Err(mistake) => self.out.reply(caller, Reply::Invalid(mistake)),
+            }
         } else if let Request::Report(outcomes) = request {
             let is_known = self.catalog().tenant_number(tenant).is_some();
             self.reports.add(is_known.then_some(tenant), *outcomes);

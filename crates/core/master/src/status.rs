@@ -99,7 +99,7 @@ impl Master {
         {
             master.role = admin::Role::Standby;
         }
-        let problems = self.problems(catalog);
+        let (problems, mut key_spaces) = (self.problems(catalog), self.key_spaces.by_tenant());
         ClusterStatus {
             cluster: group.cluster,
             epoch: catalog.epoch(),
@@ -125,6 +125,7 @@ impl Master {
                     pinned: catalog.pinned_by(number).bytes,
                     outcomes: self.reports.of_tenant(tenant.id),
                     misses: self.ranking.misses.of_tenant(tenant.id),
+                    key_spaces: key_spaces.remove(&tenant.id).unwrap_or_default(),
                 })
                 .collect(),
             outcomes: self.reports.total(),

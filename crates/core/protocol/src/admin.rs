@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::problem::Problem;
 use crate::{
     Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId,
+    key_spaces::KeySpaceStatus,
     mount::{Disk, Load},
     outcomes::{Misses, Outcomes},
 };
@@ -260,6 +261,8 @@ pub struct TenantStatus {
     /// What its clients have reported to this master since it started.
     pub outcomes: Outcomes,
     pub misses: Misses,
+    /// Those that its workers use now, or some of them if they are many.
+    pub key_spaces: Vec<KeySpaceStatus>,
 }
 
 impl TenantStatus {

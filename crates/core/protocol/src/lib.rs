@@ -10,6 +10,7 @@ pub mod few;
 pub mod frame;
 mod generations;
 mod ids;
+pub mod key_spaces;
 mod keyed_hash;
 pub mod limits;
 pub mod mount;

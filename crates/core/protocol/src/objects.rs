@@ -5,7 +5,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId, data::Grant, few, outcomes::Outcomes,
+    Address, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId,
+    data::Grant,
+    few,
+    key_spaces::{KeySpace, Matches},
+    outcomes::Outcomes,
 };
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +37,8 @@ pub enum Request {
     Report(Box<Outcomes>),
     /// The node at this address has answered the ping that the primary asked for. Not answered.
     Reached(NamespaceId, Address),
+    /// The key space that this client uses, and what it has matched there since it last said so. Not answered.
+    KeySpace(Box<KeySpace>, Matches),
 }
 
 impl Request {
@@ -46,7 +52,7 @@ impl Request {
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(blocks) => blocks.len(),
-            Self::Remove { .. } | Self::Report(_) | Self::Reached(..) => 1,
+            Self::Remove { .. } | Self::Report(_) | Self::Reached(..) | Self::KeySpace(..) => 1,
         }
     }
 }

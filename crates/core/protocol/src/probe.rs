@@ -85,6 +85,8 @@ pub enum Guard {
     OneCluster,
     /// Broken: a process ignores the cluster's name that it was given, and goes by most of its addresses.
     ClusterName,
+    /// Broken: a mark that the log lacks is believed whatever its signature.
+    SignedMarks,
 }
 
 #[cfg(not(feature = "probes"))]

@@ -9,7 +9,7 @@ use std::{
 use kvkeep_client_core::{Answer, CallId, Location, PutOptions};
 use kvkeep_net::{Endpoint, MasterLinks, Role, Security, Threads};
 use kvkeep_node_server::Node;
-use kvkeep_protocol::TenantId;
+use kvkeep_protocol::{TenantId, key_spaces::KeySpace};
 
 use crate::{
     Completion, Config, Error, Operation, Origin, Prefix, Sink, Source, Ticket,
@@ -103,6 +103,14 @@ impl Client {
     /// The same client, with other options for each put.
     pub fn with_options(&self, options: PutOptions) -> Self {
         Self { options, ..self.clone() }
+    }
+
+    /// Tells operators which model this worker serves, and a name that is equal for workers that make the same keys.
+    /// `kvkeep status` then shows whether a model's workers are split. It changes no key.
+    pub fn set_key_space(&self, model: &str, id: &str) -> Result<(), Error> {
+        let key_space = KeySpace { model: model.into(), id: id.into() };
+        key_space.check().map_err(Error::Config)?;
+        self.session.driver().map(|driver| driver.set_key_space(key_space))
     }
 
     pub fn timeout(&self) -> Duration {

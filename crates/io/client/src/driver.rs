@@ -23,6 +23,7 @@ use kvkeep_protocol::{
     ConnectionId, NamespaceId, TenantId, Time, chunk_count,
     control::ToMaster,
     data::{DataRequest, Read, Refusal, TransferId},
+    key_spaces::KeySpace,
 };
 use rustix::{
     io::Errno,
@@ -221,6 +222,12 @@ impl Driver {
 
     pub fn follow_own_disk(&self, own_disk: OwnDisk) {
         self.lock().own_disk = Some(own_disk);
+    }
+
+    pub fn set_key_space(self: &Arc<Self>, key_space: KeySpace) {
+        let mut state = self.lock();
+        state.machine.set_key_space(self.now(), key_space);
+        self.carry_out(state);
     }
 
     pub fn cancel(self: &Arc<Self>, call: CallId) {

@@ -66,6 +66,13 @@ function drawContents(status) {
   const largest = status.tenants.toSorted((a, b) => b.used - a.used).slice(0, MAX_ROWS);
   largest.sort((a, b) => label(a).localeCompare(label(b)));
   show("tenants", ...largest.map(row));
+  const keySpaceRow = ({ tenant, model, id, workers, recent, of_model: ofModel }) => {
+    const numbers = [count(workers), share(recent.found, recent.found + recent.missed), ofModel > 1 ? `${count(ofModel)}, split` : "1"];
+    const cells = [...[tenant, model, id].map((text) => cell("label", text)), ...numbers.map((text) => cell("number", text))];
+    return keyed(JSON.stringify([tenant, model, id]), element("tr", "", ...cells));
+  };
+  const keySpaces = status.tenants.flatMap((tenant) => tenant.key_spaces.map((it) => ({ ...it, tenant: label(tenant) })));
+  show("key-spaces", ...keySpaces.toSorted((a, b) => b.of_model - a.of_model).slice(0, MAX_ROWS).map(keySpaceRow));
   drawMisses([{ ...status, id: "all", name: "All tenants" }, ...largest]);
 }
 

@@ -68,6 +68,7 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
     if leads {
         describe_cluster(&mut out, status);
         disk_loads(&mut out, status);
+        key_spaces(&mut out, status);
     }
     out.0
 }
@@ -96,6 +97,26 @@ fn client_outcomes(out: &mut Exposition, status: &ClusterStatus) {
         }
     }
     out.family("kvkeep_tenant_load_blocks_total", "Blocks that a tenant asked for, by what it got.", by_tenant);
+}
+
+fn key_spaces(out: &mut Exposition, status: &ClusterStatus) {
+    let (mut workers, mut hit_rates, mut of_models) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for tenant in &status.tenants {
+        for listed in &tenant.key_spaces {
+            let names =
+                [("tenant", &*tenant.label()), ("model", &listed.key_space.model), ("key_space", &listed.key_space.id)];
+            workers.push((labels(&names), listed.workers));
+            hit_rates.extend(listed.recent.hit_rate().map(|rate| (labels(&names), (100.0 * rate).round() as u64)));
+            of_models.insert(labels(&names[..2]), listed.of_model);
+        }
+    }
+    out.family("kvkeep_key_space_workers", "Workers that use a key space.", workers);
+    out.family(
+        "kvkeep_key_space_hit_percent",
+        "How many of the blocks that they looked up lately were found.",
+        hit_rates,
+    );
+    out.family("kvkeep_model_key_spaces", "Key spaces that a model's workers use. They share no blocks.", of_models);
 }
 
 fn misses(out: &mut Exposition, status: &ClusterStatus) {

@@ -1,0 +1,98 @@
+//! Which key space each connected worker has named. There is one entry for a connection, so no client can make this grow.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use kvkeep_protocol::{
+    ConnectionId, TenantId, Time,
+    key_spaces::{KEY_SPACE_PERIOD, KeySpace, KeySpaceStatus, Matches},
+};
+
+/// A worker that has not been heard for this long is frozen, or reports to another master.
+const FORGOTTEN_AFTER: Duration = KEY_SPACE_PERIOD.saturating_mul(3);
+/// Each report makes those before it count less by one part in this many, so they fade over two minutes.
+const FADING: u64 = 24;
+/// A fleet in which no two workers agree would otherwise make a series of each.
+const LISTED_OF_MODEL: usize = 8;
+const LISTED_OF_TENANT: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct KeySpaces {
+    workers: BTreeMap<ConnectionId, Worker>,
+    now: Time,
+}
+
+struct Worker {
+    tenant: TenantId,
+    key_space: KeySpace,
+    recent: Matches,
+    heard: Time,
+}
+
+impl KeySpaces {
+    pub fn add(&mut self, connection: ConnectionId, tenant: TenantId, key_space: KeySpace, matches: Matches) {
+        let earlier = self.workers.get(&connection).filter(|it| it.key_space == key_space);
+        let Matches { found, missed } = earlier.map(|it| it.recent).unwrap_or_default();
+        let recent = Matches { found: found - found / FADING, missed: missed - missed / FADING }.plus(matches);
+        self.workers.insert(connection, Worker { tenant, key_space, recent, heard: self.now });
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    pub fn closed(&mut self, connection: ConnectionId) {
+        self.workers.remove(&connection);
+    }
+
+    /// The models with the most key spaces come first, and within a model those with the most workers.
+    pub fn by_tenant(&self) -> BTreeMap<TenantId, Vec<KeySpaceStatus>> {
+        let mut models = BTreeMap::<_, BTreeMap<&KeySpace, (u64, Matches)>>::new();
+        for worker in self.workers.values().filter(|it| self.now < it.heard + FORGOTTEN_AFTER) {
+            let of_model = models.entry((worker.tenant, &worker.key_space.model)).or_default();
+            let (workers, recent) = of_model.entry(&worker.key_space).or_default();
+            (*workers, *recent) = (*workers + 1, recent.plus(worker.recent));
+        }
+        let mut models = Vec::from_iter(models);
+        models.sort_by_key(|(_, key_spaces)| Reverse(key_spaces.len()));
+        let mut tenants = BTreeMap::<_, Vec<_>>::new();
+        for ((tenant, _), key_spaces) in models {
+            let (listed, mut key_spaces) = (tenants.entry(tenant).or_default(), Vec::from_iter(key_spaces));
+            key_spaces.sort_by_key(|&(_, (workers, _))| Reverse(workers));
+            for &(key_space, (workers, recent)) in
+                key_spaces.iter().take(LISTED_OF_MODEL.min(LISTED_OF_TENANT - listed.len()))
+            {
+                listed.push(KeySpaceStatus {
+                    key_space: key_space.clone(),
+                    workers,
+                    recent,
+                    of_model: key_spaces.len() as u64,
+                });
+            }
+        }
+        tenants
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_split_model_is_listed_first_within_the_bounds_until_its_workers_have_gone() {
+        let (mut heard, tenant) = (KeySpaces::default(), TenantId::of("acme"));
+        let mut add = |connection, model: &str, id: u64| {
+            let key_space = KeySpace { model: model.into(), id: id.to_string() };
+            heard.add(ConnectionId(connection), tenant, key_space, Matches { found: 3, missed: u64::MAX });
+        };
+        (0..100).for_each(|worker| add(worker, &format!("model {worker}"), 0));
+        (100..600).for_each(|worker| add(worker, "split", worker.min(590)));
+        let listed = &heard.by_tenant()[&tenant];
+        assert_eq!((listed.len(), listed.iter().filter(|it| it.of_model == 491).count()), (32, 8));
+        assert_eq!((&*listed[0].key_space.id, listed[0].workers, listed[0].recent.found), ("590", 10, 30));
+
+        (100..590).for_each(|worker| heard.closed(ConnectionId(worker)));
+        assert!(heard.by_tenant()[&tenant].iter().all(|it| it.of_model == 1));
+        heard.tick(Time(FORGOTTEN_AFTER));
+        assert!(heard.by_tenant().is_empty());
+    }
+}
