@@ -405,7 +405,9 @@ impl Model for Rules {
             actions.push(if is_fenced { Action::Store { disk } } else { Action::Mount { disk } });
             actions.extend(self.takes(Shortcut::RefusedCopyIsHeard).then_some(Action::OfferOlderCopy { disk }));
         }
-        actions.extend(self.proposals(state, &applied).into_iter().map(Action::Append));
+        // In the last history this allows no put, and clears nothing that `Witnessed` would not.
+        let matters = |entry: &Entry| *entry != Entry::DoubtWitnessed || !is_last_history;
+        actions.extend(self.proposals(state, &applied).into_iter().filter(matters).map(Action::Append));
         // In the last history, what a client learns can't be taken back any more.
         let are_told = applied.unwitnessed_doubt.is_none() || self.takes(Shortcut::PutsWaitForNobody);
         let has_witnesses = if applied.sitting == 0 { self.takes(Shortcut::PutsNeedNoPanel) } else { are_told };
