@@ -15,6 +15,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Importing occupancy](importing-occupancy.md) | How does a new primary know which space is free? |
 | | [Master rejoin](master-rejoin.md) | When may a restarted master vote? |
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
+| | [One panel](one-panel.md) | Who may be a witness, and what happens where none can vouch? |
 | | [`recover`](recover.md) | How can masters go on alone, and the others not? |
 | | [No guess drops data](no-guess-drops-data.md) | When is a disk gone, its holder dead, or an object's time over? |
 | | [Cluster name](cluster-name.md) | Which cluster does a process believe, when an address can lead to another? |

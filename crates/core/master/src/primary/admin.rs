@@ -145,7 +145,7 @@ impl Admin {
         };
         for (caller, until) in self.waiting.extract_if(.., is_due) {
             match until {
-                Until::Purged(..) => witnesses.await_mark(cx, caller, Answer::Purged),
+                Until::Purged(..) => witnesses.hold(cx, caller, Answer::Purged),
                 Until::Applied | Until::Enrolled(_) | Until::Forgotten(_) => cx.out.answer(caller, AdminReply::Done),
             }
         }

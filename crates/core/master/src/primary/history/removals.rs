@@ -35,7 +35,7 @@ impl Removals {
         let Some((caller, name, removed)) = self.in_log.passed(token) else { return };
         let Some(object) = removed else { return tell_holder(cx, witnesses, caller, name) };
         self.going.remove(&(name, object));
-        witnesses.await_mark(cx, caller, Answer::Removed(Removed::Done));
+        witnesses.hold(cx, caller, Answer::Removed(Removed::Done));
     }
 }
 

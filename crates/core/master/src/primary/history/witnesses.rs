@@ -73,11 +73,7 @@ pub(crate) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn hold(&mut self, cx: &mut Context, _: kvkeep_protocol::TenantId, caller: Caller, answer: Answer) {
-        self.await_mark(cx, caller, answer);
-    }
-
-    pub fn await_mark(&mut self, cx: &mut Context, caller: Caller, answer: Answer) {
+    pub fn hold(&mut self, cx: &mut Context, caller: Caller, answer: Answer) {
         if probe::broken(Guard::Witnesses) {
             return answer.give(cx, caller);
         }
@@ -124,7 +120,7 @@ impl Witnesses {
     pub fn passed(&mut self, cx: &mut Context, token: u64) {
         self.changed |= self.in_log.passed(token).is_some();
         if let Some((caller, answer)) = self.awaiting_entry.passed(token) {
-            self.await_mark(cx, caller, answer);
+            self.hold(cx, caller, answer);
         }
     }
 

@@ -308,6 +308,6 @@ impl Commit {
         let withheld = Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().withholds(name)));
         let is_withheld = !withheld.is_empty();
         let answer = Answer::Committed(verdicts, withheld);
-        if is_withheld { witnesses.hold(cx, self.tenant, self.caller, answer) } else { answer.give(cx, self.caller) }
+        if is_withheld { witnesses.hold(cx, self.caller, answer) } else { answer.give(cx, self.caller) }
     }
 }
