@@ -38,6 +38,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Eviction policy](eviction-policy.md) | Which blocks stay? |
 | | [Pins](pins.md) | What is pinned, who says so, and when does it end? |
 | | [Key spaces](key-spaces.md) | How does an operator see that a fleet is split? |
+| | [Room](room.md) | What does a put do when it finds no room, and who goes first? |
 | | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
 | | [Prefix spread](prefix-spread.md) | Over how many nodes does a prefix go? |
 | | [Using every link](using-every-link.md) | How do stripes, spare copies and the readers' choice keep all links busy? |
