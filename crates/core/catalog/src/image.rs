@@ -20,6 +20,7 @@ use kvkeep_protocol::{
 use crate::{
     Catalog, ClockLeads, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, Record, RunAll, Slot,
     absence::Absences,
+    former_tenants::FormerTenants,
     history::History,
     legacy::OldPins,
     pages::FrozenPage,
@@ -95,6 +96,7 @@ pub struct Image {
     absences: Absences,
     given_up: Vec<u64>,
     old_pins: OldPins,
+    former_tenants: FormerTenants,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
 }
@@ -153,7 +155,7 @@ impl Image {
     /// All that comes before the pins and the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
-        (&self.absences.0, &self.given_up, &self.old_pins).serialize(out)?;
+        (&self.absences.0, &self.given_up, &self.old_pins, &self.former_tenants).serialize(out)?;
         self.header.history.signing.serialize(out)
     }
 
@@ -214,6 +216,7 @@ impl Catalog {
             absences: self.absences.clone(),
             given_up: self.namespaces().map(|(_, namespace)| namespace.given_up_bytes).collect(),
             old_pins: self.old_pins.clone(),
+            former_tenants: self.former_tenants.clone(),
             pins: self.pins.shards.clone(),
             namespaces,
         }

@@ -11,6 +11,7 @@ mod commands;
 mod compact;
 mod doubts;
 mod extra;
+mod former_tenants;
 mod freezing;
 mod history;
 mod image;
@@ -66,6 +67,7 @@ pub use unwitnessed::Unwitnessed;
 use crate::{
     absence::Absences,
     extra::Extra,
+    former_tenants::FormerTenants,
     history::{History, Start},
     image::FrozenTenants,
     index::Index,
@@ -74,7 +76,7 @@ use crate::{
     pages::{PageList, Pages},
 };
 
-/// Tenants that have ever stored an object or been given a quota. Records name theirs in 16 bits.
+/// Tenants that the log knows at one time. Records name theirs in 16 bits.
 pub const MAX_TENANTS: usize = 1 << 16;
 pub const MAX_NAMESPACES: usize = 1 << 16;
 
@@ -189,6 +191,7 @@ pub struct Catalog {
     namespaces_by_id: BTreeMap<NamespaceId, NamespaceNumber>,
     tenants: Vec<Tenant>,
     tenant_numbers: FxHashMap<TenantId, TenantNumber>,
+    former_tenants: FormerTenants,
     last_mount: MountGeneration,
     pages: Pages,
     /// Namespaces that may have a page to spare.
@@ -220,6 +223,7 @@ impl Catalog {
             namespaces_by_id: BTreeMap::new(),
             tenants: Vec::new(),
             tenant_numbers: FxHashMap::default(),
+            former_tenants: FormerTenants::default(),
             last_mount: MountGeneration(0),
             pages: Pages::default(),
             sparse: BTreeSet::new(),
@@ -282,8 +286,7 @@ impl Catalog {
 
     /// The latest purge of a tenant whose objects this namespace may hold.
     pub fn last_purge(&self, mounted: &Mounted) -> ExtentGeneration {
-        let of_owner = |owner| self.tenant_number(owner).map(|it| self.tenant(it).purged_below).unwrap_or_default();
-        mounted.owner.map_or(self.last_purge, of_owner)
+        mounted.owner.map_or(self.last_purge, |owner| self.purged_below(owner))
     }
 
     pub fn records(&self) -> u64 {
@@ -324,6 +327,7 @@ impl Catalog {
         self.namespaces.get(number.0 as usize)?.as_ref()
     }
 
+    /// By number. A forgotten tenant leaves a blank, which holds nothing.
     pub fn tenants(&self) -> &[Tenant] {
         &self.tenants
     }

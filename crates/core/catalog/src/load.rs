@@ -21,9 +21,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Catalog, ClockLeads, Doubts, FORMAT_VERSION, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot,
-    StoredIncrement, TenantNumber, Usage,
+    StoredIncrement, Tenant, TenantNumber, Usage,
     absence::Absences,
     command::{check_version, well_formed},
+    former_tenants::FormerTenants,
     image::{Additions, Header},
     increment::DiskChanges,
     index::{Index, IndexPart},
@@ -78,6 +79,7 @@ pub(crate) struct Preamble {
     /// In the order of the namespaces.
     pub given_up: Vec<u64>,
     pub old_pins: OldPins,
+    pub former_tenants: FormerTenants,
     pub pins: StoredPins,
 }
 
@@ -139,16 +141,28 @@ impl Preamble {
         let (additions, doubts, evicted, clock_leads) = BorshDeserialize::deserialize_reader(input)?;
         let absences = Absences(BTreeMap::deserialize_reader(input)?.into());
         let given_up = Vec::deserialize_reader(input)?;
-        let old_pins = OldPins::deserialize_reader(input)?;
+        let (old_pins, former_tenants) = BorshDeserialize::deserialize_reader(input)?;
         header.history.signing = Option::deserialize_reader(input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
-        Ok(Self { version, header, additions, doubts, evicted, clock_leads, absences, given_up, old_pins, pins })
+        Ok(Self {
+            version,
+            header,
+            additions,
+            doubts,
+            evicted,
+            clock_leads,
+            absences,
+            given_up,
+            old_pins,
+            former_tenants,
+            pins,
+        })
     }
 
     /// Gives a catalog with no namespace, and the additions that wait for its namespaces.
     fn into_catalog(self, hash_seed: u64) -> io::Result<(Catalog, Additions)> {
-        let Self { header, mut additions, doubts, evicted, clock_leads, absences, old_pins, .. } = self;
+        let Self { header, mut additions, doubts, evicted, clock_leads, absences, old_pins, former_tenants, .. } = self;
         let mut catalog = Catalog {
             position: header.position,
             history: header.history,
@@ -161,11 +175,17 @@ impl Preamble {
             clock_leads,
             absences,
             old_pins,
+            last_purge: former_tenants.purges.values().copied().max().unwrap_or_default(),
+            former_tenants,
             ..Catalog::new(hash_seed)
         };
-        for (id, quota) in header.quotas {
-            let number = catalog.enrol(id).ok_or_else(|| invalid("too many tenants"))?;
-            catalog.tenants[usize::from(number.0)].quota = quota;
+        catalog.tenants.extend(header.quotas.into_iter().map(|(id, quota)| Tenant { id, quota, ..Tenant::default() }));
+        catalog.tenant_numbers = catalog.known_tenants().map(|(number, tenant)| (tenant.id, number)).collect();
+        let vacant = &catalog.former_tenants.vacant;
+        if catalog.tenant_numbers.len() + vacant.len() != catalog.tenants.len()
+            || vacant.last().is_some_and(|&last| usize::from(last) >= catalog.tenants.len())
+        {
+            return Err(invalid("a table of tenants that is not valid"));
         }
         for (tenant, added) in catalog.tenants.iter_mut().zip(additions.tenants.drain(..)) {
             (tenant.name, tenant.purged_below) = added;

@@ -36,7 +36,7 @@ mod snapshot;
 mod snapshotting;
 mod status;
 mod succession;
-mod tenant_names;
+mod tenants;
 mod traffic;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
@@ -97,7 +97,7 @@ pub struct Master {
     slack: slack::Slack,
     traffic: traffic::Traffic,
     succession: succession::Succession,
-    tenant_names: tenant_names::TenantNames,
+    tenant_names: tenants::TenantNames,
     seed: [u8; 32],
     forced_at_start: u32,
     /// Those that will end a lender's alarm, once this master has been promoted again.
@@ -245,7 +245,7 @@ impl Master {
         }
         let time = self.clock.read(now, wall);
         if mem::replace(&mut self.time, time).unix_s != time.unix_s {
-            self.log_tenant_names();
+            self.review_tenants();
         }
         self.news = true;
         self.consensus.tick(now);

@@ -21,9 +21,8 @@ impl Master {
         else {
             return;
         };
-        let catalog = self.lookups.read();
-        let purge = catalog.tenant_number(tenant).map(|number| catalog.tenant(number).purged_below);
-        if let Some(purge) = purge.filter(|&purge| purge > ExtentGeneration(0)) {
+        let purge = self.lookups.read().purged_below(tenant);
+        if purge > ExtentGeneration(0) {
             self.out.send(connection, FromMaster::Purged(purge));
         }
     }

@@ -49,6 +49,10 @@ impl Reports {
         self.seconds.push_back((now, Outcomes::default()));
     }
 
+    pub fn keep_tenants(&mut self, is_kept: impl Fn(TenantId) -> bool) {
+        self.by_tenant.retain(|&tenant, _| is_kept(tenant));
+    }
+
     pub fn total(&self) -> Outcomes {
         self.total
     }

@@ -165,7 +165,7 @@ impl Master {
             (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),
             (AdminRequest::NameTenant(name), _) => {
                 self.learn_tenant_name(name);
-                self.log_tenant_names();
+                self.review_tenants();
                 Ok(())
             }
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),

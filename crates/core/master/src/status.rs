@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Namespace, TenantNumber};
+use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
     NamespaceId, TenantId, Time,
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
@@ -115,7 +115,8 @@ impl Master {
             withholding: catalog.doubts().is_calling(),
             namespaces,
             witnesses,
-            tenants: ((0..=u16::MAX).map(TenantNumber).zip(catalog.tenants()))
+            tenants: catalog
+                .known_tenants()
                 .map(|(number, tenant)| TenantStatus {
                     id: tenant.id,
                     name: self.tenant_names.of(tenant),

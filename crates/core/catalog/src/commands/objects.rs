@@ -74,7 +74,7 @@ impl Catalog {
     fn admit(&self, tenant: TenantId, identity: Identity, place: &Allocation) -> Option<NamespaceNumber> {
         let number = self.namespace_number(place.namespace)?;
         let Namespace { mounted, occupied, .. } = self.namespace(number);
-        let is_purged = self.tenant_number(tenant).is_some_and(|it| place.generation < self.tenant(it).purged_below);
+        let is_purged = place.generation < self.purged_below(tenant);
         if place.generation.epoch() != self.epoch()
             || place.mount != mounted.mount
             || !mounted.is_confirmed()

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, TenantId};
 
-use crate::{Catalog, MAX_TENANTS, Tenant, TenantNumber};
+use crate::Catalog;
 
 /// New tags are from 96 to 111.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -33,10 +33,12 @@ pub enum TenantCommand {
         namespace: NamespaceId,
         below: ExtentGeneration,
     } = 34,
+    /// Forgets the tenants that are [empty](Catalog::empty_tenants) when it is applied.
+    ForgetEmpty = 96,
 }
 
 impl TenantCommand {
-    pub(crate) const TAGS: &[u8] = &[10, 13, 15, 16, 24, 34];
+    pub(crate) const TAGS: &[u8] = &[10, 13, 15, 16, 24, 34, 96];
 }
 
 impl Catalog {
@@ -66,19 +68,9 @@ impl Catalog {
                     mounted.erased_below = mounted.erased_below.min(below);
                 }
             }
+            TenantCommand::ForgetEmpty => self.forget_empty_tenants(),
             TenantCommand::Enrol(tenant) => _ = self.enrol(tenant),
         }
-    }
-
-    pub(crate) fn enrol(&mut self, id: TenantId) -> Option<TenantNumber> {
-        if let Some(number) = self.tenant_number(id) {
-            return Some(number);
-        }
-        if self.tenants.len() < MAX_TENANTS {
-            self.tenant_numbers.insert(id, TenantNumber(self.tenants.len() as u16));
-            self.tenants.push(Tenant { id, ..Tenant::default() });
-        }
-        self.tenant_number(id)
     }
 
     pub(crate) fn name_tenant(&mut self, name: String) {

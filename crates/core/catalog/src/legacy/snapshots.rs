@@ -34,8 +34,20 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
     let absences = Absences(std::sync::Arc::new(read_if(version >= 6, input)?));
     let given_up = read_if(version >= 6, input)?;
     let _awaits_upgrade: bool = read_if(version >= 7, input)?;
-    let (old_pins, pins) = Default::default();
-    Ok(Preamble { version, header, additions, doubts, evicted, clock_leads, absences, given_up, old_pins, pins })
+    let (old_pins, former_tenants, pins) = Default::default();
+    Ok(Preamble {
+        version,
+        header,
+        additions,
+        doubts,
+        evicted,
+        clock_leads,
+        absences,
+        given_up,
+        old_pins,
+        former_tenants,
+        pins,
+    })
 }
 
 /// Reads what follows the count of rows.

@@ -187,6 +187,10 @@ impl MissTracker {
         self.total
     }
 
+    pub fn keep_tenants(&mut self, is_kept: impl Fn(TenantId) -> bool) {
+        self.by_tenant.retain(|&tenant, _| is_kept(tenant));
+    }
+
     pub fn of_tenant(&self, tenant: TenantId) -> Misses {
         self.by_tenant.get(&tenant).copied().unwrap_or_default()
     }

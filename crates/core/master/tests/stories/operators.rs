@@ -1,6 +1,12 @@
 //! What the status says of misses, and of the master's slack.
 
-use kvkeep_protocol::{Time, admin::Busy, objects::*, outcomes::Misses};
+use kvkeep_catalog::{Catalog, MAX_TENANTS, run_in_turn};
+use kvkeep_protocol::{
+    ConnectionId, Principal, TenantId, Time,
+    admin::{AdminReply, AdminRequest, Busy},
+    objects::*,
+    outcomes::Misses,
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
@@ -109,4 +115,41 @@ fn a_crowded_primary_answers_a_report_only_while_it_has_little_to_do() {
         }
         assert_eq!(stage.try_ask(CLIENT, Request::Report(Box::default())), answer);
     }
+}
+
+#[test]
+fn tenants_that_came_and_went_leave_their_places_and_only_their_purges_are_remembered() {
+    let mut stage = Stage::new(1, |config| config.max_records = 1 << 20);
+    stage.add_disk(9.into(), 1 << 30, 1 << 18);
+    stage.put(0);
+    let (visitor, job) = (ConnectionId(1 << 40), |number: usize| TenantId::of(&format!("job-{number}")));
+    let (with_quota, purged) = (TenantId::of("with a quota"), TenantId::of("purged"));
+    assert_eq!(stage.admin(AdminRequest::SetQuota { tenant: with_quota, bytes: Some(1 << 20) }), AdminReply::Done);
+    assert_eq!(stage.admin(AdminRequest::Purge(purged)), AdminReply::Done);
+    let purge = stage.master.catalog().purged_below(purged);
+    let mut most_listed = 0;
+    for number in 0..MAX_TENANTS + 1000 {
+        stage.master.connected(visitor, Principal::Tenant(job(number)));
+        let brief = Reserve { ttl_s: 1, ..stage.wanted(number as u128, 100) };
+        stage.save(visitor, &brief);
+        if number % 1000 == 999 {
+            stage.pass_ms(1000);
+            most_listed = most_listed.max(stage.master.status().tenants.len());
+        }
+    }
+    assert!(most_listed < 6000, "{most_listed}");
+    stage.master.connected(visitor, Principal::Tenant(job(0)));
+    let lasting = stage.wanted(7, 100);
+    stage.save(visitor, &lasting);
+    stage.pass_ms(5000);
+
+    let before = stage.master.status().tenants;
+    let mut snapshot = Vec::new();
+    stage.master.catalog().image().write(&mut snapshot, |_| 0).unwrap();
+    let (read, _) = Catalog::read(&mut &snapshot[..], 1, run_in_turn).unwrap();
+    assert!(read.known_tenants().eq(stage.master.catalog().known_tenants()));
+    assert_eq!((read.tenant_number(purged), read.purged_below(purged), read.last_purge_of_any()), (None, purge, purge));
+    assert!(purge > Default::default() && before.len() <= 1024 + 3);
+    assert!(before.iter().any(|it| it.id == with_quota && it.quota == Some(1 << 20)));
+    assert!(matches!(stage.find_as(visitor, 7), Found::Hit(_)) && stage.hits(0..1) == 1 && stage.hits(7..8) == 0);
 }

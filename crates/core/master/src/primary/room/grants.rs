@@ -81,7 +81,7 @@ pub(crate) fn mistake(cx: &Context, tenant: TenantId, request: &Reserve) -> Opti
         Some("an object's footprint is whole blocks: at least one, and no more than it takes uncompressed".into())
     } else if request.leading.len() > MAX_LEADING {
         Some(format!("a put may name at most {MAX_LEADING} leading blocks"))
-    } else if cx.catalog.tenants().len() >= MAX_TENANTS && cx.catalog.tenant_number(tenant).is_none() {
+    } else if !cx.catalog.can_enrol(tenant) {
         Some(format!("the cluster already has {MAX_TENANTS} tenants"))
     } else {
         None
