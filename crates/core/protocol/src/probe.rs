@@ -55,6 +55,8 @@ pub enum Guard {
     StandDown,
     /// Broken: a mount takes over from an instance that still answers.
     HolderAnswers,
+    /// Broken: a file that is behind keeps its id.
+    BehindIsAnotherDisk,
     /// Broken: a removal is acknowledged before any node has stored a mark of it.
     Witnesses,
     /// Broken: a node does not store a grant's mark with the write.

@@ -292,7 +292,7 @@ impl Mounts {
 }
 
 fn is_behind(catalog: &Catalog, number: NamespaceNumber, Mount { newest, .. }: &Mount) -> bool {
-    if newest.is_whole_through(catalog.namespace(number).newest) {
+    if newest.is_whole_through(catalog.namespace(number).newest) || probe::broken(Guard::BehindIsAnotherDisk) {
         return false;
     }
     let frozen = catalog.freeze(number);
