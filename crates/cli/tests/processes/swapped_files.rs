@@ -171,6 +171,7 @@ fn an_original_that_returns_after_an_older_clone_has_started_serves_beside_it() 
 #[test]
 fn a_restored_witness_does_not_vouch_for_restarted_masters_and_the_operator_can() -> Result<()> {
     let mut rig = Rig::new(1)?;
+    let disk = rig.disk_of(0)?.id;
     let (early, removed) = (rig.put("early", 20, &[KB])?, rig.put("removed", 20, &[KB])?);
     back_up(&rig, 0)?;
     let late = rig.put("late", 20, &[KB])?;
@@ -179,13 +180,14 @@ fn a_restored_witness_does_not_vouch_for_restarted_masters_and_the_operator_can(
     rig.kill_all();
     rig.start_all()?;
     assert_eq!(rig.disk_of(0)?.objects, 20);
-    rig.wait_for("the advice", |status| status.problems.iter().any(|it| it.message.contains("kvkeep resume")))?;
+    rig.wait_for("the advice", |status| status.problems.iter().any(|it| it.message.contains("--masters-are-current")))?;
     assert_eq!(count(&early.try_get(&rig.client)?, Status::Hit), 0);
 
-    rig.run(&["resume", "--masters-are-current"]).succeeds();
+    rig.wait_state(disk, Dormant)?;
+    rig.run(&["forget", &disk.to_string(), "--masters-are-current"]).succeeds();
     rig.all_hit(&early)?;
     rig.all_miss(&removed)?;
-    all_unavailable(&rig, &late)?;
+    rig.all_miss(&late)?;
     late.version(1).put(&rig.client)?;
     early.remove(&rig.client)?;
     rig.finish()
