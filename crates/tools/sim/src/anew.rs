@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, rc::Rc, time::Duration};
 
+use kvkeep_node::{Node, Stopped};
 use kvkeep_protocol::{ClusterId, NamespaceId, admin::AdminRequest, probe};
 
 use crate::{
@@ -126,5 +127,19 @@ impl World {
             }
         }
         self.start_all();
+        self.later(MEETING, World::replace_late_disks);
+    }
+
+    /// A fault may bring a file of the first cluster back later. Its node says to delete it.
+    fn replace_late_disks(&mut self) {
+        self.later(MEETING, World::replace_late_disks);
+        let is_refused = |node: &Node| matches!(node.stopped(), Some(Stopped::Foreign { .. }));
+        let refused = |host: &HostId| self.nodes.get(host).and_then(|it| it.node.as_ref()).is_some_and(is_refused);
+        for host in Vec::from_iter(self.node_hosts().filter(refused)) {
+            self.oracle.upset(self.plan.lease);
+            self.kill(host, false);
+            self.nodes.entry(host).and_modify(|state| state.disk = Rc::default());
+            self.start(host);
+        }
     }
 }
