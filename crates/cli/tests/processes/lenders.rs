@@ -72,9 +72,15 @@ fn a_report_that_the_primary_dies_in_is_made_again() -> Result<()> {
     rig.finish()
 }
 
+fn with_only_a_witness() -> Result<Rig> {
+    let mut cluster = kvkeep_cluster::Cluster::plan(spec(0))?;
+    cluster.plan_witness(kvkeep_cluster::Port::free()?);
+    Rig::start(cluster)
+}
+
 #[test]
 fn a_report_replaces_the_old_instances_entries() -> Result<()> {
-    let rig = Rig::new(0)?;
+    let rig = with_only_a_witness()?;
     let (path, copy) = (rig.path("lent.disk"), rig.path("older.disk"));
     let lend =
         || Client::new(Config { disk: Some(Disk::new(&path, 32 << 20)), ..Config::new(rig.addresses(), TENANT) });
@@ -159,7 +165,7 @@ fn a_lender_whose_disk_has_stopped_for_good_puts_on_a_node() -> Result<()> {
 
 #[test]
 fn many_lenders_restart_at_once() -> Result<()> {
-    let rig = Rig::new(0)?;
+    let rig = with_only_a_witness()?;
     let mut workers = (0..12).map(|index| rig.lender(&format!("worker{index}"), 500)).collect::<Result<Vec<_>>>()?;
     let load = Load::start(&rig)?;
     workers.iter_mut().for_each(|(process, _)| process.kill());

@@ -179,7 +179,8 @@ fn a_witness_that_stays_away_keeps_restored_objects_hidden_until_it_is_forgotten
     let new = scene.rig.put("new", 10, &[KB])?;
 
     let witness = status.namespaces.iter().find(|disk| disk.id != holder).expect("there are two").id;
-    scene.rig.run(&["forget", &witness.to_string()]).succeeds();
+    scene.rig.run(&["forget", &witness.to_string()]).fails(1, "--drop-hidden");
+    scene.rig.run(&["forget", &witness.to_string(), "--drop-hidden"]).succeeds();
     eventually("misses", || Ok(count(&scene.old.try_get(&scene.client)?, Status::Miss) == scene.old.len()))?;
     scene.rig.all_hit(&new)?;
     scene.old.version(1).put(&scene.client)?;
@@ -244,14 +245,18 @@ fn recovery_from_an_old_disk_and_one_that_missed_the_removals_brings_nothing_bac
 #[test]
 fn a_sole_master_on_an_old_disk_is_caught_by_a_node_or_by_the_tenants_own_lender() -> Result<()> {
     for nodes in [1, 0] {
-        let mut rig = Rig::with(as_shipped(1, nodes))?;
+        let mut cluster = kvkeep_cluster::Cluster::plan(as_shipped(1, nodes))?;
+        if nodes == 0 {
+            cluster.plan_witness(kvkeep_cluster::Port::free()?);
+        }
+        let mut rig = Rig::start(cluster)?;
         let client = rig.caching_client(TENANT)?;
         let (mut absent, old) = rig.lender("absent", 20)?;
-        let (mut present, _) = rig.lender("present", 1)?;
         assert_eq!(old.hits(&client)?, old);
         rig.back_up(0)?;
         absent.kill();
         old.remove(&client)?;
+        let (mut present, _) = rig.lender("present", 1)?;
         rig.kill_all();
         present.kill();
 
