@@ -98,8 +98,9 @@ fn a_report_replaces_the_old_instances_entries() -> Result<()> {
     let second = lend()?;
     assert_eq!(kept.hits(&second)?, kept);
     rig.all_miss(&removed)?;
-    rig.all_miss(&lost)?;
-    assert_eq!(rig.status()?.objects, 100);
+    // The older copy is another disk, and the original keeps its records in case it returns.
+    assert_eq!(count(&lost.try_get(&second)?, kvkeep::Status::Unavailable), lost.len());
+    assert_eq!(rig.status()?.objects, 200);
     lost.version(1).put(&second)?;
     rig.all_hit(&lost.version(1))?;
     rig.finish()
