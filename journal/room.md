@@ -19,9 +19,9 @@ to guess whether the later steps would succeed. Placement, eviction and reservat
 
 1. **Plan first.** Victims are only marked until every copy has a disk and the quota has room. If any step fails they are taken back, and nothing has reached the log. A copy that needs
    holes joined may still fail, so nothing is evicted for the others until it has its room.
-2. **One queue.** Each waiting key has a ticket. A plan holds its room, and so does the oldest put in each line that has none yet. Repairs and drains have tickets that sort after all puts.
-3. **The reserve stays at the primary** for up to 50 ms, and is tried again whenever room comes free. No younger put passes it in its line. That is the gate for chains: only the oldest
-   is ever granted in part, and it gets the next room until it is whole. Its size is the allowance that was there already, 5% of a disk or quota.
+2. **One queue.** Each waiting key has a ticket. A plan holds its room, and so does the largest put in each line that has none yet. Repairs and drains have tickets that sort after all puts.
+3. **The reserve stays at the primary** for up to 50 ms, and is tried again whenever room comes free. No younger put passes it in its line. A chain that has had to wait begins only when the
+   allowance, 5% of the pool or quota, has room for all of it or is half free. It is granted from its head.
 4. **What can't be read goes first.** A disk evicts nothing until it has been swept since the last purge and the last second. At a quota or the record limit, departed disks' records go next.
 5. **Patience is half of a put's time.** After that it stops waiting for an absent disk's room or for a sweep, and goes to the back unless it holds something.
 
@@ -39,7 +39,7 @@ All but the chosen ones were weighed by reading, and not built.
 | Scan a disk for dead records on the primary's own thread | With times to live each disk is due each second. At 10 ns a record, 60 million records would take 0.6 s of every second |
 | Evict a window's objects whole (B150) | It costs a put's size for each copy. Now such an object is a copy short until there is free room, as after an eviction from a lent disk |
 
-Quotas and the record limit span all disks, and some disk of a large cluster is always a second behind. So they wait for a purge's whole sweep, but for expired objects only after a gap of two seconds.
+Quotas and the record limit span all disks, and some disk of a large cluster is always a second behind. So they wait for a purge's whole sweep, but for expired objects only after a gap of over two seconds.
 
 ## Room on too few hosts (B404)
 
@@ -47,3 +47,33 @@ This one can't be prevented. A put with two copies needs room on two hosts. If o
 moved to that host. Refusing means that a full cache stores no such object once one empty host has joined it ([B73](bugs/b73-large-puts-declined-beside-a-larger-host.md)). Moving helps only while some
 object has no copy on the roomy host, and ends there: if every object has two copies and one host is larger than the others together, no placement can use its room. Until then a move would save an object,
 at the price of a copy across the network in each put's path. The default evicts the second copy's size, which is what a cache without the new host would do for both copies.
+
+## What failed
+
+- **Holding grants at the primary until a chain was whole.** The simulator refused it at once: a disk's grants left out of order. One could also have left after its disk was fenced. A reserve now leaves with
+  its first grant, and the chain is judged before that.
+- **A wait for the policy that kept no place in line.** Whenever the policy was away, every parked reserve was tried in turn and parked again. At a quota of 5,000 objects that filled the core thread,
+  and overload left 0.07 of the best rate. With the place kept, and the client's changes below, it was 0.76. Both are single runs on a loaded machine.
+- **The oldest waiter as the one that keeps its room.** A small put that had given up held that place, and smaller puts starved a middling one.
+- **A smaller `room/`.** The aim was 800 lines fewer. The six devices are gone, and so is the circle of imports, but the core without its tests grew by about 820 lines. About 250 of them are the
+  order of dead and departed records, which is new.
+
+## The client
+
+A save that has begun asks ahead of newer calls, starts its backoff afresh with each part that it gets, and gathers no commits for blocks that wait for room. At a full quota with 32 workers and blocks of a 27th of it,
+the queue alone saved 547 blocks in 12 s and left 61 `UNAVAILABLE`. With these it saved 976, 1,124 and 1,132, and left none. They were not measured apart, and nor was the gate.
+
+## Hit rates
+
+`bench policy --disks 16 --evict-ahead` does not run this code, and gave the same 22.67% on the public trace at 9,139 blocks. A replay does:
+
+```sh
+kvkeep bench replay --nodes 6 --clients 8 --disk-size 64MiB --traffic mixed --sessions 400 --block-size 64KB --max-blocks 64 \
+  --prefill 1000 --warmup 2s --duration 12s --rate 200 --fault kill-primary --no-control --dir /dev/shm --seed N
+```
+
+| Seed | 6b3d1a5 | Now |
+|---|---|---|
+| 1 | 76.79% | 76.92% |
+| 2 | 74.09% | 74.19% |
+| 3 | 73.84% | 73.87% |

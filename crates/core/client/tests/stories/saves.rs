@@ -39,6 +39,17 @@ fn blocks_that_finish_together_share_a_commit_with_no_wait() {
 }
 
 #[test]
+fn a_written_block_does_not_wait_for_one_that_waits_for_room() {
+    let mut stage = Stage::new();
+    stage.put(&[10, 10]);
+    reserve(&mut stage, vec![granted(1, &[1]), Reserved::Later]);
+    stage.wait_ms(1);
+    assert!(matches!(stage.next().request, Request::Reserve(rest) if rest.objects.len() == 1));
+    stage.end(0, Ok(()));
+    assert!(matches!(stage.next().request, Request::Commit(one) if one.len() == 1));
+}
+
+#[test]
 fn near_its_deadline_a_block_does_not_wait_for_the_others() {
     let mut stage = Stage::new();
     let put = Call::Put { keys: keys(2), sizes: vec![10; 2], prefix: false, options: <_>::default() };

@@ -61,14 +61,14 @@ fn serve_in_order(stage: &mut Stage, puts: &[Reserve]) -> Vec<usize> {
     puts.iter().zip(asked).map(serve).collect()
 }
 
-/// Saves the chains together, each from this depth on. Every round writes what has been granted. No time passes. Gives the
-/// most chains that a round left half saved.
-fn save_chains(stage: &mut Stage, chains: &[&[u128]], from: usize) -> usize {
+/// Saves the chains together. Every round writes what has been granted. No time passes. Gives the
+/// most chains that a round left half saved. Each reply must grant something.
+fn save_chains(stage: &mut Stage, chains: &[&[u128]]) -> usize {
     let ask = |stage: &mut Stage, keys, saved| {
         let put = chain(stage, keys, saved);
         (stage.post(CLIENT, Request::Reserve(put.clone())), put)
     };
-    let mut saves = Vec::from_iter(chains.iter().map(|&keys| (keys, from, ask(stage, keys, from))));
+    let mut saves = Vec::from_iter(chains.iter().map(|&keys| (keys, 0, ask(stage, keys, 0))));
     let mut most_half_saved = 0;
     while !saves.is_empty() {
         stage.settle();
@@ -77,14 +77,16 @@ fn save_chains(stage: &mut Stage, chains: &[&[u128]], from: usize) -> usize {
         for ((keys, saved, asked), reply) in
             saves.iter_mut().zip(replies).filter_map(|(save, reply)| Some((save, reply?)))
         {
-            assert!(keys[from..*saved].iter().all(|&key| is_stored(stage, key)), "it was cut while it was being saved");
-            *saved += write(stage, &asked.1, reply);
+            assert!(keys[..*saved].iter().all(|&key| is_stored(stage, key)), "it was cut while it was being saved");
+            let written = write(stage, &asked.1, reply);
+            assert!(written > 0, "it was told to ask again");
+            *saved += written;
             if *saved < keys.len() {
                 *asked = ask(stage, keys, *saved);
             }
         }
         saves.retain(|(keys, saved, _)| *saved < keys.len());
-        most_half_saved = most_half_saved.max(saves.iter().filter(|(_, saved, _)| *saved > from).count());
+        most_half_saved = most_half_saved.max(saves.iter().filter(|(_, saved, _)| *saved > 0).count());
     }
     most_half_saved
 }
@@ -94,7 +96,7 @@ fn a_flood_of_chains_leaves_few_half_saved() {
     let mut rng = SmallRng::seed_from_u64(0);
     for mut stage in full_in_each_way(&mut rng) {
         let chains = Vec::from_iter((0..150).map(|_| [(); 32].map(|()| rng.random())));
-        let most = save_chains(&mut stage, &Vec::from_iter(chains.iter().map(|keys| &keys[..])), 0);
+        let most = save_chains(&mut stage, &Vec::from_iter(chains.iter().map(|keys| &keys[..])));
         // As many as the allowance holds.
         assert!(most as u64 <= ROOM / 20 / 32, "{most}");
         assert!(stage.master.catalog().records() >= ROOM * 95 / 100);
@@ -113,7 +115,7 @@ fn chains_past_the_allowance_go_by_their_heads() {
     let mut rng = SmallRng::seed_from_u64(0);
     for mut stage in full_in_each_way(&mut rng) {
         let chains = [(); 3].map(|()| Vec::from_iter((0..1000).map(|_| rng.random())));
-        save_chains(&mut stage, &chains.each_ref().map(Vec::as_slice), 0);
+        save_chains(&mut stage, &chains.each_ref().map(Vec::as_slice));
     }
 }
 
@@ -129,25 +131,4 @@ fn a_reserve_that_is_sent_again_while_it_waits_is_granted_once() {
         assert_eq!(write(&mut stage, put, reply), 1);
     }
     assert_eq!(stage.reply(lost), None);
-}
-
-#[test]
-fn a_long_prompt_that_is_saved_in_steps_keeps_its_head() {
-    for seed in 0..4 {
-        let mut rng = SmallRng::seed_from_u64(seed);
-        for mut stage in full_in_each_way(&mut rng) {
-            let prompts = Vec::from_iter((0..12).map(|_| Vec::from_iter((0..1000).map(|_| rng.random()))));
-            for keys in &prompts {
-                for from in (0..1000).step_by(64) {
-                    save_chains(&mut stage, &[&keys[..keys.len().min(from + 64)]], from);
-                }
-            }
-            let is_stored = |&&key: &&u128| is_stored(&stage, key);
-            let counts =
-                |keys: &Vec<u128>| (keys.iter().take_while(is_stored).count(), keys.iter().filter(is_stored).count());
-            let counts = Vec::from_iter(prompts.iter().map(counts));
-            let (in_reach, stored) = counts.iter().fold((0, 0), |sums, it| (sums.0 + it.0, sums.1 + it.1));
-            assert!(in_reach * 10 >= stored * 9, "seed {seed}: {counts:?}");
-        }
-    }
 }

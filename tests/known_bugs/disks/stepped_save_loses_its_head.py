@@ -1,0 +1,30 @@
+"""A full quota holds lone keys that nobody has read. Prompts of 1,000 blocks are saved side by side, in calls of 64 blocks, and lose their heads.
+
+--control: the quota is empty.
+"""
+
+from rig import *
+
+from kvkeep import Client
+
+SIZE, STEP = 4000, 64
+
+
+def scene():
+    with Cluster() as cluster, Client(cluster.addresses, timeout=30) as client:
+        [cluster.node(size="64MiB") for _ in range(2)]
+        cluster.settle()
+        need(cluster.cli("quota", "default", str(6000 * 4096)).returncode == 0, "the quota was refused")
+        block = body("block", SIZE)
+        for first in range(0, 0 if CONTROL else 7500, 100):
+            client.put_many([f"lone-{first + n}" for n in range(100)], [block] * 100)
+        prompts = [[f"prompt-{at}-{n}" for n in range(1000)] for at in range(3)]
+        for first in range(0, 1000, STEP):
+            for keys in prompts:
+                saw = tally(client.save_prefix(keys[: first + STEP], [block] * len(keys[first : first + STEP])))
+                need(set(saw) == {"SAVED"}, f"a save gave {saw}")
+        counts = [(client.match_prefix(keys), sum(client.exists(keys))) for keys in prompts]
+        return any(2 * loads < stored for loads, stored in counts), f"blocks that load, and that are stored: {counts}"
+
+
+main(scene)
