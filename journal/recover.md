@@ -92,3 +92,5 @@ cases, so a timeout that spares one waits as long for the other. Failing over is
 - `--nodes-lost` waits 10 s for late disks before it gives up a cluster.
 
 With a majority of the witnesses, `--nodes-lost` now keeps a minority's cache, which it used to empty.
+
+The rule was expected to save about 400 lines of `crates/core`. It saved none: 747 went, and 765 came for storing, signing and checking the number, and for the new cluster.
