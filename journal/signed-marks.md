@@ -29,4 +29,4 @@ The extra entry moved the simulator's seeds.
 ## Tests
 
 `a_false_mark_costs_only_its_own_disk` alters a real disk file, as the script that stopped 6b3d1a5 did. `core/catalog/tests/signing.rs` has backups from before and after
-the secret. In the simulator's `with_false_marks` runs every mount is preceded by a forged one. The oracle allows no alarm there, and catches one when signatures go unchecked.
+the secret. In the simulator's `with_false_marks` runs every mount is preceded by a forged one. The oracle allows no alarm there, and finds saved objects missing when signatures go unchecked.

@@ -9,7 +9,11 @@
 use std::hash::Hasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{MountGeneration, TenantId, mount::Mark};
+use kvkeep_protocol::{
+    MountGeneration, TenantId,
+    mount::Mark,
+    probe::{self, Guard},
+};
 use siphasher::sip::SipHasher24;
 
 use crate::Catalog;
@@ -47,6 +51,6 @@ impl Catalog {
         let Some(Signing { since, .. }) = self.history.signing else { return true };
         let disks = self.namespaces().map(|(_, namespace)| &namespace.mounted);
         let oldest = || disks.filter(|disk| disk.owner.is_none() || disk.owner == owner).map(|disk| disk.mount).min();
-        self.sign(mark) == mark || oldest().is_none_or(|mount| mount <= since)
+        self.sign(mark) == mark || oldest().is_none_or(|mount| mount <= since) || probe::broken(Guard::SignedMarks)
     }
 }

@@ -100,13 +100,16 @@ fn beside_a_second_cluster_no_client_or_disk_goes_over_to_it() {
 }
 
 #[test]
-fn false_marks_stop_no_cluster() {
+fn false_marks_stop_no_cluster_unless_their_signatures_go_unchecked() {
     let plan = |seed| aimed(seed, &[Fault::Kill, Fault::CutOffPrimary]).with_false_marks();
     let reports: Vec<_> = (0..20).into_par_iter().map(|seed| run(plan(seed), &[])).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "seed {seed}");
     }
     assert!(reports.iter().filter(|report| report.reached.contains_key("master: refused a false mark")).count() > 10);
+    let violation = (0..20).into_par_iter().find_map_first(|seed| run(plan(seed), &[Guard::SignedMarks]).violation);
+    let violation = violation.expect("a false mark was believed");
+    assert!([Promise::NoLoss, Promise::OneHistory].contains(&violation.promise), "{violation}");
 }
 
 #[test]
