@@ -51,6 +51,9 @@ Its oracle used to excuse any loss on a disk that had been restored or cloned, a
 a new id needs a cause. The first 1,200 seeds had 162 new ids, 84 adoptions and 21 verified ones. Two failed, both because a drained disk had adopted a copy after it was
 called empty. Refusing that would bring B272 back whenever the drain has not been cancelled. The oracle now asks instead that an adopted copy is never its object's only one.
 
+With the rule broken, the first seed that was tried loses an object (`keeping_the_id_of_a_file_that_is_behind_is_caught`). The simulator's backups are never torn, so
+only a story and a test with real processes show the need to verify.
+
 ## What it costs
 
 One master and one node with 150,000 objects, from the end of the index's read until the disk is open. The builds ran alternately, three times each, on a busy machine.
@@ -58,9 +61,13 @@ One master and one node with 150,000 objects, from the end of the index's read u
 
 | | 6b3d1a5 | Now |
 |---|---|---|
-| A restore of a backup that lacks one object | 0.04 to 0.08 s | 1.4 to 2.1 s |
+| A restart | 0.04 to 0.16 s | 0.06 to 0.10 s |
+| A restore of a backup that lacks one object | 0.10 to 0.15 s | 2.2 to 2.7 s |
 
-Each adopted copy goes through the log, a page of 256 at a time.
+Each adopted copy goes through the log, a page of 256 at a time. At first every mount read all of its disk's records twice, and on a quieter machine a restart took
+0.07 to 0.10 s against 6b3d1a5's 0.03 to 0.06 s. The catalog now keeps each disk's highest generation, so a file that is whole up to there costs no such read.
+
+The estimate was 500 lines fewer. `crates/core` without its tests lost about 130: 800 went, and the watermark, verification and the upgrade of old data came.
 
 - Keys that only the original holds are `UNAVAILABLE` and no longer `MISS`, until it is forgotten. Its records take the masters' memory until then.
 - A restored disk is no longer the witness that it was copied from. It could never vouch for later removals, but it used to be believed. So a restore of most

@@ -9,7 +9,7 @@
 //! [bereft](Record::is_bereft), since version 6 those that ceased to be, and [sections](crate::section) of the records that came, ended by a count of zero.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left. It may come back
-//! if it is reinstated, so an increment's removals bear only on the records from before it.
+//! if it is adopted, so an increment's removals bear only on the records from before it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
