@@ -106,7 +106,10 @@ was not built, as a kernel that no GPU has run can't be trusted with answers.
 addresses between them as one tensor of overlapping rows, so the same `index_copy_` does it in one. With 80 layers of pages too small to
 cost anything, on a busy machine's CPU, the calls for one buffer took 735 µs of CPU time before and 28 after. Copying 16 MiB over PCIe takes 300.
 
-To go on: run `pytest tests/engines/test_pages.py -k cuda` and `bench_gpu.py pool` on a GPU. If scattering lags beside a busy
+Six later requests for a GPU got none either, so neither target has been measured. A dry run on the CPU showed that `bench_gpu.py` could not even be imported
+any more. CI now runs its parts, and its pool gives each layer its own storage, so that it goes through `Joined`.
+
+To go on: run `scripts/test-gpu` on a GPU. If scattering lags beside a busy
 engine, try three or four GPU buffers for loads.
 
 ## What was wrong

@@ -17,7 +17,7 @@ def engine(cluster):
     model = models.gemma3(cluster.folder / "model", window=64)
     engine = Engine(model, {"masters": cluster.masters, **PATIENT}, max_num_batched_tokens=300, **sizes)
     yield engine
-    engine.core.shutdown()
+    engine.close()
 
 
 def test_a_load_uses_the_time_for_which_the_batch_is_full(engine):

@@ -29,8 +29,9 @@ class Engine:
             **more,
             kv_transfer_config=connector(options),
         )
-        self.core = self.llm.llm_engine.engine_core.engine_core
-        self.scheduler = self.core.scheduler
+        self.scheduler = self.llm.llm_engine.engine_core.engine_core.scheduler
+        # If only its core were shut down, the garbage collector would do so again, and end the next engine's groups.
+        self.close = self.llm.llm_engine.engine_core.shutdown
         self.ended = {}
 
     def add(self, prompt, max_tokens=2, **params):
@@ -71,7 +72,7 @@ def test_the_canary_takes_no_block_that_the_longest_request_needs(tmp_path, opti
         again, loaded = engine.ask(prompt)
         assert (again, loaded > 0) == (score.expected, True)
     finally:
-        engine.core.shutdown()
+        engine.close()
 
 
 @pytest.fixture(scope="module")
@@ -79,7 +80,7 @@ def far(cluster):
     """Prompts that another machine has saved, with their answers."""
     engine = Engine(models.gemma3(cluster.folder / "model"), {"masters": cluster.masters, **PATIENT})
     saved = [(prompt, engine.ask(prompt)[0].expected) for prompt in map(prompt_of, [8] * 2)]
-    engine.core.shutdown()
+    engine.close()
     return saved
 
 
@@ -88,7 +89,7 @@ def engine(cluster, far):
     local = {"local_cache": str(cluster.folder / "local"), "local_cache_size": "256MiB"}
     engine = Engine(cluster.folder / "model", {"masters": cluster.masters, **PATIENT, **local})
     yield engine
-    engine.core.shutdown()
+    engine.close()
 
 
 @pytest.mark.parametrize(
