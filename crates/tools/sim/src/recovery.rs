@@ -74,7 +74,9 @@ impl World {
         };
         self.call(host, put, TIMEOUT);
         let answers = self.answers()?;
-        if !open.is_empty() && answers[0].1 != Status::Saved {
+        let takes_objects = |host| !self.plan.has_witness || host != self.node_hosts().start;
+        let has_room = self.live_disks().into_iter().any(|(host, disk)| open.contains(&disk) && takes_objects(host));
+        if has_room && answers[0].1 != Status::Saved {
             self.oracle.violate(Promise::Recovery, format!("after the faults, a put was {}", answers[0].1));
         }
         Some(())
