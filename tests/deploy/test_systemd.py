@@ -81,7 +81,7 @@ def overflow(store):
     """An engine's requests, for more prompts than the disks hold."""
     for _ in range(10):
         keys, buffers = [bytes([random.randrange(100)])], [bytearray(os.urandom(1 << 20))]
-        move = store.load if store.match(keys) else store.save
+        move = store.load if store.match(keys, readers=1) else store.save
         move(keys, buffers, time.monotonic() + 60)
 
 
