@@ -13,4 +13,7 @@ That this is what the audit saw is likely and not proved.
 **Fix.** A standby, or a primary that has yet to count the outage, gives no hit on an object that has expired by both its monotonic clock and its wall clock (less the logged lead).
 It answers as it does for any overdue object that the log has yet to expire, so no miss rests on those clocks. Either clock alone was rejected: one that had jumped would hide every object with a time to live.
 
+**The first fix went too far.** In the simulator (`--emptied`, seed 11294) both of a standby's clocks jumped ahead, and it withheld hits for 20 s beside a healthy primary.
+Now its own clocks count only until two logged seconds arrive a second apart, which shows that it is not behind.
+
 **Test.** `a_standby_that_applies_the_time_late_goes_by_its_own_clocks_where_both_agree` failed without the fix.

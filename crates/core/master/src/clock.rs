@@ -8,7 +8,7 @@
 //! it may be, and a promotion goes by the earliest. A sole master goes by its machine's uptime, and after a reboot takes a
 //! node's clock for its second. Each node gives that before it mounts, and so before any object is served or saved.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use kvkeep_catalog::{Catalog, ClockCommand, ClockLeads, Command};
 use kvkeep_consensus::{Consensus, WallClock};
@@ -24,6 +24,8 @@ const RISE_MS: i64 = 100;
 const FALL_MS: i64 = 500;
 /// No lead is logged from readings that are less certain than this.
 const VAGUEST_MS: i64 = 1000;
+/// A second that is applied this long after the last has neither waited nor come in a backlog.
+const AT_PACE: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(1500);
 
 /// One run of a machine, in which its uptime is a clock that nobody can set.
 #[derive(Clone, Copy, Debug)]
@@ -37,8 +39,10 @@ pub struct Boot {
 pub(crate) struct Clock {
     /// How far the cluster's time is ahead of [`Self::steady_ms`].
     offset_ms: i64,
-    /// The most that it has been. A standby that applies the log's time late falls behind that.
+    /// The most that it has been since the log's seconds last came at their pace. A standby that applies one late falls behind that.
     highest_offset_ms: i64,
+    /// When a standby last applied a new second.
+    followed: Time,
     /// What the log last said.
     logged: (u32, ClockLeads),
     /// What this master last proposed. `None` unless it is the primary.
@@ -130,6 +134,9 @@ impl Clock {
         if logged != self.logged || logged.0 > seconds(self.read_ms(now)) {
             self.set(now, i64::from(logged.0) * 1000);
         }
+        if logged.0 != self.logged.0 && AT_PACE.contains(&(now - mem::replace(&mut self.followed, now))) {
+            self.highest_offset_ms = self.offset_ms;
+        }
         self.logged = logged;
         self.proposed = None;
     }
@@ -204,19 +211,23 @@ mod tests {
     use super::*;
 
     /// What a standby takes the time for, after it has applied each second of the log at these moments.
-    fn overdue_at(applied: [(u32, u64); 2], wall_s: u64) -> u32 {
+    fn overdue_at(applied: &[(u32, u64)], wall_s: u64) -> u32 {
         let (mut clock, mut catalog) = (Clock::default(), Catalog::new(0));
-        for (position, (second, at)) in (1..).zip(applied) {
+        for (position, &(second, at)) in (1..).zip(applied) {
             catalog.apply(position, &Command::Clock(ClockCommand::Clock(second)), &mut Vec::new());
             clock.follow(Time(Duration::from_secs(at)), &catalog);
         }
-        clock.read(Time(Duration::from_secs(applied[1].1)), Duration::from_secs(wall_s)).at(wall_s as u32)
+        clock
+            .read(Time(Duration::from_secs(applied[applied.len() - 1].1)), Duration::from_secs(wall_s))
+            .at(wall_s as u32)
     }
 
     #[test]
     fn a_standby_that_applies_the_time_late_goes_by_its_own_clocks_where_both_agree() {
-        assert_eq!(overdue_at([(100, 0), (101, 10)], 110), 110);
-        assert_eq!(overdue_at([(100, 0), (101, 1)], 5000), 101, "only its wall clock is ahead");
-        assert_eq!(overdue_at([(100, 0), (101, 10)], 101), 101, "only its monotonic clock is ahead");
+        assert_eq!(overdue_at(&[(100, 0), (101, 10)], 110), 110);
+        assert_eq!(overdue_at(&[(100, 0), (101, 1)], 5000), 101, "only its wall clock is ahead");
+        assert_eq!(overdue_at(&[(100, 0), (101, 10)], 101), 101, "only its monotonic clock is ahead");
+        assert_eq!(overdue_at(&[(100, 0), (101, 10), (102, 10)], 110), 110, "a backlog");
+        assert_eq!(overdue_at(&[(100, 0), (101, 10), (102, 11)], 111), 102, "both have jumped, and the log goes on");
     }
 }
