@@ -41,6 +41,8 @@ does not fit is then declined where it is now saved unpinned.
   own back. They were found by the policy's links, which break where blocks commit out of order. The request's keys now serve.
   The first try sent only the keys before the request's *first* block, which a retry of an early block made useless.
 - **A promise was kept by key alone.** A small put that was given up could so have pinned a large one past the bound. Found by reading.
+- **An object that had lost a copy was admitted by the copies that it had,** and counted by those that it asked for. So it passed the bound, and
+  older pins ended. The oracle found that in 1 of 3,000 seeds. The first fix also promised room before any node had mounted, and failed 33 of them.
 - **Keys may form a ring,** whose pins could then never end. The catalog drops the link that would close one.
 
 ## What it gained and cost

@@ -215,6 +215,7 @@ impl Pins {
             (Some(put), ..) => Charges::of(catalog, name.tenant, put.footprint(), put.homes(catalog).map(Some)),
             (_, Some(_), _) => Charges::of_stored(catalog, catalog.copies(name)),
             (.., Some((footprint, copies))) => {
+                // Nothing is promised on nodes that have yet to come.
                 let nodes = std::iter::repeat(None).take_while(|_| bounds.has_nodes());
                 Charges::of(
                     catalog,

@@ -536,3 +536,23 @@ fn a_promise_to_a_small_put_pins_no_larger_one() {
     stage.pass_ms(200);
     assert_eq!(pins(&stage, 0..30), Vec::from_iter(0..15));
 }
+
+#[test]
+fn an_object_that_is_short_of_a_copy_counts_in_full_and_ends_no_other_pin() {
+    let mut stage = Stage::with_nodes(2);
+    let twice = Reserve { copies: 2, ..stage.wanted(0, 4 * SMALL) };
+    stage.save(CLIENT, &twice);
+    stage.node(0).refuses_copies = true;
+    stage.nodes.remove(&1.into());
+    stage.add_node(2.into());
+    stage.node(2).refuses_copies = true;
+    stage.pass_ms(15_000);
+    stage.admin(AdminRequest::Forget(1.into()));
+    stage.pass_ms(1000);
+    assert_eq!(stage.master.catalog().records(), 1);
+    pin_all(&mut stage, CLIENT, 1..27, 1);
+    stage.pass_ms(2000);
+    pin_stored(&mut stage, 0);
+    stage.pass_ms(200);
+    assert_eq!(pins(&stage, 0..27), Vec::from_iter(1..27));
+}

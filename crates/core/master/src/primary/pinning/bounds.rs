@@ -1,6 +1,6 @@
 //! How much pins may hold. Small objects use up records and index slots long before bytes, so each bound is on both.
 
-use std::{cell::LazyCell, collections::BTreeMap};
+use std::{cell::LazyCell, collections::BTreeMap, iter};
 
 use kvkeep_catalog::{Catalog, NamespaceNumber, Pinned, Slot};
 use kvkeep_protocol::{Geometry, TenantId};
@@ -91,11 +91,12 @@ impl Charges {
         self
     }
 
-    /// Of these copies of one object.
+    /// Of these copies of one object. One that is missing counts too, since it will be made again.
     pub fn of_stored(catalog: &Catalog, copies: impl Iterator<Item = Slot>) -> Self {
         let mut copies = copies.peekable();
         let Some(record) = copies.peek().map(|&slot| catalog.record(slot)) else { return Self::default() };
-        let homes = copies.take(record.copies_asked()).map(|slot| Some(catalog.namespace_of(slot)));
+        let homes =
+            copies.map(|slot| Some(catalog.namespace_of(slot))).chain(iter::repeat(None)).take(record.copies_asked());
         Self::of(catalog, catalog.tenant(record.tenant).id, record.footprint(), homes)
     }
 }
@@ -166,6 +167,9 @@ impl<'a> Bounds<'a> {
                 let size = Room::of_disk(self.catalog.namespace(number).mounted.disk.geometry);
                 (most_of(size.bytes), size.records)
             }
+            // With no node, a missing copy is made again on a lent disk.
+            Bound::Nodes if self.nodes == Room::NONE => (u64::MAX, u64::MAX),
+            Bound::NodesInService if !self.has_nodes() => (u64::MAX, u64::MAX),
             Bound::Nodes => (self.nodes.bytes / PART, u64::MAX),
             Bound::NodesInService => (most_of(self.in_service.bytes), self.in_service.records),
             Bound::Records => (u64::MAX, self.max_records),
