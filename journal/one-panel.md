@@ -77,7 +77,7 @@ The same holds after an operator has said `resume` and then puts back the folder
 The model in `crates/core/catalog/tests/witnesses.rs` holds in 21 searches of 17 million states in all, and each of its 21 shortcuts returns a value. It had 34 searches and 29 shortcuts.
 Five shortcuts are new: `NobodyVouches`, `PutsNeedNoPanel`, `CopyGoesOn`, `CopyWithVacantSeatsGoesOn` and `HalfOfUnanimousWitness`.
 
-The simulator held for 2,000 seeds with `--turn-back`, 600 with `--lender-first --turn-back`, and 400 with neither. It catches each of the three new guards,
+The simulator held for 1,000 seeds with `--turn-back`. It catches each of the three new guards,
 `PutsNeedWitnesses`, `CopiedFolderWaits` and `OperatorVouches`, within ten seeds. There its oracle sees the rule broken and not a value return, since a run
 goes back only once. The model, which also puts the newer folder back, shows the value.
 
