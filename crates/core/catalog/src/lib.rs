@@ -246,7 +246,12 @@ impl Catalog {
     #[inline]
     pub fn mark(&self) -> Mark {
         let Start { epoch, nonce, .. } = self.history.latest();
-        self.sign(Mark { epoch, position: self.position, nonce, signature: 0 })
+        self.sign(Mark { epoch, position: self.position, nonce, signature: self.digest_of_seats() })
+    }
+
+    /// Of the latest promotion.
+    pub fn nonce(&self) -> u64 {
+        self.history.latest().nonce
     }
 
     pub fn has_seen(&self, mark: Mark) -> bool {

@@ -5,6 +5,9 @@
 //! mounted again, each with a mark that the log has.
 //!
 //! Disbelieving a mark is always safe, since its disk is refused and then counts as silent, as a dead one does.
+//!
+//! A signature begins with a digest of who held the witnesses' seats. So a log can tell from a mark that it lacks whether
+//! the witnesses that it names still count in that history.
 
 use std::hash::Hasher;
 
@@ -17,6 +20,9 @@ use kvkeep_protocol::{
 use siphasher::sip::SipHasher24;
 
 use crate::Catalog;
+
+/// The bits of a signature that hold the digest of the seats. They are zero in a mark from a release that had none.
+const SEATS: u64 = u64::MAX << 40;
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct MarkKey(pub [u8; 16]);
@@ -40,10 +46,28 @@ impl Catalog {
     pub fn sign(&self, mark: Mark) -> Mark {
         let signature = self.history.signing.map_or(0, |signing| {
             let mut hasher = SipHasher24::new_with_key(&signing.key.0);
-            hasher.write([mark.epoch.0.into(), mark.position, mark.nonce].map(u64::to_le_bytes).as_flattened());
-            hasher.finish()
+            let seats = mark.signature & SEATS;
+            hasher.write([mark.epoch.0.into(), mark.position, mark.nonce, seats].map(u64::to_le_bytes).as_flattened());
+            seats | hasher.finish() & !SEATS
         });
         Mark { signature, ..mark }
+    }
+
+    /// Every grant takes a mark, and disks' ids are random, so a multiplication mixes them well enough.
+    pub(crate) fn digest_of_seats(&self) -> u64 {
+        const ODD: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
+        let mix = |sum: u128, part: u128| (sum.rotate_left(64) ^ part).wrapping_mul(ODD);
+        let digest = self.doubts.panels().fold(0, |sum, panel| {
+            panel.disks.iter().fold(mix(sum, panel.size() as u128), |sum, disk| mix(sum, u128::from_be_bytes(disk.0)))
+        });
+        ((digest >> 64) as u64).max(!SEATS + 1) & SEATS
+    }
+
+    /// Whether this mark of a node's disk is of lost history, in which other witnesses sat than this log names.
+    pub fn has_lost_a_change_of_seats(&self, mark: Mark) -> bool {
+        ![0, self.digest_of_seats()].contains(&(mark.signature & SEATS))
+            && !self.has_seen(mark)
+            && self.may_be_genuine(mark, None)
     }
 
     /// Whether masters may have made this mark, which a disk of this owner shows.

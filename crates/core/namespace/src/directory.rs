@@ -133,7 +133,7 @@ impl DirectoryCopy {
     }
 
     fn access<'a>(&self, catalog: &'a Catalog, home: NamespaceNumber) -> Access<'a> {
-        let is_current = self.nonce == catalog.mark().nonce;
+        let is_current = self.nonce == catalog.nonce();
         let mounted = &catalog.namespace(home).mounted;
         let site = (mounted.id, &mounted.disk.address);
         match self.mounts.get(&mounted.mount).filter(|_| is_current) {
