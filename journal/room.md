@@ -77,3 +77,17 @@ kvkeep bench replay --nodes 6 --clients 8 --disk-size 64MiB --traffic mixed --se
 | 1 | 76.79% | 76.92% |
 | 2 | 74.09% | 74.19% |
 | 3 | 73.84% | 73.87% |
+
+## Puts a second
+
+Three masters and twelve disks in memory, on an otherwise idle machine of 32 cores, with chains of 32 blocks from `bench fleet load`. The two versions ran in turn, three times each. "Now" has the other changes since 6b3d1a5 too.
+
+| | 6b3d1a5 | Now |
+|---|---|---|
+| Full disks of 17,000 objects, closed loop, thousand keys a second | 42.7, 31.2, 18.9 | 34.6, 45.1, 43.9 |
+| The same, offered 2.5 times that | 2.9, 3.5, 5.1 | 39.8, 62.4, 59.6 |
+| A quota of 5,000 objects, closed loop | 19.1, 16.3, 21.9 | 16.8, 23.2, 23.3 |
+| The same, offered 4 times that | 7.1, 6.3, 6.4 | 18.4, 20.6, 20.4 |
+| Microseconds of the core thread for an evicting put, at 1.5 million records | 5.15, 3.44, 3.65 | 4.53, 5.62, 3.43 |
+
+The last row is too noisy to decide anything: its median is a quarter higher, and the ranges overlap. The search for victims keeps its earlier bounds, since with the gate it no longer fills the core thread.
