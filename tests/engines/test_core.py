@@ -1,6 +1,7 @@
 """The shared core: keys, the identity of weights, and options."""
 
 import hashlib
+import json
 import subprocess
 import sys
 import time
@@ -105,6 +106,14 @@ def test_the_hubs_cache_is_known_by_its_commit_unless_it_was_edited(tmp_path):
         (tmp_path / blob).write_text("{}")
         (snapshot / name).symlink_to(tmp_path / blob)
     online = identify("acme/chat", revision="a" * 40)
+    assert identify(snapshot) != online
+    listed = {name: {"blob_id": blob} for name, blob in blobs.items()}
+    listed["pytorch_model.bin"] = listed["model.safetensors"] = {"lfs_sha256": blobs["model.safetensors"]}
+    (tree := snapshot.parents[1] / f"trees/{snapshot.name}.json").parent.mkdir()
+    tree.write_text(json.dumps({"files": listed | {"model.safetensors.index.json": {"blob_id": "0" * 40}}}))
+    # Without the index, vLLM would load whichever shards have arrived.
+    assert identify(snapshot) != online
+    tree.write_text(json.dumps({"files": listed}))
     assert identify(snapshot) == online
     for name in blobs:
         (snapshot / name).write_text("{ }")
@@ -114,6 +123,21 @@ def test_the_hubs_cache_is_known_by_its_commit_unless_it_was_edited(tmp_path):
     assert identify(snapshot) != online
     (snapshot / "added.safetensors").write_text("{}")
     assert identify(snapshot) != online
+
+
+def test_a_snapshot_with_a_link_to_other_weights_in_the_hubs_cache_is_not_its_commit(tmp_path):
+    (snapshot := tmp_path / "models--acme--chat/snapshots" / ("a" * 40)).mkdir(parents=True)
+    blobs = [hashlib.sha256(weights).hexdigest() for weights in (b"base", b"tuned")]
+    (tree := snapshot.parents[1] / f"trees/{snapshot.name}.json").parent.mkdir()
+    tree.write_text(json.dumps({"files": {"model.safetensors": {"lfs_sha256": blobs[0]}}}))
+
+    def linked(blob, weights):
+        (tmp_path / blob).write_bytes(weights)
+        (snapshot / "model.safetensors").unlink(missing_ok=True)
+        (snapshot / "model.safetensors").symlink_to(tmp_path / blob)
+        return identify(snapshot)
+
+    assert linked(blobs[0], b"base") == identify("acme/chat", revision="a" * 40) != linked(blobs[1], b"tuned")
 
 
 def test_unknown_weights_are_refused_unless_named(tmp_path):
@@ -134,6 +158,7 @@ def test_unknown_weights_are_refused_unless_named(tmp_path):
         ({"masters": "127.0.0.1:1", "copies": 9}, "copies"),
         ({"masters": "127.0.0.1:1", "harmless": "VLLM_OURS"}, "harmless"),
         ({"masters": "127.0.0.1:1", "harmless": ["*"]}, "harmless"),
+        ({"masters": "127.0.0.1:1", "harmless": ["$*"]}, "harmless"),
         ({"masters": "127.0.0.1:1", "ttl": -1}, "ttl"),
         ({"masters": "127.0.0.1:1", "local_cache_size": 1 << 30}, "local_cache"),
     ],

@@ -23,17 +23,22 @@ def folder(tmp_path_factory):
     return tmp_path_factory.mktemp("sglang")
 
 
+def fleet_options(cluster):
+    return {"masters": cluster.masters, "harmless": ["SGLANG_OUR_*"], **PATIENT}
+
+
 @pytest.fixture(scope="class")
 def pair(cluster, folder):
     """Two servers, each with its own copy of one model, and its own name and sizes."""
-    options = {"masters": cluster.masters, **PATIENT}
+    options = fleet_options(cluster)
     for name in "ab":
         tiny_model().save_pretrained(folder / name)
     other = ["--max-total-tokens", "6400", "--max-running-requests", "5", "--context-length", "3000"]
     other += ["--hicache-ratio", "3", "--schedule-policy", "lpm", "--log-requests", "--chunked-prefill-size", "2048"]
     other += ["--served-model-name", "another"]
     a = Sglang(folder / "a.log", folder / "a", options, *FLAGS)
-    b = Sglang(folder / "b.log", folder / "b", options, *FLAGS, *other, SGLANG_ROUTER_SERVICE_HOST="127.0.0.1")
+    host = {"SGLANG_ROUTER_SERVICE_HOST": "127.0.0.1", "SGLANG_OUR_RACK": "7"}
+    b = Sglang(folder / "b.log", folder / "b", options, *FLAGS, *other, **host)
     with running(a, b) as servers:
         yield servers
 
@@ -55,7 +60,7 @@ class TestFullAttention:
     def test_a_server_that_hooks_steer_shares_nothing(self, pair, cluster, folder):
         (a, _), prompt, later = pair, tokens(9, LENGTH), tokens(10, LENGTH)
         hooks = [{"target_modules": ["*.0.mlp"], "hook_factory": "steering:scale_output", "config": {"factor": 2}}]
-        options, flags = {"masters": cluster.masters, **PATIENT}, [*FLAGS, "--forward-hooks", json.dumps(hooks)]
+        options, flags = fleet_options(cluster), [*FLAGS, "--forward-hooks", json.dumps(hooks)]
         with running(Sglang(folder / "steered.log", folder / "a", options, *flags)) as (steered,):
             assert not torch.allclose(steered.fill(prompt), a.fill(prompt), atol=0.01)
             a.fill(later)

@@ -264,6 +264,15 @@ def test_whatever_is_put_into_vllms_files_makes_another_key(config, install, nam
     assert code_key(config) == plain
 
 
+@pytest.mark.parametrize(("name", "counts"), [("STEERING_URL", True), ("LOCAL_RANK", True), ("HF_HUB_OFFLINE", False)])
+def test_an_installed_patchs_global_counts_though_it_is_named_like_a_harmless_variable(config, install, name, counts):
+    library = install(f"{name} = 1\ndef kernel(*arguments): return {name}")
+    with mock.patch.object(ops, "rotary_embedding", library.kernel):
+        before = code_key(config)
+        setattr(library, name, 2)
+        assert (code_key(config) != before) == counts
+
+
 def test_a_package_that_imports_vllm_counts_whatever_it_does(config, install):
     plain = code_key(config)
     install("def tune():\n    import vllm")

@@ -435,10 +435,11 @@ class Facts:
         self._add_attributes(path, types.FunctionType, codes.held_by(function))
 
     def _add_installed(self, path: str, function: types.FunctionType) -> None:
-        """A library may copy a harmless variable into a global of that name."""
+        """The Hub's library copies its variables into globals. Any other global may only be named like a variable."""
         self.values[f"{path} code"] = digest_code(function.__code__)
-        values = {name: value for name, value in codes.plain_values(function).items() if name not in self._harmless}
-        self._add_attributes(path, types.FunctionType, values)
+        values = codes.plain_values(function).items()
+        kept = {name: value for name, value in values if not (name.startswith("HF_") and name in self._harmless)}
+        self._add_attributes(path, types.FunctionType, kept)
 
     def _add_named(self, path: str, function: types.FunctionType) -> None:
         self.values[f"{path} code"] = digest_code(code := function.__code__)

@@ -6,7 +6,7 @@ import fnmatch
 import functools
 import inspect
 import re
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from .identity import Unsupported
 
@@ -25,7 +25,9 @@ class Harmless:
         paths = (re.escape(name).replace(r"\*", ".*") for name in self.declared)
         self.is_declared = re.compile(rf"\$?(?:{'|'.join(paths) or '(?!)'})").fullmatch
         self.patterns = [pattern for group in groups for pattern in group.split()]
-        self._matches = re.compile("|".join(map(fnmatch.translate, self.patterns)) or "$^").match
+        self._matches = _any_of(self.patterns)
+        # A variable's pattern, such as `*_URL`, says nothing of a field or a global.
+        self._matches_field = _any_of(pattern for pattern in self.patterns if "." in pattern)
         self.covers_field = functools.lru_cache(1 << 16)(self._covers_field)
 
     def adding(self, declared: Iterable[str]) -> Harmless:
@@ -38,13 +40,17 @@ class Harmless:
         # It follows from the other fields, and is there only once something has asked for it.
         if isinstance(inspect.getattr_static(owner, field, None), functools.cached_property):
             return True
-        return any(f"{base.__name__}.{field}" in self for base in owner.__mro__)
+        return any(self._matches_field(f"{base.__name__}.{field}") for base in owner.__mro__)
+
+
+def _any_of(patterns: Iterable[str]) -> Callable[[str], object]:
+    return re.compile("|".join(map(fnmatch.translate, patterns)) or "$^").match
 
 
 def parse_harmless(names: object) -> list[str]:
     """The `harmless` option."""
     if names is None or (
-        isinstance(names, (list, tuple)) and all(isinstance(it, str) and it.strip("*") for it in names)
+        isinstance(names, (list, tuple)) and all(isinstance(it, str) and it.strip("$*") for it in names)
     ):
         return list(names or ())
     raise Unsupported(f'"harmless" must be a list of the names of settings and variables, not {names!r}')

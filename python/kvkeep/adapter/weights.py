@@ -14,6 +14,7 @@ from pathlib import Path
 from .identity import Unsupported
 
 _WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
+_INDEX = "model.safetensors.index.json"
 #: Every other file counts. These are documents, or decide how text becomes tokens and how tokens are sampled.
 _STATELESS_FILES = (
     *("generation_config.json", "tokenizer*", "*.tiktoken", "special_tokens_map.json", "added_tokens.json", "vocab.*"),
@@ -99,18 +100,26 @@ def _digest_all(path: Path, digests: dict[Path, str]) -> str:
 def _snapshot_commit(path: Path, digests: dict[Path, str]) -> str | None:
     """Under `HF_HUB_OFFLINE`, vLLM puts a folder of the Hub's cache in the place of the model's name."""
     snapshot = re.search(r"/models--([^/]+)/snapshots/([0-9a-f]{40})$", str(path))
-    # It may hold only a part of the commit, and an engine that is online prefers safetensors to any other weights.
-    has_safetensors = any(file.suffix == ".safetensors" for file in digests)
-    if snapshot and has_safetensors and all(map(_is_as_downloaded, digests, digests.values())):
+    if not snapshot:
+        return None
+    try:
+        # The Hub's own list of the commit's files. A link's name says what a file holds, but not whose it is.
+        listed = json.loads((path.parents[1] / "trees" / f"{path.name}.json").read_bytes())["files"]
+    except (OSError, ValueError, KeyError):
+        return None
+    # It may hold only a part of the commit. Online, an engine prefers safetensors, and their index names every shard.
+    names = {os.path.relpath(file, path): file for file in digests}
+    is_whole = any(name.endswith(".safetensors") for name in names) and (_INDEX in names or _INDEX not in listed)
+    if is_whole and all(_is_as_listed(file, digests[file], listed.get(name, {})) for name, file in names.items()):
         return f"{snapshot[1].replace('--', '/')}@{snapshot[2]}"
     return None
 
 
-def _is_as_downloaded(file: Path, digest: str) -> bool:
-    """The Hub's cache links to a large file by its SHA-256, and to a small one by its id in git."""
-    if len(blob := file.resolve().name) != 40:
-        return blob == digest
-    return blob == hashlib.sha1(b"blob %d\0%s" % (file.stat().st_size, file.read_bytes())).hexdigest()
+def _is_as_listed(file: Path, digest: str, entry: dict[str, str]) -> bool:
+    """The Hub lists a large file by its SHA-256, and a small one by its id in git."""
+    if "lfs_sha256" in entry or "blob_id" not in entry:
+        return entry.get("lfs_sha256") == digest
+    return entry["blob_id"] == hashlib.sha1(b"blob %d\0%s" % (file.stat().st_size, file.read_bytes())).hexdigest()
 
 
 def _require_unchanged(path: Path, files: list[Path], since: float) -> None:
