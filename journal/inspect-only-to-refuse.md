@@ -32,7 +32,7 @@ load its own state from before a call. It is now in the workers' facts, which ge
 
 ## What no inspection can see
 
-**B24.** Code that gives no sign: a program that holds the engine in its own process and writes a value into the model runner, or two servers that run different code under one
+**B24.** Code that gives no sign, such as a script that writes a value into a library, or two servers that run different code under one
 `model_id`. Two servers can agree on all that is inspected and on any prompt that is tried, and still differ on the next. To tell that state from the right one, it must be computed
 on an untouched server, which is a miss. [Two prototypes](bugs/b24-patched-code-vllm.md#what-is-left) of a fixed prompt saw nothing that the lists miss. The only stricter default is to
 treat every `vllm.LLM` and every transformers script as unnamed code. They would all set a `model_id` once, and be exactly where they are now.
@@ -43,14 +43,33 @@ stays, as it turns [all the other cases](bugs/b76-changes-inside-generate-transf
 
 Both are in docs/limits.md.
 
+### A model's review
+
+**B24: refuted in part, and that part is fixed.** The argument's example was a program that holds the engine in its own process and writes to the model runner. But that is a sign, which the
+adapter already read for another purpose, and a `vllm.LLM` gives it only with `VLLM_ENABLE_V1_MULTIPROCESSING=0` or an external launcher. Nor does a `model_id` leave such a program where it was: it parts it
+from the untouched servers, which have none. Such a program gave a plain `vllm serve` wrong tokens, and now needs a name. The test is `test_a_program_that_can_reach_into_its_workers_…` in `test_vllm_fleet.py`.
+The rest stands. Nothing can check what a `model_id` claims.
+
+**B76: no look can see it, but it could be prevented.** Two trials on Python 3.12, neither with a whole model:
+
+| Way | Result | Why it is not built |
+|---|---|---|
+| An audit hook | It heard both assignments to a layer's `__class__` | It can never be removed, and hears nothing of lists or closures |
+| `sys.monitoring` holds every other thread at its next instruction during the second pass | A list that another thread kept flipping changed within 30 of 30 passes, and within none of 30 when threads were held | Each save would stop the whole program for a prefill, and a held thread may own a lock that the pass needs. Python 3.11 lacks it |
+
+So B76 stays a limit for what prevention would cost, and not because there is none.
+
+**False signs.** A walk of the module classes that can be imported on a CPU found none: 2,159 of vLLM 0.36's, 1,711 of SGLang's, and 7,912 of transformers' and PEFT's. Nor did the search for patches with those files imported.
+It built no model, and 466, 29 and 6 files could not be imported.
+
 ## Splits in a fleet
 
 | Split | Cause | Fix |
 |---|---|---|
 | Equal AWQ or GPTQ servers | vLLM makes its list of quantised layers from a set | The order of any list of names in a `QuantizationConfig` is left out. A search found the same in transformers' quantisers, which get the same rule |
 | `vllm serve` against `--headless` or `LLM`, and hosts' variables | The launcher writes a variable | 37 more variables are harmless. DeepEP's two that choose a data type and a reduction still count |
-| `HF_HUB_OFFLINE` | A library copies it into a global, which a function names | A global with a harmless variable's name is left out |
-| `HF_HUB_OFFLINE`, for a model from the Hub | vLLM then reads the cache as a local folder, which was known by its files and not its commit | It is known by its commit if each file has the hash by which the cache links to it. Trusting the path alone would have let an edited file through. An offline server of SmolLM2 then loaded what an online one had saved |
+| `HF_HUB_OFFLINE` | A library copies it into a global, which a function names | A global with the name of one of the Hub's harmless variables is left out ([B502](bugs/b502-globals-named-like-variables.md)) |
+| `HF_HUB_OFFLINE`, for a model from the Hub | vLLM then reads the cache as a local folder, which was known by its files and not its commit | It is known by its commit if each file has the hash that the cache lists for that commit ([B501](bugs/b501-snapshot-with-other-weights-vllm.md)). Trusting the path alone would have let an edited file through. An offline server of SmolLM2 then loaded what an online one had saved |
 | Data parallelism over experts | Each layer holds its share of the width | That attribute is left out |
 
 A list that is made from a set can't be told from its value, so the general guard is `python -m kvkeep.qualify`, which starts two processes and names the fact that differs.

@@ -51,7 +51,8 @@ def count(metrics, name):
         return sum(map(float, re.findall(rf"^lmcache_kvkeep_{name}_total\S* (\S+)", reply.read().decode(), re.M)))
 
 
-def connector_to(port, module="kvkeep.lmcache.vllm", name="LMCacheConnector"):
-    """vLLM's `--kv-transfer-config`."""
+def connector_to(port, module="kvkeep.lmcache.vllm", name="LMCacheConnector", **options):
+    """vLLM's `--kv-transfer-config`, with kvkeep's `options`."""
     names = {"kv_connector": name, "kv_connector_module_path": module, "kv_role": "kv_both"}
-    return names | {"kv_connector_extra_config": {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}}
+    extra = {"lmcache.mp.host": "tcp://127.0.0.1", "lmcache.mp.port": port}
+    return names | {"kv_connector_extra_config": extra | {f"kvkeep.{name}": value for name, value in options.items()}}

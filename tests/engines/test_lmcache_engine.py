@@ -123,7 +123,7 @@ class Engine:
 def engine(cluster):
     # LMCache keeps chunks in its own memory too, so a hit need not wait for kvkeep's save.
     with serving(cluster.folder, {"masters": cluster.masters, **PATIENT}, "default") as (port, metrics):
-        engine = Engine(cluster.folder, connector_to(port), metrics)
+        engine = Engine(cluster.folder, connector_to(port, model_id="chat@1"), metrics)
         yield engine
         assert count(metrics, "saved_objects")
         engine.llm.llm_engine.engine_core.shutdown()

@@ -9,9 +9,10 @@ from test_lmcache_engine import CHUNK, SEEDS, Engine
 @pytest.fixture(scope="module")
 def engine(cluster):
     options = {"masters": cluster.masters, **PATIENT}
+    keys = {"model_id": "chat@1", "harmless": ["VLLM_OUR_*"]}
     with serving(cluster.folder, options, "default") as (port, metrics):
         # kvkeep's own connector then sees a reset first, while LMCache still has the request's blocks.
-        children = {"connectors": [connector_to(port), connector(options)]}
+        children = {"connectors": [connector_to(port, **keys), connector(options | keys)]}
         both = {"kv_connector": "MultiConnector", "kv_role": "kv_both", "kv_connector_extra_config": children}
         engine = Engine(cluster.folder, both, metrics, step_tokens=2048)
         yield engine
@@ -43,3 +44,21 @@ def test_a_reset_leaves_the_blocks_that_a_sibling_has_asked_for(engine):
     assert any(engine.scheduler.kv_cache_manager.get_block_ids(request.request_id))
     engine.finish()
     assert engine.llm.reset_prefix_cache()
+
+
+def key_spaces(engine):
+    """Each connector's, once it has inspected the workers again."""
+    assert engine.llm.reset_prefix_cache()
+    engine.ask([5])
+    lmcaches, own = engine.scheduler.connector._connectors
+    return {lmcaches._tracker.weights.keyspace, own._scheduler._tracker.weights.keyspace}
+
+
+def test_each_connector_leaves_out_what_it_was_told_is_harmless(engine, monkeypatch):
+    prompt, before = engine.cached_prompt(), key_spaces(engine)
+    monkeypatch.setenv("VLLM_OUR_RACK", "7")
+    assert key_spaces(engine) == before
+    engine.assert_loads(prompt, 2)
+    monkeypatch.setenv("VLLM_THEIR_RACK", "7")
+    assert not key_spaces(engine) & before
+    engine.assert_loads(prompt, 0)

@@ -12,7 +12,7 @@ from test_lmcache_engine import CHUNK, SEEDS, Engine, get_kv_transfer_group, mod
 @pytest.fixture(scope="module")
 def engine(cluster):
     with serving(cluster.folder, {"masters": cluster.masters, **PATIENT}, "default") as (port, metrics):
-        options = (transfer := connector_to(port))["kv_connector_extra_config"]
+        options = (transfer := connector_to(port, model_id="chat@1"))["kv_connector_extra_config"]
         options |= {"lmcache.mp.mp_transfer_mode": "lmcache_driven", "lmcache.mp.heartbeat_interval": 3}
         engine = Engine(cluster.folder, transfer, metrics, models.mistral, block_size=32, step_tokens=2048)
         yield engine

@@ -1,11 +1,14 @@
 """Which of a fleet's real vLLM servers share a key space: equal ones always, and those with unnamed code never."""
 
+import contextlib
+import json
 import os
 import re
+import sys
 
 import pytest
 import vllm_models as models
-from harness import Vllm, assert_same, together, wait_for
+from harness import Vllm, assert_same, connector, end, launch, together, vllm_environment, wait_for
 from vllm_pair import FLAGS, PROMPT, assert_shares, settle
 
 CACHED = 1024
@@ -80,3 +83,47 @@ def test_data_parallel_replicas_of_a_model_with_experts_have_a_lone_servers_key_
 
         wait_for(lambda: len(key_spaces()) >= 3, "the key spaces")
         assert len(set(key_spaces())) == 1
+
+
+#: It caps positions by hand, as `Trainer` does, or applies a function to the model. Then it saves what it can.
+PROGRAM = """
+import json, sys
+from vllm import LLM, SamplingParams
+from vllm_pair import PROMPT
+
+def cap(runner):
+    if hasattr(runner, "arange_np"):
+        runner.arange_np[256:] = 256
+
+if __name__ == "__main__":
+    sizes = {"max_model_len": 4096, "kv_cache_memory_bytes": 256 << 20, "kv_transfer_config": json.loads(sys.argv[3])}
+    llm = LLM(sys.argv[2], skip_tokenizer_init=True, dtype="float32", enforce_eager=True, **sizes)
+    if sys.argv[1] == "by_hand":
+        cap(llm.llm_engine.engine_core.engine_core.model_executor.driver_worker.worker.model_runner)
+    else:
+        llm.apply_model(id)
+    for prompt in PROMPT, [5]:
+        llm.generate({"prompt_token_ids": prompt}, SamplingParams(max_tokens=2))
+        # A call to the workers waits for their saves.
+        llm.collective_rpc("get_supported_tasks")
+"""
+
+
+def test_a_program_that_can_reach_into_its_workers_shares_nothing_unless_it_is_named(tmp_path, cluster, options):
+    (program := tmp_path / "program.py").write_text(PROGRAM)
+    model, before = models.llama(tmp_path / "model"), cluster.objects()
+    env = os.environ | vllm_environment(threads=1) | {"VLLM_ALLOW_INSECURE_SERIALIZATION": "1"}
+    with contextlib.ExitStack() as stack:
+        programs = {}
+        for how, is_apart in ("by_hand", "0"), ("apply_model", "1"):
+            command, log = [sys.executable, program, how, model, json.dumps(connector(options))], tmp_path / how
+            programs[log] = launch(command, log, env | {"VLLM_ENABLE_V1_MULTIPROCESSING": is_apart})
+            stack.callback(end, programs[log])
+        (plain,) = stack.enter_context(serve(tmp_path, options, model, *FLAGS, plain={}))
+        for log, process in programs.items():
+            assert process.wait(600) == 0, log.read_text()[-4000:]
+        assert cluster.objects() - before
+        answer, loaded = plain.ask(PROMPT)
+        assert_same(answer, plain.complete(PROMPT, cache_salt="computed"))
+        assert loaded == 0
+        assert [len(re.findall(OWN_CODE, log.read_text())) for log in programs] == [1, 1]

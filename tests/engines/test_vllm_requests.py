@@ -27,7 +27,7 @@ class Engine:
             **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 1100},
             **{"kv_cache_memory_bytes": 64 << 20, "block_size": 32, "async_scheduling": False},
             **more,
-            kv_transfer_config=connector(options),
+            kv_transfer_config=connector({"model_id": "chat@1"} | options),
         )
         self.scheduler = self.llm.llm_engine.engine_core.engine_core.scheduler
         # If only its core were shut down, the garbage collector would do so again, and end the next engine's groups.

@@ -33,7 +33,7 @@ def running(model, options):
         model,
         **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 1024},
         **{"kv_cache_memory_bytes": 64 << 20, "block_size": 32, "disable_log_stats": False},
-        kv_transfer_config=connector(options),
+        kv_transfer_config=connector({"model_id": "chat@1"} | options),
     )
     try:
         yield llm

@@ -44,8 +44,8 @@ class WorkerWeights:
         self._harmless = HARMLESS.adding(harmless)
         self._worker = worker
         self._model_id = model_id
-        #: The user's calls are allowed, or their program holds the engine in its own process.
-        self._may_run_any_code = bool(model_id) or type(find_caller("EngineCore")).__name__ == "EngineCore"
+        #: The user's program holds the engine in its own process, so it can write to this worker and leave no trace.
+        self._is_embedded = type(find_caller("EngineCore")).__name__ == "EngineCore"
         self._patches: tuple[int, dict[str, str]] | None = None
         watch_cuda_handles()
         self.tables = Tables(worker, kv_cache)
@@ -75,6 +75,8 @@ class WorkerWeights:
         if self._worker is not None:
             facts = describe_models(self._worker.vllm_config, models_of(self._worker), self._model_id, self._harmless)
             facts.check_origin(type(self._worker))
+            if self._is_embedded:
+                facts.note_users_code("a program that holds the engine in its own process")
             facts.add_runner("runner", self._worker.model_runner, ["vllm"])
             self._add_patches(facts)
             modules = facts.digest_or_secret("worker")
@@ -87,7 +89,7 @@ class WorkerWeights:
             facts.values |= self._patches[1]
             return
         before = set(facts.values)
-        is_alone = facts.add_patches(["vllm"]) and not (self._may_run_any_code or facts.unknown or facts.tensors)
+        is_alone = facts.add_patches(["vllm"]) and not (self._model_id or facts.unknown or facts.tensors)
         found = {path: text for path, text in facts.values.items() if path not in before}
         self._patches = (len(sys.modules), found) if is_alone else None
 
