@@ -12,7 +12,7 @@ use std::mem;
 use kvkeep_catalog::{Catalog, Command, Mounted, TermCommand, WitnessCommand};
 use kvkeep_consensus::{Bytes, Keeps, Order, Refused};
 use kvkeep_protocol::{
-    ClusterId, ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
+    ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
     mount::{NodeMessage, NodeOrder, Recovery},
     probe::{self, Guard},
@@ -270,7 +270,7 @@ impl Master {
         probe::reached("master: started a new cluster");
         let mut keeps = Keeps::IfIntact;
         if let Some(from) = self.consensus.cluster() {
-            let to = ClusterId::new(Some(from.name()), self.out.rng.random());
+            let to = from.successor(self.out.rng.random());
             self.near_disks.all().for_each(|(disk, near)| self.out.order(near.link, disk, NodeOrder::MoveTo(to)));
             keeps = Keeps::Nothing { from, to };
         }

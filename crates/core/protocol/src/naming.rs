@@ -23,6 +23,16 @@ impl ClusterId {
         Self(random)
     }
 
+    /// The id of a cluster that `recover` makes in this one's place: the name, `random`, and a digest of this id.
+    pub fn successor(self, random: [u8; 4]) -> Self {
+        let digest = blake3::Hasher::new().update(&self.0).update(&random).finalize();
+        Self(*[&self.name().0, &random[..], digest.as_bytes()].concat().first_chunk().expect("it is longer"))
+    }
+
+    pub fn succeeds(self, earlier: Self) -> bool {
+        self == earlier.successor(*self.0[NAME_BYTES..].first_chunk().expect("half of the id is left"))
+    }
+
     pub fn name(self) -> ClusterName {
         ClusterName(*self.0.first_chunk().expect("a name is half of an id"))
     }
