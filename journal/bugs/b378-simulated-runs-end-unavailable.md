@@ -11,6 +11,8 @@ In 446187 the first eviction came only after the dead disk had turned dormant, a
 Placement waited for the room of a silent disk, so that a node's blip would evict nothing (B174). That wait lasted for the whole lease of 10 s, which is twice a put's
 default deadline. So one dead node with free room stopped all puts for 10 s.
 
+A put now waits for absent room for half of its time, and then evicts elsewhere ([room](../room.md)). The test is `a_put_waits_for_a_dead_nodes_room_for_only_half_of_its_time`.
+
 ## Seed 473463: the audit was wrong
 
 Six gets were `Offline`, which the audit reported as a loss. A trial read of an unreadable index block took 273 ms to fail. A drive rests for twenty times as long as a

@@ -5,6 +5,7 @@ With `--control` it leaves the trigger out. Some need root. `open.txt` lists the
 """
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -53,8 +54,7 @@ def expected_to_fail(case):
     return pytest.param(case, marks=pytest.mark.xfail(reason=case.split()[0], raises=BugShows, strict=True))
 
 
-@pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
-def test_bug(case, runs):
+def shows(case, runs):
     ended, log = runs[case]
     code, said = ended.result(), log.read_text(errors="replace").strip().splitlines()[-4:]
     # A traceback exits 1 too.
@@ -63,6 +63,14 @@ def test_bug(case, runs):
         raise BugShows(said[-1])
 
 
-def test_the_readme_names_each_of_these_bugs():
+# With no cases pytest would skip the test, and a skipped test fails.
+if CASES:
+
+    @pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
+    def test_bug(case, runs):
+        shows(case, runs)
+
+
+def test_the_readme_lists_exactly_these_bugs():
     known_issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert [case for case in CASES if f"| {case.split()[0]} |" not in known_issues] == []
+    assert set(re.findall(r"^\| (B\d+) \|", known_issues, re.MULTILINE)) == {case.split()[0] for case in CASES}
