@@ -156,6 +156,7 @@ impl Image {
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
         (&self.absences.0, &self.given_up, &self.old_pins, &self.former_tenants).serialize(out)?;
+        Vec::from_iter(self.namespaces.iter().map(|frozen| frozen.mounted.adopted_in)).serialize(out)?;
         self.header.history.signing.serialize(out)
     }
 

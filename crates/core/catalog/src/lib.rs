@@ -102,6 +102,9 @@ pub struct Mounted {
     /// The last purge that is complete here.
     #[borsh(skip)]
     pub erased_below: ExtentGeneration,
+    /// The last mount that adopted copies, or zero. No write shows which of the disk's files holds those.
+    #[borsh(skip)]
+    pub adopted_in: MountGeneration,
 }
 
 impl Mounted {

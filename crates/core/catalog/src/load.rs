@@ -12,7 +12,7 @@ use std::{
 
 use borsh::BorshDeserialize;
 use kvkeep_protocol::{
-    Extent, ExtentGeneration, KeyDigest,
+    Extent, ExtentGeneration, KeyDigest, MountGeneration,
     limits::MAX_DISK_BYTES,
     tasks::{join, map_all, shares},
 };
@@ -78,6 +78,8 @@ pub(crate) struct Preamble {
     pub absences: Absences,
     /// In the order of the namespaces.
     pub given_up: Vec<u64>,
+    /// In that order too.
+    pub adopted_in: Vec<MountGeneration>,
     pub old_pins: OldPins,
     pub former_tenants: FormerTenants,
     pub pins: StoredPins,
@@ -141,7 +143,7 @@ impl Preamble {
         let (additions, doubts, evicted, clock_leads) = BorshDeserialize::deserialize_reader(input)?;
         let absences = Absences(BTreeMap::deserialize_reader(input)?.into());
         let given_up = Vec::deserialize_reader(input)?;
-        let (old_pins, former_tenants) = BorshDeserialize::deserialize_reader(input)?;
+        let (old_pins, former_tenants, adopted_in) = BorshDeserialize::deserialize_reader(input)?;
         header.history.signing = Option::deserialize_reader(input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
@@ -154,6 +156,7 @@ impl Preamble {
             clock_leads,
             absences,
             given_up,
+            adopted_in,
             old_pins,
             former_tenants,
             pins,
@@ -230,7 +233,7 @@ impl Catalog {
             changes.push((increment.ticks, increment.disks));
         }
         let has_old_pins = preamble.version < 8;
-        let given_up = mem::take(&mut preamble.given_up);
+        let (given_up, adopted_in) = (mem::take(&mut preamble.given_up), mem::take(&mut preamble.adopted_in));
         let (mut catalog, additions) = preamble.into_catalog(hash_seed)?;
         for mounted in mounts {
             catalog.add_stored_namespace(mounted)?;
@@ -253,6 +256,7 @@ impl Catalog {
             (mounted.path, _, mounted.erased_below) = added;
         }
         catalog.namespaces.iter_mut().flatten().zip(given_up).for_each(|(it, bytes)| it.given_up_bytes = bytes);
+        catalog.namespaces.iter_mut().flatten().zip(adopted_in).for_each(|(it, mount)| it.mounted.adopted_in = mount);
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }

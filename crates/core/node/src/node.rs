@@ -90,7 +90,7 @@ pub struct Node {
 impl Node {
     /// Reads the superblock and the index, and no bodies. Writes nothing.
     pub fn open(disk: &impl Disk, config: Config) -> Result<Self, OpenError> {
-        let (superblock, has_both) = Superblock::read_either(disk)?;
+        let superblock = Superblock::read(disk)?;
         let copies = Copies::load(disk, &superblock);
         if copies.damaged_at_start > 0 {
             kvkeep_protocol::probe::reached("node: damaged index slots");
@@ -98,7 +98,7 @@ impl Node {
             tracing::warn!(namespace = %superblock.namespace, slots = copies.damaged_at_start, "index slots are damaged");
         }
         let mut updated = superblock.clone();
-        let newest = restored::newest(&mut updated, has_both, &copies);
+        let newest = restored::newest(&mut updated, &copies);
         Ok(Self {
             session: Session::new(config.instance, superblock.mount, newest),
             flusher: Flusher::new(superblock.clone()),

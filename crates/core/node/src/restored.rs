@@ -9,25 +9,33 @@ use kvkeep_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{BUFFER_BYTES, Disk, Node, audit::is_intact, copies::Copies, index::Entry, superblock::Superblock};
+use crate::{
+    BUFFER_BYTES, Disk, Node,
+    audit::is_intact,
+    copies::Copies,
+    index::Entry,
+    superblock::{BEFORE_ANY_GRANT, Superblock},
+};
 
 /// What a file that has just been opened holds of the latest writes. Damage must not pass for age, so whatever it may
-/// have hit counts as held, from now on.
-pub(crate) fn newest(superblock: &mut Superblock, has_both_superblocks: bool, copies: &Copies) -> Newest {
-    let (is_damaged, is_recorded) = (copies.damaged_at_start > 0, superblock.newest != ExtentGeneration(0));
+/// have hit counts as held, from now on. That ends at the newest write that the file shows: a needless new id loses nothing,
+/// and a backup that kept its id would cost the original its later objects.
+pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
+    let is_damaged = copies.damaged_at_start > 0;
+    let is_recorded = superblock.newest.max(superblock.whole_through) != ExtentGeneration(0);
     superblock.newest = superblock.newest.max(copies.newest());
     if is_damaged || superblock.whole_through == ExtentGeneration(0) {
-        superblock.whole_through = superblock.whole_through.max(superblock.newest);
+        superblock.whole_through = superblock.whole_through.max(superblock.newest).max(BEFORE_ANY_GRANT);
     }
-    // The lost superblock may have been the later one. Before version 3 only the index knew.
-    if is_damaged && !(has_both_superblocks && is_recorded) {
+    // Before version 3 only the index knew.
+    if is_damaged && !is_recorded {
         return Newest::default();
     }
     let (mut whole_through, mut later) = (superblock.whole_through, copies.above(superblock.whole_through));
     let too_many = later.len().saturating_sub(REPORT_PAGE);
     let unbroken = later.iter().zip(1..).take_while(|(copy, step)| copy.0 == whole_through.0.saturating_add(*step));
     whole_through = later.drain(..unbroken.count().max(too_many)).next_back().unwrap_or(whole_through);
-    Newest { whole_through: Some(whole_through), later: Generations(later) }
+    Newest { whole_through: Some(whole_through), later: Generations(later), mount: None }
 }
 
 /// A [`Describe`](kvkeep_protocol::mount::NodeOrder::Describe) whose copies must first be read through. That takes no pins, since

@@ -197,13 +197,15 @@ impl Node {
         };
         let Session { instance, replaces, .. } = self.session;
         let (seen, path, problems) = (self.superblock.mark, self.config.path.clone(), self.session.problems.clone());
+        let mut newest = self.session.newest.clone();
+        newest.mount = newest.whole_through.map(|_| self.superblock.mount.unwrap_or_default());
         self.send(NodeMessage::Mount(Mount {
             instance,
             replaces,
             disk,
             cluster: self.cluster(),
             seen,
-            newest: self.session.newest.clone(),
+            newest,
             erased_below: self.superblock.erased_below,
             path,
             problems,

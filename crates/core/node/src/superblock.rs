@@ -24,6 +24,8 @@ const SUPERBLOCKS_BYTES: u64 = 2 * BLOCK_BYTES;
 pub(crate) const SLOT_BYTES: usize = 128;
 /// The index is read in pieces of this many slots: 1 MiB.
 pub(crate) const SEGMENT_SLOTS: u32 = 8192;
+/// The `whole_through` of a file that has been given nothing. Zero would say that it is too old to know.
+pub(crate) const BEFORE_ANY_GRANT: ExtentGeneration = ExtentGeneration(1);
 
 const MAGIC: &[u8; 12] = b"kvkeep disk\n";
 /// The magic and the version. Every later format must keep these where they are.
@@ -157,11 +159,6 @@ impl Superblock {
     }
 
     pub fn read(disk: &impl Disk) -> Result<Self, OpenError> {
-        Ok(Self::read_either(disk)?.0)
-    }
-
-    /// Also says whether both are sound.
-    pub fn read_either(disk: &impl Disk) -> Result<(Self, bool), OpenError> {
         let actual = disk.size()?;
         let mut blocks = vec![0; 2 * BLOCK];
         let length = actual.min(SUPERBLOCKS_BYTES);
@@ -175,7 +172,6 @@ impl Superblock {
             return Err(OpenError::Unformatted);
         }
         let (first, second) = (Self::decode(&blocks[..BLOCK]), Self::decode(&blocks[BLOCK..]));
-        let has_both = first.is_ok() && second.is_ok();
         let current = match (first, second) {
             // A later kvkeep may have written it, so the other superblock proves nothing.
             (Err(error @ OpenError::UnknownVersion(_)), _) | (_, Err(error @ OpenError::UnknownVersion(_))) => {
@@ -193,7 +189,7 @@ impl Superblock {
         match current {
             Self { sequence: 0, .. } => Err(OpenError::Unformatted),
             Self { size, .. } if actual < size => Err(OpenError::Truncated { expected: size, actual }),
-            current => Ok((current, has_both)),
+            current => Ok(current),
         }
     }
 }
@@ -237,7 +233,8 @@ fn check_size(size: u64) -> Result<(), OpenError> {
 /// Makes an empty namespace of `size` bytes, on a disk that [`needs_format`] or whose [`metadata_bytes`] are zeros.
 pub fn format(disk: &impl Disk, size: u64, namespace: NamespaceId) -> Result<(), OpenError> {
     check_size(size)?;
-    let new = Superblock { namespace, size, slots: Superblock::slots_for(size), ..Superblock::default() };
+    let slots = Superblock::slots_for(size);
+    let new = Superblock { namespace, size, slots, whole_through: BEFORE_ANY_GRANT, ..Superblock::default() };
     // The file says that it is ours before it grows, so no crash leaves one that a restart must refuse.
     new.write_and_sync(disk)?;
     disk.allocate(size)?;

@@ -225,6 +225,8 @@ pub struct Newest {
     pub whole_through: Option<ExtentGeneration>,
     /// The copies that it holds above that, in rising order.
     pub later: Generations,
+    /// The last mount whose fence it stored, or zero. It may lack the copies that a later one adopted.
+    pub mount: Option<MountGeneration>,
 }
 
 impl Newest {

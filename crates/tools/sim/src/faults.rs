@@ -221,6 +221,10 @@ impl World {
                 let (offset, mut byte) = (self.rng.random_range(0..within), [0]);
                 disk.memory.read_at(offset, &mut byte).ok()?;
                 self.oracle.damaged(namespace);
+                // Each superblock is the first sector of its block.
+                if offset < 8192 && offset % 4096 < 512 {
+                    self.oracle.lost_a_superblock(namespace);
+                }
                 disk.memory.write_at(offset, &[!byte[0]]).ok()?;
             }
             Fault::EmptyDisk | Fault::OldDisk => {

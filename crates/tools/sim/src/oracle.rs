@@ -108,8 +108,8 @@ struct DiskAccount {
     cloned: bool,
     /// A file with this id may lack a write that nothing shows to be damaged.
     may_be_behind: bool,
-    /// No write put these on record, so another file with this id may lack them and not be behind.
-    adopted: Vec<CopyId>,
+    /// The copies that have left the log, and so may have been released.
+    dropped: BTreeSet<ExtentGeneration>,
     /// The bytes that have been unreadable at some time.
     unreadable: Vec<std::ops::Range<u64>>,
     reports: BTreeMap<MountGeneration, BTreeSet<ExtentGeneration>>,
@@ -215,16 +215,24 @@ impl Oracle {
     pub fn swapped(&mut self, namespace: NamespaceId) {
         let disk = self.disks.entry(namespace).or_default();
         (disk.may_be_behind, disk.damaged) = (true, disk.damaged.max(Moment(1)));
-        self.written.extend(disk.adopted.drain(..).map(|copy| ((namespace, copy), Moment(0))));
     }
 
-    pub fn took_new_id(&mut self, former: NamespaceId, id: NamespaceId) {
+    /// A file that has lost a superblock may have lost the later one.
+    pub fn lost_a_superblock(&mut self, namespace: NamespaceId) {
+        self.disks.entry(namespace).or_default().may_be_behind = true;
+    }
+
+    /// `on_record` is what the masters have under its former id. If they have gone back in time, the file may have released some.
+    pub fn took_new_id(&mut self, former: NamespaceId, id: NamespaceId, on_record: &[ExtentGeneration]) {
         let DiskAccount { damaged, cloned, may_be_behind, ref unreadable, .. } = *self.disks.entry(former).or_default();
         let account = DiskAccount { damaged, unreadable: unreadable.clone(), ..DiskAccount::default() };
         self.disks.insert(id, account);
-        self.require(cloned || may_be_behind, Promise::ReportReplaces, || {
-            format!("{former} was no copy, and took a new id")
-        });
+        let was_released = on_record.iter().any(|copy| self.disks[&former].dropped.contains(copy));
+        self.require(
+            cloned || may_be_behind || was_released && self.has_lost_history(),
+            Promise::ReportReplaces,
+            || format!("{former} was no copy, and took a new id"),
+        );
         let written = self.written.iter().filter(|((disk, _), _)| *disk == former);
         self.written.extend(Vec::from_iter(written.map(|(&(_, copy), &moment)| ((id, copy), moment))));
         let marks = self.grant_marks.iter().filter(|((disk, _), _)| *disk == former);
@@ -325,8 +333,7 @@ impl Oracle {
 
     fn observe(&mut self, command: &Command, change: Change) {
         match (change, command) {
-            (Change::Inserted { slot, .. }, &Command::Disk(DiskCommand::Adopt { namespace, .. })) => {
-                self.disks.entry(namespace).or_default().adopted.push(self.catalog.record(slot).copy_id());
+            (Change::Inserted { slot, .. }, &Command::Disk(DiskCommand::Adopt { .. })) => {
                 // So a disk that was called empty may still be pulled.
                 let name = self.catalog.name_of(slot);
                 let is_extra = self.catalog.copies(name).any(|other| other != slot && self.catalog.is_live(other));
@@ -413,6 +420,7 @@ impl Oracle {
         let value = self.values[&copy.object].clone();
         self.check_not_pinned(value.name, gone);
         let disk = self.disks.entry(namespace).or_default();
+        disk.dropped.insert(copy.generation);
         gone.extents.iter().for_each(|extent| _ = disk.extents.remove(&extent.offset));
         let copies = self.copies.entry(copy.object).or_default();
         copies.insert((namespace, copy), false);

@@ -64,10 +64,15 @@ pub enum DiskCommand {
         namespace: NamespaceId,
         unix_s: u32,
     } = 80,
+    /// Comes before this mount's adoptions.
+    Adopting {
+        namespace: NamespaceId,
+        mount: MountGeneration,
+    } = 81,
 }
 
 impl DiskCommand {
-    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 41, 80];
+    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 41, 80, 81];
 }
 
 impl Catalog {
@@ -115,6 +120,11 @@ impl Catalog {
                     self.adopt(number, copy, changes);
                 }
             }
+            DiskCommand::Adopting { namespace, mount } => {
+                if let Some((_, mounted)) = self.mounted_mut(namespace, Some(mount)) {
+                    mounted.adopted_in = mount;
+                }
+            }
             DiskCommand::SetApart { namespace, unix_s } => self.set_apart(namespace, unix_s, changes),
             DiskCommand::SetPath { namespace, instance, ref path } => {
                 if let Some((_, mounted)) = self.mounted_mut(namespace, None).filter(|(_, it)| it.instance == instance)
@@ -150,6 +160,7 @@ impl Catalog {
             forgetting: false,
             path: String::new(),
             erased_below: ExtentGeneration(0),
+            adopted_in: MountGeneration(0),
         };
         fresh.draining = fresh.is_witness_only();
         let number = match self.mounted_mut(id, None) {
@@ -159,7 +170,8 @@ impl Catalog {
                     return None;
                 }
                 let draining = fresh.draining || old.draining && !old.is_witness_only();
-                *old = Mounted { draining, path: old.path.clone(), erased_below: old.erased_below, ..fresh };
+                let Mounted { erased_below, adopted_in, .. } = *old;
+                *old = Mounted { draining, path: old.path.clone(), erased_below, adopted_in, ..fresh };
                 number
             }
             None => self.add_namespace(fresh),

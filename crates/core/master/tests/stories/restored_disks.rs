@@ -133,7 +133,8 @@ fn a_copy_from_the_midst_of_a_slow_put_is_behind_though_it_has_the_highest_gener
     let [first, _slow, last] = [0, 1, 2].map(|key| stage.put(key).generation);
     let mut backup = back_up(&mut stage, 0);
     backup.1.copies.remove(1);
-    backup.1.mount.newest = Newest { whole_through: Some(first), later: Generations(vec![last]) };
+    backup.1.mount.newest =
+        Newest { whole_through: Some(first), later: Generations(vec![last]), ..backup.1.mount.newest };
     let (restored, original) = swap(&mut stage, 0, backup);
     assert_eq!((stage.hits(0..3), stage.find(1)), (2, Found::Hidden));
     assert_eq!((swap(&mut stage, restored, original).0, stage.hits(0..3)), (0, 3));
@@ -403,5 +404,28 @@ fn an_adoption_of_many_pages_goes_on_past_a_new_link_or_a_new_primary_at_any_ste
             (OBJECTS as u64, OBJECTS as usize),
             "{turns}"
         );
+    }
+}
+
+/// B480.
+#[test]
+fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() {
+    for configure in SNAPSHOTS_OR_NOT {
+        let mut stage = one_disk_and_witnesses(configure);
+        (0..5).for_each(|key| save(&mut stage, key, SMALL, 1));
+        stage.add_node(1.into());
+        let backup = back_up(&mut stage, 0);
+        drain(&mut stage, 0);
+        stop(&mut stage, 1);
+        let (id, original) = swap(&mut stage, 0, backup);
+        stage.pass_ms(11_000);
+        assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
+        let backup = stop(&mut stage, id);
+        assert_eq!((start(&mut stage, backup), stage.hits(0..5)), (0, 5));
+        stage.restart();
+        stage.pass_ms(11_000);
+
+        let (id, backup) = swap(&mut stage, 0, original);
+        assert_eq!((swap(&mut stage, id, backup).0, stage.hits(0..5)), (0, 5));
     }
 }

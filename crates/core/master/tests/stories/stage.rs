@@ -356,6 +356,7 @@ impl Stage {
             }
             NodeOrder::Fence { mark, mount, .. } => {
                 (node.mount.replaces, node.mount.seen, node.refusal) = (Some(mount), Some(mark), None);
+                node.mount.newest.mount = Some(mount);
                 NodeMessage::Fenced { epoch: mark.epoch, mount }
             }
             NodeOrder::SendReport { mount, .. } if node.reports => NodeMessage::Report {

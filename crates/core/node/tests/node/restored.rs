@@ -39,6 +39,28 @@ fn a_copy_lacks_the_writes_that_ended_after_it_whatever_their_generations() {
     assert_eq!(given(rig.disk.image(), &writes), [true; 4]);
 }
 
+/// B481.
+#[test]
+fn a_copy_from_before_the_first_heartbeat_lacks_a_slow_put_too() {
+    let mut rig = Rig::open(1 << 20);
+    let writes = [0, 1, 2].map(|block| rig.grant(block, 100));
+    [0, 2].into_iter().for_each(|at| rig.write(&writes[at]).unwrap());
+    assert_eq!(given(rig.disk.image(), &writes), [true, false, true]);
+}
+
+/// B481.
+#[test]
+fn no_damage_makes_a_copy_look_as_new_as_a_later_put() {
+    for (earlier, superblock) in [0, 2].into_iter().flat_map(|it| [None, Some(60), Some(4096 + 60)].map(|at| (it, at)))
+    {
+        let mut rig = Rig::open(1 << 20);
+        (0..earlier).for_each(|block| _ = rig.put(block, 100));
+        let backup = MemoryDisk::from_image(rig.disk.image());
+        superblock.into_iter().chain([INDEX + 60]).for_each(|offset| backup.write_at(offset, b"rot").unwrap());
+        assert_eq!(given(backup.image(), &[rig.put(3, 100)]), [false], "{earlier} {superblock:?}");
+    }
+}
+
 #[test]
 fn no_damage_makes_a_file_look_older_at_this_start_or_the_next() {
     let slots = [0, 1, 2].map(|slot| INDEX + slot * 128 + 60);

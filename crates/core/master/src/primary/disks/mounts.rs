@@ -1,15 +1,17 @@
 //! Who holds each disk. A mount is confirmed with a quorum, checked, contested if another instance may be alive, logged,
 //! and answered with a fence. `opening` takes it from there.
 //!
-//! A file that is behind is another disk. One that was copied before a live record's write never gets that record's namespace:
-//! it takes a new id, and the old one keeps its records for the original's return.
+//! A file that is behind is another disk. One that was copied before a live record's write, or missed its adoption, never
+//! gets that record's namespace: it takes a new id, and the old one keeps its records for the original's return.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
 };
 
-use kvkeep_catalog::{Absence, Catalog, Command, DiskCommand, MAX_NAMESPACES, Mounted, NamespaceNumber, TenantCommand};
+use kvkeep_catalog::{
+    Absence, Catalog, Command, DiskCommand, MAX_NAMESPACES, Mounted, NamespaceNumber, Record, TenantCommand,
+};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, TenantId,
@@ -292,12 +294,15 @@ impl Mounts {
 }
 
 fn is_behind(catalog: &Catalog, number: NamespaceNumber, Mount { newest, .. }: &Mount) -> bool {
-    if newest.is_whole_through(catalog.namespace(number).newest) || probe::broken(Guard::BehindIsAnotherDisk) {
+    let disk = catalog.namespace(number);
+    let missed_adoptions = newest.mount.is_some_and(|mount| mount < disk.mounted.adopted_in);
+    if newest.is_whole_through(disk.newest) && !missed_adoptions || probe::broken(Guard::BehindIsAnotherDisk) {
         return false;
     }
     let frozen = catalog.freeze(number);
     let counts = |slot, record| !frozen.is_dead(record) && catalog.absence(slot) != Some(Absence::Lacking);
-    frozen.records().any(|(slot, record)| !newest.includes(record.generation) && counts(slot, record))
+    let may_lack = |record: &Record| !newest.includes(record.generation) || missed_adoptions && record.is_adopted();
+    frozen.records().any(|(slot, record)| may_lack(record) && counts(slot, record))
 }
 
 fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {

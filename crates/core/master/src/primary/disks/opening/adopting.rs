@@ -81,6 +81,9 @@ impl Adopting {
                 continue;
             }
             if self.is_verifying || was_saved(cx.catalog, former, &copy) {
+                if self.in_log.is_empty() {
+                    sweeps.log(Command::Disk(DiskCommand::Adopting { namespace, mount }));
+                }
                 self.in_log.push(name_of(&copy));
                 sweeps.log_adoption(Command::Disk(DiskCommand::Adopt { namespace, mount, copy }));
             } else {
