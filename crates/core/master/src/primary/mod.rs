@@ -13,6 +13,7 @@ mod disks;
 mod events;
 mod handover;
 mod history;
+mod pin_lifetime;
 mod pinning;
 mod purges;
 mod reads;

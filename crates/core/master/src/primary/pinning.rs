@@ -11,7 +11,7 @@ mod ending;
 
 use std::{cell::LazyCell, collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Save, Slot};
+use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Slot};
 use kvkeep_eviction::Used;
 use kvkeep_protocol::{
     KeyDigest, ObjectId, TenantId, Time,
@@ -21,13 +21,13 @@ use kvkeep_protocol::{
 use rustc_hash::FxHashSet;
 
 use self::bounds::{Bound, Bounds, Charges, Room};
-use super::{barriers::Barriers, room::reservations::Reservations};
+use super::{
+    barriers::Barriers,
+    pin_lifetime::{LIFETIME_S, RENEWAL_S, new_end},
+    room::reservations::Reservations,
+};
 use crate::context::Context;
 
-/// A pin lasts at least this long after its block was last read or pinned.
-const LIFETIME_S: u32 = 30 * 60;
-/// Its end is set this much later still, so that reads need to move it only once in this time.
-const RENEWAL_S: u32 = 2 * 60;
 /// The ends of a chain that is read over and over are looked at once in this time.
 const READ_PERIOD_S: u32 = 10;
 /// A block that was told to ask again keeps its room among the pins for this long.
@@ -76,21 +76,6 @@ enum Outcome {
     /// It does not fit, or a block before it did not.
     Unpinned,
     Missing,
-}
-
-fn new_end(unix_s: u32) -> u32 {
-    unix_s.saturating_add(LIFETIME_S + RENEWAL_S)
-}
-
-/// Logs a save. If it was promised a pin, that goes into the same entry, so that no failover parts them.
-pub(super) fn log_save(cx: &mut Context, save: &mut Save) {
-    let (is_pinned, entry) = (mem::take(&mut save.terms.pinned), cx.out.open_entry());
-    save.append_to(entry);
-    if is_pinned {
-        let (name, object) = (Name { tenant: save.tenant, key: save.identity.key }, save.identity.object);
-        let pin = PinCommand::Pin { name, object, follows: save.hint.parent, end_unix_s: new_end(cx.unix_s) };
-        Command::Pin(pin).append_to(entry);
-    }
 }
 
 /// Blocks that follow each other, from the head of their chain or from some way along it.

@@ -8,7 +8,7 @@ use std::{
     mem,
 };
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Save, Verdict};
+use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Save, Verdict};
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
     ConnectionId, Few, KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time,
@@ -28,7 +28,7 @@ use crate::{
     primary::{
         barriers::Barriers,
         history::witnesses::{Answer, Witnesses},
-        pinning,
+        pin_lifetime::new_end,
     },
     saving::SavingLog,
 };
@@ -103,13 +103,24 @@ impl Reservation {
             self.proposed.push(proposed);
             self.save.places.push(place);
         }
-        pinning::log_save(cx, &mut self.save);
+        log_save(cx, &mut self.save);
     }
 
     /// Gives back what it holds, since it will never be committed.
     pub fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions) {
         evictions.refund(self.charge);
         self.holds.into_iter().for_each(|hold| namespaces.cancel(hold));
+    }
+}
+
+/// Logs a save. If it was promised a pin, that goes into the same entry, so that no failover parts them.
+fn log_save(cx: &mut Context, save: &mut Save) {
+    let (is_pinned, entry) = (mem::take(&mut save.terms.pinned), cx.out.open_entry());
+    save.append_to(entry);
+    if is_pinned {
+        let (name, object) = (Name { tenant: save.tenant, key: save.identity.key }, save.identity.object);
+        let pin = PinCommand::Pin { name, object, follows: save.hint.parent, end_unix_s: new_end(cx.unix_s) };
+        Command::Pin(pin).append_to(entry);
     }
 }
 
