@@ -134,7 +134,6 @@ fn masters_that_thaw_after_a_recovery_with_most_witnesses_confirm_no_remove() ->
 fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_the_old_one() -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let objects = rig.put("twice", 10, &[KB])?;
-    let far = client_of(rig.primary_process()?)?;
     let old_cluster = rig.status()?.cluster;
     let [primary, standby, lone] = leave_one_master(&mut rig, 1)?;
     recover_at(&rig, lone, &["--nodes-lost"])?.fails(1, NEW_CLUSTER);
@@ -149,7 +148,9 @@ fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_th
     rig.nodes[0].kill();
     rig.nodes[1..].iter_mut().for_each(Process::wake);
     [primary, standby].into_iter().for_each(|master| rig.masters[master].wake());
-    objects.remove(&far)?;
+    objects.remove(&client_of(&rig.masters[primary])?)?;
+    // A client that has moved on does not go back.
+    assert_eq!(count(&objects.try_get(&near.with_timeout(3 * BRIEFLY))?, Status::Unavailable), objects.len());
     start_part(&mut rig, lone, 0)?;
     await_refusal(&objects, &rig.client)?;
     await_refusal(&objects.version(1), &rig.new_client()?)?;

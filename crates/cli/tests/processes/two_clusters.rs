@@ -159,7 +159,8 @@ fn a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to() -> Result<()
     let list = |addresses: &[Address]| format!("ours@{}", flag(addresses));
     let config = |addresses: &[Address]| Config::from_list(list(addresses).parse().unwrap(), TENANT);
 
-    hits_all(&objects, config(&[theirs.addresses(), ours.addresses()].concat()))?;
+    hits_all(&objects, config(&ours.addresses()))?;
+    is_disputed(&objects, config(&[theirs.addresses(), ours.addresses()].concat()))?;
     let only_theirs = &theirs.addresses()[..1];
     is_disputed(&objects, config(only_theirs))?;
     let ran = kvkeep(["purge", TENANT, "--masters", &list(only_theirs), "--timeout", "2s"]);
@@ -191,30 +192,6 @@ fn a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to() -> Result<()
 }
 
 #[test]
-fn the_name_in_a_credential_makes_any_one_master_enough() -> Result<()> {
-    let objects = Objects::new("kept", 20, &[KB]);
-    let mut cluster = holding(Cluster::plan(with_tls(spec(1)))?, &objects)?;
-    let credentials = cluster.credentials().unwrap();
-    let change = |cluster: &Cluster, verb, master: usize| {
-        let (address, list) = (cluster.masters[master].address.as_str(), cluster.masters_flag());
-        let flags = ["--masters", &list, "--credentials", credentials.to_str().unwrap(), "--timeout", "60s"];
-        kvkeep([&["masters", verb, address], &flags[..]].concat()).succeeds();
-    };
-    for old in 0..2 {
-        change(&cluster, "remove", old);
-        cluster.masters[old].kill();
-    }
-    hits_all(&objects, cluster.client_config(TENANT))?;
-
-    let new = cluster.plan_master()?;
-    cluster.masters[new].start()?;
-    change(&cluster, "add", new);
-    change(&cluster, "remove", 2);
-    cluster.masters[2].kill();
-    hits_all(&objects, cluster.client_config(TENANT))
-}
-
-#[test]
 fn two_clusters_that_share_an_authority_are_told_apart_by_their_names() -> Result<()> {
     let objects = Objects::new("shared", 20, &[KB]);
     let mut ours = holding(Cluster::plan(with_tls(as_shipped(1, 1)))?, &objects)?;
@@ -223,7 +200,8 @@ fn two_clusters_that_share_an_authority_are_told_apart_by_their_names() -> Resul
     let theirs = holding(theirs, &objects.version(7))?;
 
     let both = [ours.addresses(), theirs.addresses()].concat();
-    hits_all(&objects, Config { masters: both.clone(), ..ours.client_config(TENANT) })?;
+    hits_all(&objects, ours.client_config(TENANT))?;
+    is_disputed(&objects, Config { masters: both.clone(), ..ours.client_config(TENANT) })?;
     hits_all(&objects.version(7), Config { masters: both.clone(), ..theirs.client_config(TENANT) })?;
     is_disputed(&objects, Config { masters: ours.addresses(), ..theirs.client_config(TENANT) })?;
     ours.masters[0].kill();
@@ -239,12 +217,48 @@ fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
     let mut theirs = holding(theirs, &objects.version(7))?;
 
     let mixed =
-        Config { masters: [&ours.addresses()[..1], &theirs.addresses()].concat(), ..ours.client_config(TENANT) };
+        Config { masters: [&ours.addresses()[..2], &theirs.addresses()].concat(), ..ours.client_config(TENANT) };
     is_disputed(&objects, mixed.clone())?;
     let client = Client::new(mixed)?;
     assert_eq!(count(&objects.try_get(&client.with_timeout(BRIEFLY))?, Status::Unavailable), objects.len());
     theirs.masters[0].kill();
     assert_eq!(objects.hits(&client)?.len(), objects.len());
+    Ok(())
+}
+
+#[test]
+fn a_cluster_on_the_same_credentials_takes_no_client_whose_own_masters_are_down() -> Result<()> {
+    let objects = Objects::new("shared", 20, &[KB]);
+    let mut ours = holding(Cluster::plan(with_tls(spec(1)))?, &objects)?;
+    let theirs = Cluster::plan(with_tls(as_shipped(1, 1)))?;
+    share_credentials(&ours, &theirs)?;
+    let mut theirs = holding(theirs, &objects.version(7))?;
+    let running = Client::new(ours.client_config(TENANT))?;
+    assert_eq!(objects.hits(&running)?.len(), objects.len());
+
+    ours.masters.iter_mut().for_each(|master| master.kill());
+    for own in [1, 2] {
+        let masters = [&ours.addresses()[..own], &theirs.addresses()].concat();
+        is_disputed(&objects, Config { masters, ..ours.client_config(TENANT) })?;
+    }
+
+    // One of our addresses goes to their cluster.
+    let squatter = theirs.plan_master()?;
+    let (planned, address) = (theirs.masters[squatter].address.to_string(), ours.masters[0].address.clone());
+    for word in &mut theirs.masters[squatter].argv {
+        *word = word.to_string_lossy().replace(&planned, address.as_str()).into();
+    }
+    theirs.masters[squatter].start()?;
+    let (list, credentials) = (flag(&theirs.addresses()[..1]), theirs.credentials().unwrap());
+    let flags = ["--masters", &list, "--credentials", credentials.to_str().unwrap(), "--timeout", "60s"];
+    kvkeep([&["masters", "add", address.as_str()], &flags[..]].concat()).succeeds();
+    assert_eq!(count(&objects.try_get(&running.with_timeout(7 * BRIEFLY))?, Status::Unavailable), objects.len());
+    is_disputed(&objects, ours.client_config(TENANT))?;
+
+    theirs.masters[squatter].kill();
+    ours.masters.iter_mut().try_for_each(|master| master.start())?;
+    ours.wait_ready()?;
+    assert_eq!(objects.hits(&running)?.len(), objects.len());
     Ok(())
 }
 
@@ -322,7 +336,7 @@ fn removed_masters_do_not_vouch_for_the_cluster_that_had_them() -> Result<()> {
 
 #[test]
 fn a_master_is_found_by_another_host_name_while_the_others_are_down() -> Result<()> {
-    let mut rig = Rig::with(named("ours", spec(1)))?;
+    let mut rig = Rig::new(1)?;
     let [primary, standby, _] = rig.roles()?;
     let cluster = rig.status()?.cluster;
     rig.masters[standby].freeze();
@@ -350,21 +364,27 @@ fn credentials_that_name_no_cluster_take_its_name_and_keep_it_through_a_rotation
     let objects = Objects::new("kept", 5, &[KB]);
     let mut cluster = holding(cluster, &objects)?;
 
-    let dead = kvkeep_cluster::Port::free()?;
-    let stale =
-        Config { masters: [cluster.addresses(), vec![dead.address()]].concat(), ..cluster.client_config(TENANT) };
+    // Only a client that has the name refuses a list that leads to another cluster with the same authority.
+    let theirs = Cluster::plan(named("theirs", with_tls(as_shipped(1, 1))))?;
+    share_credentials(&cluster, &theirs)?;
+    let mut theirs = holding(theirs, &objects.version(7))?;
+    let astray = Config { masters: theirs.addresses(), ..cluster.client_config(TENANT) };
     credentials(&["renew"]).succeeds();
     hits_all(&objects, cluster.client_config(TENANT))?;
-    is_disputed(&objects, stale.clone())?;
+    hits_all(&objects.version(7), astray.clone())?;
 
     credentials(&["rotate", "trust"]).succeeds();
     credentials(&["renew", "--cluster", &cluster.status()?.cluster.unwrap().name().to_string()]).succeeds();
     credentials(&["rotate", "switch"]).succeeds();
     credentials(&["rotate", "retire"]).succeeds();
-    cluster.kill_all();
-    cluster.start_all()?;
-    cluster.wait_ready()?;
-    hits_all(&objects, stale)
+    share_credentials(&cluster, &theirs)?;
+    for cluster in [&mut cluster, &mut theirs] {
+        cluster.kill_all();
+        cluster.start_all()?;
+        cluster.wait_ready()?;
+    }
+    hits_all(&objects, cluster.client_config(TENANT))?;
+    is_disputed(&objects, astray)
 }
 
 #[test]

@@ -36,10 +36,15 @@ impl Role {
 /// What a master announces before it can serve. The cluster and its members both come from the folder, if that has any.
 pub(crate) fn introduction(config: &Config, consensus: &Consensus) -> Announce {
     let status = consensus.status();
+    let is_member = |who: &_| status.masters.iter().any(|master| master.address == *who);
+    // A list beside another cluster's folder says nothing of that cluster, until an operator has recovered it here.
+    let was_recovered = consensus.forced_recoveries() > 0 && is_member(&config.me);
     Announce {
         cluster: status.cluster,
         leads: None,
         sender: config.me.clone(),
+        left_behind: config.masters.iter().filter(|who| was_recovered && !is_member(who)).cloned().collect(),
+        voters: status.masters.iter().filter(|master| master.voter).map(|master| master.address.clone()).collect(),
         masters: status.masters.into_iter().map(|master| master.address).collect(),
         ticket: None,
         abstains: true,

@@ -2,13 +2,17 @@
 //!
 //! An address may come to lead to another cluster, so neither the first master to answer nor the highest epoch decides.
 //!
-//! - A process that was given a name believes any master of that name, and no other.
-//! - One without a name believes the cluster that most of its addresses are masters of, and keeps to that one's name.
+//! - A process believes the cluster that most of its addresses are masters of, and keeps to that one's name.
+//! - One that was given a name counts no master of another name. The name does not replace the vote, since two clusters
+//!   may have been given the same one.
 //! - Two clusters of one name are both refused, except by a node whose disks belong to one of them.
 //!
 //! Invariant: once bound, only that cluster's masters add or take away an address.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
 use crate::{
     Address, ClusterId, ClusterName, Epoch,
@@ -28,6 +32,8 @@ pub enum Word {
     Nothing,
     /// The master there has no cluster yet.
     Empty,
+    /// As `Empty`, and it will make none, but waits to be added to one.
+    Joining,
     Names(ClusterId),
     /// The handshake found another name there.
     OtherName(ClusterName),
@@ -56,9 +62,12 @@ pub struct Binding {
     /// Another cluster that this process could mean is answering.
     has_rival: bool,
     members: BTreeSet<Address>,
+    voters: BTreeSet<Address>,
     members_epoch: Epoch,
     /// The caller is adding a master, so it expects empty ones.
     is_growing: bool,
+    /// What host names have resolved to, since a seed may be another name for a member.
+    places: BTreeMap<Address, Vec<SocketAddr>>,
 }
 
 impl Binding {
@@ -94,8 +103,12 @@ impl Binding {
 
     /// As [`Self::heard`].
     pub fn announced(&mut self, dialled: &Address, announce: &Announce) {
-        self.heard(dialled, announce.cluster.map_or(Word::Empty, Word::Names));
-        self.rosters.insert(dialled.clone(), announce.masters.iter().take(MAX_MEMBERS).cloned().collect());
+        let empty = if announce.voters.is_empty() { Word::Joining } else { Word::Empty };
+        self.heard(dialled, announce.cluster.map_or(empty, Word::Names));
+        // Without a name, this is too weak a sign: those addresses may have gone to the cluster that is meant.
+        let left_behind = announce.left_behind.iter().filter(|_| self.name.is_some());
+        let roster = announce.masters.iter().chain(left_behind).take(MAX_MEMBERS);
+        self.rosters.insert(dialled.clone(), roster.cloned().collect());
         if probe::broken(Guard::OneCluster) && announce.cluster.is_some() {
             (self.chosen, self.is_firm) = (announce.cluster, true);
         }
@@ -103,6 +116,22 @@ impl Binding {
         if self.chosen.is_none() && announce.cluster.is_none() {
             add(&mut self.members, &announce.masters);
         }
+    }
+
+    /// The host names that may show a silent seed to be a member. Answer each with [`Self::resolved`].
+    pub fn to_resolve(&self) -> BTreeSet<&Address> {
+        let mut hosts = BTreeSet::from_iter(self.strangers().filter(|seed| self.word(seed) != Word::Awaited));
+        if self.chosen.is_some() || hosts.is_empty() || self.listed().next().is_none() {
+            return BTreeSet::new();
+        }
+        hosts.extend(self.listed());
+        hosts.retain(|host| !self.places.contains_key(host));
+        hosts
+    }
+
+    /// As [`Self::heard`]. A host that does not resolve has no places.
+    pub fn resolved(&mut self, host: Address, places: Vec<SocketAddr>) {
+        self.places.insert(host, places);
     }
 
     /// The name by which the other masters know the one at this address.
@@ -127,8 +156,12 @@ impl Binding {
         if let Some(epoch) = announce.leads.filter(|&epoch| epoch >= self.members_epoch) {
             self.members_epoch = epoch;
             self.members.clear();
+            self.voters.clear();
         }
         add(&mut self.members, &announce.masters);
+        if self.voters.is_empty() {
+            add(&mut self.voters, &announce.voters);
+        }
     }
 
     /// `own` are the clusters that this process's disks belong to.
@@ -136,7 +169,7 @@ impl Binding {
         let dialled: BTreeSet<_> = self.to_dial().into_iter().cloned().collect();
         self.words.retain(|address, _| dialled.contains(address));
         self.rosters.retain(|address, _| dialled.contains(address));
-        let (answering, most) = (self.answering(), self.at_most_seeds());
+        let (answering, most) = (self.answering(), self.at_most_of(self.seeds.keys()));
         let only_own = own.first().copied().filter(|own_id| own.len() == 1 && answering.contains(own_id));
         let chosen = only_own.or_else(|| match self.chosen {
             None => self.first_choice(own),
@@ -158,7 +191,8 @@ impl Binding {
             _ => None,
         };
         let mut parts: Vec<_> = self.words.iter().filter_map(describe).collect();
-        if self.cluster().is_some() || parts.is_empty() || !(self.has_rival || self.has_heard_all()) {
+        let is_settled = self.has_rival || self.has_heard_all() && self.to_resolve().is_empty();
+        if self.cluster().is_some() || parts.is_empty() || !is_settled {
             return None;
         }
         let is_conflict = self.has_rival || self.answering().len() > 1;
@@ -166,25 +200,25 @@ impl Binding {
         parts.extend(silent.filter(|_| !is_conflict).map(|seed| format!("{seed} is silent or empty")));
         parts.push(match self.name {
             Some(name) if is_conflict => format!("and more than one of these is named {name}"),
-            Some(name) => format!("and the one that is meant is named {name}"),
+            Some(name) => format!("and most of these must be masters of the cluster named {name}"),
             None => "and no name was given, as in NAME@HOST:PORT".into(),
         });
         Some(Dispute { text: parts.join(", "), is_conflict })
     }
 
     fn first_choice(&self, own: &BTreeSet<ClusterId>) -> Option<ClusterId> {
-        let most = self.at_most_seeds();
+        let most = self.at_most_of(self.seeds.keys());
         // Any address may yet show a rival, or speak for a disk, which another cluster would stop.
         if !self.has_heard_all() {
             return most.filter(|most| own.is_empty() || own.contains(most));
         }
         let answering = self.answering();
         let sole = answering.first().copied().filter(|_| answering.len() == 1);
-        let has_most_seeds = 2 * self.strangers().count() < self.seeds.len();
-        most.or(sole.filter(|sole| match own.iter().any(|own| own.name() == sole.name()) {
-            true => has_most_seeds,
-            false => self.name.is_some() || own.is_empty() && has_most_seeds,
-        }))
+        // Beside a silent seed, a master that waits to join may be waiting for that one's cluster.
+        let are_all_joining = self.name.is_some() && self.strangers().all(|seed| self.word(seed) == Word::Joining);
+        let has_most_seeds = 2 * self.strangers().count() < self.seeds.len() || are_all_joining;
+        let may_be_ours = |sole: &ClusterId| own.is_empty() || own.iter().any(|&own| sole.succeeds(own));
+        most.or(sole.filter(|sole| has_most_seeds && may_be_ours(sole)))
     }
 
     /// Once none of our masters answers: the cluster that has been made anew in their place, or that corrects a guess.
@@ -195,33 +229,44 @@ impl Binding {
         if ways.iter().any(|way| [Word::Awaited, Word::Late, Word::Names(ours)].contains(&self.word(way))) {
             return None;
         }
-        let namesake = ways.iter().filter_map(|way| self.cluster_at(way)).find(|other| other.name() == ours.name());
-        let was_a_guess = !self.is_firm || ways.is_empty();
-        namesake.or(self.at_most_seeds().filter(|_| was_a_guess))
+        let recovered = self.answering().into_iter().find(|other| other.succeeds(ours));
+        let made_anew = self.at_most_of(self.voters.iter()).filter(|other| other.name() == ours.name());
+        let was_a_guess = !self.is_firm || self.voters.is_empty();
+        recovered.or(made_anew).or(self.at_most_of(self.seeds.keys()).filter(|_| was_a_guess))
     }
 
-    /// A frozen master costs no long wait if there is a name to go by, or those that have answered count it as theirs.
+    /// A frozen master costs no long wait if those that have answered count it as theirs.
     fn has_heard_all(&self) -> bool {
         self.to_dial().into_iter().all(|address| match self.word(address) {
             Word::Awaited => false,
-            Word::Late => self.name.is_some() || self.is_listed(address),
+            Word::Late => self.is_listed(address),
             _ => true,
         })
     }
 
+    /// The masters of the clusters that are answering.
+    fn listed(&self) -> impl Iterator<Item = &Address> {
+        self.rosters.iter().filter(|(teller, _)| self.cluster_at(teller).is_some()).flat_map(|(_, roster)| roster)
+    }
+
     fn is_listed(&self, address: &Address) -> bool {
-        self.rosters.iter().any(|(teller, roster)| self.cluster_at(teller).is_some() && roster.contains(address))
+        let places = |host| self.places.get(host).into_iter().flatten();
+        self.listed().any(|member| member == address || places(member).any(|at| places(address).any(|it| it == at)))
     }
 
     /// The seeds that are no masters of a cluster that is answering.
     fn strangers(&self) -> impl Iterator<Item = &Address> {
-        let is_expected = |seed| self.is_listed(seed) || self.is_growing && self.word(seed) == Word::Empty;
-        self.seeds.keys().filter(move |seed| self.cluster_at(seed).is_none() && !is_expected(seed))
+        self.seeds.keys().filter(|seed| match self.word(seed) {
+            Word::Empty | Word::Joining if self.is_growing => false,
+            _ => self.cluster_at(seed).is_none() && !self.is_listed(seed),
+        })
     }
 
-    fn at_most_seeds(&self) -> Option<ClusterId> {
-        let seeds_of = |cluster| self.seeds.keys().filter(|seed| self.cluster_at(seed) == Some(cluster)).count();
-        self.answering().into_iter().find(|&cluster| 2 * seeds_of(cluster) > self.seeds.len())
+    fn at_most_of<'a>(&'a self, addresses: impl Iterator<Item = &'a Address>) -> Option<ClusterId> {
+        let vote = |address| [address].into_iter().chain(self.aliases(address)).find_map(|way| self.cluster_at(way));
+        let votes = Vec::from_iter(addresses.map(vote));
+        let has_most = |cluster: &ClusterId| 2 * votes.iter().filter(|&&it| it == Some(*cluster)).count() > votes.len();
+        self.answering().into_iter().find(has_most)
     }
 
     /// The seeds that have led to this member.

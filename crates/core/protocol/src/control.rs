@@ -46,6 +46,10 @@ pub struct Announce {
     /// The sender's advertised address, which may differ from the one that was dialled.
     pub sender: Address,
     pub masters: Vec<Address>,
+    /// Those of them that vote.
+    pub voters: Vec<Address>,
+    /// After a forced recovery, the addresses that this member was started with and that are no members.
+    pub left_behind: Vec<Address>,
     /// Given by a primary with so many clients that they should use the standbys. It is this connection's id there.
     pub ticket: Option<ConnectionId>,
     /// The sender would only hold lookups: it has yet to catch up, has no vote, or is cut off from the other masters.

@@ -13,9 +13,16 @@ const THEIRS: u128 = 8 << 64 | 2;
 /// Another cluster of our name.
 const NAMESAKE: u128 = 7 << 64 | 3;
 
+/// A cluster that `recover` has made in this one's place.
+fn recovered(from: u128) -> u128 {
+    u128::from_be_bytes(ClusterId::from(from).successor([1, 2, 3, 4]).0)
+}
+
 struct Process {
     binding: Binding,
     disks: BTreeSet<ClusterId>,
+    /// What the masters that it meets say a recovery has left behind.
+    left_behind: Vec<Address>,
 }
 
 fn addresses(letters: &str) -> Vec<Address> {
@@ -24,7 +31,7 @@ fn addresses(letters: &str) -> Vec<Address> {
 
 impl Process {
     fn given(seeds: &str) -> Self {
-        Self { binding: Binding::new(None, &addresses(seeds)), disks: BTreeSet::new() }
+        Self { binding: Binding::new(None, &addresses(seeds)), disks: BTreeSet::new(), left_behind: Vec::new() }
     }
 
     fn named(seeds: &str) -> Self {
@@ -37,13 +44,22 @@ impl Process {
 
     /// Each of these masters says that it leads. The other cluster has the higher epoch.
     fn meets(&mut self, masters: &str, cluster: impl Into<Option<u128>>, members: &str) -> &mut Self {
-        let cluster = cluster.into();
+        self.is_told(masters, cluster.into(), members, members)
+    }
+
+    fn meets_joiners(&mut self, masters: &str, listed: &str) -> &mut Self {
+        self.is_told(masters, None, listed, "")
+    }
+
+    fn is_told(&mut self, masters: &str, cluster: Option<u128>, members: &str, voters: &str) -> &mut Self {
         for sender in addresses(masters) {
             let announce = Announce {
                 cluster: cluster.map(ClusterId::from),
                 leads: cluster.map(|cluster| Epoch(cluster as u32)),
                 sender,
                 masters: addresses(members),
+                voters: addresses(voters),
+                left_behind: self.left_behind.clone(),
                 ticket: None,
                 abstains: false,
             };
@@ -57,6 +73,16 @@ impl Process {
     fn hears(&mut self, masters: &str, word: Word) -> &mut Self {
         for master in addresses(masters) {
             self.binding.heard(&master, word);
+            self.binding.review(&self.disks);
+        }
+        self
+    }
+
+    /// A capital letter is another name for the small one.
+    fn resolves(&mut self) -> &mut Self {
+        for host in Vec::from_iter(self.binding.to_resolve().into_iter().cloned()) {
+            let port = host.as_str().as_bytes()[0].to_ascii_lowercase();
+            self.binding.resolved(host, vec![([127, 0, 0, 1], port.into()).into()]);
             self.binding.review(&self.disks);
         }
         self
@@ -111,48 +137,67 @@ fn a_frozen_master_is_not_waited_for_if_the_one_that_answers_knows_it() {
 fn a_cluster_that_knows_few_of_the_addresses_is_not_joined_for_being_the_only_one_to_answer() {
     let mut client = Process::given("abc");
     client.hears("ab", Word::Nothing).meets("c", THEIRS, "cxy").is_in(None);
-    let dispute = client.binding.dispute().unwrap();
+    assert_eq!(client.binding.dispute(), None, "they may be other names for its members");
+    let dispute = client.resolves().is_in(None).binding.dispute().unwrap();
     assert!(dispute.text.contains("c is of cluster") && dispute.text.contains("b is silent") && !dispute.is_conflict);
     client.meets("a", OURS, "abd").is_in(None).meets("b", OURS, "abd").is_in(OURS);
 
     // What a master has listed goes with it.
     let mut client = Process::given("abc");
-    client.meets("c", OURS, "abc").meets("c", THEIRS, "cxy").hears("ab", Word::Nothing).is_in(None);
+    client.meets("c", OURS, "abc").meets("c", THEIRS, "cxy").hears("ab", Word::Nothing).resolves().is_in(None);
 }
 
 #[test]
 fn half_of_the_addresses_are_too_few() {
-    Process::given("ax").hears("a", Word::Nothing).meets("x", THEIRS, "xyz").is_in(None);
-    Process::given("abxy").hears("ab", Word::Nothing).meets("xy", THEIRS, "xyz").is_in(None);
+    Process::given("ax").hears("a", Word::Nothing).meets("x", THEIRS, "xyz").resolves().is_in(None);
+    Process::given("abxy").hears("ab", Word::Nothing).meets("xy", THEIRS, "xyz").resolves().is_in(None);
     Process::given("abcx").hears("cx", Word::Nothing).meets("ab", OURS, "abc").is_in(OURS);
 }
 
 #[test]
-fn one_removed_master_stops_no_start() {
-    Process::given("abc").hears("ab", Word::Nothing).meets("c", OURS, "bcd").is_in(OURS);
+fn one_removed_master_or_other_names_for_the_members_stop_no_start() {
+    for start in [Process::named, Process::given] {
+        start("abc").hears("ab", Word::Nothing).meets("c", OURS, "bcd").is_in(OURS);
+        start("ABc").hears("AB", Word::Nothing).meets("c", OURS, "abc").resolves().is_in(OURS);
+        start("aB").meets("a", OURS, "abc").hears("B", Word::Late).is_in(None).resolves().is_in(OURS);
+        start("aX").meets("a", NAMESAKE, "abc").hears("X", Word::Late).resolves().is_in(None);
+    }
 }
 
 #[test]
-fn masters_that_wait_to_be_added_vouch_for_no_cluster() {
-    Process::given("abc").meets("a", THEIRS, "a").meets("bc", None, "abc").is_in(None);
-    Process::named("abc").meets("a", THEIRS, "a").meets("bc", None, "abc").is_in(None);
-    Process::named("abc").meets("a", OURS, "a").meets("bc", None, "abc").is_in(OURS);
+fn masters_that_wait_to_be_added_vouch_only_for_a_cluster_of_the_name() {
+    Process::given("abc").meets("a", THEIRS, "a").meets_joiners("bc", "abc").resolves().is_in(None);
+    Process::named("abc").meets("a", THEIRS, "a").meets_joiners("bc", "abc").resolves().is_in(None);
+    Process::named("abc").meets("a", OURS, "a").meets_joiners("bc", "abc").is_in(OURS);
+}
+
+#[test]
+fn masters_that_a_recovery_left_behind_vouch_only_for_a_cluster_of_the_name() {
+    let told_of = |left_behind, process| Process { left_behind: addresses(left_behind), ..process };
+    told_of("ab", Process::named("abc")).hears("ab", Word::Nothing).meets("c", OURS, "c").is_in(OURS);
+    told_of("xy", Process::named("abc")).hears("ab", Word::Nothing).meets("c", NAMESAKE, "c").resolves().is_in(None);
+    told_of("ab", Process::named("abc")).hears("ab", Word::Nothing).meets("c", THEIRS, "c").resolves().is_in(None);
+    told_of("ab", Process::given("abc")).hears("ab", Word::Nothing).meets("c", THEIRS, "c").resolves().is_in(None);
 }
 
 #[test]
 fn an_operator_who_adds_a_master_expects_empty_ones() {
     let adding = |seeds| Process { binding: Process::given(seeds).binding.for_growth(), ..Process::given(seeds) };
     adding("abcde").meets("a", OURS, "a").meets("bcd", None, "abcde").hears("e", Word::Nothing).is_in(OURS);
-    adding("abc").meets("c", THEIRS, "c").hears("ab", Word::Nothing).is_in(None);
+    adding("abc").meets("c", THEIRS, "c").hears("ab", Word::Nothing).resolves().is_in(None);
 }
 
 #[test]
-fn any_master_of_the_name_will_do() {
-    Process::named("abc").hears("ab", Word::Nothing).meets("c", OURS, "c").is_in(OURS);
-    Process::named("abc").hears("ab", Word::Late).meets("c", OURS, "xyz").is_in(OURS);
-    Process::named("abc").meets("ab", THEIRS, "ab").is_in(None).meets("c", OURS, "cd").is_in(OURS).dials("abcd");
+fn a_name_does_not_replace_the_vote() {
     let other = Word::OtherName(ClusterId::from(THEIRS).name());
-    Process::named("abc").hears("ab", other).meets("c", OURS, "c").is_in(OURS);
+    for word in [Word::Nothing, Word::Late, Word::Empty, other] {
+        Process::named("abc").hears("ab", word).meets("c", NAMESAKE, "cxy").resolves().is_in(None);
+        Process::named("ac").hears("a", word).meets("c", NAMESAKE, "cxy").resolves().is_in(None);
+        Process::named("abc").hears("ab", word).meets("c", OURS, "abc").is_in(OURS);
+    }
+    let mut client = Process::named("abc");
+    client.hears("a", Word::Nothing).meets_joiners("b", "abc").meets("c", NAMESAKE, "c").resolves().is_in(None);
+    Process::named("abc").meets("ab", THEIRS, "ab").is_in(None).meets("c", OURS, "bcd").is_in(OURS).dials("abcd");
 }
 
 #[test]
@@ -173,15 +218,28 @@ fn two_clusters_of_one_name_are_both_refused() {
         client.meets("ab", OURS, "abc").is_in(OURS).meets("c", NAMESAKE, "abc").is_in(None);
         assert!(client.binding.dispute().unwrap().is_conflict);
         client.hears("c", Word::Nothing).is_in(OURS).meets("c", NAMESAKE, "abc").is_in(None);
-        client.hears("ab", Word::Nothing).is_in(NAMESAKE);
+        client.hears("ab", Word::Nothing).is_in(None);
     }
 }
 
 #[test]
-fn a_namesake_is_followed_only_at_a_members_address() {
-    let mut client = Process::named("abx");
-    client.meets("ab", OURS, "ab").hears("ab", Word::Nothing).meets("x", NAMESAKE, "x").is_in(None);
-    client.meets("a", NAMESAKE, "ax").is_in(NAMESAKE);
+fn a_namesake_is_followed_only_at_most_of_the_voters_addresses() {
+    for start in [Process::named, Process::given] {
+        let mut client = start("abcx");
+        client.meets("abc", OURS, "abc").hears("abc", Word::Nothing).meets("x", NAMESAKE, "abcx").is_in(None);
+        client.meets("a", NAMESAKE, "abcx").is_in(None).meets("b", NAMESAKE, "abcx").is_in(NAMESAKE);
+    }
+}
+
+#[test]
+fn the_cluster_that_recover_makes_is_followed_at_any_one_address_once_the_old_one_is_silent() {
+    for start in [Process::named, Process::given] {
+        let mut client = start("abc");
+        client.meets("abc", OURS, "abc").meets("c", recovered(OURS), "abc").is_in(None);
+        client.hears("ab", Word::Nothing).is_in(recovered(OURS));
+        let mut client = start("abc");
+        client.meets("abc", OURS, "abc").hears("ab", Word::Nothing).meets("c", recovered(NAMESAKE), "abc").is_in(None);
+    }
 }
 
 #[test]
@@ -189,7 +247,8 @@ fn a_disk_keeps_to_its_own_cluster_beside_a_namesake() {
     let node = || Process { disks: [OURS.into()].into(), ..Process::named("abc") };
     node().meets("ab", NAMESAKE, "abc").is_in(None).meets("c", OURS, "abc").is_in(OURS);
     node().hears("ab", Word::Nothing).meets("c", NAMESAKE, "c").is_in(None);
-    node().hears("ab", Word::Nothing).meets("c", NAMESAKE, "abc").is_in(NAMESAKE);
+    node().hears("ab", Word::Nothing).meets("c", NAMESAKE, "abc").is_in(None);
+    node().hears("ab", Word::Nothing).meets("c", recovered(OURS), "abc").is_in(recovered(OURS));
 }
 
 #[test]
@@ -218,8 +277,9 @@ fn empty_masters_do_not_vouch_for_a_cluster_that_does_not_know_them() {
         client.meets("c", THEIRS, "c");
         client
     };
-    beside_theirs().meets("ab", None, "abc").is_in(None);
-    beside_theirs().hears("a", Word::Nothing).meets("b", None, "abc").is_in(None);
+    beside_theirs().meets("ab", None, "abc").resolves().is_in(None);
+    beside_theirs().hears("a", Word::Nothing).meets("b", None, "abc").resolves().is_in(None);
+    beside_theirs().hears("a", Word::Nothing).meets_joiners("b", "abc").resolves().is_in(None);
     Process::given("abc").meets("ab", None, "abc").meets("c", OURS, "abc").is_in(OURS);
 }
 

@@ -79,7 +79,7 @@ pub(crate) async fn connect(address: &Address) -> io::Result<Stream> {
 }
 
 /// Tokio's own lookup panics or waits for ever if the system refuses it a thread. Here that fails one dial.
-async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
+pub(crate) async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
     if let Ok(numeric) = address.as_str().parse() {
         return Ok(vec![numeric]);
     }

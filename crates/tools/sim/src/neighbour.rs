@@ -45,7 +45,7 @@ impl Neighbour {
     /// Gives its masters their names in our world.
     fn rename(&self, message: &mut FromMaster) {
         let FromMaster::Announce(it) = message else { return };
-        for name in it.masters.iter_mut().chain([&mut it.sender]) {
+        for name in it.masters.iter_mut().chain(&mut it.voters).chain([&mut it.sender]) {
             if !(self.advertises_ours && self.shared.contains(&host_at(name))) {
                 *name = format!("next:{}", host_at(name)).as_str().into();
             }

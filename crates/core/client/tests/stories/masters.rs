@@ -36,7 +36,9 @@ fn announcement(master: u64, crowded: bool) -> Announce {
         leads: (master == 0).then_some(Epoch(1)),
         sender: address(master),
         masters: (0..3).map(address).collect(),
+        left_behind: Vec::new(),
         ticket: (crowded && master == 0).then_some(ConnectionId(77)),
+        voters: Vec::new(),
         abstains: false,
     }
 }

@@ -117,7 +117,9 @@ impl Stage {
             leads: leads.map(Epoch),
             sender,
             masters: Vec::new(),
+            left_behind: Vec::new(),
             ticket: None,
+            voters: Vec::new(),
             abstains: false,
         };
         self.machine.received(self.now, ConnectionId(connection), FromMaster::Announce(announce));

@@ -158,7 +158,9 @@ impl Rig {
             leads,
             sender: "m:1".into(),
             masters: vec![],
+            left_behind: Vec::new(),
             ticket: None,
+            voters: Vec::new(),
             abstains: false,
         };
         self.node.on_master(self.now, ConnectionId(connection), FromMaster::Announce(announce));

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{LinkEvent, LinkSender};
-use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection};
+use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection, socket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 /// Without a primary, which is then found within a quarter of a second.
@@ -62,6 +62,7 @@ struct State {
     cluster: Option<ClusterId>,
     dispute: Option<Dispute>,
     dials: BTreeMap<Address, AbortHandle>,
+    resolving: BTreeSet<Address>,
     /// The addresses whose last dial found a mistake in the set-up.
     rejections: BTreeMap<Address, Rejection>,
     open: BTreeMap<ConnectionId, Open>,
@@ -171,6 +172,12 @@ impl Dialler {
             }
         }
         std::future::pending().await
+    }
+
+    async fn resolve(self: Rc<Self>, host: Address) {
+        let places = timeout(HANDSHAKE_TIMEOUT, socket::resolve(&host)).await.ok().and_then(Result::ok);
+        self.state.borrow_mut().binding.resolved(host, places.unwrap_or_default());
+        self.review();
     }
 
     /// Dials once, and serves the link until it ends.
@@ -319,7 +326,10 @@ impl Dialler {
         self.close_other_clusters_links();
         self.report_dispute();
         self.pass_on_held();
-        let State { binding, dials, rejections, .. } = &mut *self.state.borrow_mut();
+        let State { binding, dials, resolving, rejections, .. } = &mut *self.state.borrow_mut();
+        for host in binding.to_resolve().into_iter().filter(|&host| resolving.insert(host.clone())) {
+            spawn_local(self.clone().resolve(host.clone()));
+        }
         let wanted = binding.to_dial();
         dials.extract_if(.., |address, _| !wanted.contains(address)).for_each(|(_, task)| task.abort());
         rejections.retain(|address, _| wanted.contains(address));

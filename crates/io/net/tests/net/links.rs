@@ -43,7 +43,9 @@ impl Master {
             leads: Some(Epoch(epoch)),
             sender: self.address.clone(),
             masters,
+            left_behind: Vec::new(),
             ticket: None,
+            voters: Vec::new(),
             abstains: false,
         };
         assert!(link.sender.send(&FromMaster::Announce(announce)));
@@ -276,7 +278,9 @@ async fn a_tunnel_is_left_only_once_the_direct_link_is_up() {
         cluster: Some(1.into()),
         leads: None,
         sender: standby.address.clone(),
+        voters: masters.clone(),
         masters,
+        left_behind: Vec::new(),
         ticket: None,
         abstains: false,
     };

@@ -121,7 +121,9 @@ impl Rig {
             leads: Some(Epoch(1)),
             sender: address,
             masters: vec![],
+            left_behind: Vec::new(),
             ticket: None,
+            voters: Vec::new(),
             abstains: false,
         };
         orders.send(&FromMaster::Announce(announce));
