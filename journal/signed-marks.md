@@ -19,7 +19,7 @@ A wrong refusal can cost a disk and an alarm, and no more than that disk's death
 
 The last rule needs no state of its own: the log keeps the last mount generation before the secret. It also covers a released backup that is restored after
 an upgrade, and so makes a second secret. Its disks have seen lost history, never mount, and stay believed. A log with no disk believes any mark too, and has nothing to lose by it.
-So an upgraded cluster is protected once its nodes have all started.
+So an upgraded cluster is protected once its nodes have all started. If the disks are restored too, they do mount, so such a log [always believes a lender](bugs/lender-ignored-after-a-released-backup.md).
 
 ## Cost
 

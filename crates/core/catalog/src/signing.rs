@@ -2,7 +2,7 @@
 //!
 //! A mark that the log lacks is believed if its signature is right. History that was lost shares the secret, unless it
 //! parted from this log before the secret was made. So any mark is believed until the disks from before then have all
-//! mounted again, each with a mark that the log has.
+//! mounted again, each with a mark that the log has. A lender's stays believed there, since it can stop only its own tenant.
 //!
 //! Disbelieving a mark is always safe, since its disk is refused and then counts as silent, as a dead one does.
 //!
@@ -75,6 +75,10 @@ impl Catalog {
         let Some(Signing { since, .. }) = self.history.signing else { return true };
         let disks = self.namespaces().map(|(_, namespace)| &namespace.mounted);
         let oldest = || disks.filter(|disk| disk.owner.is_none() || disk.owner == owner).map(|disk| disk.mount).min();
-        self.sign(mark) == mark || oldest().is_none_or(|mount| mount <= since) || probe::broken(Guard::SignedMarks)
+        let may_have_another_key = owner.is_some() && since > MountGeneration(0);
+        self.sign(mark) == mark
+            || may_have_another_key
+            || oldest().is_none_or(|mount| mount <= since)
+            || probe::broken(Guard::SignedMarks)
     }
 }

@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{Catalog, Command, DiskCommand, MarkKey, TermCommand, run_in_turn};
 use kvkeep_protocol::{
-    Epoch, Extent, Geometry,
+    Epoch, Extent, Geometry, TenantId,
     mount::{Disk, Mark},
 };
 
@@ -65,4 +65,13 @@ fn a_backup_from_before_the_key_believes_any_mark_until_all_of_its_disks_have_mo
         assert!(restored.catalog().may_be_genuine(mark, None));
         assert!(!restored.mount(2).catalog().may_be_genuine(mark, None));
     }
+}
+
+#[test]
+fn an_upgraded_log_believes_a_lender_whose_history_had_another_key() {
+    let released = || Log::default().promote(None).mount(1);
+    let mark = released().promote(Some(1)).mount(1).promote(Some(1)).catalog().mark();
+    let (restored, tenant) = (released().promote(Some(2)).mount(1).catalog(), Some(TenantId::of("lender")));
+    assert!(!restored.has_seen(mark) && restored.may_be_genuine(mark, tenant));
+    assert!(!Log::default().promote(Some(2)).mount(1).catalog().may_be_genuine(mark, tenant));
 }
