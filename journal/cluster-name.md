@@ -27,12 +27,15 @@ credential's, so that two clusters can share files. The chart and the systemd st
 
 ## The rule
 
-With a name, any master of that name will do. A process still hears every address, for a second at most, unless most agree sooner.
-Otherwise it would use whichever of two clusters with one name answered first, until the other did. It refuses both once it has seen both.
+The name is a filter, and the list's vote decides among the clusters that pass it: more than half of the addresses must be that cluster's masters.
+A process refuses two clusters of one name once it has seen both. Masters that wait with `--join`, and addresses that a recovery left behind, vouch only for a cluster of the given name.
 
-A plain list must keep working, so one vote remains: more than half of the addresses must be masters of the cluster. These went: resolving
-host names to find aliases, masters that wait with `--join`, addresses left behind by a recovery, and the vote among the last voters.
-I had hoped to delete more. `binding.rs` went only from 263 lines to 245, with the new rules, because released credentials have no name, and must be no less safe than before.
+**The first rule lost.** It said that any master of the name will do ("Give a cluster a name, and believe only masters of that name"), which closed B165.
+But two clusters on the same credential files share a name. An independent test (model-run) got [the other cluster's bytes](bugs/namesake-takes-a-client.md) from it, where 6b3d1a5 refused.
+With the vote came back host names' aliases and the vote among the last voters, so the name saved no code.
+
+`recover` may make a new cluster at one address of three, and running clients must follow that and no stranger. So the second half of its id is 32 random bits and 32 bits of a digest of
+the old id. A field in `Announce` would have done too, but the log would have had to store it. A client does not follow that link backwards.
 
 At first a running process without a name still followed a majority of its voters' addresses to any new cluster, as it used to. That is
 B1 whenever the new cluster is someone else's, and it can be prevented. So such a process now keeps to the first name that it was sure of.
@@ -42,10 +45,11 @@ It still follows a cluster made anew by `up`'s command lines or with credentials
 
 - **No name, and most addresses are another cluster's.** A new process that lists only C sees the same whether C is its own master or a
   stranger's. One address on loopback must be enough, so it joins.
-- **One name for two clusters.** With its own masters down, a new process sees the same as when those were removed and the rest is its own.
-  It must join in the second case, or B165 is back. For two clusters on the same new credentials, this is a step back: the old vote refused
-  a list that was mostly silent strangers. Nothing in a process or a master can tell that its files were used twice, so `credentials create`
-  says that they are for one cluster. A running process follows a namesake only at the address of one of its own masters.
+- **One name for two clusters, and most addresses are the other's masters.** This is the same case. They count while they are down or answer under a third name, if that cluster lists them.
+- **[B165](bugs/b165-first-list-locked-out.md).** With its own masters down beside a namesake, a new process sees the same as when those were removed and the rest is its own. It waits.
+
+A review (model-run) tried to refute the first two, and could not for a process that brings only addresses or a name. The whole id in a list would settle all three,
+but credentials are made before the id exists, so it could not be the default. It is not built.
 
 ## Tests
 

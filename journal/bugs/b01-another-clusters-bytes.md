@@ -37,8 +37,7 @@ more than half of the addresses (`half_of_the_addresses_are_too_few`). It costs 
 - If its other addresses are silent, and a recovered master was started with them, it sees the same as after its own cluster's recovery. This one is a choice: it keeps the first list working after `recover`.
 - A sole master's address that goes to another cluster's member looks like a cluster made anew, which a running client must follow.
 
-**The last fix** is [a name](../cluster-name.md) that the process brings with it. The last three cases are now refused without one too. `a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to` shows it,
-and the tests of the exceptions above went with them.
+**The last fix** is [a name](../cluster-name.md) that the process brings with it. The last three cases are now refused without one too. `a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to` shows it.
 
 **In the simulator,** emptied masters make a second cluster at the first one's addresses, and it must take no used disk. With `--neighbour` a second cluster serves at the same time, with an oracle of its own.
 Each process has the real `Binding`, under a copy of the dialler, which is socket code. `listening_to_any_cluster_is_caught` breaks the binding, and requires both a client that gets the other's bytes and a disk that goes over.

@@ -1,7 +1,7 @@
 # B165: removing two masters locks new clients out
 
-**Fixed** by [the cluster's name](../cluster-name.md), with which any one master is enough. `the_name_in_a_credential_makes_any_one_master_enough` shows both cases.
-The rest of this entry is about lists without a name, which are still refused. The partial fix below is gone.
+Open. [The cluster's name](../cluster-name.md) closed it for a while, by making any one master enough. That gave [wrong bytes](namesake-takes-a-client.md), and was undone.
+The partial fix below now needs the name.
 
 **Found by** an independent test of the masters' fixes (model-run).
 
@@ -10,7 +10,7 @@ The rest of this entry is about lists without a name, which are still refused. T
 **Cause.** Two silent addresses that are no members are the very scene of B1.
 
 **Fixed in part.** A member of a cluster that has been recovered also announces the other addresses that it was started with, and those don't speak against it.
-`the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed` and `masters_that_a_recovery_left_behind_do_not_speak_against_it` show that.
+`the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed` and `masters_that_a_recovery_left_behind_vouch_only_for_a_cluster_of_the_name` show that.
 
 **Tried and undone.** The membership kept the last nine masters that were removed, and they vouched for its cluster. That gave [wrong bytes](b282-removed-addresses-vouch.md).
 
