@@ -15,6 +15,8 @@
 | **Remove the last block, and lower the pool's count** | Chosen. The last row of a tensor is no request's, however many kernel blocks make one of vLLM's |
 
 A pool that only just fits the longest request would hang that request, so it gives no block, and the mark stays in the null block. There the fault remains, with its warning. The same holds for kinds of KV cache that only LMCache takes.
+That part is open, and `tests/known_bugs/engines/null_block_of_a_tight_pool.py` shows it. By reading, `--max-model-len auto` can make such a pool when memory is what limits the length.
+The block could be lent back once a request comes within a block of the limit. That would move the mark while steps and saves are under way, and was not built.
 
 **Test.** `test_a_kernel_that_clears_the_null_block_stops_no_save` in `test_vllm_memory.py`, and `test_the_canary_takes_no_block_that_the_longest_request_needs` in `test_vllm_requests.py`.
 

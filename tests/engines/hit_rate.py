@@ -11,7 +11,7 @@ def assert_counted(cluster, loaded, missed):
         return outcomes["loaded_blocks"], outcomes["missed_blocks"]
 
     wait_for(lambda: sum(counts()) >= loaded + missed, f"{loaded} hits and {missed} misses to be reported", 30)
-    assert counts() == (loaded, missed)
+    assert counts() == (loaded, missed), counts()
     assert f"{100 * loaded / (loaded + missed):.1f}%" in cluster.ask("status").stdout
 
     def key_spaces():

@@ -1,0 +1,22 @@
+"""What `kvkeep status` says of vLLM behind LMCache. It has a cluster to itself, as the counts are the cluster's."""
+
+from harness import PATIENT, tokens
+from hit_rate import assert_counted
+from lmcache_harness import connector_to, count, serving
+from test_lmcache_engine import CHUNK, Engine
+
+
+def test_status_gives_the_true_hit_rate(cluster):
+    with serving(cluster.folder, {"masters": cluster.masters, **PATIENT}) as (port, metrics):
+        engine = Engine(cluster.folder, connector_to(port), metrics)
+        try:
+            prompts = [tokens(seed, 2 * CHUNK + 8) for seed in range(4)]
+            assert [engine.ask(prompt)[1] for prompt in prompts] == [0] * 4
+            cluster.wait_for_objects(8)
+            assert engine.llm.reset_prefix_cache()
+            assert engine.ask(prompts[0] + tokens(4, CHUNK))[1] == 2 * CHUNK
+            assert count(metrics, "loaded_objects") == 2
+            # The last miss is the server's first read of its note.
+            assert_counted(cluster, loaded=2, missed=4 * 2 + 1 + 1)
+        finally:
+            engine.llm.llm_engine.engine_core.shutdown()
