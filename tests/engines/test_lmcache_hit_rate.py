@@ -8,7 +8,7 @@ from test_lmcache_engine import CHUNK, Engine
 
 def test_status_gives_the_true_hit_rate(cluster):
     with serving(cluster.folder, {"masters": cluster.masters, **PATIENT}) as (port, metrics):
-        engine = Engine(cluster.folder, connector_to(port), metrics)
+        engine = Engine(cluster.folder, connector_to(port, model_id="chat@1"), metrics)
         try:
             prompts = [tokens(seed, 2 * CHUNK + 8) for seed in range(4)]
             assert [engine.ask(prompt)[1] for prompt in prompts] == [0] * 4

@@ -18,7 +18,7 @@ from test_vllm_requests import CHUNK, Engine, models
 with tempfile.TemporaryDirectory() as folder, Cluster(folder, disk_size="128MiB") as cluster:
     # vLLM keeps one block, and the longest request fills 35.
     blocks = 36 + ("--control" in sys.argv)
-    options = {"masters": cluster.masters, "model_id": "m", **PATIENT}
+    options = {"masters": cluster.masters, **PATIENT}
     engine = Engine(models.llama(Path(folder, "model")), options, num_gpu_blocks_override=blocks)
     head = tokens(0, CHUNK + 8)
     engine.add(head)
