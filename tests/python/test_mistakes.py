@@ -2,6 +2,7 @@
 
 import base64
 import ctypes
+import json
 import mmap
 import os
 import struct
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from rig import PATIENCE, dead_address, marked
+from rig import PATIENCE, dead_address, marked, wait_for
 
 import kvkeep
 from kvkeep import Client, Span, Status
@@ -200,6 +201,12 @@ def test_credentials(stack, folder):
     ):
         stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *command, *common])).kill)
 
+    def disks():
+        status = subprocess.run([KVKEEP, "status", "--json", *common], check=False, capture_output=True)
+        return json.loads(status.stdout or "{}").get("namespaces")
+
+    # A cluster that has only a lender takes no put.
+    wait_for(disks, "the node's disk")
     lender = {"disk": f"{folder}/lent", "disk_size": 64 << 20}
     with Client([master], "acme", PATIENCE, credentials=f"{folder}/ours", **lender) as cache:
         assert cache.put("key", bytes(3 << 20)) is Status.SAVED
