@@ -231,6 +231,32 @@ fn stored_pins_outlast_a_flood() {
     }
 }
 
+/// That release stored no pin for the blocks that lead to one, and let pins pass their bound.
+#[test]
+fn stored_pinned_prompts_keep_their_heads() {
+    let mut cluster = Cluster::plan(Spec { disk_size: 4 << 20, ..spec(1, 1) }).unwrap();
+    unpack("version-7-pinned-prompts", cluster.dir());
+    fs::rename(cluster.dir().join("master"), &cluster.masters[0].data).unwrap();
+    plan_as_stored(&mut cluster);
+    cluster.start_all().unwrap();
+    cluster.wait_ready().unwrap();
+    let site = Site { cluster };
+    let (acme, rival) = (site.client("acme"), site.client("rival"));
+    for client in [&acme, &rival] {
+        for batch in 0..60 {
+            let keys = Vec::from_iter((0..20).map(|n| format!("flood {batch} {n}")));
+            client.put_many(&keys, keys.iter().map(String::as_bytes)).unwrap();
+        }
+    }
+    let keys = |name: &str, count| Vec::from_iter((0..count).map(|n| format!("{name} {n}")));
+    for talk in ["first", "second"] {
+        assert_eq!(acme.match_prefix(&[keys("system", 10), keys(talk, 5)].concat()).unwrap(), 15, "{talk}");
+    }
+    // A quarter of its quota is 50 blocks, and each that stays pinned can be reached.
+    let reached: usize = (0..5).map(|n| rival.match_prefix(&keys(&format!("prompt {n}"), 20)).unwrap()).sum();
+    assert_eq!(reached, 50);
+}
+
 /// In version 0.2.0 a learner could take a dead voter's place in one step. Master 1 was replaced so, and never heard.
 #[test]
 fn a_group_in_which_a_voter_was_replaced_opens_whole() {

@@ -54,6 +54,11 @@ impl View {
         self.entries.branch(slot)
     }
 
+    /// The block before this one, if that is known.
+    pub fn follows(&self, slot: Slot) -> Option<Slot> {
+        self.entries.follows(slot)
+    }
+
     /// The policy's clock when the view was last refreshed. It wraps.
     pub fn tick(&self) -> u32 {
         self.tick

@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::{Entries, Entry, NO_SLOT, State, Table};
+use super::{Entries, Entry, NO_SLOT, State, Table, entries::MAX_WALK};
 use crate::Slot;
 
 /// In an entry's `before`, marks the number of a fork.
@@ -53,6 +53,12 @@ impl Entries {
     /// Only a block's newest child knows it.
     pub fn parent(&self, slot: Slot) -> Option<Slot> {
         linked(self.links(self.get(slot)).before).filter(|&before| self.get(before).child == slot.0)
+    }
+
+    /// The parent, by way of the newer siblings. It gives up if those are many.
+    pub fn follows(&self, slot: Slot) -> Option<Slot> {
+        let newer = std::iter::successors(Some(slot), |&slot| linked(self.links(self.get(slot)).before));
+        newer.take(MAX_WALK).find_map(|slot| self.parent(slot))
     }
 
     pub fn older_sibling(&self, entry: Entry) -> Option<Slot> {

@@ -8,8 +8,9 @@
 
 mod bounds;
 mod ending;
+mod upgrade;
 
-use std::{cell::LazyCell, collections::BTreeMap, mem, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 
 use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Slot};
 use kvkeep_eviction::Used;
@@ -20,7 +21,10 @@ use kvkeep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-use self::bounds::{Bound, Bounds, Charges, Room};
+use self::{
+    bounds::{Bound, Bounds, Charges, Room},
+    upgrade::Upgrade,
+};
 use super::{
     barriers::Barriers,
     pin_lifetime::{LIFETIME_S, RENEWAL_S, new_end},
@@ -46,7 +50,7 @@ pub(super) struct Pins {
     /// The last pinned block of each chain that was read in this period.
     read: FxHashSet<Slot>,
     next_period_unix_s: u32,
-    has_taken_over: bool,
+    upgrade: Upgrade,
 }
 
 struct Promise {
@@ -297,7 +301,7 @@ impl Pins {
                 self.release(name);
             }
         }
-        if self.ending.len() == 0 {
+        if self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let mut names = ending::due(cx, |name| self.promises.contains_key(&name));
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
             names.sort_unstable();
@@ -305,28 +309,6 @@ impl Pins {
                 self.ending.push(cx, names);
             }
         }
-    }
-
-    /// Call before this primary evicts anything. Pins what an earlier release had, whatever the bounds. If that passes one, those
-    /// that had probably lapsed end first.
-    pub fn take_over(&mut self, cx: &mut Context) {
-        let catalog = cx.catalog;
-        if mem::replace(&mut self.has_taken_over, true) || catalog.old_pins().next().is_none() {
-            return;
-        }
-        for (name, is_held) in catalog.old_pins() {
-            let Some(record) = catalog.holder(name) else { continue };
-            let end_unix_s = new_end(cx.time.latest_unix_s) - if is_held { 0 } else { RENEWAL_S };
-            self.log(
-                cx,
-                name,
-                record.object,
-                Promise { follows: None, charges: Charges::default(), awaited_until: None },
-                end_unix_s,
-            );
-        }
-        self.flush(cx);
-        cx.out.propose(&Command::Pin(PinCommand::ClearOldPins));
     }
 
     /// Call once every victim so far has been proposed.

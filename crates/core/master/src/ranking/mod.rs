@@ -95,6 +95,14 @@ impl Ranking {
         ranker
     }
 
+    /// Brings the [view](Self::view) up to date on this thread, unless the policy is away.
+    pub fn catch_up(&mut self, now: Time) {
+        if let Some(ranker) = &mut self.ranker {
+            ranker.take_in(now, &mut self.notes);
+            ranker.policy.refresh(&mut self.view);
+        }
+    }
+
     pub fn is_backed_up(&self) -> bool {
         self.notes.all.len() > MAX_NOTES_FOR_PUTS
     }

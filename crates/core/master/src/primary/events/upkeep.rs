@@ -58,7 +58,7 @@ impl Primary {
             self.witnesses.disks_changed();
             self.copies.audit_soon();
         }
-        self.pins.take_over(cx);
+        self.pins.take_over(cx, &mut self.reservations);
         self.roll_call.note_mounts(cx, &self.namespaces);
         if !self.closed.is_empty() {
             let closed = mem::take(&mut self.closed);

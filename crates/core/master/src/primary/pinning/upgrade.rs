@@ -1,0 +1,70 @@
+//! Takes over the pins of an earlier release, which stored neither their chains nor the pins of the blocks that lead to them.
+//!
+//! First all that it marked is pinned, whatever the bounds. Then each is covered as a read would cover it, along the links that the
+//! policy has from the log. No pin ends until both are applied, so a bound that is passed takes chains from their tails.
+
+use std::collections::BTreeSet;
+
+use kvkeep_catalog::{Command, Name, PinCommand};
+
+use super::{Bounds, Charges, Pins, Promise, RENEWAL_S, Reservations, in_order, new_end};
+use crate::context::Context;
+
+#[derive(Default)]
+pub(super) enum Upgrade {
+    #[default]
+    Due,
+    Pinning,
+    Done,
+}
+
+impl Pins {
+    /// Call before this primary evicts anything, and at each flush.
+    pub fn take_over(&mut self, cx: &mut Context, reservations: &mut Reservations) {
+        let catalog = cx.catalog;
+        let is_in_log = || catalog.old_pins().any(|(name, _)| self.promises.contains_key(&name));
+        match self.upgrade {
+            Upgrade::Due if catalog.old_pins().next().is_none() => self.upgrade = Upgrade::Done,
+            Upgrade::Due => {
+                self.pin_old(cx);
+                self.flush(cx);
+                self.upgrade = Upgrade::Pinning;
+            }
+            Upgrade::Pinning if !cx.ranking.is_away() && !is_in_log() => {
+                self.link_old(cx, reservations);
+                self.flush(cx);
+                cx.out.propose(&Command::Pin(PinCommand::ClearOldPins));
+                self.upgrade = Upgrade::Done;
+            }
+            Upgrade::Pinning | Upgrade::Done => {}
+        }
+    }
+
+    /// Those that had probably lapsed get the earlier end.
+    fn pin_old(&mut self, cx: &mut Context) {
+        let catalog = cx.catalog;
+        for (name, is_held) in catalog.old_pins() {
+            let Some(record) = catalog.holder(name) else { continue };
+            let end_unix_s = new_end(cx.time.latest_unix_s) - if is_held { 0 } else { RENEWAL_S };
+            let promise = Promise { follows: None, charges: Charges::default(), awaited_until: None };
+            self.log(cx, name, record.object, promise, end_unix_s);
+        }
+    }
+
+    fn link_old(&mut self, cx: &mut Context, reservations: &mut Reservations) {
+        let (catalog, bounds, mut seen) = (cx.catalog, Bounds::lazy(cx), BTreeSet::new());
+        cx.ranking.catch_up(cx.now);
+        for (mut name, _) in catalog.old_pins() {
+            let mut keys = vec![name.key];
+            while seen.insert(name)
+                && let Some(parent) = catalog.copies(name).find_map(|slot| cx.ranking.view.follows(slot))
+            {
+                name = Name { key: catalog.record(parent).key, ..name };
+                keys.push(name.key);
+            }
+            if keys.len() > 1 {
+                self.cover(cx, &bounds, reservations, in_order(name.tenant, None, keys.into_iter().rev()));
+            }
+        }
+    }
+}
