@@ -7,6 +7,7 @@ use std::{
 
 use kvkeep::{Client, Config, Disk, PutOptions};
 use kvkeep_cluster::{Cluster, damage};
+use kvkeep_protocol::mount::NodeMessage;
 
 use crate::support::*;
 
@@ -190,6 +191,133 @@ fn a_restored_witness_does_not_vouch_for_restarted_masters_and_the_operator_can(
     rig.all_miss(&late)?;
     late.version(1).put(&rig.client)?;
     early.remove(&rig.client)?;
+    rig.finish()
+}
+
+#[test]
+fn a_restore_needs_no_operator_if_the_masters_restart_later_or_the_original_returns() -> Result<()> {
+    for restarts_at_once in [false, true] {
+        let mut rig = Rig::new(1)?;
+        let (early, removed) = (rig.put("early", 20, &[KB])?, rig.put("removed", 20, &[KB])?);
+        back_up(&rig, 0)?;
+        let late = rig.put("late", 20, &[KB])?;
+        removed.remove(&rig.client)?;
+        swap(&mut rig, 0)?;
+        if restarts_at_once {
+            rig.kill_all();
+        }
+        rig.start_all()?;
+        rig.disk_of(0)?;
+        let meanwhile = rig.put("meanwhile", 20, &[KB])?;
+        meanwhile.numbered(10..20).remove(&rig.client)?;
+        if restarts_at_once {
+            let original = rig.plan_node()?;
+            fs::rename(rig.path("aside-0"), &rig.nodes[original].data)?;
+            rig.nodes[original].start()?;
+            rig.all_hit(&late)?;
+        } else {
+            rig.kill_all();
+            rig.start_all()?;
+        }
+        [&early, &meanwhile.numbered(0..10)].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+        [&removed, &meanwhile.numbered(10..20)].into_iter().try_for_each(|objects| rig.all_miss(objects))?;
+        rig.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_from_under_load_may_be_killed_at_each_step_of_its_change_of_id() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(3))?;
+    let board = Switchboard::install(&mut cluster)?;
+    let mut rig = Rig::start(cluster)?;
+    let (disk, early) = (rig.disk_of(0)?.id, rig.put("early", 900, &[KB])?);
+    let load = Load::start(&rig)?;
+    fs::copy(&rig.nodes[0].data, rig.path("aside-0"))?;
+    let late = rig.put("late", 60, &[KB])?;
+    swap(&mut rig, 0)?;
+    let steps: [fn(&NodeMessage) -> bool; 4] = [
+        |it| matches!(it, NodeMessage::Mount(_)),
+        |it| matches!(it, NodeMessage::Fenced { .. }),
+        |it| matches!(it, NodeMessage::Report { .. }),
+        |it| matches!(it, NodeMessage::Described(_)),
+    ];
+    let known = [disk, rig.disk_of(1)?.id, rig.disk_of(2)?.id];
+    for is_step in steps {
+        board.hold(move |from, message| !known.contains(&from) && is_step(message));
+        rig.nodes[0].start()?;
+        board.wait_holding(1)?;
+        rig.nodes[0].kill();
+        board.release();
+    }
+    rig.nodes[0].start()?;
+    rig.all_hit(&early)?;
+    let original = rig.plan_node()?;
+    fs::rename(rig.path("aside-0"), &rig.nodes[original].data)?;
+    rig.nodes[original].start()?;
+    [&early, &late].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+    load.end_intact(&rig)?;
+    rig.finish()
+}
+
+/// B480.
+#[test]
+fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let (disk, objects) = (rig.disk_of(0)?.id, rig.put("key", 50, &[4000])?);
+    back_up(&rig, 0)?;
+    let target = rig.plan_node()?;
+    rig.revive()?;
+    let target_disk = rig.disk_of(target)?.id;
+    rig.run(&["drain", &disk.to_string()]).succeeds();
+    rig.run(&["drain", &disk.to_string(), "--cancel"]).succeeds();
+    rig.nodes[target].kill();
+    rig.wait_state(target_disk, Dormant)?;
+    for round in 0..3 {
+        swap(&mut rig, 0)?;
+        rig.nodes[0].start()?;
+        if round == 1 {
+            eventually("a new id", || Ok(rig.disk_of(0)?.id != disk))?;
+        } else {
+            rig.all_hit(&objects)?;
+        }
+        if round == 0 {
+            rig.run(&["forget", &target_disk.to_string()]).succeeds();
+        }
+    }
+    rig.finish()
+}
+
+#[test]
+fn adopted_copies_keep_their_pins_and_their_quota_and_a_purge_reaches_both_files() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 16 << 20, ..spec(1) })?;
+    let disk = rig.disk_of(0)?.id;
+    rig.run(&["quota", TENANT, "4MiB"]).succeeds();
+    let (pinned, plain) = (Objects::new("pinned", 20, &[40 * KB]), Objects::new("plain", 60, &[40 * KB]));
+    pinned.put(&rig.client.with_options(PutOptions { pin: true, ..PutOptions::default() }))?;
+    plain.put(&rig.client)?;
+    back_up(&rig, 0)?;
+    rig.put("late", 1, &[KB])?;
+    let before = rig.status()?.tenants.remove(0);
+    swap(&mut rig, 0)?;
+    rig.revive()?;
+    rig.wait_state(disk, Dormant)?;
+    rig.put("next", 5, &[KB])?;
+    let after = rig.status()?.tenants.remove(0);
+    assert_eq!((after.used, after.pinned), (before.used + 5 * 4096, before.pinned));
+    [&pinned, &plain].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+
+    (0..8).try_for_each(|round| rig.put(&format!("flood{round}"), 20, &[40 * KB]).map(drop))?;
+    rig.all_hit(&pinned)?;
+    swap(&mut rig, 0)?;
+    rig.revive()?;
+    rig.all_hit(&pinned)?;
+
+    rig.run(&["purge", TENANT]).succeeds();
+    swap(&mut rig, 0)?;
+    rig.revive()?;
+    [&pinned, &plain].into_iter().try_for_each(|objects| rig.all_miss(objects))?;
+    rig.wait_for("the purge", |status| status.problems.iter().all(|it| it.kind != "purge_unfinished"))?;
     rig.finish()
 }
 
