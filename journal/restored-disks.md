@@ -22,8 +22,8 @@ With two ids, no record is in another's way. The original is a disk that is away
 | A list of gaps in the superblock | Not built. The index already says which generations are there |
 | **A watermark in the superblock, and the index above it** | The primary's heartbeats already name the oldest grant that can still commit. The file is whole below that, and lists what it holds above it |
 
-Damage must not pass for age. So a damaged index or a corrupt body raises the watermark over what it may have hit. If a superblock is lost too, the file
-claims nothing and keeps its id. A process that has served claims nothing either: its `Mount` can be overtaken by a put's commit, and would look behind.
+Damage must not pass for age. So a damaged index or a corrupt body raises the watermark over what it may have hit, up to the newest write that the file
+shows. At first a file that had lost a superblock too claimed nothing, which [cost its original dearly](bugs/b481-backup-hides-its-age.md). A process that has served claims nothing either: its `Mount` can be overtaken by a put's commit, and would look behind.
 
 The primary judges twice, since a put may commit between the first look and the mount's own entry (`a_put_that_commits_while_a_copy_mounts_shows_it_to_be_behind`).
 
@@ -72,8 +72,15 @@ The estimate was 500 lines fewer. `crates/core` without its tests lost about 130
 - Keys that only the original holds are `UNAVAILABLE` and no longer `MISS`, until it is forgotten. Its records take the masters' memory until then.
 - A restored disk is no longer the witness that it was copied from. It could never vouch for later removals, but it used to be believed. So a restore of most
   witnesses, together with a restart of the masters, now needs the operator's word.
-- An adoption writes nothing, so it does not put another file with the same id behind. If a drained disk's backup adopts objects, the disk that they were drained to
-  is forgotten, and the drained disk's empty original is then started in the backup's place, their records are dropped.
+- An adoption writes nothing, so the log [keeps the last mount that adopted](bugs/b480-original-drops-adopted-copies.md). A file that missed it is behind.
+
+An independent test (model-run) compared the second point with 6b3d1a5. Under `kvkeep up --nodes 1`, which restarts everything, a restore used to serve 6 of 6 earlier
+objects. Now it serves none until `kvkeep resume`, and the same holds when the original is put back. Puts and removes go on. With three nodes and one restore nothing is hidden.
+The cost was judged right: the old build let a file that it knew to be old vouch for the masters. Two tests had swapped a restart of all masters for a failover, so
+`a_restore_needs_no_operator_if_the_masters_restart_later_or_the_original_returns` covers the restart again.
+
+A disk also takes a new id if the masters have gone back in time, to a record whose copy it has since released. That loses nothing, and history was indeed lost.
+The oracle had called it needless. It now allows it where a master holds such a record, and after a superblock has been damaged.
 
 ## Old data
 
@@ -86,3 +93,6 @@ that replays them agrees with one that loads a snapshot.
 [B42](bugs/b42-check-up-and-health.md) can't be fixed. Formats 1 and 2 wrote a slot only when its put finished, and counted neither slots nor entries. A file whose first put was
 abandoned, and one whose first slot was zeroed later, can be equal byte for byte. Only the masters know the difference. So `check --disk` fails on any such file that has been used,
 and says why. A script that tests its exit status is then never told that a damaged file is sound.
+
+A model's review tried to refute this, and could not. A body without an entry shows nothing, since a put that was abandoned or evicted leaves one too. The mark in the
+superblock is stored lazily, so it may be the same in both files. And a zeroed last slot leaves no hole, so no file that has been used can be passed.
