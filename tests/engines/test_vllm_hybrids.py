@@ -112,5 +112,12 @@ def test_mamba_hybrid(tmp_path, named):
         answer, loaded = second.ask(branches[1])
         assert loaded == block
         assert_same(answer, first.complete(branches[1]))
+
+        # A shortened load ends at the last state within its limit, though attention has more.
+        second.settle()
+        second.post("/reset_prefix_cache")
+        answer, loaded = second.ask(PROMPT, kv_transfer_params={"max_load_tokens": 3 * block})
+        assert loaded == block
+        assert_same(answer, first.complete(PROMPT, cache_salt="computed"))
     with Vllm(tmp_path / "plain.log", None, *flags, model=model, threads=1) as plain:
         assert capacity(plain) == capacity(first)
