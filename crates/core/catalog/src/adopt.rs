@@ -18,6 +18,7 @@ impl Catalog {
             let other = self.record(slot);
             (other.has_no_room() || other.footprint() == footprint)
                 && self.calls_since(slot).all(|call| call.is_about(held.generation))
+                && !self.old_release_refused_adoption(slot, held.generation, mounted.owner)
         };
         well_formed(held.identity.size, &held.extents)
             && lie_apart_within(&held.extents, mounted.disk.geometry.data)

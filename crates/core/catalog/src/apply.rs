@@ -182,6 +182,9 @@ impl Catalog {
         let name = Name { tenant: self.tenants[usize::from(record.tenant.0)].id, key: record.key };
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
         self.records -= 1;
+        if let Some(old) = &mut self.doubts.old {
+            old.removed(name, &namespace.mounted, record.generation, heir.is_none(), self.position);
+        }
         if heir.is_none() {
             self.doubts.emptied(name, self.position);
         }

@@ -11,7 +11,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Mounted, Name, Panel, Seats, Slot, Unwitnessed, legacy::OldCalls};
+use crate::{Catalog, Mounted, Name, Panel, Seats, Slot, Unwitnessed, legacy::OldDoubts};
 
 /// Whether a record may be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +41,7 @@ pub struct Doubts {
     /// share no disk with the one that the original may have, so none does.
     pub awaits_operator: bool,
     /// `Some` from the first sign of an earlier release until [`WitnessCommand::Upgrade`](crate::WitnessCommand::Upgrade).
-    pub(crate) old_calls: Option<OldCalls>,
+    pub(crate) old: Option<OldDoubts>,
 }
 
 /// A roll call that has yet to end.
@@ -162,11 +162,12 @@ impl Doubts {
 
     pub(crate) fn vacate(&mut self, disk: NamespaceId) {
         self.seats.iter_mut().for_each(|seats| seats.vacate(disk));
+        self.old.iter_mut().for_each(|old| old.vacate(disk));
     }
 
     /// The key has lost its last copy. Any earlier log names no witnesses if this one has none, and so serves nothing unasked.
     pub(crate) fn emptied(&mut self, name: Name, position: u64) {
-        if self.seats.is_some() {
+        if self.seats.is_some() || self.old.as_ref().is_some_and(OldDoubts::has_seats) {
             self.unwitnessed.emptied(name, position);
         }
     }
@@ -178,6 +179,7 @@ impl Doubts {
 
     pub(crate) fn saved(&mut self, name: Name) {
         self.unwitnessed.saved(name);
+        self.old.iter_mut().for_each(|old| old.saved(name));
     }
 
     pub(crate) fn called(&mut self, through: Epoch, outcome: CallOutcome) {

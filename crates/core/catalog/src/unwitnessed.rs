@@ -69,6 +69,16 @@ impl Unwitnessed {
         }
     }
 
+    /// Lists the keys that `other` lists for the tenant, as if they had been emptied at this position. Only old logs do this.
+    pub(crate) fn copy_from(&mut self, other: &Self, tenant: TenantId, position: u64) {
+        let Some(theirs) = other.tenants.get(&tenant) else { return };
+        theirs.emptied.keys().for_each(|&key| self.emptied(Name { tenant, key }, position));
+        let ours = self.tenants.entry(tenant).or_default();
+        ours.latest = position;
+        ours.unlisted = theirs.unlisted.map(|_| position).or(ours.unlisted);
+        theirs.withheld.keys().for_each(|&key| self.saved(Name { tenant, key }));
+    }
+
     pub(crate) fn witnessed(&mut self, position: u64) {
         Vec::from_iter(self.tenants.keys().copied()).into_iter().for_each(|it| self.witnessed_for(it, position));
     }

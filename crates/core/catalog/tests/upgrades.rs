@@ -110,3 +110,75 @@ fn masters_that_read_the_old_witnesses_differently_agree_after_the_upgrade() {
         assert_eq!(masters[0].doubts(), masters[1].doubts());
     }
 }
+
+fn place(disk: u128, counter: u64) -> Allocation {
+    let extents = [Extent { offset: 4096 * counter, length: 4096 }].into_iter().collect();
+    let (mount, generation) = (MountGeneration(disk as u64), ExtentGeneration::new(Epoch(1), counter));
+    Allocation { namespace: disk.into(), mount, generation, extents }
+}
+
+/// Whether a replay adds a record for this command, after those of [`replayed`] and the mount of a node's disk 2.
+fn is_accepted(owner: Option<TenantId>, commands: &[LegacyCommand], command: Command) -> bool {
+    let mut catalog = replayed(owner, commands);
+    let (namespace, disk) = (2.into(), catalog.kept_disk(1.into()).unwrap().disk.clone());
+    apply(
+        &mut catalog,
+        [Command::Disk(DiskCommand::Mount { namespace, instance: 2.into(), replaces: None, disk, owner: None })],
+    );
+    let reported = Command::Disk(DiskCommand::Reported { namespace, mount: MountGeneration(2) });
+    apply(&mut catalog, (!matches!(command, Command::Disk(_))).then_some(reported));
+    let mut changes = Vec::new();
+    catalog.apply(catalog.mark().position + 1, &command, &mut changes);
+    changes.iter().any(|change| matches!(change, Change::Inserted { .. }))
+}
+
+#[test]
+fn a_replay_refuses_a_put_over_a_key_whose_disk_had_stored_no_mark() {
+    let put = Command::Object(ObjectCommand::Save(Save {
+        tenant: ACME.unwrap(),
+        identity: Identity { key: 0.into(), object: 1.into(), size: 1 },
+        replaces: Some(0.into()),
+        places: vec![place(2, 2)].into(),
+        hint: PolicyHint::default(),
+        terms: StorageOptions { copies: 1, ..StorageOptions::default() },
+    }));
+    let blank = seat(None, &[NamespaceId(*b"the blank seat..")]);
+    let log = [
+        seat(None, &[3.into()]),
+        blank,
+        RetireV7 { owner: None },
+        seat(None, &[2.into()]),
+        RetireV7 { owner: None },
+        AwareV7(vec![1.into()]),
+    ];
+    let verdicts = [1, 2, 3, 4, 5, 6].map(|length| is_accepted(None, &log[..length], put.clone()));
+    assert_eq!(verdicts, [true, false, false, false, false, true]);
+}
+
+#[test]
+fn a_replay_refuses_a_further_copy_of_a_value_that_only_lenders_witnessed() {
+    let (tenant, Allocation { namespace, mount, generation, extents }) = (ACME.unwrap(), place(2, 2));
+    let identity = Identity { key: 0.into(), object: 0.into(), size: 1 };
+    let narrow = NarrowV7 { tenant, below: generation };
+    let log = [seat(ACME, &[1.into()]), seat(None, &[2.into()]), narrow, seat(ACME, &[]), RetireV7 { owner: ACME }];
+    for copy in [
+        Command::Object(ObjectCommand::AddCopy {
+            name: Name { tenant, key: 0.into() },
+            object: 0.into(),
+            place: place(2, 2),
+        }),
+        Command::Disk(DiskCommand::Adopt {
+            namespace,
+            mount,
+            copy: mount::HeldCopy { tenant, identity, generation, extents: extents.to_vec() },
+        }),
+    ] {
+        let verdicts = [2, 3, 4, 5].map(|length| is_accepted(ACME, &log[..length], copy.clone()));
+        assert_eq!(verdicts, [true, false, false, true], "{copy:?}");
+    }
+}
+
+#[test]
+fn the_panel_that_6b3d1a5_gave_an_older_log_carries_over() {
+    assert!(needs_no_operator(&upgraded(None, &[DoubtV7, UpgradedV7, called(None, OutcomeV7::Heard)])));
+}

@@ -91,7 +91,7 @@ impl Catalog {
 
     fn save(&mut self, name: Name, save: &Save, changes: &mut Vec<Change>) -> Option<()> {
         let held = self.holder(name).map(|record| record.object);
-        if save.places.is_empty() || held.is_some() && held != save.replaces {
+        if save.places.is_empty() || held.is_some() && held != save.replaces || self.old_release_refused_put(name) {
             return None;
         }
         for (at, place) in save.places.iter().enumerate() {
@@ -128,7 +128,7 @@ impl Catalog {
     ) -> Option<()> {
         let mut record = self.live_holder(name).filter(|record| record.object == object)?.with_adopted(false);
         // The new copy would pass for a record from after the doubt.
-        if self.copies(name).any(|slot| self.is_in_doubt(slot)) {
+        if self.copies(name).any(|slot| self.is_in_doubt(slot) || self.old_release_refused_copy(slot)) {
             return None;
         }
         let home = self.admit(name.tenant, record.identity(), place)?;

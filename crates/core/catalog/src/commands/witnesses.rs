@@ -58,7 +58,7 @@ impl Catalog {
             WitnessCommand::HistoryLost { owner, witness } => _ = doubts.lost.entry(owner).or_insert(witness),
             WitnessCommand::Upgrade { ref seats, ref calls, awaits_operator } => {
                 (doubts.seats, doubts.calls) = (seats.clone(), calls.clone());
-                (doubts.awaits_operator, doubts.old_calls) = (awaits_operator, None);
+                (doubts.awaits_operator, doubts.old) = (awaits_operator, None);
             }
         }
     }

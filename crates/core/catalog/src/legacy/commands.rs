@@ -78,6 +78,7 @@ impl Catalog {
             LegacyCommand::ForgetV4 { namespace, mount } => {
                 if let Some((number, _)) = self.mounted_mut(namespace, Some(mount)) {
                     self.begin_forgetting(number, changes);
+                    self.doubts.old.iter_mut().for_each(|old| old.make_aware(&[namespace]));
                 }
             }
             LegacyCommand::YieldRoom { namespace, mount, copy } => {
@@ -90,22 +91,29 @@ impl Catalog {
             | LegacyCommand::UsedV7 { tenant, chain: ref keys, pin: true } => {
                 keys.iter().for_each(|&key| self.note_old_pin(Name { tenant, key }, true));
             }
-            LegacyCommand::NotReplaced(_) | LegacyCommand::UsedV7 { .. } => {}
-            LegacyCommand::DoubtV3 | LegacyCommand::DoubtV7 => {
+            LegacyCommand::NotReplaced(_) | LegacyCommand::UsedV7 { .. } | LegacyCommand::ToldV7 { .. } => {}
+            LegacyCommand::DoubtV3 => {
                 self.position = previous;
-                self.old_doubt();
+                self.replay(|it, old| it.old_call_witnesses(old));
             }
-            LegacyCommand::MarksShown { owner } => self.old_call_ended(owner, self.epoch(), OutcomeV7::Heard),
-            LegacyCommand::CalledV7 { owner, through, outcome } => self.old_call_ended(owner, through, outcome),
-            LegacyCommand::SeatV7 { owner, ref panel } => self.old_seat(owner, panel),
+            LegacyCommand::DoubtV7 => {
+                self.position = previous;
+                self.replay(|it, old| it.old_doubt(old));
+            }
+            LegacyCommand::MarksShown { owner } => self.replay(|_, old| old.calls.retain(|call| call.owner != owner)),
+            LegacyCommand::CalledV7 { owner, through, outcome } => {
+                self.replay(|_, old| old.called(owner, through, outcome))
+            }
+            LegacyCommand::SeatV7 { owner, ref panel } => self.replay(|it, old| old.seat(owner, panel, it.position)),
             LegacyCommand::WitnessedV7(ref positions) => {
                 positions.iter().for_each(|&(tenant, at)| self.doubts.unwitnessed.witnessed_for(tenant, at));
             }
-            LegacyCommand::ToldV7 { .. }
-            | LegacyCommand::NarrowV7 { .. }
-            | LegacyCommand::AwareV7(_)
-            | LegacyCommand::UpgradedV7 => {}
-            LegacyCommand::RetireV7 { owner } => self.old_retire(owner),
+            LegacyCommand::NarrowV7 { tenant, below } => {
+                self.replay(|it, old| old.narrow(tenant, below, &it.doubts.unwitnessed, it.position));
+            }
+            LegacyCommand::AwareV7(ref disks) => self.replay(|_, old| old.make_aware(disks)),
+            LegacyCommand::UpgradedV7 => self.replay(|it, old| it.old_await_holders(old, |_| true)),
+            LegacyCommand::RetireV7 { owner } => self.replay(|it, old| it.old_retire(old, owner)),
         }
     }
 }

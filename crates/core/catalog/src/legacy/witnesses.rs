@@ -2,9 +2,7 @@
 //!
 //! Only the nodes' panel carries over. Any other roll call that was still open is left to the operator.
 //!
-//! Replaying the old entries and loading a later snapshot may give different seats and calls, since a replay does not follow
-//! the lenders' panels or the one that 6b3d1a5 made up for a log of 0.3.0. Either is safe, and a replay withholds nothing that
-//! the old release served, so it takes every copy that that took. The first primary logs its own version for all to adopt.
+//! A [replay](super::replay) keeps the same state as a snapshot holds. The first primary logs what it makes of that, for all to adopt.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,13 +12,14 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Epoch, ExtentGeneration, NamespaceId, TenantId};
 
-use crate::{Call, CallOutcome, CallState, Catalog, Doubts, Name, Panel, Seats, Unwitnessed, WitnessCommand};
+use super::OldDoubts;
+use crate::{Call, CallState, Catalog, Doubts, Name, Panel, Seats, Unwitnessed, WitnessCommand};
 
 /// The tenant whose lenders a panel or a call is of, or `None` for the nodes.
 pub(super) type Owner = Option<TenantId>;
 
-/// The open roll calls that no panel of nodes could end, each with the last epoch that it is about.
-pub(crate) type OldCalls = BTreeMap<Owner, Epoch>;
+const BLANK: NamespaceId = NamespaceId(*b"the blank seat..");
+const VACANT: &[u8; 15] = b"a vacant seat: ";
 
 /// Ids stood for a vacant seat, and for the third seat of a unanimous pair or the only one of a panel with no disk.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -29,10 +28,48 @@ pub struct PanelV7(pub BTreeSet<NamespaceId>);
 impl PanelV7 {
     fn convert(&self) -> Panel {
         let mut disks = self.0.clone();
-        let is_unanimous = disks.remove(&NamespaceId(*b"the blank seat..")) && !disks.is_empty();
-        disks.retain(|seat| !seat.0.starts_with(b"a vacant seat: "));
+        let is_unanimous = disks.remove(&BLANK) && !disks.is_empty();
+        disks.retain(|seat| !seat.0.starts_with(VACANT));
         let vacant = self.0.len().max(1) - disks.len() - usize::from(is_unanimous);
         Panel { disks, vacant: vacant as u8, is_unanimous }
+    }
+
+    fn disks(&self) -> impl Iterator<Item = NamespaceId> {
+        self.0.iter().copied().filter(|&seat| seat != BLANK && !seat.0.starts_with(VACANT))
+    }
+
+    pub(super) fn is_blank(&self) -> bool {
+        self.0.iter().eq([&BLANK])
+    }
+
+    pub(super) fn vacate(&mut self, disk: NamespaceId) {
+        if self.0.remove(&disk) {
+            self.add_vacant_seat();
+        }
+    }
+
+    pub(super) fn add_vacant_seat(&mut self) {
+        let mut seat = [(self.0.len() - self.disks().count()) as u8; 16];
+        seat[..VACANT.len()].copy_from_slice(VACANT);
+        self.0.insert(NamespaceId(seat));
+    }
+
+    pub(super) fn to_be_heard(&self, owner: Owner) -> Vec<Self> {
+        let each = Vec::from_iter(self.disks().map(|disk| Self([disk].into())));
+        if owner.is_none() && 2 * each.len() == self.0.len() { each } else { vec![self.clone()] }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct SeatsV7 {
+    /// Empty while the last panel leaves.
+    pub sitting: PanelV7,
+    pub leaving: Option<(PanelV7, u64)>,
+}
+
+impl SeatsV7 {
+    pub fn panels(&self) -> impl Iterator<Item = &PanelV7> {
+        self.leaving.iter().map(|(panel, _)| panel).chain([&self.sitting]).filter(|panel| !panel.0.is_empty())
     }
 }
 
@@ -45,15 +82,37 @@ pub enum OutcomeV7 {
     Waived = 4,
 }
 
-#[derive(BorshDeserialize)]
-struct CallV7 {
-    owner: Owner,
-    through: Epoch,
-    panels: Vec<PanelV7>,
-    is_stalled: bool,
-    is_either_enough: bool,
-    _early_below: Option<ExtentGeneration>,
-    holders: Option<BTreeSet<NamespaceId>>,
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct CallV7 {
+    pub owner: Owner,
+    pub through: Epoch,
+    pub panels: Vec<PanelV7>,
+    pub is_stalled: bool,
+    pub is_either_enough: bool,
+    pub early_below: Option<ExtentGeneration>,
+    pub holders: Option<BTreeSet<NamespaceId>>,
+}
+
+impl CallV7 {
+    pub fn is_about(&self, granted: ExtentGeneration) -> bool {
+        granted.epoch() <= self.through && self.early_below.is_none_or(|bound| granted.0 < bound.0.max(1))
+    }
+
+    /// Whether it withheld records on a disk of this owner.
+    pub fn covers(&self, disk_owner: Owner) -> bool {
+        self.owner.is_none() || self.owner == disk_owner || self.panels.is_empty() && disk_owner.is_none()
+    }
+
+    /// `None` if no panel of nodes could end it.
+    fn convert(&self) -> Option<Call> {
+        let is_of_nodes = self.owner.is_none() && !self.panels.is_empty() && !self.is_either_enough;
+        Some(Call {
+            through: self.through,
+            panels: self.panels.iter().map(PanelV7::convert).collect(),
+            state: if self.is_stalled { CallState::Stalled } else { CallState::Listening },
+            holders: self.holders.clone().filter(|_| is_of_nodes)?,
+        })
+    }
 }
 
 /// Version 6 has the same.
@@ -61,84 +120,64 @@ struct CallV7 {
 struct DoubtsV7 {
     calls: Vec<CallV7>,
     lost: BTreeMap<Owner, NamespaceId>,
-    seats: BTreeMap<Owner, (PanelV7, Option<(PanelV7, u64)>)>,
+    seats: BTreeMap<Owner, SeatsV7>,
     unwitnessed: Unwitnessed,
     _untold: BTreeSet<Owner>,
-    _early: (BTreeMap<TenantId, ExtentGeneration>, Unwitnessed),
-    _unaware: (BTreeMap<NamespaceId, u64>, BTreeSet<(Name, NamespaceId)>),
+    early: (BTreeMap<TenantId, ExtentGeneration>, Unwitnessed),
+    unaware: (BTreeMap<NamespaceId, u64>, BTreeSet<(Name, NamespaceId)>),
 }
 
 pub(super) fn read_doubts(input: &mut impl Read, version: u8) -> io::Result<Doubts> {
-    let mut doubts = Doubts::default();
-    let old_calls = doubts.old_calls.insert(OldCalls::new());
+    let (mut doubts, mut old) = (Doubts::default(), OldDoubts::default());
     if version == 3 {
         let (through, owners): (Epoch, BTreeSet<Owner>) = BorshDeserialize::deserialize_reader(input)?;
-        old_calls.extend(owners.into_iter().map(|owner| (owner, through)));
+        old.calls.extend(owners.into_iter().map(|owner| CallV7 { owner, through, ..CallV7::default() }));
         doubts.lost = BorshDeserialize::deserialize_reader(input)?;
     } else if version > 3 {
-        let old = DoubtsV7::deserialize_reader(input)?;
-        for CallV7 { owner, through, panels, is_stalled, is_either_enough, holders, .. } in old.calls {
-            let Some(holders) = holders.filter(|_| owner.is_none() && !panels.is_empty() && !is_either_enough) else {
-                old_calls.insert(owner, through);
-                continue;
-            };
-            let state = if is_stalled { CallState::Stalled } else { CallState::Listening };
-            doubts.calls.push(Call { through, panels: panels.iter().map(PanelV7::convert).collect(), state, holders });
-        }
-        doubts.seats = old.seats.get(&None).map(|(sitting, leaving)| Seats {
+        let DoubtsV7 { calls, lost, seats, unwitnessed, early, unaware, .. } = DoubtsV7::deserialize_reader(input)?;
+        let ((early_bounds, early_ended), (unaware, unaware_ended)) = (early, unaware);
+        old = OldDoubts {
+            calls,
+            seats,
+            early_bounds,
+            early_ended,
+            unaware: unaware.into_keys().collect(),
+            unaware_ended,
+        };
+        (doubts.lost, doubts.unwitnessed) = (lost, unwitnessed);
+    }
+    doubts.carry_over(old);
+    Ok(doubts)
+}
+
+impl Doubts {
+    fn carry_over(&mut self, old: OldDoubts) {
+        self.calls = old.calls.iter().filter_map(CallV7::convert).collect();
+        self.seats = old.seats.get(&None).map(|SeatsV7 { sitting, leaving }| Seats {
             sitting: sitting.convert(),
             leaving: leaving.as_ref().map(|(panel, since)| (panel.convert(), *since)),
         });
-        (doubts.lost, doubts.unwitnessed) = (old.lost, old.unwitnessed);
+        self.old = Some(old);
     }
-    Ok(doubts)
 }
 
 impl Catalog {
     /// What a new primary must propose before anything else, if the log has been an earlier release's until now.
     pub fn upgrade(&self) -> Option<WitnessCommand> {
-        let Doubts { seats, calls, awaits_operator, old_calls, .. } = &self.doubts;
+        let Doubts { seats, calls, awaits_operator, old, .. } = &self.doubts;
         let mut calls = calls.clone();
-        if let Some(&through) = old_calls.as_ref()?.values().max().filter(|_| self.records > 0) {
+        let for_operator = old.as_ref()?.calls.iter().filter(|call| call.convert().is_none());
+        if let Some(through) = for_operator.map(|call| call.through).max().filter(|_| self.records > 0) {
             calls.retain(|call| call.through != through);
             calls.insert(0, self.new_call(through, Vec::new()));
         }
         Some(WitnessCommand::Upgrade { seats: seats.clone(), calls, awaits_operator: *awaits_operator })
     }
 
-    fn old_calls(&mut self) -> &mut OldCalls {
-        self.doubts.old_calls.get_or_insert_default()
-    }
-
-    pub(super) fn old_doubt(&mut self) {
-        let through = self.epoch();
-        let owners = self.namespaces().map(|(_, it)| (it.mounted.owner, through));
-        let owners = Vec::from_iter(owners.filter(|_| self.records > 0 && self.doubts.seats.is_none()));
-        self.old_calls().extend(owners);
-        if self.doubts.seats.is_some() {
-            self.call_witnesses();
-        }
-    }
-
-    pub(super) fn old_call_ended(&mut self, owner: Owner, through: Epoch, outcome: OutcomeV7) {
-        let is_over = outcome != OutcomeV7::Stalled;
-        self.old_calls().retain(|&other, &mut epoch| !is_over || other != owner || epoch > through);
-        if owner.is_none() {
-            self.doubts.called(through, if is_over { CallOutcome::Heard } else { CallOutcome::Stalled });
-        }
-    }
-
-    pub(super) fn old_seat(&mut self, owner: Owner, panel: &PanelV7) {
-        self.old_calls();
-        if owner.is_none() {
-            self.doubts.seat(&panel.convert(), self.position);
-        }
-    }
-
-    /// The nodes' panel could leave with none to follow it. Then the lenders took over, whose word this replay does not follow.
-    pub(super) fn old_retire(&mut self, owner: Owner) {
-        let Some(seats) = self.doubts.seats.as_mut().filter(|_| owner.is_none()) else { return };
-        seats.leaving = None;
-        self.doubts.seats.take_if(|seats| seats.sitting.disks.is_empty() && !seats.sitting.is_unanimous);
+    /// Applies one of an earlier release's commands about its witnesses.
+    pub(super) fn replay(&mut self, command: impl FnOnce(&mut Self, &mut OldDoubts)) {
+        let mut old = self.doubts.old.take().unwrap_or_default();
+        command(self, &mut old);
+        self.doubts.carry_over(old);
     }
 }
