@@ -235,9 +235,11 @@ impl Catalog {
         &self.doubts
     }
 
-    /// The disks on which the call may still withhold records.
-    pub fn holders_in(&self, call: &Call) -> impl Iterator<Item = &Mounted> {
-        let known = call.holders.iter().filter_map(|&disk| Some(self.namespace(self.namespace_number(disk)?)));
+    /// The disks on which the call may still withhold records. The log may have added some since the caller copied it.
+    pub fn holders_in<'a>(&'a self, call: &'a Call) -> impl Iterator<Item = &'a Mounted> {
+        let logged = self.doubts.calls.iter().filter(|it| it.through == call.through);
+        let holders = BTreeSet::from_iter(logged.chain([call]).flat_map(|it| &it.holders));
+        let known = holders.into_iter().filter_map(|&disk| Some(self.namespace(self.namespace_number(disk)?)));
         known.filter(|it| it.usage.records > 0 && !it.mounted.forgetting).map(|it| &it.mounted)
     }
 

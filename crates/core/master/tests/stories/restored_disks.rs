@@ -429,3 +429,22 @@ fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() {
         assert_eq!((swap(&mut stage, id, backup).0, stage.hits(0..5)), (0, 5));
     }
 }
+
+#[test]
+fn what_a_copy_adopts_during_a_roll_call_stays_hidden_when_the_original_is_forgotten() {
+    let mut stage = one_disk_and_witnesses(|_| {});
+    (0..4).for_each(|key| save(&mut stage, key, SMALL, 1));
+    let backup = back_up(&mut stage, 0);
+    save(&mut stage, 4, SMALL, 1);
+    let [_, first, second] = [0, WITNESSES[0], WITNESSES[1]].map(|id| stop(&mut stage, id));
+    stage.restart();
+    stage.pass_ms(11_000);
+    assert_ne!(start(&mut stage, backup), 0);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    stage.pass_ms(3000);
+    assert_eq!((stage.find(0), stage.master.catalog().records()), (Found::Hidden, 4));
+    assert!(matches!(stage.admin(AdminRequest::Forget(WITNESSES[0].into())), AdminReply::Refused(_)));
+
+    [first, second].into_iter().for_each(|file| _ = start(&mut stage, file));
+    assert_eq!(stage.hits(0..5), 4);
+}

@@ -157,7 +157,8 @@ fn check_recovery(world: &mut World) {
 /// After a restart no put is granted without the witnesses, so an operator must give up on one that has left.
 fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
     let status = world.host.master.status();
-    let is_running = |disk| world.disks.iter().any(|it| it.id == disk && it.link.is_some());
+    // The lying node may have taken a lent disk's id, and then the lender is no witness.
+    let is_running = |disk| world.disks[..LENT_DISK].iter().any(|it| it.id == disk && it.link.is_some());
     let short = world.judge.short_panels(is_running).filter(|_| world.judge.may_await_witnesses());
     let has_left = |&disk: &_| world.judge.tampered.contains(&disk) && !is_running(disk);
     for disk in Vec::from_iter(short.flatten().copied().filter(has_left)) {
@@ -170,7 +171,18 @@ fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
     }
 }
 
+/// Hidden objects are not moved, so an operator must answer a roll call that only the liar could end.
+fn vouch_if_a_roll_call_waits_for_the_liar(world: &mut World) {
+    let liar = world.disks[LYING_NODE].id;
+    if world.judge.catalog.doubts().calls.iter().any(|call| call.names(liar) && !call.is_heard(|disk| disk != liar)) {
+        let request = AdminRequest::ForgetAnd(liar, kvkeep_protocol::admin::Choice::MastersAreCurrent);
+        world.send(world.operator, ToMaster::Admin(RequestId(0), request));
+        world.pass(LEASE);
+    }
+}
+
 fn check_a_drain_ends(world: &mut World) {
+    vouch_if_a_roll_call_waits_for_the_liar(world);
     let namespace = world.disks[LENT_DISK - 1].id;
     world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Drain { namespace, on: true }));
     // An expired object is not moved. It waits for the next sweep.

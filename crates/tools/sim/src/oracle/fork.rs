@@ -47,7 +47,7 @@ struct Fork {
     accepted: BTreeSet<NamespaceId>,
     /// When each owner's disk was first told that history is lost.
     alarms: BTreeMap<Option<TenantId>, Moment>,
-    /// Every master is on a copy from before the first node.
+    /// Every master is on a copy from before the first node, or from while every node was forgotten.
     needs_operator: bool,
     /// When a recovery let the log be followed again.
     ended: Option<Moment>,
@@ -222,7 +222,7 @@ impl Oracle {
     pub fn check_copy_waits(&mut self, primary: &Doubts) {
         let Witnesses { fork, choices, .. } = &self.witnesses;
         let must_wait = fork.as_ref().is_some_and(|it| it.needs_operator && it.ended.is_none()) && choices.is_empty();
-        let is_waiting = primary.seats.is_none();
+        let is_waiting = !primary.names_witnesses();
         self.require(is_waiting || !must_wait, Promise::OneHistory, || "a copy that named no node went on".into());
     }
 

@@ -18,6 +18,8 @@ use kvkeep_space::FreeMap;
 pub(super) const CHOICES: u64 = 16;
 /// A window takes every record that it touches. With this many to a window, those at its ends add little.
 const RECORDS_PER_WINDOW: u64 = 4;
+/// Spares most records a search. A large disk of small objects has hundreds of millions of windows, so they share its places.
+const FILTER_BYTES: usize = 1 << 20;
 
 pub(in crate::primary) enum TooFew {
     CanBeCleared,
@@ -95,11 +97,11 @@ impl Grid {
         windows: impl Iterator<Item = u64>,
     ) -> Vec<(Extent, Vec<Slot>)> {
         let mut found = BTreeMap::from_iter(windows.map(|window| (window, (0, Vec::new()))));
-        let mut is_wanted = vec![false; self.count as usize + 1];
-        found.keys().for_each(|&window| is_wanted[window as usize] = true);
+        let mut may_be_wanted = vec![false; FILTER_BYTES];
+        found.keys().for_each(|&window| may_be_wanted[window as usize % FILTER_BYTES] = true);
         for (slot, extent) in catalog.freeze(home).extents() {
-            for window in self.touched_by(extent).filter(|&window| is_wanted.get(window as usize) == Some(&true)) {
-                let (stored, records) = found.entry(window).or_default();
+            for window in self.touched_by(extent).filter(|&window| may_be_wanted[window as usize % FILTER_BYTES]) {
+                let Some((stored, records)) = found.get_mut(&window) else { continue };
                 *stored += self.part_in(window, extent);
                 records.push(slot);
             }
