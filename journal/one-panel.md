@@ -48,17 +48,9 @@ These were weighed by argument, and only the chosen ones were built.
 
 ## Old logs
 
-An exact replay of 6b3d1a5's entries would need all of the deleted code. So a replay follows only the nodes' panel, and notes which other
-roll calls are open. It withholds no more than the old release did, so it accepts every copy that that accepted. A master that loads a late snapshot may
-know more, such as the heirs. The first primary therefore logs its own version in `Upgrade`, and all adopt it. Their lists of unwitnessed keys may differ too, until the witnesses
-store that term's fence, which clears them. No put or copy is taken before that.
-
-Two costs remain.
-
-- A folder that 6b3d1a5 upgraded from 0.3.0 asks for `kvkeep resume` if it has had no snapshot since and its seats have never changed.
-- By reading, a replay accepts two kinds of entry that 6b3d1a5 refused. One is a put that replaced a key while the last witness was being forgotten.
-  The other is a further copy of a lender's object that was under way when lenders were left only the early values. Each needs that race, after the last snapshot.
-  The record may then be in the way of a later put's, which is lost. Nodes and clients still verify every byte. No fixture has such an entry.
+A replay first followed only the nodes' panel, to save code. It then accepted puts and copies that 6b3d1a5 had refused, so masters
+could differ for good ([B540](bugs/b540-replay-accepts-what-was-refused.md)). Now `legacy/replay.rs` keeps all the state that those refusals depended on.
+The first primary logs what it makes of that in `Upgrade`, and all adopt it.
 
 Contents 4 and 5 were in no release, so their readers and fixtures are gone.
 
@@ -72,6 +64,12 @@ Whether the folder is a copy would tell them apart, but a drive that dropped its
 that has restarted, so they must take a new node's put. That touches no disk which the newer folder names, and when that is put back, all in reach is as after a plain restart.
 The same holds after an operator has said `resume` and then puts back the folder that was given up.
 
+**A model's review of both.** Neither argument was refuted.
+
+- For B84, the one way out is to make both disks witness each removal. That is the unanimous panel, and it gives up the premise that a node may reboot.
+- For B163, "no rule" is a little too strong. Masters could ask the operator after every restart before the first node, which would catch the drive's snapshot.
+  But emptied folders give the same story, and they can't be told from a new cluster. So that rule would cost an operator and leave the hole.
+
 ## The checks
 
 The model in `crates/core/catalog/tests/witnesses.rs` holds in 21 searches of 17 million states in all, and each of its 21 shortcuts returns a value. It had 34 searches and 29 shortcuts.
@@ -84,7 +82,7 @@ goes back only once. The model, which also puts the newer folder back, shows the
 ## What it saved
 
 `crates/core` lost 301 lines of source, where 700 had been hoped for. The live code lost 544, and `legacy/` gained 243, much of it moved from there.
-The new parts, which are `resume`, the choice at `forget` and the upgrade's entry, took back some. Nothing was timed.
+The new parts, which are `resume`, the choice at `forget` and the upgrade's entry, took back some. The exact replay has since added about 300 more to `legacy/`. Nothing was timed.
 
 ## What failed on the way
 
@@ -93,3 +91,7 @@ The new parts, which are `resume`, the choice at `forget` and the upgrade's entr
 | It is enough that a witness-only disk is not writable | Four places count nodes' hosts or room. In a cluster of lenders, repairs stopped and pins were refused. Such a disk is now always draining, which nearly all of them honour |
 | A roll call may end once the disks that had its records are empty | By reading, a copy from before the doubt can be adopted on another disk. The call now notes each disk that gets such a record |
 | The simulator's operator needs nothing new | With `--emptied`, seed 32 left one node on another cluster's disk and a lender, which used to witness alone. The operator now starts a node, as `status` says |
+| The primary may keep its own copy of a call | That copy missed the disks that the log noted later: [B541](bugs/b541-roll-call-forgets-an-adopter.md) |
+| `resume` can use the usual timeout | That is 10 s, as is the lease that it must outwait, so it failed just after a start. It now waits for 60 s |
+| The fuzzer's six failing scripts have two causes | All six came from a lying node's unsigned recovery. They fail again if that signature goes unchecked |
+| Its 1,000 scripts are enough | Of 20,000, seven failed. In four, a survey of windows took a byte for each window of an 8 TiB disk, up to 477 MB. In three, the script's operator ignored the advice of `status` |

@@ -7,7 +7,9 @@ use kvkeep_protocol::admin::{AdminRequest, Choice};
 
 use crate::{operator::OperatorArgs, output};
 
+// Just after a start the masters first give every disk a lease to speak, and the usual timeout is no longer than that.
 #[derive(clap::Args)]
+#[command(mut_arg("timeout", |timeout| timeout.default_value("60s")))]
 pub struct Args {
     #[command(flatten)]
     operator: OperatorArgs,

@@ -78,6 +78,20 @@ fn a_stored_cluster_of_lenders_opens_whole_on_an_operators_word_given_once() {
     site.run(&["resume", "--masters-are-current"]).fails(1, "not waiting");
 }
 
+#[test]
+fn resume_outwaits_the_default_lease_of_an_absent_disk() {
+    let mut site = Site { cluster: Cluster::plan(spec(1, 2)).unwrap() };
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    let client = site.client("acme").with_options(kvkeep::PutOptions { copies: 2, ..Default::default() });
+    save(&client, "kept");
+    site.cluster.kill_all();
+    site.cluster.masters[0].start().unwrap();
+    site.cluster.nodes[0].start().unwrap();
+    site.run(&["resume", "--masters-are-current"]).succeeds();
+    eventually("a hit", || matches!(client.get("kept"), Ok(Some(bytes)) if bytes == body("kept")));
+}
+
 /// 0.3.0 made `backup` while lender a held the keys "removed" and "kept". It went on with lender b alone, removed the first,
 /// and left `newer`.
 #[test]
