@@ -77,5 +77,5 @@ kept busy, and one run each:
 A pin takes 59 bytes of a snapshot. One thread loads them, so before a fixed lifetime makes pins common, that should be spread over the shards.
 
 An upgrade from 6b3d1a5 was run once with three masters, of which one had an early snapshot, one a later one and one only the log.
-All 180 pins outlasted a flood under each of them as primary. In 6b3d1a5 a head that had only inherited its pin since the last snapshot is not stored as pinned anywhere. It is pinned by the next
-load or save of its prompt.
+All 180 pins outlasted a flood under each of them as primary. That run had no unpinned head and passed no bound, and either of those cut prompts
+([B530](bugs/b530-upgrade-cuts-pinned-prompts.md)).

@@ -8,6 +8,6 @@
 
 **Fix.** The policy hears of every change to an object's copies, and passes on whatever pin it holds.
 
-**Test.** `a_pin_that_only_the_rank_holds_moves_with_its_object`.
+**Test.** `a_pin_that_only_the_rank_holds_moves_with_its_object`, which went when [pins moved to the log](../pins.md).
 
 **Cost.** A small allocation for each copy that is added, or removed while another stays.

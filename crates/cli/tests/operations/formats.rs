@@ -241,8 +241,8 @@ fn stored_pinned_prompts_keep_their_heads() {
     cluster.start_all().unwrap();
     cluster.wait_ready().unwrap();
     let site = Site { cluster };
-    let (acme, rival) = (site.client("acme"), site.client("rival"));
-    for client in [&acme, &rival] {
+    let [acme, early, rival] = ["acme", "early", "rival"].map(|tenant| site.client(tenant));
+    for client in [&acme, &early, &rival] {
         for batch in 0..60 {
             let keys = Vec::from_iter((0..20).map(|n| format!("flood {batch} {n}")));
             client.put_many(&keys, keys.iter().map(String::as_bytes)).unwrap();
@@ -252,9 +252,11 @@ fn stored_pinned_prompts_keep_their_heads() {
     for talk in ["first", "second"] {
         assert_eq!(acme.match_prefix(&[keys("system", 10), keys(talk, 5)].concat()).unwrap(), 15, "{talk}");
     }
-    // A quarter of its quota is 50 blocks, and each that stays pinned can be reached.
-    let reached: usize = (0..5).map(|n| rival.match_prefix(&keys(&format!("prompt {n}"), 20)).unwrap()).sum();
-    assert_eq!(reached, 50);
+    // A quarter of a quota is 50 blocks, and each that stays pinned can be reached.
+    for (place, client) in [("log", &rival), ("snapshot", &early)] {
+        let reached: usize = (0..5).map(|n| client.match_prefix(&keys(&format!("prompt {n}"), 20)).unwrap()).sum();
+        assert_eq!(reached, 50, "{place}");
+    }
 }
 
 /// In version 0.2.0 a learner could take a dead voter's place in one step. Master 1 was replaced so, and never heard.

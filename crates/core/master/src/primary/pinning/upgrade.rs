@@ -40,14 +40,23 @@ impl Pins {
         }
     }
 
-    /// Those that had probably lapsed get the earlier end.
+    /// The ends say which go first if a bound is passed: those that had probably lapsed, and then the latest saved. A snapshot
+    /// has no links, but a head was saved before its tail.
     fn pin_old(&mut self, cx: &mut Context) {
+        const SPREAD_S: u32 = RENEWAL_S / 2;
         let catalog = cx.catalog;
-        for (name, is_held) in catalog.old_pins() {
-            let Some(record) = catalog.holder(name) else { continue };
-            let end_unix_s = new_end(cx.time.latest_unix_s) - if is_held { 0 } else { RENEWAL_S };
-            let promise = Promise { follows: None, charges: Charges::default(), awaited_until: None };
-            self.log(cx, name, record.object, promise, end_unix_s);
+        let stored = catalog.old_pins().filter_map(|(name, is_held)| {
+            let record = catalog.copies(name).map(|slot| catalog.record(slot)).min_by_key(|it| it.generation)?;
+            Some((is_held, record.generation, name, record.object))
+        });
+        let mut stored = Vec::from_iter(stored);
+        stored.sort_unstable_by_key(|&(is_held, generation, ..)| (is_held, generation));
+        for alike in stored.chunk_by(|a, b| a.0 == b.0) {
+            for (at, &(is_held, _, name, object)) in alike.iter().enumerate() {
+                let sooner_s = (at * SPREAD_S as usize / alike.len()) as u32 + if is_held { 0 } else { SPREAD_S };
+                let promise = Promise { follows: None, charges: Charges::default(), awaited_until: None };
+                self.log(cx, name, object, promise, new_end(cx.time.latest_unix_s) - sooner_s);
+            }
         }
     }
 
