@@ -62,8 +62,26 @@ At 1ce9edc that mode failed 10 of 15,000 seeds, and at 6b3d1a5 it failed 3.
 | Seed | Message | Cause |
 |---|---|---|
 | 11655 at 1ce9edc | "saved with no record" | B28's split, made by the simulator's operator. It repeated `--nodes-lost` on a master 3 ms after that had restarted, before it had heard the two that had just been recovered. Both sides led in epoch 1026, and the oracle followed one log while the other confirmed a put. The seed passes at 6b3d1a5 only because its run differs |
+| 11294, before the split was landed | "did not hit" | A standby's own clocks had both been three hours ahead of the log's time, and it went on withholding objects with a time to live. With "Have a standby trust the log's time again once that comes at its pace" alone, the same run passes |
 | 12015 at 6b3d1a5 | "made a second cluster unasked" | An empty master won a forced election beside one whose damaged log was empty but still knew its cluster, and drew a new id. The winner now takes a survivor's id |
 | 12242 and 12576 at 6b3d1a5 | "took a disk from another cluster" | A false alarm of the oracle. The disk had stored nothing but its first fence, and then showed the superblock from before that, after damage. So it was a new disk |
+
+## Witnesses that the log does not know
+
+The first version listed a third case among those that no rule prevents, and an independent test (model-run) refuted it:
+[B490](bugs/b490-merge-after-the-seats-moved.md). If the lost history had given half of the seats to new disks, fencing every known disk stopped nothing.
+
+| Option | Verdict |
+|---|---|
+| After any lost history, make a new cluster | Safe, but every master that returns after an ordinary recovery would have to be emptied |
+| Raise the alarm when an unknown disk shows a lost mark | The two still merge, in silence until such a disk mounts |
+| Store the panel on each disk | Right, and needs a field in the superblock and in each grant |
+| Put a digest of the seats in each mark's signature | Chosen. It is the same, with no new stored field. The signature keeps 40 bits, as a recovery's has, and the digest takes 24 |
+
+A panel is replaced only once most of it has stored a mark from after the change. So if the other side has left the panel that the log names, one of the fenced
+disks shows a lost mark with another digest, and `recover` then offers only a new cluster. The first try refused every other digest, and so turned away a master that had died while the first
+two disks were being seated. A panel of just the disks within reach now passes too, and most of those must store the number. The exception is a panel whose disks the other side's operator has forgotten as gone for good,
+and which then turn up beside the stale log. They hold no such mark. Neither the model nor the simulator covers this rule.
 
 ## What no rule prevents
 
@@ -75,19 +93,20 @@ see only one master and some nodes gone, and must go on too. So both run.
   no value for. Stopping that would take the witnesses' word for every get and put. When a disk on which it did so mounts on the recovered side, its mark raises `history_lost`.
   So does a mark of entries that confirmed nothing, which costs the cache for no reason. Ignoring such marks once the roll call has ended would keep the cache, and was rejected:
   a key that both sides had saved would keep the earlier value.
-- A log that is stale enough may not know the disks that the other side has added since. If those hold half of the seats, that side goes on in full, though
-  every disk that the log knows is fenced. When the two meet it gives way with no alarm, where the wall clocks used to raise one. A value that it had
-  replaced meanwhile stays as the recovered side saved it. Storing the panel on each disk would let `recover` see this, and make a new cluster. That was not built.
 
-All three need absent masters that are running, which the manual's first step rules out.
+Both need absent masters that are running, which the manual's first step rules out.
 
 **A starved primary** ([B44](bugs/b44-one-thread-carried-the-heartbeats.md)) sends nothing, as a frozen one does. Until it runs again the standbys' inputs are the same in both
 cases, so a timeout that spares one waits as long for the other. Failing over is the safe default: the old primary can commit nothing, and no object is lost.
+
+**A model's review** found no way around the two cases of the split or the starved primary. Each rests on a process that gets the same inputs in two
+situations which call for different acts.
 
 ## Costs
 
 - A recovery that is stored and then never carried out stops the masters until the next `recover`, which empties the cache unless the same process still has the number.
 - With one witness of two lost, and a master too, `recover` used to keep the objects hidden. It now refuses, or makes a new cluster.
+- If the witnesses changed in lost history and a master is absent, the only way on is a new cluster, even if that master is dead.
 - A cluster with no witnesses can go on from a minority only as a new cluster.
 - `--nodes-lost` waits 10 s for late disks before it gives up a cluster.
 

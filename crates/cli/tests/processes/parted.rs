@@ -2,10 +2,10 @@
 
 use std::fs;
 
-use kvkeep::{Client, Config, Status};
-use kvkeep_cluster::{Cluster, PATIENCE, Process};
+use kvkeep::{Client, Config, Disk, Status};
+use kvkeep_cluster::{Cluster, PATIENCE, Process, Spec};
 use kvkeep_net::Admin;
-use kvkeep_protocol::admin::{AdminReply, AdminRequest, ClusterStatus, Role};
+use kvkeep_protocol::admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, Role};
 
 use crate::support::*;
 
@@ -233,4 +233,136 @@ fn a_log_that_has_lost_history_and_a_node_becomes_a_new_cluster_which_running_cl
     rig.all_miss(&removed)?;
     rig.all_hit(&rig.put("new", 10, &[KB])?)?;
     rig.finish()
+}
+
+/// A key that the other side has replaced must not go back to the recovered side's value.
+#[test]
+fn masters_that_have_moved_the_seats_to_unknown_disks_are_never_merged_with() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let objects = rig.put("thrice", 10, &[KB])?;
+    let [primary, standby, lone] = rig.roles()?;
+    let far = client_of(&rig.masters[primary])?;
+    rig.masters[lone].kill();
+    for _ in 0..3 {
+        let node = rig.plan_node()?;
+        rig.nodes[node].start()?;
+    }
+    rig.wait_for("six disks", |it| {
+        it.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open).count() == 6
+    })?;
+    // Each takes some entries, so the seats have moved by the last.
+    objects.remove(&far)?;
+    rig.nodes[..3].iter_mut().for_each(Process::kill);
+    objects.version(1).put(&far)?;
+
+    let far_side = |rig: &mut Rig, act: fn(&mut Process)| {
+        [primary, standby].into_iter().for_each(|master| act(&mut rig.masters[master]));
+        rig.nodes[3..].iter_mut().for_each(act);
+    };
+    far_side(&mut rig, Process::freeze);
+    rig.masters[lone].start()?;
+    rig.nodes[..3].iter_mut().try_for_each(Process::start)?;
+    recover_at(&rig, lone, &["--accept-loss"])?.fails(1, "the witnesses changed");
+    let address = rig.masters[lone].address.to_string();
+    let command = ["recover", "--masters", &address, "--timeout", "20s"];
+    assert!(kvkeep([&command, WITHOUT_NODES].concat()).succeeds().contains(NEW_CLUSTER));
+    let near = client_of(&rig.masters[lone])?;
+    objects.version(2).put(&near)?;
+
+    rig.masters[lone].kill();
+    rig.nodes[..3].iter_mut().for_each(Process::kill);
+    far_side(&mut rig, Process::wake);
+    // The first client has followed the new cluster.
+    let far = client_of(&rig.masters[primary])?;
+    objects.remove(&far)?;
+    objects.version(3).put(&far)?;
+
+    start_part(&mut rig, lone, 0)?;
+    rig.nodes[1..3].iter_mut().try_for_each(Process::start)?;
+    await_refusal(&objects.version(3), &rig.new_client()?)?;
+    rig.masters[lone].kill();
+    assert_eq!(objects.version(3).hits(&client_of(&rig.masters[primary])?)?.len(), objects.len());
+    rig.kill_all();
+    Ok(())
+}
+
+#[test]
+fn a_recovery_that_was_stored_and_then_interrupted_ends_when_it_is_run_again() -> Result<()> {
+    for master_restarts in [false, true] {
+        let mut rig = Rig::with(as_shipped(3, 3))?;
+        let (kept, removed) = (rig.put("kept", 10, &[KB])?, rig.put("removed", 10, &[KB])?);
+        removed.remove(&rig.client)?;
+        let [primary, standby, lone] = rig.roles()?;
+        rig.masters[standby].kill();
+        // Only with the lone master can this commit, so its log is whole.
+        rig.put("last", 1, &[KB])?;
+        rig.masters[primary].kill();
+        let address = rig.masters[lone].address.clone();
+        let mut admin = Admin::connect(&rig.security(), std::slice::from_ref(&address))?;
+        eventually("the first step", || {
+            let reply = admin.request_at(&address, AdminRequest::Recover { nodes_lost: false }, PATIENCE);
+            Ok(matches!(reply, Ok(AdminReply::Busy(why)) if why.contains("yet to store")))
+        })?;
+        eventually("the disks", || Ok(rig.nodes.iter().all(|node| node.log_tail(20).contains("storing a recovery"))))?;
+        if master_restarts {
+            rig.masters[lone].restart()?;
+        }
+        assert!(!recover_at(&rig, lone, &["--accept-loss"])?.succeeds().contains(NEW_CLUSTER));
+        rig.revive()?;
+        if master_restarts { rig.all_miss(&kept) } else { rig.all_hit(&kept) }?;
+        rig.all_miss(&removed)?;
+        rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+        rig.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nodes_that_were_said_to_be_lost_return_with_all_but_what_was_removed_meanwhile() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 5))?;
+    let objects = ["kept", "removed", "replaced"].map(|name| rig.put(name, 50, &[KB]));
+    let [Ok(kept), Ok(removed), Ok(replaced)] = objects else { anyhow::bail!("a put failed") };
+    assert!(!rig.split(&replaced, rig.disk_of(4)?.id)?.0.is_empty());
+    let [primary, standby, lone] = rig.roles()?;
+    rig.masters[standby].kill();
+    rig.put("last", 1, &[KB])?;
+    rig.masters[primary].kill();
+    rig.nodes[3..].iter_mut().for_each(Process::kill);
+    assert!(!recover_at(&rig, lone, WITHOUT_NODES)?.succeeds().contains(NEW_CLUSTER));
+    removed.remove(&rig.client)?;
+    replaced.remove(&rig.client)?;
+    replaced.version(1).put(&rig.client)?;
+    rig.revive()?;
+    rig.all_hit(&kept)?;
+    rig.all_miss(&removed)?;
+    rig.all_hit(&replaced.version(1))?;
+    assert_eq!(rig.status()?.problems, []);
+    rig.finish()
+}
+
+#[test]
+fn a_new_cluster_keeps_its_credentials_and_empties_the_disk_of_a_running_lender() -> Result<()> {
+    let mut rig = Rig::with(Spec { tenants: vec![TENANT.into()], ..as_shipped(3, 3) })?;
+    let disk = Some(Disk::new(rig.path("lent.disk"), 16 << 20));
+    let lender = Client::new(Config { disk, ..rig.client_config(TENANT) })?.with_timeout(PATIENCE);
+    let lent = |status: &ClusterStatus| {
+        status.namespaces.iter().any(|disk| disk.owner.is_some() && disk.state == NamespaceState::Open)
+    };
+    let old_cluster = rig.wait_for("the lent disk", lent)?.cluster;
+    let objects = Objects::new("twice", 10, &[KB]);
+    objects.put(&lender)?;
+    let [primary, standby, lone] = rig.roles()?;
+    [primary, standby].into_iter().for_each(|master| rig.masters[master].kill());
+    rig.nodes[1..].iter_mut().for_each(Process::kill);
+    await_view(&rig, lone, "the wait", |view| view.primary.is_none())?;
+    let credentials = rig.credentials().expect("it has a tenant");
+    let command = ["recover", "--credentials", credentials.to_str().unwrap()];
+    assert!(rig.run(&[&command, WITHOUT_NODES].concat()).succeeds().contains(NEW_CLUSTER));
+    assert_ne!(rig.wait_for("the lent disk", lent)?.cluster, old_cluster);
+    assert!(objects.hits(&lender)?.is_empty());
+    objects.version(1).put(&lender)?;
+    let reader = Client::new(rig.client_config(TENANT))?.with_timeout(PATIENCE);
+    assert_eq!(objects.version(1).hits(&reader)?.len(), objects.len());
+    rig.kill_all();
+    Ok(())
 }

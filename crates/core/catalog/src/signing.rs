@@ -19,7 +19,7 @@ use kvkeep_protocol::{
 };
 use siphasher::sip::SipHasher24;
 
-use crate::Catalog;
+use crate::{Catalog, Panel};
 
 /// The bits of a signature that hold the digest of the seats. They are zero in a mark from a release that had none.
 const SEATS: u64 = u64::MAX << 40;
@@ -40,6 +40,16 @@ pub(crate) struct Signing {
     pub since: MountGeneration,
 }
 
+/// Every grant takes a mark, and disks' ids are random, so a multiplication mixes them well enough.
+fn digest<'a>(panels: impl IntoIterator<Item = &'a Panel>) -> u64 {
+    const ODD: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
+    let mix = |sum: u128, part: u128| (sum.rotate_left(64) ^ part).wrapping_mul(ODD);
+    let sum = panels.into_iter().fold(0, |sum, panel| {
+        panel.disks.iter().fold(mix(sum, panel.size() as u128), |sum, disk| mix(sum, u128::from_be_bytes(disk.0)))
+    });
+    ((sum >> 64) as u64).max(!SEATS + 1) & SEATS
+}
+
 impl Catalog {
     /// Gives a mark the signature that the masters would give it.
     #[inline]
@@ -53,19 +63,14 @@ impl Catalog {
         Mark { signature, ..mark }
     }
 
-    /// Every grant takes a mark, and disks' ids are random, so a multiplication mixes them well enough.
     pub(crate) fn digest_of_seats(&self) -> u64 {
-        const ODD: u128 = 0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835;
-        let mix = |sum: u128, part: u128| (sum.rotate_left(64) ^ part).wrapping_mul(ODD);
-        let digest = self.doubts.panels().fold(0, |sum, panel| {
-            panel.disks.iter().fold(mix(sum, panel.size() as u128), |sum, disk| mix(sum, u128::from_be_bytes(disk.0)))
-        });
-        ((digest >> 64) as u64).max(!SEATS + 1) & SEATS
+        digest(self.doubts.panels())
     }
 
-    /// Whether this mark of a node's disk is of lost history, in which other witnesses sat than this log names.
-    pub fn has_lost_a_change_of_seats(&self, mark: Mark) -> bool {
-        ![0, self.digest_of_seats()].contains(&(mark.signature & SEATS))
+    /// Whether this mark of a node's disk is of lost history, with other witnesses than this log names or those `near`.
+    pub fn has_lost_a_change_of_seats(&self, mark: Mark, near: &Panel) -> bool {
+        let sitting = self.doubts.seats.iter().map(|seats| &seats.sitting);
+        ![0, self.digest_of_seats(), digest(sitting), digest([near])].contains(&(mark.signature & SEATS))
             && !self.has_seen(mark)
             && self.may_be_genuine(mark, None)
     }

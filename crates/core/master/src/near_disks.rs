@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_catalog::Catalog;
+use kvkeep_catalog::{Catalog, Panel};
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, Time,
     limits::SILENT_AFTER,
@@ -41,6 +41,8 @@ pub(crate) struct NearDisk {
     pub latest: Recovery,
     /// The latest that it has said is durable.
     pub stored: Recovery,
+    /// The last mark that it has shown.
+    pub seen: Option<Mark>,
     heard: Time,
 }
 
@@ -71,6 +73,11 @@ impl NearDisks {
     pub fn of_node(&self, disk: NamespaceId) -> Option<&NearDisk> {
         let files = self.0.range((disk, ConnectionId(0))..=(disk, ConnectionId(u64::MAX)));
         files.map(|(_, near)| near).filter(|near| !near.is_lent && !near.is_false).max_by_key(|near| near.stored)
+    }
+
+    /// The panel in which every node's disk within reach sits, as in most small clusters.
+    pub fn as_panel(&self) -> Panel {
+        Panel::of(self.of_nodes().map(|(disk, _)| disk))
     }
 
     pub fn latest_recovery(&self) -> Recovery {

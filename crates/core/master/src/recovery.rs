@@ -2,8 +2,8 @@
 //!
 //! **A recovery first stores a higher number on a majority of the witnesses, and a master that finds a higher number on a
 //! node's disk stands down.** A removal needs half of the witnesses, so the absent masters can confirm none from then on,
-//! and the roll call that follows hears of every one that they did confirm. Where no such majority can be had, the only
-//! way on is a new, empty cluster with a new id. No clock has a say.
+//! and the roll call that follows hears of every one that they did confirm. Where no such majority can be had, or lost
+//! history has changed the witnesses, the only way on is a new, empty cluster with a new id. No clock has a say.
 //!
 //! Whatever ends an alarm first moves the epoch past the lost ones, so that the marks which raised it never count again.
 
@@ -73,13 +73,16 @@ impl Master {
         let is_lent = *from != Principal::Node;
         let is_primary = matches!(self.role, Role::Primary(_));
         match *message {
-            NodeMessage::Leaderless(_) if is_lent && !self.is_lender(from, disk) => {}
-            NodeMessage::Leaderless(latest) | NodeMessage::Recovered { latest, .. }
+            NodeMessage::Leaderless { .. } if is_lent && !self.is_lender(from, disk) => {}
+            NodeMessage::Leaderless { latest, .. } | NodeMessage::Recovered { latest, .. }
                 if !is_lent && self.is_false(latest) =>
             {
                 self.near_disks.heard(now, link, disk, false).is_false = true;
             }
-            NodeMessage::Leaderless(latest) => self.near_disks.heard(now, link, disk, is_lent).latest = latest,
+            NodeMessage::Leaderless { latest, seen } => {
+                let near = self.near_disks.heard(now, link, disk, is_lent);
+                (near.latest, near.seen) = (latest, seen);
+            }
             NodeMessage::Heartbeat(..) if is_primary && !is_lent => _ = self.near_disks.heard(now, link, disk, false),
             NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
                 let recovery = self.consensus.committed_recovery();
@@ -87,6 +90,7 @@ impl Master {
                 if near.is_false {
                     return false;
                 }
+                near.seen = mount.seen;
                 let lacks_it = near.stored.number < recovery.number;
                 // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
                 if lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty() {
@@ -94,12 +98,13 @@ impl Master {
                     return probe::broken(Guard::RecoveryFences);
                 }
             }
-            NodeMessage::Recovered { latest, is_durable } if !is_lent => {
+            NodeMessage::Recovered { latest, is_durable, seen } if !is_lent => {
                 if Some(latest) != self.begun_recovery {
                     self.stand_down_for(latest);
                 }
                 if is_durable && (is_primary || Some(latest) == self.begun_recovery) {
-                    self.near_disks.heard(now, link, disk, false).stored = latest;
+                    let near = self.near_disks.heard(now, link, disk, false);
+                    (near.stored, near.seen) = (latest, seen);
                 }
             }
             // Any disk may come to be a witness, or be the first to meet a master that returns.
@@ -174,7 +179,13 @@ impl Master {
             }
         }
         if self.lacks_history(&catalog) {
-            // That history may have replaced the witnesses, so a majority of those that this log names proves nothing.
+            // A panel is replaced only once most of it has stored a mark of that, so one of these disks would show it.
+            let mut marks = self.near_disks.of_nodes().filter_map(|(_, near)| near.seen);
+            let near = self.near_disks.as_panel();
+            if marks.any(|mark| catalog.has_lost_a_change_of_seats(mark, &near)) {
+                return Err("history was lost in which the witnesses changed".into());
+            }
+            // With one disk, the absent masters could go on saving new keys, and emptying the cache would hide that.
             let departed = departed(&catalog, self.time.unix_s);
             need_all("history was lost, and ", &|disk| !departed.contains(&disk.id))?;
         } else if !nodes_lost && !self.consensus.reaches_a_majority() {
@@ -243,8 +254,12 @@ impl Master {
             self.out.order(near.link, disk, NodeOrder::Recover(recovery));
         }
         let has_stored = |disk| self.near_disks.of_node(disk).is_some_and(|near| near.stored == recovery);
+        let (catalog, near) = (self.catalog(), self.near_disks.as_panel());
+        // Lost history may have seated just the disks that are within reach.
+        let is_short = are_most_witnesses(&catalog, has_stored) == Some(false)
+            || self.lacks_history(&catalog) && near.size() > 0 && !near.has_majority(has_stored);
         // With every master within reach, none is left to fence.
-        if are_most_witnesses(&self.catalog(), has_stored) == Some(false) && !self.consensus.reaches_every_member() {
+        if is_short && !self.consensus.reaches_every_member() {
             return Err("a majority of the witnesses have yet to store the recovery".into());
         }
         Ok(recovery)

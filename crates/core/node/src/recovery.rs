@@ -16,7 +16,8 @@ impl Node {
 
     pub(crate) fn say_if_leaderless(&mut self) {
         if self.session.primary.is_none() && self.stopped.is_none() {
-            let message = ToMaster::Node(self.namespace(), NodeMessage::Leaderless(self.superblock.recovery));
+            let (latest, seen) = (self.superblock.recovery, self.superblock.mark);
+            let message = ToMaster::Node(self.namespace(), NodeMessage::Leaderless { latest, seen });
             self.effects.extend(self.session.finder.masters().map(|(master, _)| Effect::Send(master, message.clone())));
         }
     }
@@ -48,7 +49,8 @@ impl Node {
     pub(crate) fn tell_of_recovery(&mut self, master: ConnectionId) {
         let latest = self.superblock.recovery;
         if latest != Recovery::default() {
-            let message = NodeMessage::Recovered { latest, is_durable: latest == self.flusher.durable.recovery };
+            let is_durable = latest == self.flusher.durable.recovery;
+            let message = NodeMessage::Recovered { latest, is_durable, seen: self.superblock.mark };
             self.effects.push(Effect::Send(master, ToMaster::Node(self.namespace(), message)));
         }
     }

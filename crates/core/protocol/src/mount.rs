@@ -72,11 +72,15 @@ pub enum NodeMessage {
     /// second opinion.
     WallClock(i64),
     /// To every master, in place of a heartbeat, while the disk knows no primary.
-    Leaderless(Recovery),
+    Leaderless {
+        latest: Recovery,
+        seen: Option<Mark>,
+    },
     /// The disk's latest recovery. It answers a [`NodeOrder::Recover`], and every master that says it leads.
     Recovered {
         latest: Recovery,
         is_durable: bool,
+        seen: Option<Mark>,
     },
     /// The drive has failed to read this copy, or can read it again.
     Tried {
@@ -266,7 +270,7 @@ pub struct Mark {
     pub position: u64,
     /// Random for each epoch, since a history that was lost may have used the same number.
     pub nonce: u64,
-    /// The masters' signature of the rest. Zero in a mark from a release that had none.
+    /// The masters' signature of the rest, and of who were the witnesses. Zero in a mark from a release that had none.
     pub signature: u64,
 }
 

@@ -77,7 +77,8 @@ impl World {
         self.clusters.offered.insert(disk, cluster);
         // Damage may leave a disk that has stored only its first fence with the superblock from before that.
         let mut running = self.nodes.values().filter_map(|state| state.node.as_ref());
-        if running.any(|node| node.namespace() == disk && node.cluster().is_none() && node.objects() == 0) {
+        let is_blank = running.any(|node| node.namespace() == disk && node.cluster().is_none() && node.objects() == 0);
+        if is_blank && self.oracle.was_damaged(disk) {
             self.clusters.unbound(disk);
         }
         let has_moved = |joined| self.clusters.may_move_disks && Some(joined) == self.clusters.first;

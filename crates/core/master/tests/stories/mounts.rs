@@ -437,7 +437,7 @@ fn a_recovery_that_no_master_signed_costs_only_the_disk_that_names_it() {
     let (liar, mount) = (ConnectionId(5), stage.node(0).mount.clone());
     let latest = kvkeep_protocol::mount::Recovery { number: 9, id: 9 };
     stage.master.connected(liar, Principal::Node);
-    stage.send(liar, ToMaster::Node(7.into(), NodeMessage::Recovered { latest, is_durable: true }));
+    stage.send(liar, ToMaster::Node(7.into(), NodeMessage::Recovered { latest, is_durable: true, seen: None }));
     stage.send(liar, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
     stage.pass_ms(1000);
     assert_eq!((stage.hits(0..4), stage.master.status().namespaces.len()), (4, 2));

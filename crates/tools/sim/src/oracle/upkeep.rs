@@ -55,6 +55,10 @@ impl Oracle {
         self.upkeep.upset_until = self.now + UPSET_LASTS + lease;
     }
 
+    pub fn was_damaged(&self, namespace: NamespaceId) -> bool {
+        self.disks.get(&namespace).is_some_and(|disk| disk.damaged != Moment::default())
+    }
+
     fn is_calm(&self) -> bool {
         self.now > self.upkeep.upset_until
     }
