@@ -363,3 +363,16 @@ fn an_operator_of_another_cluster_changes_nothing() {
         assert_eq!(stage.hits(0..1), hits);
     }
 }
+
+#[test]
+fn a_put_waits_for_the_first_disk_that_takes_objects_though_a_witness_came_before() {
+    let mut stage = Stage::with_nodes(0);
+    add_witness(&mut stage);
+    stage.pass_ms(200);
+    let reserve = stage.wanted(0, SMALL);
+    assert_eq!(stage.reserve(CLIENT, &reserve), Reserved::Later);
+    stage.add_node(0.into());
+    stage.pass_ms(200);
+    stage.save(CLIENT, &reserve);
+    assert_eq!(stage.hits(0..1), 1);
+}

@@ -319,7 +319,8 @@ impl<'a> Search<'a> {
         let any_size = Search { need: &Need { bytes: 0, ..*self.need }, ..*self };
         let if_reachable = Search { reachability: None, ..*self };
         let is_out_of_reach = self.namespaces.iter().any(|(number, _)| if_reachable.open(number).is_some());
-        if is_returning || is_out_of_reach || self.catalog.namespaces().len() == 0 {
+        let awaits_first_disk = self.catalog.namespaces().all(|(_, it)| it.mounted.is_witness_only());
+        if is_returning || is_out_of_reach || awaits_first_disk {
             Reserved::Later
         } else if self.namespaces.iter().any(|(number, _)| any_size.open(number).is_some()) {
             Reserved::Refused(NoRoom::LargerThanDisks)
