@@ -448,3 +448,19 @@ fn what_a_copy_adopts_during_a_roll_call_stays_hidden_when_the_original_is_forgo
     [first, second].into_iter().for_each(|file| _ = start(&mut stage, file));
     assert_eq!(stage.hits(0..5), 4);
 }
+
+#[test]
+fn an_original_that_returns_with_a_bad_sector_in_its_index_loses_nothing() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    let backup = back_up(&mut stage, 0);
+    (1..3).for_each(|key| _ = stage.put(key));
+    let (restored, mut original) = swap(&mut stage, 0, backup);
+    let unread = original.1.copies.pop().unwrap();
+    original.1.has_unread_index = true;
+    assert_eq!((swap(&mut stage, restored, original).0, stage.hits(0..2), stage.find(2)), (0, 2, Found::Hidden));
+    let mut original = stop(&mut stage, 0);
+    original.1.copies.push(unread);
+    original.1.has_unread_index = false;
+    assert_eq!((start(&mut stage, original), stage.hits(0..3)), (0, 3));
+}
