@@ -437,7 +437,8 @@ impl Oracle {
             Cause::Evicted => was_dead || !last || self.may_need_room() && !self.has_room_to_spare(gone.record.tenant),
             Cause::Forgotten => true,
             Cause::Removed => replaced || was_dead || self.ever_removed.contains(&value.name),
-            Cause::Lost(_) => self.may_be_gone((namespace, copy)),
+            // A copy that lacks only expired or purged objects keeps its id.
+            Cause::Lost(_) => self.may_be_gone((namespace, copy)) || was_dead && self.disks[&namespace].may_be_behind,
             // A lent disk leaves with its worker, so it never stands in for a node.
             Cause::Surplus | Cause::MovedTo(_) => !last && (self.is_lent(namespace) || self.is_on_a_node(copy.object)),
             Cause::SurplusV1 | Cause::SurplusV3 => !last,
