@@ -50,6 +50,8 @@ themselves, and at last all meet. Its runs that lose all masters but one start a
 - An empty master took its cluster's id from the last leader that it had heard, and then founded another cluster. It now asks only the leader that it follows.
   It can't go by its log, which in a new cluster begins with the old id.
 - A disk and its clone each replaced what the primary knew of the other's stored number, so during a roll call neither ever mounted. That came with the fix of the model's first finding.
+- A master with an empty catalog stored a recovery that it could not sign, and died before its election. The next primary took those disks for liars, and never
+  mounted them (`--turn-back` 3399). Such a master has no witnesses to fence, and now stores nothing.
 - A master that is killed before it has stored a new cluster's id stays in the old one, and must be emptied like an absent one.
 
 Without the majority, and without the standing down, the simulator fails within eight seeds each (`crates/tools/sim/tests/recover.rs`). Its oracle follows one log, so there it checks

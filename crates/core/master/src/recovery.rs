@@ -247,7 +247,9 @@ impl Master {
         let next = self.next_recovery(on_disks);
         self.begun_recovery.take_if(|begun| begun.number < next.number);
         let recovery = *self.begun_recovery.get_or_insert(next);
-        if probe::broken(Guard::RecoveryFences) {
+        // An empty catalog has no one to fence, and can't sign. If its election failed, the disks would pass for liars.
+        let is_empty = self.catalog().mark().signature == 0 && are_most_witnesses(&self.catalog(), |_| true).is_none();
+        if is_empty || probe::broken(Guard::RecoveryFences) {
             return Ok(recovery);
         }
         for (disk, near) in self.near_disks.of_nodes().filter(|(_, near)| near.stored != recovery) {
