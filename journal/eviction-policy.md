@@ -93,6 +93,8 @@ were tried outside the tree.
 | … and eight times the census, or ten times the memory | 15.09, 15.04 | 22.71, 22.70 |
 | **… and worthless last blocks doomed as they are saved** | **15.33** | **22.77** |
 
+Dooming last blocks was later removed, since it cut prompts that were [saved in steps](bugs/b470-stepped-save-loses-its-head.md).
+
 A wall clock, separate priors for first turns, and some thirty changes of one constant gained nothing beyond noise. The
 whole trace was scored twice for these changes: at 1.96 and 1.21 before branches were linked, and at the end. The choices
 between were judged on the first half and on generated traffic.

@@ -1,4 +1,5 @@
-"""A full quota holds lone keys that nobody has read. Prompts of 1,000 blocks are saved side by side, in calls of 64 blocks, and lose their heads.
+"""A full quota holds lone keys that nobody has read. Prompts of 1,000 blocks are saved side by side, in calls of 334 blocks, and lose their heads.
+A sixth of the quota is saved between two calls for one prompt.
 
 --control: the quota is empty.
 """
@@ -7,7 +8,7 @@ from rig import *
 
 from kvkeep import Client
 
-SIZE, STEP = 4000, 64
+SIZE, STEP = 4000, 334
 
 
 def scene():
@@ -24,7 +25,7 @@ def scene():
                 saw = tally(client.save_prefix(keys[: first + STEP], [block] * len(keys[first : first + STEP])))
                 need(set(saw) == {"SAVED"}, f"a save gave {saw}")
         counts = [(client.match_prefix(keys), sum(client.exists(keys))) for keys in prompts]
-        return any(2 * loads < stored for loads, stored in counts), f"blocks that load, and that are stored: {counts}"
+        return any(loads < stored for loads, stored in counts), f"blocks that load, and that are stored: {counts}"
 
 
 main(scene)

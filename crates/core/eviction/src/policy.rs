@@ -46,8 +46,6 @@ pub struct Policy {
     refitted: u32,
     /// By the first of the queues that each was drawn from.
     shortlists: FxHashMap<Queue, Shortlist>,
-    /// A running mean of the level of the chosen victims, last blocks apart. It stays zero until this master evicts.
-    victim_level: u32,
     /// About how many blocks the searches for victims have looked at.
     looks: usize,
 }
@@ -63,7 +61,6 @@ impl Policy {
             tick: 0,
             refitted: 0,
             shortlists: FxHashMap::default(),
-            victim_level: 0,
             looks: 0,
         }
     }
@@ -120,9 +117,6 @@ impl Policy {
             if parent_entry.history().last && parent_entry.state() == State::Expendable {
                 self.table.set_state(parent, State::Live);
             }
-        }
-        if self.is_worthless(hint.rank.history()) {
-            self.table.set_state(slot, State::Expendable);
         }
     }
 

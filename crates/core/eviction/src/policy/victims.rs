@@ -2,6 +2,9 @@
 //!
 //! Invariant: a block is chosen together with every branch that follows it, on whichever disks that lies. Those blocks
 //! are *expendable*: they go tail first, and before any other block, unless they are read meanwhile.
+//!
+//! The newest unread blocks go last, whatever their class, and so do the chains that lead to them. A prompt may be saved in steps, and
+//! between two of them it looks like one that has ended.
 
 use kvkeep_protocol::probe;
 use rand::Rng;
@@ -20,6 +23,8 @@ const VICTIMS_PER_SAMPLE: usize = 16;
 const BLOCKS_PER_VICTIM: usize = 512;
 /// In the bits of a float, a sixteenth of a doubling. Blocks of one save differ by less, being a few ticks apart.
 const CLEARLY_MORE: u32 = 1 << 19;
+/// New blocks are one in this many of a sample.
+const NEW_SHARE: usize = 16;
 /// How often a choice may be overturned by a more valuable descendant.
 const ATTEMPTS: usize = 8;
 /// Bounds the work of one search, after which growing chains are no longer passed over.
@@ -46,6 +51,8 @@ pub(super) struct Shortlist {
     /// With the tick of each one's last use. The least valuable is last.
     blocks: Vec<(Slot, u32)>,
     victims_left: usize,
+    /// Unread blocks below this age are new.
+    new_below: u32,
 }
 
 /// Where the links of a chain stop, or did until now.
@@ -88,15 +95,19 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
                 return Some(slot);
             }
             let slot = self.policy.next_candidate(self.queues)?;
-            let value = self.policy.value(self.policy.table.get(slot));
-            let slot = self.policy.first_of_equals(self.queues, slot, value);
+            let new_below = self.policy.shortlists[&self.queues[0]].new_below;
+            let value = self.policy.value(self.policy.table.get(slot), new_below);
+            let slot = self.policy.first_of_equals(self.queues, slot, value, new_below);
             let descendants = self.policy.table.descendants(slot, MAX_WALK);
-            if self.skip_if_growing(slot, &descendants) {
+            // The chain's end may lie further off than one choice reaches. Half of a walk's looks may be at dead ends.
+            let further = (descendants.len() >= MAX_WALK / 2).then(|| self.policy.table.descendants(slot, MAX_CHAIN));
+            let onward = further.as_deref().unwrap_or(&descendants);
+            if self.skip_if_growing(slot, onward) {
                 continue;
             }
             attempts += 1;
-            if !self.policy.inherit_from_descendants(slot, value, &descendants) || attempts >= ATTEMPTS {
-                self.policy.choose(self.queues, slot, value, &descendants);
+            if !self.policy.inherit_from_descendants(slot, value, onward, new_below) || attempts >= ATTEMPTS {
+                self.policy.choose(self.queues, slot, &descendants);
             }
         }
     }
@@ -111,9 +122,7 @@ impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
     fn skip_if_growing(&mut self, slot: Slot, descendants: &[Descendant]) -> bool {
         let table = &mut self.policy.table;
         let limit = MAX_SKIPPED.saturating_sub(self.skipped.len());
-        // The growing end may lie further off than one choice reaches. Half of a walk's looks may be at dead ends.
-        let further = (descendants.len() >= MAX_WALK / 2).then(|| table.descendants(slot, limit));
-        let onward = || further.as_deref().unwrap_or(descendants).iter().map(|it| it.slot).chain([slot]);
+        let onward = || descendants.iter().map(|it| it.slot).chain([slot]);
         let earlier = std::iter::successors(Some(slot), |&slot| table.parent(slot)).take(limit);
         let tails = onward().filter(|&slot| table.get(slot).child().is_none()).map(End::Tail);
         let joints = onward().chain(earlier.clone().skip(1)).map(End::Joint);
@@ -173,7 +182,7 @@ impl Policy {
     pub fn expected_hits(&self, slot: Slot) -> Option<f64> {
         let entry = self.table.get(slot);
         match entry.state() {
-            State::Live if !entry.history().pinned => Some(f32::from_bits(self.value(entry).level).into()),
+            State::Live if !entry.history().pinned => Some(f32::from_bits(self.value(entry, 0).level).into()),
             State::Expendable => Some(0.0),
             _ => None,
         }
@@ -192,8 +201,10 @@ impl Policy {
         }
         let blocks: usize = queues.iter().map(|&queue| self.table.list(queue, List::Unpinned).len()).sum();
         let victims_left = (blocks / BLOCKS_PER_VICTIM).clamp(1, VICTIMS_PER_SAMPLE);
-        let sample = self.sample(queues).into_iter();
-        let mut sample: Vec<_> = sample.map(|(slot, entry)| (self.value(entry), slot, entry.used)).collect();
+        let sample = self.sample(queues);
+        let new_below = self.new_below(&sample);
+        let mut sample: Vec<_> =
+            sample.into_iter().map(|(slot, entry)| (self.value(entry, new_below), slot, entry.used)).collect();
         if sample.len() > victims_left {
             sample.select_nth_unstable(victims_left);
             sample.truncate(victims_left);
@@ -201,23 +212,24 @@ impl Policy {
         sample.sort_unstable();
         self.table.prefetch_removals(&Vec::from_iter(sample.iter().map(|&(_, slot, _)| slot)));
         let blocks = sample.iter().skip(1).rev().map(|&(_, slot, used)| (slot, used)).collect();
-        self.shortlists.insert(queues[0], Shortlist { blocks, victims_left });
+        self.shortlists.insert(queues[0], Shortlist { blocks, victims_left, new_below });
         sample.first().map(|&(_, slot, _)| slot)
     }
 
     /// Goes back along the chain while the blocks are worth no more, and no other branch needs them. Otherwise one
     /// save's blocks, which are all but equal, would take several samples to find. It passes no more blocks than one of
     /// a sample stands for: a small disk that gave up whole chains would lose a tenth of its hits.
-    fn first_of_equals(&self, queues: &[Queue], slot: Slot, value: Value) -> Slot {
+    fn first_of_equals(&self, queues: &[Queue], slot: Slot, value: Value, new_below: u32) -> Slot {
         let blocks: usize = queues.iter().map(|&queue| self.table.list(queue, List::Unpinned).len()).sum();
         let is_equal = |&earlier: &Slot| {
             let entry = self.table.get(earlier);
-            entry.list() == Some(List::Unpinned) && self.value(entry).level <= value.level.saturating_add(CLEARLY_MORE)
+            entry.list() == Some(List::Unpinned)
+                && self.value(entry, new_below).level <= value.level.saturating_add(CLEARLY_MORE)
         };
         self.branch(slot).take(blocks / SAMPLE).take_while(is_equal).last().unwrap_or(slot)
     }
 
-    fn choose(&mut self, queues: &[Queue], slot: Slot, value: Value, descendants: &[Descendant]) {
+    fn choose(&mut self, queues: &[Queue], slot: Slot, descendants: &[Descendant]) {
         self.table.set_state(slot, State::Expendable);
         descendants.iter().for_each(|descendant| self.table.set_state(descendant.slot, State::Expendable));
         // The walk may have stopped in the middle of a long chain, whose rest would be lost with the first victim.
@@ -230,23 +242,23 @@ impl Policy {
         }
         let left = &mut self.shortlists.entry(queues[0]).or_default().victims_left;
         *left = left.saturating_sub(descendants.len() + 1);
-        if !self.table.get(slot).history().last && !self.shadow.is_winning() {
-            self.victim_level = self.victim_level - self.victim_level / 64 + value.level / 64;
-        }
     }
 
-    /// Where last blocks are partial, each request leaves one that is never read. Samples would find them only once they
-    /// took up a few percent of the space.
-    pub(super) fn is_worthless(&self, history: History) -> bool {
-        // The model has seen too little of the very youngest ages to judge by them.
-        let age = self.table.records() as u32 / 4;
-        history.last && !self.shadow.is_winning() && self.model.level(history, age) < self.victim_level
+    /// Where few blocks are unread, all that are younger than half of the sample are new.
+    fn new_below(&self, sample: &[(Slot, Entry)]) -> u32 {
+        let nth_youngest = |nth: usize, only_unread: bool| {
+            let counted = sample.iter().filter(|(_, entry)| entry.history().fresh || !only_unread);
+            let mut ages = Vec::from_iter(counted.map(|(_, entry)| self.age(entry.used)));
+            if nth < ages.len() { *ages.select_nth_unstable(nth).1 } else { u32::MAX }
+        };
+        nth_youngest(sample.len() / NEW_SHARE, true).min(nth_youngest(sample.len() / 2, false))
     }
 
-    fn value(&self, entry: Entry) -> Value {
+    fn value(&self, entry: Entry, new_below: u32) -> Value {
         let age = self.age(entry.used);
         let level = match self.shadow.is_winning() {
             true => (1.0 / (age as f32 + 1.0)).to_bits(),
+            false if entry.history().fresh && age < new_below => 1f32.to_bits(),
             false => self.model.level(entry.history(), age),
         };
         Value::new(level, age)
@@ -277,15 +289,21 @@ impl Policy {
 
     /// A block is worth as much as any that depends on it. That matters when an engine holds a prompt's head itself,
     /// and reads or saves only the rest. Says whether the block gained.
-    fn inherit_from_descendants(&mut self, slot: Slot, value: Value, descendants: &[Descendant]) -> bool {
-        let levels = descendants.iter().map(|descendant| self.value(descendant.entry).level);
+    fn inherit_from_descendants(
+        &mut self,
+        slot: Slot,
+        value: Value,
+        descendants: &[Descendant],
+        new_below: u32,
+    ) -> bool {
+        let levels = descendants.iter().map(|descendant| self.value(descendant.entry, new_below).level);
         let best = levels.zip(0..).max().filter(|&(level, _)| level > value.level.saturating_add(CLEARLY_MORE));
         let Some((_, index)) = best else { return false };
         let Descendant { entry: best, parent, .. } = descendants[index];
         let between = std::iter::successors(parent, |&index| descendants[index].parent);
         for slot in between.map(|index| descendants[index].slot).chain([slot]) {
             let History { tip, pinned, .. } = self.table.get(slot).history();
-            self.table.update(slot, History { tip, pinned, ..best.history() }, best.used);
+            self.table.update(slot, History { tip, pinned, last: false, ..best.history() }, best.used);
         }
         true
     }

@@ -132,3 +132,26 @@ fn a_reserve_that_is_sent_again_while_it_waits_is_granted_once() {
     }
     assert_eq!(stage.reply(lost), None);
 }
+
+/// Each step is a call of its own, which ends the chain as far as its client knows.
+#[test]
+fn prompts_that_are_saved_in_steps_load_whole() {
+    let mut rng = SmallRng::seed_from_u64(0);
+    for step in [64, 16] {
+        for mut stage in full_in_each_way(&mut rng) {
+            let prompts = [(); 3].map(|()| Vec::from_iter((0..1000).map(|_| rng.random())));
+            for first in (0..1000).step_by(step) {
+                for keys in &prompts {
+                    let (keys, mut saved) = (&keys[..keys.len().min(first + step)], first);
+                    while saved < keys.len() {
+                        let put = chain(&mut stage, keys, saved);
+                        let reply = stage.try_ask(CLIENT, Request::Reserve(put.clone())).unwrap();
+                        saved += write(&mut stage, &put, reply);
+                    }
+                }
+            }
+            let loading = prompts.map(|keys| keys.iter().take_while(|&&key| is_stored(&stage, key)).count());
+            assert_eq!(loading, [1000; 3], "in steps of {step}");
+        }
+    }
+}
