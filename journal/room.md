@@ -48,6 +48,22 @@ moved to that host. Refusing means that a full cache stores no such object once 
 object has no copy on the roomy host, and ends there: if every object has two copies and one host is larger than the others together, no placement can use its room. Until then a move would save an object,
 at the price of a copy across the network in each put's path. The default evicts the second copy's size, which is what a cache without the new host would do for both copies.
 
+A model's review (not by the author) upholds this only in part. The count is right once every object has a copy on the roomy host. But in B404's own scene that host is empty, and moving
+objects to it in the background would prevent the evictions at no cost in a put's path. So there it is a rebalancer that is missing, and the loss is not forced.
+
+## Large puts keep their turns
+
+Large puts at a quota go one or two at a time. At first one that was between two reserves lost its turn to younger ones. Now it keeps it until it lapses, which leaves the line idle while its client backs off.
+So the time that a reserve was held now counts toward that backoff. B376's script ran three times on a loaded machine, with the versions side by side:
+
+| | Blocks saved in 12 s | `UNAVAILABLE` |
+|---|---|---|
+| Only present puts in order | 992, 708, 668 | 0, 0, 0 |
+| All in order | 876, 697, 617 | 0, 7, 43 |
+| **All in order, and the shorter backoff** | 1,200, 884, 852 | 0, 0, 0 |
+
+The backoff was not measured alone. The line's rate is bound by the time of one write and two commits. With files on a busy disk, the first two versions both saved under 600 blocks, and timed out on over 40.
+
 ## What failed
 
 - **Holding grants at the primary until a chain was whole.** The simulator refused it at once: a disk's grants left out of order. One could also have left after its disk was fenced. A reserve now leaves with
@@ -90,4 +106,4 @@ Three masters and twelve disks in memory, on an otherwise idle machine of 32 cor
 | The same, offered 4 times that | 7.1, 6.3, 6.4 | 18.4, 20.6, 20.4 |
 | Microseconds of the core thread for an evicting put, at 1.5 million records | 5.15, 3.44, 3.65 | 4.53, 5.62, 3.43 |
 
-The last row is too noisy to decide anything: its median is a quarter higher, and the ranges overlap. The search for victims keeps its earlier bounds, since with the gate it no longer fills the core thread.
+The last row is too noisy to decide anything: its median is a quarter higher, and the ranges overlap. One search for victims stops passing over growing chains after 16,384 blocks. Nothing bounds the sum of a turn's searches, since with the gate they no longer fill the core thread.

@@ -49,6 +49,8 @@ pub(crate) struct Save {
     reserved: BTreeSet<usize>,
     reserved_bytes: u64,
     reserve: Option<(RequestId, Vec<usize>)>,
+    /// When the last reserve was made. The time that the primary held it counts toward the backoff, or a put would miss its turn.
+    asked_at: Time,
     /// Blocks whose copies are all durable, and whose commit has not been sent.
     written: Vec<usize>,
     commit_at: Option<Time>,
@@ -117,6 +119,7 @@ impl Save {
             reserved: BTreeSet::new(),
             reserved_bytes: 0,
             reserve: None,
+            asked_at: Time::default(),
             written: Vec::new(),
             commit_at: None,
             unwritten: BTreeSet::new(),
@@ -142,11 +145,11 @@ impl Save {
         self.open -= 1;
     }
 
-    fn retry(&mut self, now: Time, index: usize, obstacle: Cause) {
+    fn retry(&mut self, since: Time, index: usize, obstacle: Cause) {
         self.release(index);
         self.blocks[index].obstacle = Some(obstacle);
         self.waiting.insert(index);
-        self.backoff.wait(now);
+        self.backoff.wait(since);
     }
 
     /// Drops a try whose commit has not been sent.
@@ -236,7 +239,7 @@ impl Save {
         };
         let ask = if self.was_granted() { Masters::ask_first } else { Masters::ask };
         let id = ask(&mut cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
-        self.reserve = Some((id, indexes));
+        (self.reserve, self.asked_at) = (Some((id, indexes)), cx.now);
     }
 
     fn keep_off(&mut self, disk: Option<NamespaceId>) {
@@ -267,7 +270,7 @@ impl Save {
                 Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index),
                 Reserved::Later | Reserved::Declined => {
                     self.unwritten.remove(&index);
-                    self.retry(cx.now, index, Cause::NotReady);
+                    self.retry(self.asked_at, index, Cause::NotReady);
                 }
                 Reserved::Refused(NoRoom::TooFewHosts | NoRoom::LargerThanDisks) if !self.avoid.is_empty() => {
                     is_cornered = true;

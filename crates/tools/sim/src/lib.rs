@@ -67,10 +67,9 @@ pub fn run(plan: Plan, broken: &[Guard]) -> Report {
         world.oracle.violate(Promise::NoCrash, text.unwrap_or("panicked").to_owned());
     }
     probe::set_broken(&[]);
-    Report {
-        violation: world.oracle.violation.take(),
-        simulated: world.now,
-        trace: world.trace,
-        reached: probe::take_reached(),
+    let reached = probe::take_reached();
+    if reached.contains_key("master: a put with no plan evicted") {
+        world.oracle.violate(Promise::NoLoss, "a put that was refused or told to wait its turn has evicted".to_owned());
     }
+    Report { violation: world.oracle.violation.take(), simulated: world.now, trace: world.trace, reached }
 }

@@ -221,6 +221,24 @@ fn large_puts_at_a_quota_are_served_in_order() {
     let mut served = Vec::new();
     // Those that have waited least ask again soonest.
     waiting.reverse();
+    for _ in 0..20 {
+        waiting.retain(|put| {
+            let Reserved::Granted(grants) = stage.reserve(CLIENT, put) else { return true };
+            served.push(put.objects[0].identity.key);
+            stage.commit(CLIENT, put, &grants) != Some(Committed::Saved)
+        });
+    }
+    assert_eq!(served, Vec::from_iter((9000..9005u128).map(Into::into)));
+}
+
+#[test]
+fn large_puts_that_wait_at_the_primary_are_served_in_order() {
+    let [_, _, mut stage, _] = full_in_each_way();
+    let mut waiting = Vec::from_iter((9000..9005).map(|key| stage.wanted(key, 60 * SMALL)));
+    waiting.iter().for_each(|put| stage.leave_waiting(CLIENT, put));
+    let mut served = Vec::new();
+    // Those that have waited least ask again soonest.
+    waiting.reverse();
     let mut asked = Vec::from_iter(waiting.iter().map(|put| (put, stage.post(CLIENT, Request::Reserve(put.clone())))));
     stage.settle();
     for _ in 0..20 {

@@ -2,9 +2,13 @@
 //!
 //! A waiter with a plan holds its room. Of those without, the largest in each line is next there, and younger ones leave it
 //! its room too, which any older one may take. So none starves, and no two wait for each other. A waiter is known by its key, and keeps its place and its
-//! plan while its client asks again.
+//! plan while its client asks again. Large puts at a quota go one or two at a time, so there it keeps its turn too.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kvkeep_catalog::{Name, NamespaceNumber, TenantNumber};
 use kvkeep_protocol::{Few, KeyedHash, KeyedMap, TenantId, Time};
@@ -70,6 +74,8 @@ pub(in crate::primary) struct Waiter {
     pub has_plan: bool,
     /// The lines in which it is next.
     pub next_in: Few<Line>,
+    /// Whether it waits for its turn among the large puts of its quota.
+    pub awaits_large_turn: bool,
     /// The disks that could not join enough holes for it.
     pub unjoinable: Few<NamespaceNumber>,
     /// `None` once it has waited for half of its time. It then stops waiting for absent disks and for sweeps. It also goes to
@@ -83,11 +89,26 @@ impl Waiter {
     pub fn new(now: Time, ticket: Ticket, bytes: u64, time_left: Option<Duration>) -> Self {
         let patient_until = Some(time_left.map_or(Time(Duration::MAX), |left| now + left / 2));
         let (steps, next_in, unjoinable) = Default::default();
-        Self { ticket, bytes, in_quota: None, steps, has_plan: false, next_in, unjoinable, patient_until, lapses: now }
+        Self {
+            ticket,
+            bytes,
+            in_quota: None,
+            steps,
+            has_plan: false,
+            next_in,
+            awaits_large_turn: false,
+            unjoinable,
+            patient_until,
+            lapses: now,
+        }
     }
 
     pub fn is_patient(&self) -> bool {
         self.patient_until.is_some()
+    }
+
+    fn large_turn(&self, name: Name) -> Option<(Line, Ticket, Option<Name>)> {
+        self.in_quota.filter(|_| self.awaits_large_turn).map(|(line, _)| (line, self.ticket, Some(name)))
     }
 
     fn held(&self) -> impl Iterator<Item = (Line, u64)> {
@@ -109,6 +130,7 @@ pub(in crate::primary) struct Queue {
     /// The bytes that plans hold.
     planned: FxHashMap<Line, u64>,
     next: BTreeMap<Line, Next>,
+    large_turns: BTreeSet<(Line, Ticket, Option<Name>)>,
     last_ticket: u64,
 }
 
@@ -118,6 +140,7 @@ impl Queue {
             waiters: KeyedHash::map(hash_seed),
             planned: FxHashMap::default(),
             next: BTreeMap::new(),
+            large_turns: BTreeSet::new(),
             last_ticket: 0,
         }
     }
@@ -137,6 +160,12 @@ impl Queue {
 
     pub fn next(&self, line: Line) -> Option<Next> {
         self.next.get(&line).copied()
+    }
+
+    /// Whether an older large put waits for its turn in this line, even if its client has yet to ask again.
+    pub fn is_behind(&self, line: Line, ticket: Ticket) -> bool {
+        !self.large_turns.is_empty()
+            && self.large_turns.range((line, Ticket::FIRST, None)..(line, ticket, None)).next().is_some()
     }
 
     /// The bytes that a put with this ticket must leave to others.
@@ -161,6 +190,9 @@ impl Queue {
             return None;
         }
         let mut waiter = self.waiters.remove(&name)?;
+        if let Some(turn) = waiter.large_turn(name) {
+            self.large_turns.remove(&turn);
+        }
         for (line, bytes) in waiter.held() {
             self.planned.entry(line).and_modify(|planned| *planned -= bytes);
         }
@@ -180,6 +212,7 @@ impl Queue {
 
     fn insert(&mut self, name: Name, waiter: Waiter) {
         waiter.held().for_each(|(line, bytes)| *self.planned.entry(line).or_default() += bytes);
+        self.large_turns.extend(waiter.large_turn(name));
         for &line in &waiter.next_in {
             let bytes = waiter.in_quota.filter(|&(it, _)| it == line).map_or(waiter.bytes, |(_, bytes)| bytes);
             let rank = |bytes, ticket| (Reverse(if matches!(line, Line::Holes(_)) { 0 } else { bytes }), ticket);

@@ -83,7 +83,16 @@ impl Placement {
         let mut waiter = earlier.unwrap_or_else(|| Waiter::new(cx.now, put.ticket, bytes, put.time_left));
         waiter.in_quota = put.charge.in_quota();
         waiter.has_plan &= waiter.steps.len() == put.copies;
+        let victims = evictions.begin_plan();
         let placed = self.place(cx, namespaces, evictions, put, &mut waiter, has_waited);
+        if evictions.begin_plan() != victims && !matches!(placed, Ok(_) | Err(Unplaced::Waits(Wait::Room))) {
+            probe::reached("master: a put with no plan evicted");
+        }
+        waiter.awaits_large_turn = !waiter.has_plan
+            && matches!(
+                placed,
+                Err(Unplaced::Waits(Wait::Turn(Line::LargeInQuota(_)) | Wait::Policy(Line::LargeInQuota(_))))
+            );
         if matches!(placed, Err(Unplaced::Waits(_) | Unplaced::Answer(Reserved::Later))) {
             self.queue.keep(cx.now, name, waiter, put.time_left);
         }
@@ -167,7 +176,7 @@ impl Placement {
         self.choose(cx, namespaces, need, &waiter, 0).err()
     }
 
-    /// A put with no plan passes no older one that is parked. At the record limit, commits make the room.
+    /// A put with no plan passes no older one that is parked, nor a large put an older large one. At the record limit, commits make the room.
     fn wait_for_turn(
         &self,
         cx: &Context,
@@ -181,7 +190,8 @@ impl Placement {
         }
         let on_disks = if put.need.is_own(home) { Line::Disk(home) } else { self.pools.line(home) };
         let mut lines = [on_disks, Line::Records].into_iter().chain(waiter.in_quota.map(|(line, _)| line));
-        if let Some(line) = lines.find(|&line| !waiter.has_plan && self.parked.is_behind(line, waiter.ticket)) {
+        let is_behind = |line| self.parked.is_behind(line, waiter.ticket) || self.queue.is_behind(line, waiter.ticket);
+        if let Some(line) = lines.find(|&line| !waiter.has_plan && is_behind(line)) {
             return Err(Wait::Turn(line).into());
         }
         if evictions.await_records(cx, put.charge) { Err(Wait::Turn(Line::Records).into()) } else { Ok(()) }
