@@ -39,7 +39,7 @@ treat every `vllm.LLM` and every transformers script as unnamed code. They would
 
 **B76.** Another thread changes a list, a closure or a layer's class and restores it between two looks, in the prompt's pass and again in the one that `save` makes. Every look sees an
 untouched model, so there is no sign to refuse on. The only stricter default is to save nothing beside a running thread, and then a threaded server always misses. The second pass
-stays, as it turns [all the other cases](bugs/b76-changes-inside-generate-transformers.md) into misses.
+stays, as it turns [all the other cases](bugs/b76-changes-inside-generate.md) into misses.
 
 Both are in docs/limits.md.
 

@@ -20,3 +20,6 @@ failed trial took, so the next was due after the audit's gets, which came 3 s af
 
 The rest is intended: it keeps a slow bad sector from taking the drive's time (B99). So the audit now waits until no node says that it is resting, within its usual 20 s,
 and then demands the same hits. With only that change the seed passed.
+
+A review (model-run) found this slightly less strict: the audit takes the node's word for the rest, and so would miss one that is somewhat too long.
+The rest's length is checked by the node's own test, `a_slow_bad_sector_holds_up_no_write_and_takes_little_of_the_drives_time`.
