@@ -300,6 +300,8 @@ impl Consensus {
         let reply = |kind| message(kind, from, term);
         match body {
             Body::HeartbeatReply => self.step(reply(MessageType::MsgHeartbeatResponse)),
+            // It has matched this log since. A snapshot would draw no higher acknowledgement, so its sending would never end.
+            Body::Appended { last } if self.contradicts_log(last) && self.has_matched_log(from) => {}
             Body::Appended { last } if self.contradicts_log(last) => self.on_diverged(from),
             Body::Appended { last } => {
                 self.step(Message { index: last.index, ..reply(MessageType::MsgAppendResponse) })
@@ -342,7 +344,7 @@ impl Consensus {
     fn offer_rejoin(&mut self, who: &Address) {
         let last = self.log().last().index;
         // Only once it has matched the log, so that the entry reaches it as an entry.
-        let replicating = self.matched(who) >= self.log().base().index.max(1);
+        let replicating = self.has_matched_log(who);
         let Some(lead) = &mut self.lead else { return };
         let Some(follower) = lead.followers.get_mut(who).filter(|follower| !follower.counts) else { return };
 
@@ -351,6 +353,11 @@ impl Consensus {
             follower.rejoin = Some(last + 1);
             self.append(Payload::Rejoin(boot));
         }
+    }
+
+    /// Whether it has acknowledged an entry that this log still names.
+    fn has_matched_log(&self, who: &Address) -> bool {
+        self.matched(who) >= self.log().base().index.max(1)
     }
 
     fn contradicts_log(&self, position: Position) -> bool {

@@ -277,3 +277,33 @@ fn masters_that_restart_halfway_to_a_new_cluster_elect_no_one_with_the_old_state
         world.primary().is_some()
     });
 }
+
+#[test]
+fn a_late_reply_from_history_that_was_given_up_does_not_stop_a_master_that_has_caught_up() {
+    for seed in 0..4 {
+        let (mut world, [primary, standby, lone]) = serving(seed);
+        world.isolate(lone);
+        world.run(3000);
+        world.load = 0.0;
+        world.force(lone, Keeps::IfIntact).unwrap();
+        world.run(1000);
+        world.cut.clear();
+        let mut replies = BTreeSet::new();
+        for _ in 0..3000 {
+            let to_lone = world.in_flight().filter(|&(from, to, _)| (from, to) == (standby, lone));
+            replies.extend(to_lone.map(|(_, _, bytes)| bytes.clone()));
+            world.step();
+        }
+        for bytes in replies {
+            let now = world.now();
+            world.consensus(lone).receive(now, &address(standby), borsh::from_slice(&bytes).unwrap());
+            world.run(20);
+        }
+        world.load = 0.2;
+        world.run(1000);
+        world.load = 0.0;
+        world.run(1000);
+        let states = [primary, standby, lone].map(|master| world.process(master).state);
+        assert_eq!(states, [states[2]; 3], "seed {seed}");
+    }
+}
