@@ -160,8 +160,12 @@ impl World {
         if self.rng.random_ratio(1, 16) {
             return;
         }
-        let mut watch = |index, entry: &[u8]| self.oracle.applied(index, entry);
+        let mut entries = Vec::new();
+        let mut watch = |index, entry: &[u8]| entries.push((index, entry.to_vec()));
         let effects: Vec<_> = master.flush_watching(now, &mut watch).expect("every entry can be read").collect();
+        if !self.oracle.is_left_behind(master) {
+            entries.iter().for_each(|(index, entry)| self.oracle.applied(*index, entry));
+        }
         if master.announced().leads.is_some() {
             self.oracle.find_history_again(master);
             self.check_founding(host);

@@ -87,9 +87,14 @@ impl Consensus {
         Ok(())
     }
 
-    /// Whether an operator's order is being carried out, or has been and its leader is not yet the primary.
+    /// Whether an operator's order is being carried out.
+    pub fn has_order(&self) -> bool {
+        self.election.survivors().is_some()
+    }
+
+    /// Whether it has an order, or has won an election of any kind and is not yet the primary.
     pub fn is_forcing(&self) -> bool {
-        self.election.survivors().is_some() || self.lead.as_ref().is_some_and(|lead| !lead.announced)
+        self.has_order() || self.lead.as_ref().is_some_and(|lead| !lead.announced)
     }
 
     pub fn reaches_a_majority(&self) -> bool {

@@ -10,7 +10,7 @@ use kvkeep_catalog::{
     WitnessCommand, run_in_turn,
 };
 use kvkeep_master::Master;
-use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId};
+use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId, mount::Recovery};
 
 use super::{Moment, Oracle, Promise};
 
@@ -38,6 +38,8 @@ pub(super) struct Upkeep {
     /// An operator has asked for these to be forgotten.
     unwanted: BTreeSet<NamespaceId>,
     history: History,
+    /// The one with which the log was found again.
+    recovery: Recovery,
 }
 
 #[derive(Default, PartialEq)]
@@ -236,6 +238,15 @@ impl Oracle {
         }
     }
 
+    /// Whether this master holds only history from before the recovery, and answers nothing. It still replays that.
+    pub fn is_left_behind(&self, master: &Master) -> bool {
+        let consensus = master.consensus();
+        consensus.committed_recovery() < self.upkeep.recovery
+            && master.announced().leads.is_none()
+            && consensus.log_end().is_none()
+            && consensus.unapplied().is_none()
+    }
+
     /// From now on every earlier object may miss, and none may hit.
     pub fn lose_history(&mut self) {
         self.upkeep.history = History::Lost;
@@ -263,6 +274,7 @@ impl Oracle {
             primary.catalog().image().write(&mut image, |_| 0).expect("writing to memory cannot fail");
             self.catalog = Catalog::read(&mut &image[..], 0, run_in_turn).expect("it was just written").0;
             self.upkeep.history = History::FoundAt(self.catalog.mark().position);
+            self.upkeep.recovery = primary.consensus().committed_recovery();
             self.find_pins_again();
             // The survivor may have held saves that only now commit.
             let held = |(object, value): &(&ObjectId, &std::rc::Rc<super::Value>)| {

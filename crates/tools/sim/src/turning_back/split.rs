@@ -55,8 +55,7 @@ impl World {
         split.fenced.extend(disks.filter(|node| node.recovery().number > 0).map(|node| node.namespace()));
         self.ask(split.lone, AdminRequest::Recover { nodes_lost: true });
         let master = self.masters[&split.lone].running.as_ref().map(|running| &running.master);
-        if let Some(master) = master.filter(|it| it.consensus().is_forcing() || it.consensus().forced_recoveries() > 0)
-        {
+        if let Some(master) = master.filter(|it| it.consensus().has_order() || it.consensus().forced_recoveries() > 0) {
             probe::reached("sim: recovered beside running masters");
             let is_fenced =
                 master.catalog().doubts().panels().all(|it| it.is_heard(|disk| split.fenced.contains(&disk)));
