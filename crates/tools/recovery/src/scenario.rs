@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::ensure;
 use kvkeep::{Client, Config, Disk, PutOptions};
-use kvkeep_cluster::{Cluster, Objects, PATIENCE, Spec};
+use kvkeep_cluster::{Cluster, Objects, PATIENCE, Port, Spec};
 use kvkeep_protocol::admin::{AdminRequest, ClusterStatus, NamespaceState};
 
 const OBJECT_BYTES: usize = 4000;
@@ -69,7 +69,12 @@ impl Bench {
         if scenario == Scenario::DormantNode {
             spec.master_args = vec!["--lease".into(), "2s".into()];
         }
-        let cluster = Cluster::start(spec)?;
+        let mut cluster = Cluster::plan(spec)?;
+        if nodes == 0 {
+            cluster.plan_witness(Port::free()?);
+        }
+        cluster.start_all()?;
+        cluster.wait_ready()?;
         let mut config = Config::new(cluster.addresses(), "recovery");
         config.disk = (nodes == 0).then(|| Disk::new(cluster.dir().join("lent.disk"), disk_size));
         let client = Client::new(config.clone())?.with_options(PutOptions { copies, ..PutOptions::default() });
