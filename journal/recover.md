@@ -51,7 +51,8 @@ themselves, and at last all meet. Its runs that lose all masters but one start a
   It can't go by its log, which in a new cluster begins with the old id.
 - A disk and its clone each replaced what the primary knew of the other's stored number, so during a roll call neither ever mounted. That came with the fix of the model's first finding.
 - A master with an empty catalog stored a recovery that it could not sign, and died before its election. The next primary took those disks for liars, and never
-  mounted them (`--turn-back` 3399). Such a master has no witnesses to fence, and now stores nothing.
+  mounted them (`--turn-back` 3399). Such a master has no witnesses to fence, and now stores nothing
+  (`a_recovery_that_an_empty_master_began_and_never_finished_costs_no_disk`).
 - A master that is killed before it has stored a new cluster's id stays in the old one, and must be emptied like an absent one.
 
 Without the majority, and without the standing down, the simulator fails within eight seeds each (`crates/tools/sim/tests/recover.rs`). Its oracle follows one log, so there it checks
@@ -83,7 +84,7 @@ The first version listed a third case among those that no rule prevents, and an 
 A panel is replaced only once most of it has stored a mark from after the change. So if the other side has left the panel that the log names, one of the fenced
 disks shows a lost mark with another digest, and `recover` then offers only a new cluster. The first try refused every other digest, and so turned away a master that had died while the first
 two disks were being seated. A panel of just the disks within reach now passes too, and most of those must store the number. The exception is a panel whose disks the other side's operator has forgotten as gone for good,
-and which then turn up beside the stale log. They hold no such mark. Neither the model nor the simulator covers this rule.
+and which then turn up beside the stale log. They hold no such mark, and [that case is open](bugs/b490-merge-after-the-seats-moved.md). Neither the model nor the simulator covers this rule.
 
 ## What no rule prevents
 

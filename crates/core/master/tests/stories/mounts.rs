@@ -1,7 +1,14 @@
 //! A namespace opens only through quarantine, whatever became of its last mount.
 
 use kvkeep_consensus::MemoryFolder;
-use kvkeep_protocol::{admin::*, control::ToMaster, mount::*, objects::*, *};
+use kvkeep_master::Effect;
+use kvkeep_protocol::{
+    admin::*,
+    control::{FromMaster, ToMaster},
+    mount::*,
+    objects::*,
+    *,
+};
 
 use crate::stage::*;
 
@@ -441,4 +448,42 @@ fn a_recovery_that_no_master_signed_costs_only_the_disk_that_names_it() {
     stage.send(liar, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
     stage.pass_ms(1000);
     assert_eq!((stage.hits(0..4), stage.master.status().namespaces.len()), (4, 2));
+}
+
+#[test]
+fn a_recovery_that_an_empty_master_began_and_never_finished_costs_no_disk() {
+    let mut stage = Stage::with_nodes(1);
+    (0..4).for_each(|key| _ = stage.put(key));
+    let (link, now, disk) = (stage.node(0).link, Time(stage.now), NamespaceId::from(0));
+    let seen = stage.node(0).mount.seen;
+
+    // The master starts on an empty folder, is told to recover, and dies before it has stored anything.
+    let restored = kvkeep_consensus::open(std::sync::Arc::new(MemoryFolder::default())).unwrap().restored;
+    let config = kvkeep_master::Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
+    let mut empty = kvkeep_master::Master::new(config, restored, [1; 32], now, stage.wall());
+    empty.connected(link, Principal::Node);
+    empty.connected(OPERATOR, Principal::Operator);
+    empty.receive(now, link, ToMaster::Node(disk, NodeMessage::Leaderless { latest: Recovery::default(), seen }));
+    empty.receive(now, OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Recover { nodes_lost: false }));
+    let (mut stored, mut answer) = (None, None);
+    for effect in empty.flush(now).unwrap() {
+        match effect {
+            Effect::Send(_, FromMaster::Node(_, NodeOrder::Recover(recovery))) => stored = Some(recovery),
+            Effect::Send(OPERATOR, FromMaster::Admin(_, reply)) => answer = Some(reply),
+            _ => {}
+        }
+    }
+    assert_eq!(answer, Some(AdminReply::Done));
+
+    // Its own folder is put back. A node names its latest recovery before it mounts.
+    let node = stage.nodes.remove(&disk).unwrap();
+    stage.restart();
+    stage.master.connected(link, Principal::Node);
+    if let Some(latest) = stored {
+        stage.send(link, ToMaster::Node(disk, NodeMessage::Recovered { latest, is_durable: true, seen }));
+    }
+    stage.nodes.insert(disk, node.clone());
+    stage.send(link, ToMaster::Node(disk, NodeMessage::Mount(node.mount)));
+    stage.pass_ms(1000);
+    assert_eq!(stage.hits(0..4), 4);
 }
