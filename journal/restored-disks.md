@@ -82,6 +82,8 @@ The cost was judged right: the old build let a file that it knew to be old vouch
 A disk also takes a new id if the masters have gone back in time, to a record whose copy it has since released. That loses nothing, and history was indeed lost.
 The oracle had called it needless. It now allows it where a master holds such a record, and after a superblock has been damaged.
 It also lets a swapped file's report drop a record that has already expired or been purged, since the lack of those puts no file behind.
+A second review narrowed all three. One damaged superblock had excused every later new id of that disk. Both excuses for a new id now need a record that the file's index
+lacks, or that was adopted. And a dead record may go only if it was written before the last swap.
 
 ## Old data
 

@@ -154,6 +154,10 @@ impl Node {
         (self.superblock.newest, self.superblock.sequence)
     }
 
+    pub fn holds(&self, copy: ExtentGeneration) -> bool {
+        self.copies.get(copy).is_some()
+    }
+
     pub fn is_open(&self) -> bool {
         self.fence.as_ref().is_some_and(|fence| fence.open)
     }

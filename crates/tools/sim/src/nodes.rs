@@ -173,12 +173,14 @@ impl World {
         let former = node.namespace();
         let result = act(node, now);
         if node.namespace() != former {
-            let (id, mut on_record) = (node.namespace(), Vec::new());
+            let (id, mut unproven) = (node.namespace(), Vec::new());
             for catalog in self.masters.values().filter_map(|it| Some(it.running.as_ref()?.master.catalog())) {
                 let Some(disk) = catalog.namespace_number(former).map(|disk| catalog.freeze(disk)) else { continue };
-                on_record.extend(disk.records().map(|(_, record)| record.generation));
+                let records =
+                    disk.records().filter(|(_, record)| record.is_adopted() || !node.holds(record.generation));
+                unproven.extend(records.map(|(_, record)| record.generation));
             }
-            self.oracle.took_new_id(former, id, &on_record);
+            self.oracle.took_new_id(former, id, &unproven);
         }
         self.carry_out_for_node(host, now);
         result

@@ -108,6 +108,9 @@ struct DiskAccount {
     cloned: bool,
     /// A file with this id may lack a write that nothing shows to be damaged.
     may_be_behind: bool,
+    /// When another file with this id was last started.
+    swapped: Moment,
+    has_lost_a_superblock: bool,
     /// The copies that have left the log, and so may have been released.
     dropped: BTreeSet<ExtentGeneration>,
     /// The bytes that have been unreadable at some time.
@@ -213,23 +216,25 @@ impl Oracle {
 
     /// Another file with this id is started. That excuses an old mark, and the loss of nothing that was written.
     pub fn swapped(&mut self, namespace: NamespaceId) {
-        let disk = self.disks.entry(namespace).or_default();
-        (disk.may_be_behind, disk.damaged) = (true, disk.damaged.max(Moment(1)));
+        let (now, disk) = (self.moment(), self.disks.entry(namespace).or_default());
+        (disk.may_be_behind, disk.swapped, disk.damaged) = (true, now, disk.damaged.max(Moment(1)));
     }
 
     /// A file that has lost a superblock may have lost the later one.
     pub fn lost_a_superblock(&mut self, namespace: NamespaceId) {
-        self.disks.entry(namespace).or_default().may_be_behind = true;
+        self.disks.entry(namespace).or_default().has_lost_a_superblock = true;
     }
 
-    /// `on_record` is what the masters have under its former id. If they have gone back in time, the file may have released some.
-    pub fn took_new_id(&mut self, former: NamespaceId, id: NamespaceId, on_record: &[ExtentGeneration]) {
+    /// `unproven` are the masters' records under its former id that its index lacks, or that were adopted, which only a
+    /// superblock shows. If the masters have gone back in time, the file may have released some.
+    pub fn took_new_id(&mut self, former: NamespaceId, id: NamespaceId, unproven: &[ExtentGeneration]) {
         let DiskAccount { damaged, cloned, may_be_behind, ref unreadable, .. } = *self.disks.entry(former).or_default();
         let account = DiskAccount { damaged, unreadable: unreadable.clone(), ..DiskAccount::default() };
         self.disks.insert(id, account);
-        let was_released = on_record.iter().any(|copy| self.disks[&former].dropped.contains(copy));
+        let was_released = unproven.iter().any(|copy| self.disks[&former].dropped.contains(copy));
+        let has_lost_its_proof = self.disks[&former].has_lost_a_superblock && !unproven.is_empty();
         self.require(
-            cloned || may_be_behind || was_released && self.has_lost_history(),
+            cloned || may_be_behind || has_lost_its_proof || was_released && self.has_lost_history(),
             Promise::ReportReplaces,
             || format!("{former} was no copy, and took a new id"),
         );
@@ -438,7 +443,10 @@ impl Oracle {
             Cause::Forgotten => true,
             Cause::Removed => replaced || was_dead || self.ever_removed.contains(&value.name),
             // A copy that lacks only expired or purged objects keeps its id.
-            Cause::Lost(_) => self.may_be_gone((namespace, copy)) || was_dead && self.disks[&namespace].may_be_behind,
+            Cause::Lost(_) => {
+                self.may_be_gone((namespace, copy))
+                    || was_dead && self.written[&(namespace, copy)] < self.disks[&namespace].swapped
+            }
             // A lent disk leaves with its worker, so it never stands in for a node.
             Cause::Surplus | Cause::MovedTo(_) => !last && (self.is_lent(namespace) || self.is_on_a_node(copy.object)),
             Cause::SurplusV1 | Cause::SurplusV3 => !last,
