@@ -46,6 +46,10 @@ impl World {
         self.masters[&host].running.as_ref()?.master.consensus().cluster()
     }
 
+    fn cluster_on_disk(&self, host: HostId) -> Option<ClusterId> {
+        kvkeep_node::inspect(&*self.nodes.get(&host)?.disk).ok()??.cluster
+    }
+
     pub fn running_masters_are_empty(&self) -> bool {
         self.master_hosts().all(|host| self.cluster_of(host).is_none())
     }
@@ -89,8 +93,16 @@ impl World {
 
     /// This master leads.
     pub fn check_founding(&mut self, host: HostId) {
+        let Some(cluster) = self.cluster_of(host) else { return };
+        if self.clusters.is_first_given_up && self.clusters.first.is_none() {
+            // A disk may have stored a fence that it never answered.
+            let mut joined = self.nodes.keys().filter_map(|&host| self.cluster_on_disk(host));
+            self.clusters.first = joined.find(|&joined| joined != cluster);
+        }
         // A cluster that no disk has joined may be made again.
-        let Some(cluster) = self.cluster_of(host).filter(|_| !self.clusters.of_disks.is_empty()) else { return };
+        if self.clusters.of_disks.is_empty() && !(self.clusters.is_first_given_up && self.clusters.first.is_some()) {
+            return;
+        }
         if *self.clusters.first.get_or_insert(cluster) == cluster {
             return;
         }
@@ -105,8 +117,7 @@ impl World {
     /// As such a node's log says to. A fault may have put the disk back after the operator had deleted it.
     pub fn replace_other_clusters_disks(&mut self) {
         for host in self.node_hosts().filter(|_| self.clusters.has_second_led).collect::<Vec<_>>() {
-            let held = self.nodes.get(&host).and_then(|state| kvkeep_node::inspect(&*state.disk).ok().flatten());
-            if held.is_some_and(|held| held.cluster == self.clusters.first) {
+            if self.cluster_on_disk(host) == self.clusters.first {
                 self.kill(host, false);
                 self.nodes.entry(host).or_default().disk = Rc::default();
                 self.start(host);
@@ -117,7 +128,10 @@ impl World {
     /// Clients restart too, since the code that moves a running one to another cluster is not simulated.
     fn replace_used_disks(&mut self) {
         self.oracle.upset(self.plan.lease);
-        self.kill(self.spare_host(), false);
+        // Nothing starts a clone again, and it may be serving the second cluster's objects.
+        if self.cluster_on_disk(self.spare_host()).is_none_or(|joined| Some(joined) == self.clusters.first) {
+            self.kill(self.spare_host(), false);
+        }
         for host in self.node_hosts().chain(self.client_hosts()) {
             self.kill(host, false);
         }

@@ -7,7 +7,7 @@ use kvkeep_client_core::{Call, PutOptions, Status};
 use kvkeep_protocol::{
     NamespaceId,
     admin::{AdminRequest, Choice},
-    probe,
+    footprint, probe,
 };
 
 use crate::{
@@ -75,11 +75,22 @@ impl World {
         self.call(host, put, TIMEOUT);
         let answers = self.answers()?;
         let takes_objects = |host| !self.plan.has_witness || host != self.node_hosts().start;
-        let has_room = self.live_disks().into_iter().any(|(host, disk)| open.contains(&disk) && takes_objects(host));
+        let takes_it = |disk| open.contains(&disk) && !self.do_pins_keep_out(disk, self.size_of(key));
+        let has_room = self.live_disks().into_iter().any(|(host, disk)| takes_objects(host) && takes_it(disk));
         if has_room && answers[0].1 != Status::Saved {
             self.oracle.violate(Promise::Recovery, format!("after the faults, a put was {}", answers[0].1));
         }
         Some(())
+    }
+
+    /// Pins may hold three quarters of the disks in service, and here an object may be larger than the rest of one.
+    fn do_pins_keep_out(&self, disk: NamespaceId, size: u64) -> bool {
+        let Some((_, primary)) = self.primary() else { return false };
+        let catalog = primary.catalog();
+        catalog.namespace_number(disk).map(|number| catalog.namespace(number)).is_some_and(|disk| {
+            let (length, pinned) = (disk.mounted.disk.geometry.data.length, disk.usage.pinned.bytes);
+            pinned > 0 && footprint(size) > (length - pinned).max(length / 4)
+        })
     }
 
     fn is_whole(&self) -> bool {
