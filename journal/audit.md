@@ -2,6 +2,48 @@
 
 Do recorded histories bear the promises out? Models that wrote none of the product's features checked each version from outside.
 
+## After room, pins, restores, witnesses and `recover` were replaced, at 6e134474
+
+A model that wrote none of the code ran an earlier tester's recorder, which is not in this repository, against a development build with TLS.
+Each process had its own network namespace. The machine was shared and overloaded, and every seed was new.
+
+| Promised by the brief and the README | Checked by | Cases | Broken |
+|---|---|---|---|
+| A get gives exactly a put's bytes (1) | Every byte read | 822,184 | 0 |
+| No earlier value, whatever disks return (1, 7) | The order of each key's calls | 806,923 | 0 |
+| No overlap (2) | Dumps under load | 1,103 | 0 |
+| A failed get leaves no foreign byte (4) | Marked buffers | 557,642 | 0 |
+| No loss without a cause, on lenders too (5, 6) | Each answer about a saved key | 571,004 | 0 |
+| Pins hold, and times to live end | The same | 8,368 and 17,588 | 0 |
+| Nothing is served after lost history (7) | Calls while `status` says so | 9,947 | 0 |
+
+Ten runs gave 3,032,788 answers and 813,700 hits under 1,039 faults and commands, of which 252 spoiled a local cache. There was **no wrong value,
+loss or overlap**. The checker flagged 18 `UNAVAILABLE` answers:
+
+| Flags | Cause |
+|---|---|
+| 8 | The clients were cut off from the primary for about 6 s. They go through a standby only after [about 7 s](../docs/masters.md#faults) |
+| 5 | The schedule ran "every node down" and "everything down" as single faults |
+| 2 | One copy had been damaged on purpose, and the other's host was down. The node logged a corrupt copy during each call |
+| 1 | The key was replaced during the read, as documented |
+| 1 | A save waited 5 s for room at a quota, on nodes capped at 8 MB/s. Later saves got room meanwhile, which is unexplained |
+| 1 | A prefix load gave up on a block after its documented 50 ms, while commits stalled in all three clusters on the machine. Why that block was not ready is unexplained |
+
+Five runs of `kvkeep chaos` made 249,538 puts and reads, with 54,699 hits, under 493 faults. None found a wrong value, but **two failed, because `recover`
+refused**: seeds 88203 and 88205, with `--evicting --duration 90s`. Each time a master was absent, and `can_recover` waited for a disk that
+had just been replaced at the same host and path. After lost history, the new disk turns dormant too, so the old one does not count as departed.
+With a minority of the masters, the old one was not yet dormant. The operator is then told to add `--nodes-lost`, though every node is up.
+These causes come from the logs and the code, and neither run was repeated.
+
+The checker can fail. It caught all 50 planted violations of its self-test, and 70 of 70 answers that were changed in the real records.
+A control put the masters and every disk back together, which no rule can see, and drew 2,364 flags, with 730 earlier values and 1,170 losses.
+
+The checker's rules were not changed, but the faults were. A restored disk's old id is now forgotten. One check is looser: an older clone may keep running
+under a new id, so long as the original keeps its own. Two faults are new. One runs a backup and then brings the original back, and excuses no loss.
+The other runs `recover` with a minority, and excuses misses if the whole cache was emptied, as it was in two of three cases.
+
+Not checked: `resume`, witness-only nodes, two clusters with different names, upgrades, power cuts, the engines and scale. Promise 3 shows only in its effects.
+
 ## Version 0.3.0
 
 A new recorder and checker, which share nothing with `kvkeep chaos` and are not in this repository, ran against a development
