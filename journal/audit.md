@@ -33,7 +33,8 @@ Five runs of `kvkeep chaos` made 249,538 puts and reads, with 54,699 hits, under
 refused**: seeds 88203 and 88205, with `--evicting --duration 90s`. Each time a master was absent, and `can_recover` waited for a disk that
 had just been replaced at the same host and path. After lost history, the new disk turns dormant too, so the old one does not count as departed.
 With a minority of the masters, the old one was not yet dormant. The operator is then told to add `--nodes-lost`, though every node is up.
-These causes come from the logs and the code, and neither run was repeated.
+These causes come from the logs and the code. `recover` now passes over a disk if a later one that is within reach has its address, host and path.
+`a_lone_master_does_not_wait_for_a_disk_that_has_just_been_replaced` failed without that.
 
 The checker can fail. It caught all 50 planted violations of its self-test, and 70 of 70 answers that were changed in the real records.
 A control put the masters and every disk back together, which no rule can see, and drew 2,364 flags, with 730 earlier values and 1,170 losses.

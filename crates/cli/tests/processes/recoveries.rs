@@ -15,7 +15,9 @@ use std::{
 use kvkeep::{Client, Config, Disk};
 use kvkeep_cluster::{Cluster, PATIENCE};
 use kvkeep_net::Admin;
-use kvkeep_protocol::admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, Role};
+use kvkeep_protocol::admin::{
+    AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role,
+};
 
 use crate::support::*;
 
@@ -390,4 +392,21 @@ fn a_primary_that_keeps_stalling_confirms_removes_through_a_slow_witness() -> Re
     })?;
     rig.all_miss(&objects)?;
     rig.finish()
+}
+
+#[test]
+fn a_lone_master_does_not_wait_for_a_disk_that_has_just_been_replaced() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let replaced = rig.disk_of(0)?.id;
+    rig.nodes[0].kill();
+    rig.nodes[0].wipe()?;
+    rig.nodes[0].start()?;
+    let is_new = |disk: &&NamespaceStatus| disk.id != replaced && disk.state == NamespaceState::Open;
+    rig.wait_for("the new disk", |status| status.namespaces.iter().filter(is_new).count() == 3)?;
+    let objects = rig.put("object", 20, &[KB])?;
+    let [_, one, other] = rig.roles()?;
+    [one, other].into_iter().for_each(|master| rig.masters[master].kill());
+    eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
+    rig.recover();
+    rig.all_hit(&objects)
 }

@@ -22,7 +22,7 @@ use rand::Rng;
 use crate::{
     Master,
     context::Caller,
-    departures::departed,
+    departures::{departed, location},
     near_disks::{may_be_genuine, sign},
     role::Role,
 };
@@ -159,9 +159,16 @@ impl Master {
         }
         let catalog = self.catalog();
         let is_near = |disk| self.near_disks.of_node(disk).is_some();
+        let disks = || catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
+        // A later file that is here, at the same address and path, shows that this one is not being served there.
+        let is_replaced = |old: &Mounted| {
+            let is_in_its_place =
+                |new: &Mounted| (&new.disk.address, location(new)) == (&old.disk.address, location(old));
+            disks().any(|new| new.mount > old.mount && is_in_its_place(new) && is_near(new.id))
+        };
         let need_all = |why: &str, is_needed: &dyn Fn(&Mounted) -> bool| {
-            let disks = catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
-            let needed = Vec::from_iter(disks.filter(|it| it.owner.is_none() && !it.forgetting && is_needed(it)));
+            let of_nodes = disks().filter(|it| it.owner.is_none() && !it.forgetting);
+            let needed = Vec::from_iter(of_nodes.filter(|it| is_needed(it) && !is_replaced(it)));
             match needed.iter().filter(|disk| is_near(disk.id)).count() {
                 near if near == needed.len() => Ok(()),
                 near => Err(format!(
