@@ -145,9 +145,24 @@ impl World {
         self.later(MEETING, World::replace_late_disks);
     }
 
+    /// A late message from the first cluster's leader may have been the first that an empty master heard.
+    fn empty_late_masters(&mut self) {
+        let first = self.clusters.first;
+        if self.primary().is_none_or(|(host, _)| self.cluster_of(host) == first) {
+            return;
+        }
+        for host in Vec::from_iter(self.master_hosts().filter(|&host| self.cluster_of(host) == first)) {
+            probe::reached("sim: emptied a master of the first cluster");
+            self.kill(host, false);
+            self.masters.insert(host, Default::default());
+            self.start(host);
+        }
+    }
+
     /// A fault may bring a file of the first cluster back later. Its node says to delete it.
     fn replace_late_disks(&mut self) {
         self.later(MEETING, World::replace_late_disks);
+        self.empty_late_masters();
         let is_refused = |node: &Node| matches!(node.stopped(), Some(Stopped::Foreign { .. }));
         let refused = |host: &HostId| self.nodes.get(host).and_then(|it| it.node.as_ref()).is_some_and(is_refused);
         for host in Vec::from_iter(self.node_hosts().filter(refused)) {
