@@ -17,6 +17,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
 | | [One panel](one-panel.md) | Who may be a witness, and what happens where none can vouch? |
 | | [`recover`](recover.md) | How can masters go on alone, and the others not? |
+| | [Seeds after the five rules](seeds-after-the-five-rules.md) | Which of the simulator's failures were the product's, and which its own? |
 | | [No guess drops data](no-guess-drops-data.md) | When is a disk gone, its holder dead, or an object's time over? |
 | | [Cluster name](cluster-name.md) | Which cluster does a process believe, when an address can lead to another? |
 | | [Signed marks](signed-marks.md) | Why can't one disk stop the cluster by claiming lost history? |

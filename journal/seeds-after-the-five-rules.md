@@ -1,0 +1,53 @@
+# The simulator's failures after five rules were replaced
+
+## The problem
+
+The rules for [witnesses](one-panel.md), [`recover`](recover.md), [room](room.md), pins and [restored disks](restored-disks.md) were replaced together. The simulator then failed about
+one seed in 1,500. Someone who had written none of that code traced the kinds below. The entries above have the others.
+
+## The product's faults
+
+| Seed | Message | Cause |
+|---|---|---|
+| `--turn-back` 11769 at 83da0701 | The audit never ends | [B520](bugs/b520-late-reply-stops-a-standby.md): a late reply stopped a standby's log for good |
+| `--turn-back` 517603 at bfaf94e7 | The same | [B521](bugs/b521-election-overtakes-a-recovery.md): an election overtook a recovery, whose number later stopped every master |
+
+The first guess for 11769 was `resume` and a refused clone, which end its log. Both were sound. The last status showed one master 15 entries behind.
+The simulated operator could end B521 with a second `recover`. It was not taught to, since that would hide a fault that costs the cache.
+
+## False alarms
+
+Each seed passes with its correction, on a build where it failed without.
+
+| Seeds | Message | Cause | Correction |
+|---|---|---|---|
+| 10346 and `--turn-back` 5506, at 83da0701 | "two entries at index" | A master that had stood down replayed its own log, after the oracle had begun to follow the recovered one | Its entries are skipped only while it lacks the recovery, does not lead, and offers neither a log's end nor a backlog to lookups. So one that could answer still fails |
+| `--turn-back` 5082 and 200244 | "a recovery left the absent masters their witnesses" | The lone master won an ordinary election, and `is_forcing` is true for a moment after any | The check asks whether it has an order |
+| `--pins` 500884, `--turn-back` 515107 | "these did not hit" | After a new cluster began, the operator killed the clone's host for good, though the clone was that cluster's disk | It spares a clone that has joined the new cluster |
+| `--emptied` 522064 | The audit never ends | A disk stored its first fence and never answered it. So the operator thought that no disk had joined, and replaced none | It reads the disks' files |
+| `--turn-back --pins` 540608 | "a put was UNAVAILABLE" | The object was 28% of the only disk in service. Dormant disks let pins hold three quarters of that, as documented | No put is expected of a disk where it fits neither beside the pins nor in a quarter |
+| `--pins` 641088 | The audit never ends | An emptied master joined the cluster that had been given up. Only a late message can have had that log, though it was not seen in the trace | The operator empties it again, as the manual says |
+
+## The counts
+
+No run gave a wrong value or lost an object. Each row is new seeds.
+
+| Build | Mode | Seeds | Failed |
+|---|---|---|---|
+| 66ec3f90 | Plain | 4,000 | 0 |
+| | `--turn-back` | 3,000 | 1 |
+| b7487214, with B520's fix and the first two corrections | `--emptied` | 4,000 | 1 |
+| | `--pins` | 3,000 | 1 |
+| | `--turn-back --pins` | 3,500 | 1 |
+| | `--turn-back --lender-first` | 2,000 | 0 |
+| | `--neighbour` | 500 | 0 |
+| bfaf94e7 | Plain | 24,000 | 0 |
+| | `--turn-back` | 24,000 | 2 |
+| With the next three corrections | `--turn-back` | 8,500 | 0 |
+| | `--emptied` | 4,500 | 0 |
+| | `--emptied --pins` | 10,000 | 0 |
+| | `--pins` | 3,500 | 1 |
+| With all six | `--emptied --lender-first` | 4,500 | 0 |
+| | `--pins` | 3,000 | 0 |
+
+Every failure here is one of the seeds above.
