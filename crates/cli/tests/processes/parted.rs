@@ -366,3 +366,28 @@ fn a_new_cluster_keeps_its_credentials_and_empties_the_disk_of_a_running_lender(
     rig.kill_all();
     Ok(())
 }
+
+#[test]
+fn a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let kept = rig.put("kept", 10, &[KB])?;
+    let [primary, standby, lone] = rig.roles()?;
+    rig.masters[standby].kill();
+    rig.put("last", 1, &[KB])?;
+    rig.masters[primary].kill();
+    let address = rig.masters[lone].address.clone();
+    let mut admin = Admin::connect(&rig.security(), std::slice::from_ref(&address))?;
+    let mut ask = || admin.request_at(&address, AdminRequest::Recover { nodes_lost: false }, PATIENCE);
+    eventually("the first step", || Ok(matches!(ask(), Ok(AdminReply::Busy(why)) if why.contains("yet to store"))))?;
+    eventually("the disks", || Ok(rig.nodes.iter().all(|node| node.log_tail(20).contains("storing a recovery"))))?;
+    let epoch = rig.status()?.epoch;
+    rig.start_all()?;
+    await_view(&rig, lone, "the election", |status| {
+        status.epoch > epoch || status.problems.iter().any(|it| it.message.contains("recovered without"))
+    })?;
+    eventually("the last step", || Ok(matches!(ask(), Ok(AdminReply::Done))))?;
+    rig.wait_ready()?;
+    rig.primary_process()?.kill();
+    rig.all_hit(&kept)?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)
+}

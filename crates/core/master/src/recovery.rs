@@ -218,6 +218,14 @@ impl Master {
         let lost = self.lost_epoch(now);
         let has_diverged = self.consensus.status().problems.iter().any(|problem| problem.kind == "master_diverged");
         let lost = lost.or(has_diverged.then_some(Epoch(0)));
+        // An election has overtaken it. The disks hold its number, so the next primary would have to stand down.
+        if let Some(begun) = self.begun_recovery.filter(|it| it.number > self.consensus.forced_recoveries())
+            && lost.is_none()
+            && (self.consensus.primary().is_some() || self.consensus.is_forcing())
+        {
+            self.consensus.stand_down_for(begun);
+            return AdminReply::Busy("the masters have yet to log the recovery".into());
+        }
         match (&self.role, self.consensus.primary()) {
             (Role::Primary(_), _) if lost.is_none() => return AdminReply::Done,
             (Role::Promoting { .. }, _) => return AdminReply::Done,
@@ -252,7 +260,12 @@ impl Master {
         let on_disks = self.recovery_on_disks();
         self.stand_down_for(on_disks);
         let next = self.next_recovery(on_disks);
-        self.begun_recovery.take_if(|begun| begun.number < next.number);
+        // Having stood down for this very recovery is no reason to draw another.
+        let is_outranked = |begun: &mut Recovery| {
+            *begun != self.consensus.superseded_by()
+                || on_disks.max(self.consensus.latest_recovery_in_reach()).number >= begun.number
+        };
+        self.begun_recovery.take_if(|begun| begun.number < next.number && is_outranked(begun));
         let recovery = *self.begun_recovery.get_or_insert(next);
         // An empty catalog has no one to fence, and can't sign. If its election failed, the disks would pass for liars.
         let is_empty = self.catalog().mark().signature == 0 && are_most_witnesses(&self.catalog(), |_| true).is_none();

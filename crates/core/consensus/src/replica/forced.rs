@@ -26,6 +26,11 @@ impl Consensus {
         near.map(|(_, peer)| peer.standing.forced).fold(self.me.forced, Recovery::max)
     }
 
+    /// The latest that this master has stood down for.
+    pub fn superseded_by(&self) -> Recovery {
+        self.memo.superseded_by
+    }
+
     pub fn committed_recovery(&self) -> Recovery {
         self.log().recovery_at(self.applied)
     }
