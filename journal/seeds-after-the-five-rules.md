@@ -11,9 +11,15 @@ one seed in 1,500. Someone who had written none of that code traced the kinds be
 |---|---|---|
 | `--turn-back` 11769 at 83da0701 | The audit never ends | [B520](bugs/b520-late-reply-stops-a-standby.md): a late reply stopped a standby's log for good |
 | `--turn-back` 517603 at bfaf94e7 | The same | [B521](bugs/b521-election-overtakes-a-recovery.md): an election overtook a recovery, whose number later stopped every master |
+| `--pins` 703034 | Pins hold more than they may | [B522](bugs/b522-put-frees-a-logged-pins-room.md), which is open: a put freed the room of a pin that was in the log |
 
 The first guess for 11769 was `resume` and a refused clone, which end its log. Both were sound. The last status showed one master 15 entries behind.
-The simulated operator could end B521 with a second `recover`. It was not taught to, since that would hide a fault that costs the cache.
+
+## What still fails
+
+B522 does, and so do two seeds of `--turn-back` in which the simulated operator gives up too soon. In 517603 it does not repeat its request, which B521's fix needs.
+In 600386 at 929ca79f the master restarts after the disks have stored its number, and wins an ordinary election before it stands down. The manual says to run `recover` again,
+which empties the cache. The operator does not, since the oracle has begun to follow the log again and can lose it only once.
 
 ## False alarms
 
@@ -30,7 +36,7 @@ Each seed passes with its correction, on a build where it failed without.
 
 ## The counts
 
-No run gave a wrong value or lost an object. Each row is new seeds.
+No failure was a wrong value or a lost object. Each row is new seeds.
 
 | Build | Mode | Seeds | Failed |
 |---|---|---|---|
@@ -47,7 +53,7 @@ No run gave a wrong value or lost an object. Each row is new seeds.
 | | `--emptied` | 4,500 | 0 |
 | | `--emptied --pins` | 10,000 | 0 |
 | | `--pins` | 3,500 | 1 |
-| With all six | `--emptied --lender-first` | 4,500 | 0 |
-| | `--pins` | 3,000 | 0 |
+| With all six | `--emptied --lender-first` | 9,000 | 0 |
+| | `--pins` | 6,000 | 1 |
 
 Every failure here is one of the seeds above.
