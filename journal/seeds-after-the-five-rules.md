@@ -57,3 +57,18 @@ No failure was a wrong value or a lost object. Each row is new seeds.
 | | `--pins` | 6,000 | 1 |
 
 Every failure here is one of the seeds above.
+
+## A last sweep
+
+| Build | Plain | `--turn-back` |
+|---|---|---|
+| bfaf94e7, seeds from 500000 | 0 of 24,000 failed | 2 of 24,000, both explained above |
+| 929ca79f, seeds from 600000 | 1 of 22,000 | 4 of 24,000 |
+
+The target of 100,000 seeds in each mode was not reached. None of these failures was a wrong value. They were read only from the ends of their logs:
+
+- Plain 616455 breaks the pins' bound, as B522 does.
+- 600386 and 610978 end with masters that have stood down and wait for a second `recover`, which the simulated operator never gives.
+- In 613423 the masters are split, a clone of the only witness serves the other side, and both sides reach epoch 2. The oracle then sees one generation granted
+  after a higher one. It assumes that two primaries never share an epoch. The run stopped there, so it is not known whether harm would have followed.
+- 612201 ends in `history_lost` that nobody answers. Its cause is not known.
