@@ -72,3 +72,13 @@ The target of 100,000 seeds in each mode was not reached. None of these failures
 - In 613423 the masters are split, a clone of the only witness serves the other side, and both sides reach epoch 2. The oracle then sees one generation granted
   after a higher one. It assumes that two primaries never share an epoch. The run stopped there, so it is not known whether harm would have followed.
 - 612201 ends in `history_lost` that nobody answers. Its cause is not known.
+
+## Checks that became weaker
+
+A review (model-run, by reading) of the changed tests found none that checks returned bytes less strictly. These are weaker, and are still to be restored:
+
+- The simulator's `do_pins_keep_out` accepts any failure of the last put, where the manual promises `UNAVAILABLE`.
+- Its `empty_late_masters` wipes any master of the first cluster, without checking why it is one. `is_left_behind` compares no entry that such a master replays.
+- The fuzzer's operator vouches for the masters without checking that `status` advises it.
+- In `parted.rs`, no client that connected before the split removes on the old side.
+- `test_lmcache_hit_rate` counts the server's one read of its own note as a miss.

@@ -556,3 +556,15 @@ fn an_object_that_is_short_of_a_copy_counts_in_full_and_ends_no_other_pin() {
     stage.pass_ms(200);
     assert_eq!(pins(&stage, 0..27), Vec::from_iter(1..27));
 }
+
+#[test]
+fn saving_a_pinned_key_again_renews_its_pin() {
+    let mut stage = Stage::with_nodes(1);
+    pin_all(&mut stage, CLIENT, 0..2, 1);
+    stage.pass_ms(20 * 60_000);
+    pin_stored(&mut stage, 0);
+    stage.pass_ms(29 * 60_000);
+    assert_eq!(pins(&stage, 0..2), [0]);
+    flood(&mut stage, 2000);
+    assert_eq!((stage.hits(0..1), stage.hits(1..2)), (1, 0));
+}
