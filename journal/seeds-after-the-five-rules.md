@@ -82,3 +82,5 @@ A review (model-run, by reading) of the changed tests found none that checks ret
 - The fuzzer's operator vouches for the masters without checking that `status` advises it.
 - In `parted.rs`, no client that connected before the split removes on the old side.
 - `test_lmcache_hit_rate` counts the server's one read of its own note as a miss.
+- `two_clusters_that_share_a_name_are_both_refused` failed once, by a race: it wanted a client to refuse both clusters before the second had answered, although most
+  of its list was the first. It now demands that at once of an evenly split list. Of the other it demands our own bytes until the dispute, and none after.

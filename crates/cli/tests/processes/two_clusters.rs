@@ -216,10 +216,18 @@ fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
     share_credentials(&ours, &theirs)?;
     let mut theirs = holding(theirs, &objects.version(7))?;
 
-    let mixed =
-        Config { masters: [&ours.addresses()[..2], &theirs.addresses()].concat(), ..ours.client_config(TENANT) };
-    is_disputed(&objects, mixed.clone())?;
-    let client = Client::new(mixed)?;
+    let mixed = |own: usize| Config {
+        masters: [&ours.addresses()[..own], &theirs.addresses()].concat(),
+        ..ours.client_config(TENANT)
+    };
+    is_disputed(&objects, mixed(1))?;
+    // With most of the list, ours is believed until the other has answered. Each get checks that a hit has our bytes.
+    let client = Client::new(mixed(2))?;
+    eventually("the dispute", || {
+        let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
+        assert_eq!(count(&answers, Status::Miss), 0);
+        Ok(answers.iter().all(|answer| answer.cause == Some(Cause::Disputed)))
+    })?;
     assert_eq!(count(&objects.try_get(&client.with_timeout(BRIEFLY))?, Status::Unavailable), objects.len());
     theirs.masters[0].kill();
     assert_eq!(objects.hits(&client)?.len(), objects.len());
