@@ -136,6 +136,9 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
             NamespaceState::Quarantined if is_stuck => {
                 unreadable.push(format!("{id} can't open, and will drain when its drive takes writes again"));
             }
+            _ if is_stuck && has("drive_failed") => {
+                unreadable.push(format!("{id} fails its reads, and will drain when its drive works"));
+            }
             _ if is_stuck && has("objects_unreadable") => {
                 unreadable.push(format!(
                     "{id} has {} objects left, and will drain when its drive can read them",
