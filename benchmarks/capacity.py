@@ -96,7 +96,7 @@ def brief(report: dict[str, Any]) -> dict[str, float]:
     cost, seconds = report["cost"], report["seconds"]
     figures = {name: report[name] for name in ["requests_per_s", "on_time_gb_per_s", "load_p99_ms", "declined_blocks"]}
     figures["share"] = report["on_time_share"]["overall"]
-    figures["found_on_time"] = report["on_time_bytes"] / max(1, report["hit_bytes"])
+    figures["found_on_time"] = report["found_on_time"] or 0
     for way, use in (report.get("node_links") or {}).items():
         figures[f"{way}_mean"], figures[f"{way}_busiest"] = use["mean"], use["busiest"]
     for way, use in (report.get("worker_links") or {}).items():

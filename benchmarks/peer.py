@@ -199,10 +199,8 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
         raise RuntimeError(f"Mooncake's register_buffer returned {code}")
 
     def load(keys: list[str], addresses: list[int], sizes: list[int]) -> list[bool]:
-        # As its engine connectors do: ask how long the prefix is, then get that much.
-        count = [*(found == 1 for found in store.batch_is_exist(keys)), False].index(False)
-        got = store.batch_get_into(keys[:count], addresses[:count], sizes[:count]) if count else []
-        return [length == size for length, size in zip(got, sizes, strict=False)]
+        got = store.batch_get_into(keys, addresses, sizes)
+        return [length == size for length, size in zip(got, sizes, strict=True)]
 
     def save(keys: list[str], addresses: list[int], sizes: list[int]) -> list[bool]:
         return [code == 0 for code in store.batch_put_from(keys, addresses, sizes)]
@@ -213,10 +211,15 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
         def handle(self) -> None:
             request = json.loads(self.rfile.readline())
             call, turns = calls[request["call"]]
-            done = [False] * len(request["keys"])
-            if turns.acquire(timeout=setup["timeout_s"]):
+            keys, count = request["keys"], len(request["keys"])
+            if call is load:
+                # As its engine connectors do: ask how long the prefix is, then get that much.
+                count = [*(found == 1 for found in store.batch_is_exist(keys)), False].index(False)
+            done = [False] * count
+            if count and turns.acquire(timeout=setup["timeout_s"]):
                 try:
-                    done = call(request["keys"], [base + offset for offset in request["offsets"]], request["sizes"])
+                    addresses = [base + offset for offset in request["offsets"][:count]]
+                    done = call(keys[:count], addresses, request["sizes"][:count])
                 finally:
                     turns.release()
             self.wfile.write(json.dumps(done).encode() + b"\n")

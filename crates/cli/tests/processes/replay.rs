@@ -38,6 +38,20 @@ fn a_trace_hits_what_it_should_on_a_running_cluster() -> Result<()> {
 }
 
 #[test]
+fn a_prefix_that_cannot_come_in_time_still_counts_as_found() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let trace = dir.path().join("trace.jsonl");
+    // Each save of one block takes 0.1 s. A load of all twenty would take twice a call's time.
+    let chains = (0..20).map(|block| vec![block]).chain([Vec::from_iter(0..20)]);
+    fs::write(&trace, String::from_iter(chains.map(|chain| format!("{{\"hash_ids\": {chain:?}}}\n"))))?;
+    let flags = "bench replay --json --master-count 1 --nodes 1 --disk-size 128MiB --node-arg=--bandwidth=10MB \
+                 --block-size 1MB --workers 1 --memory 64MiB --timeout 1s --trace";
+    let report = kvkeep(flags.split_whitespace().chain(trace.to_str())).json();
+    assert!(report["found_bytes"] == 20_000_000 && report["hit_bytes"].as_u64() < Some(20_000_000), "{report}");
+    Ok(())
+}
+
+#[test]
 fn the_recovery_benchmark_counts_what_was_kept() {
     for scenario in ["freeze-primary", "restart-lender", "everything-off"] {
         let row = kvkeep(["bench", "recovery", scenario, "--objects", "500", "--repeats", "1", "--json"]).json();

@@ -97,6 +97,7 @@ impl<'a> Replay<'a> {
         let hits = loaded.hits;
         outcome.load_ended = loaded.ended.saturating_duration_since(self.driver.start());
         (outcome.cut_short, outcome.needed_victim) = (loaded.cut_short, loaded.needed_victim);
+        outcome.found_bytes = sizes[..loaded.found].iter().sum::<usize>() as u64;
         outcome.hit_blocks = hits as u64;
         for (key, buffer) in keys.iter().zip(&buffers[..hits]) {
             outcome.hit_bytes += buffer.len() as u64;

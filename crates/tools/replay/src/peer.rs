@@ -6,14 +6,13 @@
 //! and this machine is the only worker.
 //!
 //! A connection to a socket carries one call: a line `{"call": "load" | "save", "keys", "offsets", "sizes"}`, whose
-//! buffers are in the shared memory. The answer has a boolean for each key, and a load's stops at the first miss.
+//! buffers are in the shared memory. A save's answer has a boolean for each key, and a load's for each that its lookup found.
 
 use std::{
     io::{BufRead, BufReader, Write},
     os::{fd::AsRawFd, unix::net::UnixStream},
     path::PathBuf,
     process::{self, Child, ChildStdout, Command, Stdio},
-    time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -113,8 +112,7 @@ impl Store for Remote {
     fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded> {
         let done = self.call("load", keys, buffers)?;
         let hits = done.iter().take_while(|&&hit| hit).count();
-        let cut_short = hits < done.len();
-        Ok(Loaded { hits, ended: Instant::now(), cut_short, needed_victim: false, origins: Vec::new() })
+        Ok(Loaded::ending_now(done.len(), hits, hits < done.len()))
     }
 
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {

@@ -17,6 +17,8 @@ pub struct Outcome {
     pub save_ended: Duration,
     pub blocks: u64,
     pub bytes: u64,
+    /// Of the prefix that the lookup found. The hits are the part of it that was delivered.
+    pub found_bytes: u64,
     pub hit_blocks: u64,
     pub hit_bytes: u64,
     /// The parts of them that came from the machine's own cache, and from other workers'.
@@ -68,6 +70,7 @@ impl Share {
 #[derive(Debug, Default, Serialize)]
 pub struct Second {
     pub second: u64,
+    pub found_bytes: u64,
     pub hit_bytes: u64,
     pub on_time_bytes: u64,
     pub yardstick_bytes: u64,
@@ -81,6 +84,7 @@ impl Second {
         for (outcome, hit) in outcomes.iter().zip(yardstick) {
             let second = (outcome.due - start).as_secs();
             let sums = seconds.entry(second).or_insert(Self { second, ..Self::default() });
+            sums.found_bytes += outcome.found_bytes;
             sums.hit_bytes += outcome.hit_bytes;
             sums.on_time_bytes += outcome.on_time_bytes();
             sums.yardstick_bytes += hit;
@@ -143,11 +147,14 @@ pub struct Totals {
     pub blocks: u64,
     pub hit_blocks: u64,
     pub hit_rate: Option<f64>,
+    /// By the lookups, whether or not they were then delivered.
+    pub found_bytes: u64,
     pub hit_bytes: u64,
     pub local_bytes: u64,
     pub peer_bytes: u64,
     pub on_time_bytes: u64,
-    /// Those over `hit_bytes`. Unlike a share of LRU's hits, compression and eviction can't lift it.
+    /// Those over `found_bytes`, so a tail that is refused or cut counts as late. Unlike a share of LRU's hits,
+    /// compression and eviction can't lift it.
     pub found_on_time: Option<f64>,
     pub saved_blocks: u64,
     pub unavailable_blocks: u64,
@@ -183,11 +190,12 @@ impl Totals {
             blocks,
             hit_blocks,
             hit_rate: ratio((hit_blocks, blocks)),
+            found_bytes: sum(|o| o.found_bytes),
             hit_bytes,
             local_bytes: sum(|o| o.local_bytes),
             peer_bytes: sum(|o| o.peer_bytes),
             on_time_bytes: sum(Outcome::on_time_bytes),
-            found_on_time: ratio((sum(Outcome::on_time_bytes), hit_bytes)),
+            found_on_time: ratio((sum(Outcome::on_time_bytes), sum(|o| o.found_bytes))),
             saved_blocks: sum(|o| o.saved_blocks),
             unavailable_blocks: sum(|o| o.unavailable_blocks),
             declined_blocks: sum(|o| o.declined_blocks),
@@ -233,6 +241,7 @@ mod tests {
             due,
             load_began: due,
             load_ended,
+            found_bytes: megabytes * 1_000_000,
             hit_blocks: 1,
             hit_bytes: megabytes * 1_000_000,
             time_for_hits: Duration::from_millis(megabytes),
@@ -246,6 +255,14 @@ mod tests {
         let outcomes = [load(0, 150, 50), load(1000, 151, 50), load(1100, 1, 0), load(1200, 1, 50), wrong];
         assert_eq!(Share::of(&outcomes, &[50_000_000; 5]), Share { overall: Some(0.4), worst_second: Some(0.25) });
         assert_eq!(Share::of(&outcomes, &[0; 5]), Share { overall: None, worst_second: None });
+    }
+
+    #[test]
+    fn a_tail_that_was_found_and_not_delivered_is_late() {
+        let cut = |took_ms| Outcome { found_bytes: 50_000_000, ..load(1000, took_ms, 10) };
+        assert_eq!(Totals::of(&[load(0, 1, 50), cut(110)]).found_on_time, Some(0.6));
+        // The head earns no time for the tail.
+        assert_eq!(Totals::of(&[load(0, 1, 50), cut(111)]).found_on_time, Some(0.5));
     }
 
     #[test]

@@ -3,13 +3,15 @@
 use std::{sync::Arc, time::Instant};
 
 use anyhow::{Result, bail};
-use kvkeep::{Error, Operation, Origin, PutOptions, Status};
+use kvkeep::{Answer, Client, Error, Operation, Origin, PutOptions, Status};
 use kvkeep_cluster::Worker;
 
 use crate::{Args, Key, victim::Victim};
 
 pub struct Loaded {
-    /// Leading blocks.
+    /// The leading blocks that the lookup found.
+    pub found: usize,
+    /// How many of those were delivered.
     pub hits: usize,
     pub ended: Instant,
     /// The prefix ended at a block that was unavailable, rather than at a miss.
@@ -17,6 +19,12 @@ pub struct Loaded {
     pub needed_victim: bool,
     /// Of each hit, if the store says.
     pub origins: Vec<Origin>,
+}
+
+impl Loaded {
+    pub fn ending_now(found: usize, hits: usize, cut_short: bool) -> Self {
+        Self { found, hits, ended: Instant::now(), cut_short, needed_victim: false, origins: Vec::new() }
+    }
 }
 
 pub trait Store: Sync {
@@ -43,21 +51,34 @@ impl Kvkeep {
     }
 }
 
+/// The two steps that the engines' adapters take, which share one deadline.
+fn locate_and_read(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded, Error> {
+    let is_unavailable = |gap: &Answer| gap.status == Status::Unavailable;
+    let located = client.run(Operation::locate_prefix(keys))?;
+    let found = located.prefix.len();
+    let gap = located.answers?.get(found).copied();
+    if found == 0 {
+        return Ok(Loaded::ending_now(0, 0, gap.as_ref().is_some_and(is_unavailable)));
+    }
+    let sinks = buffers[..found].iter_mut().map(|buffer| &mut buffer[..]);
+    let read = client.run(Operation::read_prefix(&located.prefix, 0, sinks))?;
+    let hits = read.leading_hits();
+    let cut_short = read.answers?.get(hits).or(gap.as_ref()).is_some_and(is_unavailable);
+    Ok(Loaded { origins: read.origins, ..Loaded::ending_now(found, hits, cut_short) })
+}
+
 impl Store for Kvkeep {
     fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded> {
         let client = self.worker.client()?;
         let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(keys));
-        let loaded = client.run(Operation::load_prefix(keys, buffers.iter_mut().map(|buffer| &mut buffer[..])));
-        let ended = Instant::now();
-        let (answers, origins) = match loaded.and_then(|loaded| Ok((loaded.answers?, loaded.origins))) {
-            Err(Error::Closed) => (vec![Status::Unavailable.into()], Vec::new()),
+        let loaded = match locate_and_read(&client, keys, buffers) {
+            Err(Error::Closed) => Loaded::ending_now(0, 0, true),
             loaded => loaded?,
         };
-        let hits = answers.iter().take_while(|answer| answer.is_hit()).count();
-        let cut_short = answers.get(hits).is_some_and(|gap| gap.status == Status::Unavailable);
+        let Loaded { hits, cut_short, .. } = loaded;
         let served = self.victim.as_ref().map(|victim| victim.served(&client, keys, hits)).transpose()?;
         let needed_victim = served.is_some_and(|served| served || cut_short || held.get(hits) == Some(&true));
-        Ok(Loaded { hits, ended, cut_short, needed_victim, origins })
+        Ok(Loaded { needed_victim, ..loaded })
     }
 
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
