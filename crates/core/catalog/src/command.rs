@@ -15,9 +15,9 @@ use crate::{
     ClockCommand, DiskCommand, LegacyCommand, ObjectCommand, PinCommand, TenantCommand, TermCommand, WitnessCommand,
 };
 
-/// The version of log entries and of the snapshot's contents. Releases have written 1, 2, 3 and 7, and the last marks most
-/// of its entries as 6.
-pub const FORMAT_VERSION: u8 = 8;
+/// The version of log entries and of the snapshot's contents. Releases have written 1, 2, 3, 7 and 8, and that of 7 marks
+/// most of its entries as 6.
+pub const FORMAT_VERSION: u8 = 9;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]

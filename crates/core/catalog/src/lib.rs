@@ -17,6 +17,7 @@ mod history;
 mod image;
 mod increment;
 mod index;
+mod labels;
 mod legacy;
 mod load;
 mod paged;
@@ -53,6 +54,7 @@ pub use freezing::PartialImage;
 pub use image::{Frozen, Image};
 pub use increment::{Increment, Recorder, StoredIncrement};
 pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
+pub use labels::{FailureDomain, Labels};
 pub use legacy::{LegacyCommand, OutcomeV7, PanelV7};
 pub use load::{AgeRank, Ranks};
 pub use panel::{Panel, Seats};
@@ -105,6 +107,8 @@ pub struct Mounted {
     /// The last mount that adopted copies, or zero. No write shows which of the disk's files holds those.
     #[borsh(skip)]
     pub adopted_in: MountGeneration,
+    #[borsh(skip)]
+    pub labels: Labels,
 }
 
 impl Mounted {

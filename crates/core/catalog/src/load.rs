@@ -20,7 +20,7 @@ use kvkeep_space::Occupied;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    Catalog, ClockLeads, Doubts, FORMAT_VERSION, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot,
+    Catalog, ClockLeads, Doubts, Labels, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot,
     StoredIncrement, Tenant, TenantNumber, Usage,
     absence::Absences,
     command::{check_version, well_formed},
@@ -80,6 +80,8 @@ pub(crate) struct Preamble {
     pub given_up: Vec<u64>,
     /// In that order too.
     pub adopted_in: Vec<MountGeneration>,
+    /// And these.
+    pub labels: Vec<Labels>,
     pub old_pins: OldPins,
     pub former_tenants: FormerTenants,
     pub pins: StoredPins,
@@ -136,7 +138,7 @@ impl Preamble {
     pub fn read(input: &mut impl Read) -> io::Result<Self> {
         let version = u8::deserialize_reader(input)?;
         check_version(version, "the snapshot")?;
-        if version < FORMAT_VERSION {
+        if version < 8 {
             return legacy::read_preamble(input, version);
         }
         let mut header = Header::deserialize_reader(input)?;
@@ -145,6 +147,7 @@ impl Preamble {
         let given_up = Vec::deserialize_reader(input)?;
         let (old_pins, former_tenants, adopted_in) = BorshDeserialize::deserialize_reader(input)?;
         header.history.signing = Option::deserialize_reader(input)?;
+        let labels = legacy::read_if(version >= 9, input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
         Ok(Self {
@@ -157,6 +160,7 @@ impl Preamble {
             absences,
             given_up,
             adopted_in,
+            labels,
             old_pins,
             former_tenants,
             pins,
@@ -234,6 +238,7 @@ impl Catalog {
         }
         let has_old_pins = preamble.version < 8;
         let (given_up, adopted_in) = (mem::take(&mut preamble.given_up), mem::take(&mut preamble.adopted_in));
+        let labels = mem::take(&mut preamble.labels);
         let (mut catalog, additions) = preamble.into_catalog(hash_seed)?;
         for mounted in mounts {
             catalog.add_stored_namespace(mounted)?;
@@ -257,6 +262,7 @@ impl Catalog {
         }
         catalog.namespaces.iter_mut().flatten().zip(given_up).for_each(|(it, bytes)| it.given_up_bytes = bytes);
         catalog.namespaces.iter_mut().flatten().zip(adopted_in).for_each(|(it, mount)| it.mounted.adopted_in = mount);
+        catalog.namespaces.iter_mut().flatten().zip(labels).for_each(|(it, labels)| it.mounted.labels = labels);
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }

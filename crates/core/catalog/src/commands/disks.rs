@@ -7,7 +7,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Absence, Catalog, Change, Confirmed, CopyName, Mounted, Namespace, NamespaceNumber};
+use crate::{Absence, Catalog, Change, Confirmed, CopyName, Labels, Mounted, Namespace, NamespaceNumber};
 
 /// New tags are from 80 to 95.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -69,10 +69,18 @@ pub enum DiskCommand {
         namespace: NamespaceId,
         mount: MountGeneration,
     } = 81,
+    /// Where this instance stands.
+    SetRack {
+        namespace: NamespaceId,
+        instance: InstanceId,
+        rack: Option<String>,
+    } = 90,
+    /// Another disk is up with this one's host label and path.
+    HasNamesake(NamespaceId) = 91,
 }
 
 impl DiskCommand {
-    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 41, 80, 81];
+    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 41, 80, 81, 90, 91];
 }
 
 impl Catalog {
@@ -126,6 +134,17 @@ impl Catalog {
                 }
             }
             DiskCommand::SetApart { namespace, unix_s } => self.set_apart(namespace, unix_s, changes),
+            DiskCommand::SetRack { namespace, instance, ref rack } => {
+                if let Some((_, mounted)) = self.mounted_mut(namespace, None).filter(|(_, it)| it.instance == instance)
+                {
+                    mounted.labels.rack.clone_from(rack);
+                }
+            }
+            DiskCommand::HasNamesake(namespace) => {
+                if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
+                    mounted.labels.has_namesake = true;
+                }
+            }
             DiskCommand::SetPath { namespace, instance, ref path } => {
                 if let Some((_, mounted)) = self.mounted_mut(namespace, None).filter(|(_, it)| it.instance == instance)
                 {
@@ -161,6 +180,7 @@ impl Catalog {
             path: String::new(),
             erased_below: ExtentGeneration(0),
             adopted_in: MountGeneration(0),
+            labels: Labels::default(),
         };
         fresh.draining = fresh.is_witness_only();
         let number = match self.mounted_mut(id, None) {
@@ -171,7 +191,9 @@ impl Catalog {
                 }
                 let draining = fresh.draining || old.draining && !old.is_witness_only();
                 let Mounted { erased_below, adopted_in, .. } = *old;
-                *old = Mounted { draining, path: old.path.clone(), erased_below, adopted_in, ..fresh };
+                let has_namesake = old.labels.has_namesake && old.disk.host == fresh.disk.host;
+                let labels = Labels { has_namesake, ..old.labels.clone() };
+                *old = Mounted { draining, path: old.path.clone(), erased_below, adopted_in, labels, ..fresh };
                 number
             }
             None => self.add_namespace(fresh),
