@@ -103,7 +103,7 @@ class AsyncClient:
     ) -> list[Status]:
         return statuses(await self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin)))
 
-    async def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
+    async def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         deadline = time.monotonic() + (self._client.timeout if timeout is None else timeout)
         while True:
             [found] = await self._run(Request(Kind.EXISTS, [key], (), timeout))
@@ -111,22 +111,39 @@ class AsyncClient:
                 return None
             buffer = bytearray(found.size)
             try:
-                read = await self.get_into(key, buffer, timeout=max(0.0, deadline - time.monotonic()))
+                left = max(0.0, deadline - time.monotonic())
+                read = await self.get_into(key, buffer, timeout=left, recompute_rate=recompute_rate)
                 return bytes(memoryview(buffer)[: read.size]) if read.status is Status.HIT else None
             except BufferSizeError:
                 # A larger object has taken the key, which may never have been empty.
                 timeout = max(0.0, deadline - time.monotonic())
 
-    async def get_into(self, key: Key, buffer: Buffer, *, timeout: float | None = None) -> Result:
-        return (await self.get_many_into([key], [buffer], timeout=timeout))[0]
+    async def get_into(
+        self, key: Key, buffer: Buffer, *, timeout: float | None = None, recompute_rate: float | None = None
+    ) -> Result:
+        return (await self.get_many_into([key], [buffer], timeout=timeout, recompute_rate=recompute_rate))[0]
 
     async def get_many_into(
-        self, keys: Sequence[Key], buffers: Iterable[Buffer], *, timeout: float | None = None
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        timeout: float | None = None,
+        recompute_rate: float | None = None,
     ) -> list[Result]:
-        return await self._run(Request(Kind.GET, keys, buffers, timeout))
+        return await self._run(Request(Kind.GET, keys, buffers, timeout, recompute_rate=recompute_rate))
 
-    async def load_prefix(self, keys: Sequence[Key], buffers: Iterable[Buffer], *, timeout: float | None = None) -> int:
-        return leading_hits(await self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout)))
+    async def load_prefix(
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        timeout: float | None = None,
+        recompute_rate: float | None = None,
+    ) -> int:
+        return leading_hits(
+            await self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout, recompute_rate=recompute_rate))
+        )
 
     async def match_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return leading_hits(await self._run(Request(Kind.MATCH_PREFIX, keys, (), timeout)))

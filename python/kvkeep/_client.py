@@ -36,6 +36,8 @@ class Client:
         masters: Any of the masters, as `host:port`, in a list or joined by commas.
         tenant: Whose objects these are. Tenants never see each other's.
         timeout: The default deadline of a call.
+        recompute_rate: How many bytes a second the caller could compute itself. A load then ends early rather than be
+            slower than that, and a prefix keeps its head. Each load takes it too, and 0 there waits out the timeout.
         credentials: The tenant's file from `kvkeep credentials`. Defaults to `$KVKEEP_CREDENTIALS`.
         disk: A file to lend to the cluster. It takes this client's puts.
         disk_size: The file's size, in bytes or as text such as "16GB". Needed to create it.
@@ -53,6 +55,7 @@ class Client:
         tenant: str = "default",
         timeout: float = 5.0,
         *,
+        recompute_rate: float | None = None,
         credentials: str | os.PathLike[str] | None = None,
         disk: str | os.PathLike[str] | None = None,
         disk_size: int | str | None = None,
@@ -83,7 +86,7 @@ class Client:
         if local_cache is not None and local_size is not None:
             local = (local_cache, local_size, serve_peers, listen, advertise)
         streams = _positive("streams", streams)
-        self._native = _native.Client(addresses, tenant, timeout, credentials, lent, streams, local)
+        self._native = _native.Client(addresses, tenant, timeout, credentials, lent, streams, local, recompute_rate)
         self._timeout = timeout
 
     @property
@@ -136,37 +139,53 @@ class Client:
         """Stores the last blocks of the chain `keys`, and returns one status for each buffer."""
         return statuses(self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin)))
 
-    def get(self, key: Key, *, timeout: float | None = None) -> bytes | None:
+    def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         """The object, or `None` unless it is a hit."""
-        answers, body = self._native.get(key, timeout)
+        answers, body = self._native.get(key, timeout, recompute_rate)
         noted(to_results(answers))
         return body
 
-    def get_into(self, key: Key, buffer: Buffer, *, timeout: float | None = None) -> Result:
+    def get_into(
+        self, key: Key, buffer: Buffer, *, timeout: float | None = None, recompute_rate: float | None = None
+    ) -> Result:
         """Reads an object into the start of `buffer`: `HIT`, `MISS` or `UNAVAILABLE`.
 
         Without a hit, the buffer may hold some of the object's bytes, and never another's.
         """
-        return self.get_many_into([key], [buffer], timeout=timeout)[0]
+        return self.get_many_into([key], [buffer], timeout=timeout, recompute_rate=recompute_rate)[0]
 
     def get_many_into(
-        self, keys: Sequence[Key], buffers: Iterable[Buffer], *, timeout: float | None = None
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        timeout: float | None = None,
+        recompute_rate: float | None = None,
     ) -> list[Result]:
         """As `get_into`, for each key."""
-        return self._run(Request(Kind.GET, keys, buffers, timeout))
+        return self._run(Request(Kind.GET, keys, buffers, timeout, recompute_rate=recompute_rate))
 
-    def load_prefix(self, keys: Sequence[Key], buffers: Iterable[Buffer], *, timeout: float | None = None) -> int:
+    def load_prefix(
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        timeout: float | None = None,
+        recompute_rate: float | None = None,
+    ) -> int:
         """How many leading buffers now hold their object. Each must be exactly its object's size."""
-        return leading_hits(self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout)))
+        return leading_hits(self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout, recompute_rate=recompute_rate)))
 
-    def locate_prefix(self, keys: Sequence[Key], *, timeout: float | None = None) -> Prefix:
+    def locate_prefix(
+        self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None
+    ) -> Prefix:
         """Begins a `load_prefix` whose buffers come a few at a time. It makes the only lookup that the load needs."""
-        answers, prefix = self._native.locate_prefix(keys, timeout)
+        answers, prefix = self._native.locate_prefix(keys, timeout, recompute_rate)
         noted(to_results(answers))
         return prefix
 
     def read_prefix(self, prefix: Prefix, first: int, buffers: Iterable[Buffer]) -> list[Origin]:
-        """Reads the blocks from `first` on, by the deadline of `locate_prefix`.
+        """Reads the blocks from `first` on, by the deadline and the `recompute_rate` of `locate_prefix`.
 
         It returns where each came from, for the leading buffers that now hold their object.
         """
@@ -208,9 +227,11 @@ class Client:
         noted(to_results(answers))
         return location
 
-    def read_into(self, location: Location, buffer: Buffer, *, timeout: float | None = None) -> Result:
+    def read_into(
+        self, location: Location, buffer: Buffer, *, timeout: float | None = None, recompute_rate: float | None = None
+    ) -> Result:
         """Reads that very object, or gives `MISS` or `UNAVAILABLE`, however old the location is."""
-        return noted(to_results(self._native.read_into(location, buffer, timeout)))[0]
+        return noted(to_results(self._native.read_into(location, buffer, timeout, recompute_rate)))[0]
 
     def remove(self, key: Key, *, timeout: float | None = None) -> Status:
         """`REMOVED`, `MISS` or `UNAVAILABLE`."""

@@ -84,13 +84,25 @@ class Queue:
             self._native.put_back(taken)
             raise
 
-    def submit_get(self, keys: Sequence[Key], buffers: Iterable[Buffer], *, timeout: float | None = None) -> int:
-        return self._submit(Request(Kind.GET, keys, buffers, timeout))
+    def submit_get(
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        timeout: float | None = None,
+        recompute_rate: float | None = None,
+    ) -> int:
+        return self._submit(Request(Kind.GET, keys, buffers, timeout, recompute_rate=recompute_rate))
 
     def submit_load_prefix(
-        self, keys: Sequence[Key], buffers: Iterable[Buffer], *, timeout: float | None = None
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        timeout: float | None = None,
+        recompute_rate: float | None = None,
     ) -> int:
-        return self._submit(Request(Kind.LOAD_PREFIX, keys, buffers, timeout))
+        return self._submit(Request(Kind.LOAD_PREFIX, keys, buffers, timeout, recompute_rate=recompute_rate))
 
     def submit_put(
         self,

@@ -84,6 +84,7 @@ class Request(NamedTuple):
     ttl: float | None = None
     pin: bool = False
     readers: int = 1
+    recompute_rate: float | None = None
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]

@@ -9,7 +9,7 @@ use pyo3::{prelude::*, types::PyBytes};
 use crate::{
     buffers::{Access, Held, unfilled_bytes},
     errors::{ArgumentError, ConfigError, raised},
-    request::{self, RawAnswer, Request, raw, within},
+    request::{self, RawAnswer, Request, against, raw, within},
 };
 
 #[pyclass(frozen, module = "kvkeep._native")]
@@ -114,6 +114,7 @@ impl Client {
         disk: Option<LentDisk>,
         streams: Option<usize>,
         local_cache: Option<CacheFolder>,
+        recompute_rate: &Bound<'_, PyAny>,
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
@@ -122,6 +123,7 @@ impl Client {
         let masters = masters.map_err(|error| ConfigError::new_err(error.to_string()))?;
         let mut config = Config {
             timeout: request::seconds("timeout", timeout)?,
+            recompute_rate: request::recompute_rate(recompute_rate)?,
             credentials,
             ..Config::from_list(masters, tenant)
         };
@@ -157,17 +159,25 @@ impl Client {
         location: &Location,
         buffer: &Bound<'py, PyAny>,
         timeout: Option<f64>,
+        recompute_rate: &Bound<'py, PyAny>,
     ) -> PyResult<Answers<'py>> {
+        let client = against(&self.0, recompute_rate)?;
         let (mut held, began) = (Held::default(), Instant::now());
         // SAFETY: `held` keeps the memory valid until the operation has ended.
         let sink = unsafe { Sink::from_raw(held.slices(buffer, Access::Write)?) };
-        Ok(run(buffer.py(), &within(&self.0, timeout, began)?, Operation::read_into(&location.0, sink), held)?.answers)
+        Ok(run(buffer.py(), &within(&client, timeout, began)?, Operation::read_into(&location.0, sink), held)?.answers)
     }
 
-    fn locate_prefix<'py>(&self, keys: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<(Answers<'py>, Prefix)> {
+    fn locate_prefix<'py>(
+        &self,
+        keys: &Bound<'py, PyAny>,
+        timeout: Option<f64>,
+        recompute_rate: &Bound<'py, PyAny>,
+    ) -> PyResult<(Answers<'py>, Prefix)> {
+        let client = against(&self.0, recompute_rate)?;
         let began = Instant::now();
         let operation = Operation::locate_prefix(&request::keys(keys)?);
-        let ended = run(keys.py(), &within(&self.0, timeout, began)?, operation, Held::default())?;
+        let ended = run(keys.py(), &within(&client, timeout, began)?, operation, Held::default())?;
         Ok((ended.answers, Prefix(ended.prefix)))
     }
 
@@ -187,14 +197,16 @@ impl Client {
         &self,
         key: &Bound<'py, PyAny>,
         timeout: Option<f64>,
+        recompute_rate: &Bound<'py, PyAny>,
     ) -> PyResult<(Answers<'py>, Option<Bound<'py, PyBytes>>)> {
+        let client = against(&self.0, recompute_rate)?;
         let (py, began) = (key.py(), Instant::now());
         let found = run(py, &within(&self.0, timeout, began)?, Operation::locate(request::key(key)?), Held::default())?;
         let Some(location) = found.location else { return Ok((found.answers, None)) };
         let (body, memory) = unfilled_bytes(py, location.size as usize)?;
         // SAFETY: no one else has `body` yet. It outlives the operation, and is returned only if that filled it.
         let sink = unsafe { Sink::from_raw([(memory, location.size as usize)]) };
-        let read = run(py, &within(&self.0, timeout, began)?, Operation::finish_get(&location, sink), Held::default())?;
+        let read = run(py, &within(&client, timeout, began)?, Operation::finish_get(&location, sink), Held::default())?;
         Ok((read.answers, read.is_hit.then_some(body)))
     }
 

@@ -3,6 +3,7 @@
 
 use std::{
     iter,
+    num::NonZeroU64,
     time::{Duration, Instant},
 };
 
@@ -39,7 +40,7 @@ pub enum Kind {
 
 /// `kvkeep._types.Request`.
 #[derive(FromPyObject)]
-pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
+pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
 
 /// Converted in `prepare`, which can name the argument that has the wrong type.
 type Any<'py> = Bound<'py, PyAny>;
@@ -69,13 +70,14 @@ impl Request<'_> {
         held: &mut Held,
     ) -> PyResult<(kvkeep::Client, Operation<'static>)> {
         let began = Instant::now();
-        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers) = self;
+        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers, recompute_rate) = self;
         let timeout: Option<f64> =
             timeout.extract().map_err(|_| mistyped("timeout", "a number of seconds", timeout))?;
         let copies: i64 = copies.extract().map_err(|_| mistyped("copies", "an int", copies))?;
         let ttl: Option<f64> = ttl.extract().map_err(|_| mistyped("ttl", "a number of seconds", ttl))?;
         let pin: bool = pin.extract().map_err(|_| mistyped("pin", "True or False", pin))?;
         let readers: u16 = readers.extract().map_err(|_| mistyped("readers", "an int from 0 to 65535", readers))?;
+        let client = &against(client, recompute_rate)?;
         let keys = self::keys(keys)?;
         let access = if matches!(kind, Kind::Get | Kind::LoadPrefix) { Access::Write } else { Access::Read };
         let buffers = buffers.try_iter()?.map(|item| held.slices(&item?, access)).collect::<PyResult<Vec<_>>>()?;
@@ -135,6 +137,22 @@ pub fn seconds(name: &str, seconds: f64) -> PyResult<Duration> {
     } else {
         Err(ArgumentError::new_err(format!("{name} must be a number of seconds that is not negative, not {seconds}")))
     }
+}
+
+/// Zero, like `None`, says that the caller can't recompute.
+pub fn recompute_rate(rate: &Any<'_>) -> PyResult<Option<NonZeroU64>> {
+    match rate.extract::<Option<f64>>().map_err(|_| mistyped("recompute_rate", "a number of bytes a second", rate))? {
+        None => Ok(None),
+        Some(rate) if rate >= 0.0 => Ok(NonZeroU64::new(rate.ceil() as u64)),
+        Some(rate) => Err(ArgumentError::new_err(format!(
+            "recompute_rate must be a number of bytes a second that is not negative, not {rate}"
+        ))),
+    }
+}
+
+/// The handle for a load with this `recompute_rate`. `None` leaves the client's own.
+pub fn against(client: &kvkeep::Client, rate: &Any<'_>) -> PyResult<kvkeep::Client> {
+    Ok(if rate.is_none() { client.clone() } else { client.with_recompute_rate(recompute_rate(rate)?) })
 }
 
 /// The handle for a call that `began` then. Converting its arguments has come out of its time.

@@ -3,7 +3,7 @@
 //! A buffer is bound to the first object that its key is found to hold. Later lookups may only add copies of that
 //! object, so a buffer never mixes two values of one key.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, mem};
 
 use kvkeep_protocol::{
     Address, KeyDigest, RequestId, Time,
@@ -17,13 +17,11 @@ use kvkeep_protocol::{
 use crate::{
     Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status,
     context::{Context, Step, Task, unexpected_reply},
+    recompute::ON_TIME,
     referral::{self, Referral},
     slot::Slot,
     timing::{Backoff, Terms, earliest},
 };
-
-/// A load is on time within this, and [`time_for`] its bytes. After that its caller would do better to compute them.
-pub(crate) const ON_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
@@ -79,6 +77,11 @@ pub(crate) struct Load {
     watch_at: Option<Time>,
     /// The block that a prefix is waiting for, until when, and its answer if it does not come.
     awaited: Option<(usize, Time, Answer)>,
+    /// How many leading slots are hits, and the capacity of all those before a prefix's first gap.
+    head: usize,
+    wanted_bytes: u64,
+    /// When the head must be returned, to be on time.
+    cut_at: Option<Time>,
 }
 
 impl Load {
@@ -110,6 +113,9 @@ impl Load {
             reading,
             watch_at,
             awaited,
+            head: 0,
+            wanted_bytes: bytes,
+            cut_at: None,
         }
     }
 
@@ -154,6 +160,28 @@ impl Load {
                 set.remove(&index);
             }
         }
+        if self.prefix {
+            self.follow_head(cx.now, index, answer.is_hit());
+        }
+    }
+
+    /// A block of a prefix has its answer.
+    fn follow_head(&mut self, now: Time, index: usize, is_hit: bool) {
+        let Some(recompute) = &mut self.terms.recompute else { return };
+        if !is_hit {
+            self.wanted_bytes = self.wanted_bytes.min(self.slots[index].bytes_ahead);
+            recompute.bytes_after = 0;
+        }
+        let has_arrived = |slot: &&Slot| slot.answer.is_some_and(|answer| answer.is_hit());
+        self.head += self.slots[self.head..].iter().take_while(has_arrived).count();
+        let head_bytes = self.slots.get(self.head).map_or(self.wanted_bytes, |next| next.bytes_ahead);
+        self.cut_at = recompute.cut(self.terms.began, now, head_bytes, self.wanted_bytes);
+    }
+
+    /// When its caller would do better to compute whatever has not arrived.
+    fn late_at(&self) -> Option<Time> {
+        let end = self.terms.recompute.map(|recompute| recompute.end(self.terms.began, self.wanted_bytes));
+        earliest([end, self.cut_at])
     }
 
     fn look_up(&mut self, cx: &mut Context) {
@@ -286,7 +314,7 @@ impl Load {
 
     fn outcome(&mut self, cx: &mut Context) -> Outcome {
         match self.goal {
-            Goal::Bytes => cx.tally.loaded(cx.now, self.terms.began, self.prefix, self.asked, &self.slots),
+            Goal::Bytes => cx.tally.loaded(cx.now, &self.terms, self.prefix, self.asked, &self.slots),
             goal => cx.tally.probed(cx.now, &self.slots, goal.miss_weight()),
         }
         if let Some((id, _)) = self.lookup.take() {
@@ -321,6 +349,11 @@ impl Task for Load {
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
         }
+        if self.late_at().is_some_and(|at| at <= cx.now) {
+            probe::reached("client: a load ended rather than be late");
+            cx.transfers.ran_out(self.terms.id);
+            return Step::Done(self.give_up(cx, None));
+        }
         if self.watch_at.is_some_and(|at| at <= cx.now) {
             self.watch_at = Some(cx.now + TRANSFER_TICK);
             self.move_overdue_reads(cx);
@@ -347,7 +380,8 @@ impl Task for Load {
         if self.lookup.is_none() {
             self.look_up(cx);
         }
-        Step::Wait(earliest([self.backoff.pending(cx.now), self.watch_at, self.awaited.map(|(_, until, _)| until)]))
+        let awaited_until = self.awaited.map(|(_, until, _)| until);
+        Step::Wait(earliest([self.backoff.pending(cx.now), self.watch_at, awaited_until, self.late_at()]))
     }
 
     fn replied(&mut self, cx: &mut Context, _: RequestId, reply: Reply, _: bool) -> Result<(), CallError> {
@@ -429,8 +463,7 @@ impl Task for Load {
         if slot.read.as_ref().is_none_or(|(read, _)| *read != id) {
             return;
         }
-        let is_late =
-            self.goal != Goal::Prefetch && cx.now > self.terms.began + ON_TIME + time_for(slot.bytes_ahead + size);
+        let is_late = self.goal != Goal::Prefetch && cx.now > self.terms.due(slot.bytes_ahead + size);
         let is_overloaded = result == Err(Failure::Refused(Refusal::Overloaded));
         if is_late && result.is_ok() || is_overloaded {
             slot.report_slow(cx);

@@ -15,7 +15,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Call, CallError, CallId, Cause, Effect, Failure, Job, Outcome, Sign,
+    Call, CallError, CallId, Cause, Effect, Failure, Job, Outcome, Recompute, Sign,
     context::{Context, Step, Task},
     load::{Goal, Load},
     masters::Masters,
@@ -102,6 +102,17 @@ impl Machine {
     }
 
     pub fn start(&mut self, now: Time, call: Call, timeout: Duration) -> Result<CallId, CallError> {
+        self.start_against(now, call, timeout, None)
+    }
+
+    /// With `recompute`, a call that fills its caller's buffers also ends once it would be [late](Recompute).
+    pub fn start_against(
+        &mut self,
+        now: Time,
+        call: Call,
+        timeout: Duration,
+        recompute: Option<Recompute>,
+    ) -> Result<CallId, CallError> {
         call.check()?;
         self.refusal.clone().map_or(Ok(()), Err)?;
         self.cx.now = now;
@@ -109,7 +120,9 @@ impl Machine {
         let id = CallId(self.last_call);
         let mut salt = [0; 8];
         self.cx.random.fill(&mut salt);
-        let terms = Terms { id, began: now, deadline: now + timeout, salt: u64::from_le_bytes(salt) };
+        let recompute =
+            recompute.filter(|_| matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. }));
+        let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
         let locations = match &call {
             Call::ReadPrefix { locations, .. } => &locations[..],
             Call::Read { location, .. } => std::slice::from_ref(location),

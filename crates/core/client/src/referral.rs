@@ -11,7 +11,7 @@ use kvkeep_protocol::{
     probe,
 };
 
-use crate::{Effect, Failure, context::Context, load::ON_TIME, slot::TIE_MILLIS, timing::Terms};
+use crate::{Effect, Failure, context::Context, recompute::ON_TIME, slot::TIE_MILLIS, timing::Terms};
 
 /// A peer whose reads wait says something at every other tick, so it has missed two. This matters only where nodes are slow,
 /// since a read otherwise gives a peer up as slow before that.

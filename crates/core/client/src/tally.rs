@@ -7,10 +7,9 @@ use kvkeep_protocol::{
     key_spaces::{KEY_SPACE_PERIOD, KeySpace, Matches},
     objects::Request,
     outcomes::{Outcomes, REPORT_PERIOD},
-    time_for,
 };
 
-use crate::{Answer, Cause, Origin, Status, load::ON_TIME, slot::Slot};
+use crate::{Answer, Cause, Origin, Status, slot::Slot, timing::Terms};
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -32,12 +31,12 @@ impl Tally {
     }
 
     /// Counts a load. Only its first `asked` slots can be misses, since a probe has counted the rest.
-    pub fn loaded(&mut self, now: Time, began: Time, is_prefix: bool, asked: usize, slots: &[Slot]) {
+    pub fn loaded(&mut self, now: Time, terms: &Terms, is_prefix: bool, asked: usize, slots: &[Slot]) {
         let size = |slot: &Slot| slot.location.as_ref().map(|location| location.size);
-        let due = began + ON_TIME + time_for(slots.iter().filter_map(size).sum());
+        let due = terms.due(slots.iter().filter_map(size).sum());
         let mut outcomes = Outcomes::default();
         // A block of a prefix is of no use before those ahead of it have come.
-        let mut head_arrived = began;
+        let mut head_arrived = terms.began;
         for (index, slot) in slots.iter().enumerate() {
             let Some(answer) = slot.answer else { continue };
             match (size(slot), slot.arrived.filter(|_| answer.is_hit())) {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{Time, time_for};
 
-use crate::CallId;
+use crate::{CallId, Recompute, recompute::ON_TIME};
 
 /// A call's name and limits in time.
 #[derive(Clone, Copy)]
@@ -12,6 +12,7 @@ pub(crate) struct Terms {
     pub id: CallId,
     pub began: Time,
     pub deadline: Time,
+    pub recompute: Option<Recompute>,
     /// Random, for choices that should differ between calls.
     pub salt: u64,
 }
@@ -19,6 +20,14 @@ pub(crate) struct Terms {
 impl Terms {
     pub fn timeout(&self) -> Duration {
         self.deadline - self.began
+    }
+
+    /// Until when so many of a load's leading bytes are on time.
+    pub fn due(&self, bytes: u64) -> Time {
+        match self.recompute {
+            Some(recompute) => recompute.due(self.began, bytes),
+            None => self.began + ON_TIME + time_for(bytes),
+        }
     }
 
     pub fn millis_left(&self, now: Time) -> u32 {

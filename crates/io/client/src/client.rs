@@ -1,7 +1,9 @@
 //! The calls. Each is one [`Operation`], run to its end.
 
 use std::{
-    mem, process,
+    mem,
+    num::NonZeroU64,
+    process,
     sync::{Arc, Mutex, mpsc},
     time::{Duration, Instant},
 };
@@ -29,6 +31,7 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 pub struct Client {
     session: Arc<Session>,
     timeout: Duration,
+    recompute_rate: Option<NonZeroU64>,
     options: PutOptions,
 }
 
@@ -92,12 +95,18 @@ impl Client {
             }));
         }
         let session = Session { driver, tenant, process: process::id(), services };
-        Ok(Self { session: Arc::new(session), timeout: config.timeout, options: PutOptions::default() })
+        let Config { timeout, recompute_rate, .. } = config;
+        Ok(Self { session: Arc::new(session), timeout, recompute_rate, options: PutOptions::default() })
     }
 
     /// The same client, with another deadline for each call.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// The same client, with another [`Config::recompute_rate`] for each load.
+    pub fn with_recompute_rate(&self, recompute_rate: Option<NonZeroU64>) -> Self {
+        Self { recompute_rate, ..self.clone() }
     }
 
     /// The same client, with other options for each put.
@@ -282,7 +291,7 @@ impl Client {
     /// The caller keeps the operation's borrows alive until it completes or is cancelled.
     fn start(&self, operation: Operation<'_>, on_done: OnDone) -> Result<Ticket, Error> {
         let driver = self.session.driver()?;
-        let times = operation.times(self.timeout.min(LONGEST_TIMEOUT));
+        let times = operation.times(self.timeout.min(LONGEST_TIMEOUT), self.recompute_rate);
         let question = operation.question(times);
         let (call, buffers) = operation.into_call(self.session.tenant, self.options)?;
         Ok(driver.submit(call, question, buffers, times, on_done)?.into())

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use kvkeep_client_core::{Answer, CallError, Location, Origin, Outcome, Status};
+use kvkeep_client_core::{Answer, CallError, Location, Origin, Outcome, Recompute, Status};
 
 use crate::{Error, Ticket};
 
@@ -34,6 +34,7 @@ pub struct Prefix {
 pub(crate) struct Times {
     pub began: Instant,
     pub deadline: Instant,
+    pub recompute: Option<Recompute>,
 }
 
 impl Prefix {

@@ -1,6 +1,6 @@
 //! How a client is set up.
 
-use std::{path::PathBuf, time::Duration};
+use std::{num::NonZeroU64, path::PathBuf, time::Duration};
 
 use kvkeep_client_core::Settings;
 use kvkeep_protocol::{Address, ClusterName, MasterList};
@@ -14,6 +14,9 @@ pub struct Config {
     pub tenant: String,
     /// The deadline of a whole call.
     pub timeout: Duration,
+    /// How many bytes a second the caller could compute itself. A load then ends early rather than be slower than that, and a
+    /// prefix keeps its head. Without it, a load may take all of its `timeout`.
+    pub recompute_rate: Option<NonZeroU64>,
     /// The tenant's file from `kvkeep credentials`. A cluster on loopback needs none.
     pub credentials: Option<PathBuf>,
     pub disk: Option<Disk>,
@@ -30,6 +33,7 @@ impl Config {
             cluster_name: None,
             tenant: tenant.to_owned(),
             timeout: Self::DEFAULT_TIMEOUT,
+            recompute_rate: None,
             credentials: None,
             disk: None,
             local_cache: None,

@@ -13,7 +13,7 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Origin, Outcome, Settings, Sign,
+    Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Origin, Outcome, Recompute, Settings, Sign,
     chunks::{Download, Encoding},
 };
 use kvkeep_local_cache::Purge;
@@ -201,7 +201,8 @@ impl Driver {
         patience.looked_up = times.began;
         // A prefetch that is cut short still has to learn what the local cache took.
         let kept_back = if question == Question::Prefetched { patience.longest_wait } else { Duration::ZERO };
-        let id = state.machine.start(self.now(), call, timeout - kept_back)?;
+        let recompute = times.recompute.map(|recompute| Recompute { spent: times.began.elapsed(), ..recompute });
+        let id = state.machine.start_against(self.now(), call, timeout - kept_back, recompute)?;
         let pending = Pending {
             buffers,
             planning: None,

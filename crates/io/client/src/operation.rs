@@ -2,10 +2,11 @@
 
 use std::{
     marker::PhantomData,
+    num::NonZeroU64,
     time::{Duration, Instant},
 };
 
-use kvkeep_client_core::{Call, CallId, Location, PutOptions};
+use kvkeep_client_core::{Call, CallId, Location, PutOptions, Recompute};
 use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES};
 
 use crate::{
@@ -80,8 +81,12 @@ impl<'a> Operation<'a> {
 
     pub fn read_prefix(prefix: &Prefix, first: usize, buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
         let buffers = sinks(buffers);
-        let locations = prefix.locations.iter().skip(first).take(buffers.len()).cloned().collect();
-        Self::new(Kind::ReadPrefix { locations, times: prefix.times }, &[] as &[&[u8]], buffers)
+        let (before, rest) = prefix.locations.split_at(first.min(prefix.len()));
+        let (locations, after) = rest.split_at(buffers.len().min(rest.len()));
+        let [bytes_before, bytes_after] = [before, after].map(|part| part.iter().map(|block| block.size).sum());
+        let place = |recompute| Recompute { bytes_before, bytes_after, ..recompute };
+        let times = prefix.times.map(|times| Times { recompute: times.recompute.map(place), ..times });
+        Self::new(Kind::ReadPrefix { locations: locations.to_vec(), times }, &[] as &[&[u8]], buffers)
     }
 
     pub fn prefetch(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -118,11 +123,11 @@ impl<'a> Operation<'a> {
     }
 
     /// Its own times if it starts now and the client's calls take `timeout`, or those of the load that it continues.
-    pub(crate) fn times(&self, timeout: Duration) -> Times {
+    pub(crate) fn times(&self, timeout: Duration, recompute_rate: Option<NonZeroU64>) -> Times {
         let began = Instant::now();
         match self.kind {
             Kind::ReadPrefix { times: Some(times), .. } => times,
-            _ => Times { began, deadline: began + timeout },
+            _ => Times { began, deadline: began + timeout, recompute: recompute_rate.map(Recompute::at) },
         }
     }
 

@@ -4,6 +4,7 @@ mod loads;
 mod masters;
 mod overload;
 mod peers;
+mod recompute;
 mod reports;
 mod saves;
 mod stage;

@@ -1,0 +1,85 @@
+//! Loads whose callers could recompute a block in 100 ms.
+
+use std::time::Duration;
+
+use kvkeep_client_core::*;
+use kvkeep_protocol::{
+    data::Refusal,
+    objects::{Found, Reply},
+};
+
+use crate::stage::*;
+
+fn recompute() -> Recompute {
+    Recompute::at((10 * MIB).try_into().unwrap())
+}
+
+/// Asks for so many blocks, of which the leading ones are found, each on a node of its own.
+fn load_as(stage: &mut Stage, recompute: Recompute, asked: usize, found: u128) -> CallId {
+    stage.sent.clear();
+    let get = Call::Get { keys: keys(asked), capacities: vec![MIB; asked], prefix: true };
+    let call = stage.machine.start_against(stage.now, get, Duration::from_secs(60), Some(recompute)).unwrap();
+    stage.collect();
+    let hits = (0..found).map(|block| hit(block, MIB, &[block]));
+    stage.answer(Reply::Found(hits.chain([Found::Miss]).take(asked).collect()));
+    call
+}
+
+fn load(stage: &mut Stage, blocks: usize) -> CallId {
+    load_as(stage, recompute(), blocks, blocks as u128)
+}
+
+/// How many milliseconds the call goes on for, and its hits then.
+fn wait_out(stage: &mut Stage, call: CallId) -> (u64, usize) {
+    let mut waited = 0;
+    while stage.result(call).is_none() {
+        stage.trickle_ms(1);
+        waited += 1;
+    }
+    (waited, stage.answers(call).iter().filter(|answer| answer.is_hit()).count())
+}
+
+#[test]
+fn a_load_ends_when_all_that_it_found_is_due() {
+    let mut stage = Stage::new();
+    let call = load_as(&mut stage, recompute(), 40, 3);
+    assert_eq!(wait_out(&mut stage, call), (400, 0));
+    assert_eq!(stage.answers(call)[0], Cause::Slow.into());
+}
+
+#[test]
+fn a_long_head_is_returned_while_it_is_on_time() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, 4);
+    stage.end(0, Ok(()));
+    stage.end(0, Ok(()));
+    assert_eq!(wait_out(&mut stage, call), (290, 2));
+}
+
+#[test]
+fn a_load_that_begins_slowly_may_catch_up() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, 8);
+    stage.end(0, Ok(()));
+    stage.trickle_ms(800);
+    stage.finish_all();
+    assert_eq!(wait_out(&mut stage, call), (0, 8));
+}
+
+#[test]
+fn a_refused_load_keeps_its_head() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, 4);
+    stage.end(2, Err(Failure::Refused(Refusal::Overloaded)));
+    assert_eq!(stage.running.len(), 2);
+    stage.finish_all();
+    assert_eq!(wait_out(&mut stage, call), (0, 2));
+}
+
+#[test]
+fn a_part_of_a_load_has_the_time_that_is_left_of_the_whole() {
+    let mut stage = Stage::new();
+    let part = Recompute { spent: Duration::from_millis(250), bytes_before: MIB, bytes_after: 5 * MIB, ..recompute() };
+    let call = load_as(&mut stage, part, 2, 2);
+    assert_eq!(wait_out(&mut stage, call), (650, 0));
+}
