@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import re
 import socket
 import subprocess
 import threading
@@ -13,8 +14,8 @@ from kvkeep._local_cluster import KVKEEP
 
 #: "KVKEEP", the wire version and the mode.
 GREETING_BYTES = 9
-#: A request's frame is a zero, an id of 8 bytes, and then the request's position in this list.
-REQUESTS = ("lookup", "reserve", "commit")
+#: A request's frame is the MessagePack array [0, id, [name, ...]].
+REQUEST = re.compile(rb"\x93\x00.{1,9}?[\x92-\x9f][\xa6\xa7](Lookup|Reserve|Commit)", re.DOTALL)
 
 
 class WatchedCluster(contextlib.ExitStack):
@@ -45,12 +46,10 @@ class WatchedCluster(contextlib.ExitStack):
             threading.Thread(target=self._pass_replies, args=(master, caller), daemon=True).start()
             stream = caller.makefile("rb")
             master.sendall(stream.read(GREETING_BYTES))
-            is_hello = True
             while length := stream.read(4):
                 frame = stream.read(int.from_bytes(length, "little"))
-                if not is_hello and frame[0] == 0 and frame[9] < len(REQUESTS):
-                    self.requests[REQUESTS[frame[9]]] += 1
-                is_hello = False
+                if request := REQUEST.match(frame):
+                    self.requests[request[1].decode().lower()] += 1
                 master.sendall(length + frame)
             master.shutdown(socket.SHUT_RDWR)
 

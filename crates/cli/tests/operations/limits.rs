@@ -21,9 +21,9 @@ use kvkeep_test_peer::Peer;
 use crate::support::*;
 
 /// Tenant `a`'s handshake with a master.
-const GREETING: &[u8] = b"KVKEEP\x06\0\0\x09\0\0\0\0\0\x01\0\0\0a\0\0";
+const GREETING: &[u8] = b"KVKEEP\x07\0\0\x08\0\0\0\x94\0\x92\0\xa1a\xc0\xc0";
 /// The same with a node.
-const NODE_GREETING: &[u8] = b"KVKEEP\x06\0\0\x09\0\0\0\x01\0\x01\0\0\0a\0\0";
+const NODE_GREETING: &[u8] = b"KVKEEP\x07\0\0\x08\0\0\0\x94\x01\x92\0\xa1a\xc0\xc0";
 
 /// One master and one node, each under this `ulimit`.
 fn limited(ulimit: &str) -> Site {
@@ -89,7 +89,7 @@ fn what_is_past_a_limit_is_refused_and_harms_no_one_else() {
     }
     for server in [master, node] {
         // A newer peer is told this build's version, and nothing more.
-        assert_eq!(last_words(raw_peer(server, b"KVKEEP\x01\0\0")), b"KVKEEP\x06\0\0");
+        assert_eq!(last_words(raw_peer(server, b"KVKEEP\x01\0\0")), b"KVKEEP\x07\0\0");
     }
     assert!(holds(&client, &longest));
 }
@@ -157,7 +157,7 @@ fn with_few_descriptors_a_crowd_is_turned_away_and_silent_peers_are_dropped() {
     let master = site.cluster.masters[0].address.clone();
     let workers: Vec<_> = (0..200).map(|_| raw_peer(&master, GREETING)).collect();
     // The last frame is a refusal, and its reason is that the master is full.
-    assert!(last_words(raw_peer(&master, GREETING)).ends_with(b"\x02\0\0\0\0\x05"));
+    assert!(last_words(raw_peer(&master, GREETING)).ends_with(b"\x03\0\0\0\x92\x01\x05"));
     // A full master still hears its operator, its nodes and the workers that it has.
     site.run(&["status"]).succeeds();
     assert!(!holds(&client, "absent"));

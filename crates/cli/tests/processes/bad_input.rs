@@ -33,7 +33,7 @@ fn malformed_and_oversized_frames_end_only_their_own_connection() -> Result<()> 
     let rig = Rig::new(1)?;
     let load = Load::start(&rig)?;
     let epoch = rig.wait_for("a primary", |_| true)?.epoch;
-    let preamble = b"KVKEEP\x06\x00\x00".as_slice();
+    let preamble = b"KVKEEP\x07\x00\x00".as_slice();
     let (oversized, malformed) = (u32::MAX.to_le_bytes().to_vec(), vec![3, 0, 0, 0, 0xFF, 0xFF, 0xFF]);
     let primary = &rig.masters[rig.primary()?].address;
     for address in [primary, &rig.nodes[0].address] {
@@ -44,9 +44,9 @@ fn malformed_and_oversized_frames_end_only_their_own_connection() -> Result<()> 
 
     // The same after a good handshake: a master's service, a tenant's name, and no cluster yet.
     let mut greeting = preamble.to_vec();
-    frame::encode(&(0u8, Role::Tenant(TENANT.into()), None::<u8>), &mut greeting);
+    frame::encode(&(0u8, Role::Tenant(TENANT.into()), None::<u8>, None::<u8>), &mut greeting);
     let mut to_node = preamble.to_vec();
-    frame::encode(&(1u8, Role::Tenant(TENANT.into()), None::<u8>), &mut to_node);
+    frame::encode(&(1u8, Role::Tenant(TENANT.into()), None::<u8>, None::<u8>), &mut to_node);
     for frame in [&oversized, &malformed] {
         is_dropped(primary, &[&greeting[..], frame].concat())?;
         let record = [&(frame.len() as u32).to_le_bytes()[..], frame].concat();

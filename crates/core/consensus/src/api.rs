@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 pub use bytes::Bytes;
 use kvkeep_protocol::{
     Address, ClusterId, ClusterName,
     admin::{MasterStatus, Problem},
     mount::Recovery,
+    wire::Wire,
 };
 
 use crate::{LOG_MEMORY_BYTES, LogIndex, PeerMessage, SnapshotMeta, StoreBatch, TransferJob};
@@ -92,7 +92,7 @@ impl Timings {
 }
 
 /// An operator's order to go on without the masters that are out of reach.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Order {
     /// From [`Consensus::next_recovery`](crate::Consensus::next_recovery). It serves for one order only.
     pub recovery: Recovery,
@@ -100,7 +100,7 @@ pub struct Order {
 }
 
 /// When the state outlasts a recovery. It never does if the log lacks an earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Keeps {
     /// The caller will find out from its witnesses whether anything was lost.
     IfWitnessed,

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use kvkeep_protocol::wire::Wire;
 use raft::eraftpb;
 
 use crate::{LogIndex, membership::Membership};
@@ -10,11 +11,11 @@ use crate::{LogIndex, membership::Membership};
 pub(crate) const MAX_NUMBER: u64 = 1 << 60;
 
 /// Random, chosen at each start of a master.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Wire)]
 pub(crate) struct BootId(pub u128);
 
 /// Names an entry and all before it. The greater position is the more up-to-date log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Wire)]
 pub(crate) struct Position {
     pub term: u64,
     pub index: LogIndex,
@@ -26,13 +27,13 @@ impl Position {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Wire)]
 pub(crate) struct Entry {
     pub term: u64,
     pub payload: Payload,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Wire)]
 pub(crate) enum Payload {
     /// A leader's first entry.
     Blank,
@@ -84,7 +85,7 @@ impl Entry {
 const PROPOSAL: &[u8] = &[0xff];
 
 /// Names a snapshot, and holds the part of the state that consensus owns.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Wire)]
 pub struct SnapshotMeta {
     pub(crate) last: Position,
     pub(crate) membership_index: LogIndex,
@@ -103,7 +104,7 @@ impl SnapshotMeta {
 }
 
 /// What a master knows about the history on its own disk. An old copy of a disk can't be told from an intact one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Wire)]
 pub(crate) enum DiskState {
     Intact,
     /// It started empty, and has not finished recovering since.

@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{Address, ClusterId, mount::Recovery};
+use kvkeep_protocol::{Address, ClusterId, mount::Recovery, wire::Wire};
 
 use crate::{MAX_MASTERS, disk::recovery};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Wire)]
 pub(crate) struct Membership {
     pub cluster: ClusterId,
     /// The latest recovery that this history has been through.

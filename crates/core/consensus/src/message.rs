@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES, mount::Recovery};
+use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES, mount::Recovery, wire::Wire};
 
 use crate::{
     LogIndex, MAX_MASTERS, Order,
@@ -13,8 +12,8 @@ use crate::{
     replica::Stamp,
 };
 
-/// Opaque to the driver, which encodes it with borsh.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// Opaque to the driver.
+#[derive(Clone, Debug, Wire)]
 pub struct PeerMessage {
     /// The sender's, once it knows that the cluster's creation committed.
     pub(crate) cluster: Option<ClusterId>,
@@ -27,7 +26,7 @@ pub struct PeerMessage {
 }
 
 /// What a master says about itself in every message.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Wire)]
 pub(crate) struct Standing {
     pub boot: BootId,
     pub recovering: bool,
@@ -46,7 +45,7 @@ pub(crate) struct Standing {
     pub is_copied: bool,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub(crate) enum Body {
     /// Shows that the sender is alive.
     Hello {

@@ -11,10 +11,10 @@ use std::{
     time::Duration,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     Address, ClusterId, Time,
     probe::{self, Guard},
+    wire::Wire,
 };
 
 use crate::{entry::Position, membership::Membership};
@@ -36,10 +36,10 @@ pub struct LogEnd {
 }
 
 /// Reads wait for the first round that begins after they came.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct Round(u64);
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub struct PollReply {
     round: Round,
     cluster: ClusterId,

@@ -6,17 +6,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_catalog::Catalog;
 use kvkeep_namespace::{Directory, DirectoryCopy, Listing};
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{Time, wire::Wire};
 
 use crate::saving::{Saving, SavingChanges};
 
 /// A briefing lists every disk this often, for a standby that has just started or has missed one. Others list changes.
 const WHOLE_EVERY: Duration = Duration::from_millis(250);
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub struct Briefing {
     /// Of the primary's promotion.
     nonce: u64,

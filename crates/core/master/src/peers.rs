@@ -1,12 +1,11 @@
 //! What a master says to the others, apart from the polls that lookups make on their own threads.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_consensus::PeerMessage;
-use kvkeep_protocol::{Address, Time, admin::Busy};
+use kvkeep_protocol::{Address, Time, admin::Busy, wire::Wire};
 
 use crate::{Effect, Master, briefing::Briefing, lookups::Uses, role::Role};
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub enum ToPeer {
     Consensus(PeerMessage),
     /// From the primary.

@@ -10,9 +10,9 @@ use std::{
     },
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
+use kvkeep_protocol::wire::Wire;
 
 /// Sixteen times the puts that are under way at 80,000 a second and 50 ms each.
 const CELLS: usize = 1 << 16;
@@ -74,7 +74,7 @@ impl SavingLog {
     }
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub(crate) struct SavingChanges {
     seed: u64,
     hashes: Vec<(u64, bool)>,

@@ -1,12 +1,12 @@
 //! What a lookup may know of the namespaces, as a value that other threads can read.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_catalog::{Allocation, Catalog, NamespaceNumber, Slot, Trust};
 use kvkeep_protocol::{
     Address, MountGeneration, NamespaceId,
     mount::Health,
     objects::{CopyAt, Found, Stored},
     probe::{self, Guard},
+    wire::Wire,
 };
 use rustc_hash::FxHashMap;
 
@@ -80,14 +80,14 @@ impl Directory {
 }
 
 /// How one mount looks to lookups, as the primary tells the standbys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct Listing {
     mount: MountGeneration,
     sight: Sight,
 }
 
 /// An [`Entry`], less what the catalog says too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Wire)]
 enum Sight {
     Open,
     Soon,

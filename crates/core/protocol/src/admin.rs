@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use crate::problem::Problem;
@@ -11,6 +10,7 @@ use crate::{
     key_spaces::KeySpaceStatus,
     mount::{Disk, Load},
     outcomes::{Misses, Outcomes},
+    wire::Wire,
 };
 
 /// How far back [`ClusterStatus::recent`] goes.
@@ -21,7 +21,7 @@ pub const BUSY_PERIOD: Duration = Duration::from_secs(1);
 pub const SATURATED: f64 = 0.9;
 
 /// What an operator decides for the objects that a roll call hides.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Choice {
     /// They are served again, on the operator's word that the masters have lost no history.
     MastersAreCurrent,
@@ -29,7 +29,8 @@ pub enum Choice {
 }
 
 /// Any master answers `Status` and the requests about a recovery. The rest are for the primary.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
+#[wire(named)]
 pub enum AdminRequest {
     Status,
     /// Answered by `Extents` pages, all as of one log position, and then `Done`.
@@ -74,7 +75,7 @@ pub enum AdminRequest {
     StartNewCluster,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub enum AdminReply {
     Status(Box<ClusterStatus>),
     Extents(Vec<StoredExtent>),
@@ -88,7 +89,7 @@ pub enum AdminReply {
 }
 
 /// One master's view. Only the primary's is current.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Wire, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub cluster: Option<ClusterId>,
     pub epoch: Epoch,
@@ -125,7 +126,7 @@ pub struct ClusterStatus {
     pub saturated: Vec<Saturation>,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct Takeover {
     pub from: Address,
     pub seconds_ago: u32,
@@ -134,7 +135,7 @@ pub struct Takeover {
 }
 
 /// One kind of link, drive or process, of which some are full.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct Saturation {
     /// A plural noun.
     pub what: String,
@@ -142,7 +143,7 @@ pub struct Saturation {
     pub of: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct MasterStatus {
     pub address: Address,
     pub role: Role,
@@ -154,7 +155,7 @@ pub struct MasterStatus {
 }
 
 /// The part of a master that has the least slack, over about the last second.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct Busy {
     /// Such as "core thread", or "CPUs" for all of them together.
     pub part: String,
@@ -167,7 +168,7 @@ impl Busy {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Primary,
@@ -176,7 +177,7 @@ pub enum Role {
     Unreachable,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct NamespaceStatus {
     pub id: NamespaceId,
     pub address: Address,
@@ -240,7 +241,7 @@ impl NamespaceStatus {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum NamespaceState {
     Open,
@@ -248,7 +249,7 @@ pub enum NamespaceState {
     Dormant,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct TenantStatus {
     pub id: TenantId,
     /// `None` until one of its clients has connected, or an operator has set its quota.
@@ -273,7 +274,7 @@ impl TenantStatus {
 }
 
 /// Counts since this master started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Wire, Serialize, Deserialize)]
 pub struct Totals {
     pub hits: u64,
     pub misses: u64,
@@ -313,7 +314,7 @@ impl Totals {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, Serialize, Deserialize)]
 pub struct StoredExtent {
     pub namespace: NamespaceId,
     pub offset: u64,

@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use twox_hash::XxHash3_64;
 
-use crate::{KeyDigest, ObjectId};
+use crate::{KeyDigest, ObjectId, wire::Wire};
 
 /// What a body is. The writer, the node and the reader each check chunks against their own copy of this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Wire)]
 pub struct Identity {
     pub key: KeyDigest,
     pub object: ObjectId,

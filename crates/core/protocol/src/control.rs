@@ -1,17 +1,16 @@
 //! What travels to and from a master. Clients and nodes stay connected to every master, so that a new primary can
 //! announce itself to them at once.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::{
     Address, ClusterId, ConnectionId, Epoch, ExtentGeneration, NamespaceId, RequestId,
     admin::{AdminReply, AdminRequest},
     mount::{NodeMessage, NodeOrder},
     objects::{Reply, Request},
     relay::Relay,
+    wire::Wire,
 };
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub enum ToMaster {
     Request(RequestId, Request),
     Node(NamespaceId, NodeMessage),
@@ -22,7 +21,7 @@ pub enum ToMaster {
     AdminOf(ClusterId, RequestId, AdminRequest),
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub enum FromMaster {
     /// Sent on each new connection, and whenever its contents change.
     Announce(Announce),
@@ -37,7 +36,7 @@ pub enum FromMaster {
     TryToReach(NamespaceId, Address),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Announce {
     /// `None` until the cluster has been created.
     pub cluster: Option<ClusterId>,

@@ -17,22 +17,21 @@ use std::time::Duration;
 
 use std::hash::Hasher;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::{Hasher128, SipHasher24};
 
 use crate::{
-    Address, Extent, ExtentGeneration, Few, Identity, MountGeneration, NamespaceId, ObjectId, TenantId, few, footprint,
-    limits::MAX_OBJECT_BYTES,
+    Address, Extent, ExtentGeneration, Few, Identity, MountGeneration, NamespaceId, ObjectId, TenantId, footprint,
+    limits::MAX_OBJECT_BYTES, wire::Wire,
 };
 
 /// The most peers that a node remembers and names for one object.
 pub const MAX_PEERS: usize = 4;
 
 /// Chosen by the client, and never used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Wire)]
 pub struct TransferId(pub u64);
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum ToNode {
     /// The first message of every lane. A peer's lanes that give the same random number are one session.
     Join {
@@ -52,7 +51,7 @@ pub enum ToNode {
 }
 
 /// What a client has learnt of the local caches that hold one of the node's objects.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct HolderNews {
     pub object: ObjectId,
     /// Where they are served. The likeliest to keep the object comes first.
@@ -69,7 +68,7 @@ impl HolderNews {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum FromNode {
     /// Its bytes follow the frame.
     Chunk(ChunkHeader),
@@ -92,7 +91,7 @@ pub enum FromNode {
 }
 
 /// The reads that a drive or its node's link has yet to serve, whichever will take longer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Backlog {
     /// Until the last of them is done.
     pub micros: u32,
@@ -112,7 +111,7 @@ impl Backlog {
 /// More than a jumbo frame holds. A path that drops large packets passes every other short message, and so looks well.
 pub const PING_PADDING: &[u8] = &[0; 9216];
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Begin {
     pub id: TransferId,
     /// The transfers of one call are admitted together.
@@ -126,7 +125,7 @@ pub struct Begin {
     pub request: DataRequest,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum DataRequest {
     Read(Read),
     Write(Write),
@@ -156,14 +155,14 @@ impl DataRequest {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Read {
     pub namespace: NamespaceId,
     pub identity: Identity,
     pub generation: ExtentGeneration,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Write {
     pub identity: Identity,
     pub grant: Grant,
@@ -172,7 +171,7 @@ pub struct Write {
 pub type WriteReply = Result<(), Refusal>;
 
 /// The primary's permission to write one copy, once.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Grant {
     pub namespace: NamespaceId,
     pub address: Address,
@@ -180,7 +179,6 @@ pub struct Grant {
     /// Holds the epoch that it was granted in.
     pub generation: ExtentGeneration,
     /// Their lengths add up to the footprint that was asked for.
-    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
     pub extents: Few<Extent>,
     /// How far the log had committed, in that epoch. The node stores this with the write, and so becomes a witness of
     /// whatever removed the key's earlier value.
@@ -204,7 +202,7 @@ impl Grant {
 }
 
 /// A secret that the primary shares with one node in its fence.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Wire)]
 pub struct GrantKey(pub [u8; 16]);
 
 impl std::fmt::Debug for GrantKey {
@@ -234,7 +232,7 @@ impl GrantKey {
 }
 
 /// Why a node did not read or write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Refusal {
     /// A miss. Another tenant's object looks the same.
     #[error("the node does not hold this object")]
@@ -259,7 +257,7 @@ pub enum Refusal {
 }
 
 /// Goes before a chunk, which travels as it is stored: compressed if it is shorter than its part of the object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct ChunkHeader {
     pub transfer: TransferId,
     pub index: u32,

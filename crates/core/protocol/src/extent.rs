@@ -2,10 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_DISK_BYTES};
+use crate::{
+    limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_DISK_BYTES},
+    wire::Wire,
+};
 
 /// A range of a disk file in bytes. Both numbers are multiples of [`BLOCK_BYTES`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Wire)]
 pub struct Extent {
     pub offset: u64,
     pub length: u64,
@@ -30,7 +33,7 @@ impl Extent {
 }
 
 /// What a namespace can hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Wire)]
 pub struct Geometry {
     /// The part of the file that holds bodies.
     pub data: Extent,

@@ -1,10 +1,10 @@
 //! How a node and the primary name many of a disk's copies at once.
 
-use std::io::{self, Read, Write};
-
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{ExtentGeneration, limits::REPORT_PAGE};
+use crate::{
+    ExtentGeneration,
+    limits::REPORT_PAGE,
+    wire::{self, Error, Reader, Shape, Wire, Writer},
+};
 
 /// At most [`REPORT_PAGE`] copies on one disk. No generation is granted twice there, so it names a copy by itself.
 ///
@@ -12,27 +12,27 @@ use crate::{ExtentGeneration, limits::REPORT_PAGE};
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Generations(pub Vec<ExtentGeneration>);
 
-impl BorshSerialize for Generations {
-    fn serialize<W: Write>(&self, out: &mut W) -> io::Result<()> {
-        (self.0.len() as u32).serialize(out)?;
-        let mut previous = 0;
+impl Wire for Generations {
+    const SHAPE: Shape = Shape::Custom("Generations", &[&[], &[0], &[1], &[2], &[1, 1], &[2, 0], &[15, 0x7f]]);
+
+    fn write_to(&self, out: &mut Writer) {
+        let (mut bytes, mut previous) = (Vec::with_capacity(2 * self.0.len() + 8), 0);
         for &ExtentGeneration(generation) in &self.0 {
-            leb128::write::signed(out, generation.wrapping_sub(previous) as i64)?;
+            leb128::write::signed(&mut bytes, generation.wrapping_sub(previous) as i64).expect("it writes to memory");
             previous = generation;
         }
-        Ok(())
+        out.bytes(&bytes);
     }
-}
 
-impl BorshDeserialize for Generations {
-    fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
-        let count = u32::deserialize_reader(input)? as usize;
-        if count > REPORT_PAGE {
-            return Err(io::Error::other(format!("a list may name at most {REPORT_PAGE} copies")));
-        }
-        let (mut generations, mut generation) = (Vec::with_capacity(count), 0u64);
-        for _ in 0..count {
-            generation = generation.wrapping_add_signed(leb128::read::signed(input).map_err(io::Error::other)?);
+    fn read_from(input: &mut Reader) -> wire::Result<Self> {
+        let mut bytes = input.bytes()?;
+        let (mut generations, mut generation) = (Vec::with_capacity(bytes.len().min(REPORT_PAGE)), 0u64);
+        while !bytes.is_empty() {
+            if generations.len() == REPORT_PAGE {
+                return Err(Error::malformed("a list names more copies than a page holds"));
+            }
+            let step = leb128::read::signed(&mut bytes).map_err(|_| Error::malformed("expected a generation"))?;
+            generation = generation.wrapping_add_signed(step);
             generations.push(ExtentGeneration(generation));
         }
         Ok(Self(generations))
@@ -44,17 +44,17 @@ mod tests {
     use super::*;
     use crate::Epoch;
 
-    fn round_trip(generations: impl IntoIterator<Item = u64>) -> io::Result<usize> {
+    fn round_trip(generations: impl IntoIterator<Item = u64>) -> wire::Result<usize> {
         let list = Generations(generations.into_iter().map(ExtentGeneration).collect());
-        let bytes = borsh::to_vec(&list)?;
-        assert_eq!(borsh::from_slice::<Generations>(&bytes)?, list);
+        let bytes = wire::to_vec(&list);
+        assert_eq!(wire::from_slice::<Generations>(&bytes)?, list);
         Ok(bytes.len())
     }
 
     #[test]
     fn any_order_comes_back() {
         round_trip([u64::MAX, 0, 1 << 63, (1 << 63) - 1, 5, 5, 1 << 63, 0, u64::MAX]).unwrap();
-        assert_eq!(round_trip([]).unwrap(), 4);
+        assert_eq!(round_trip([]).unwrap(), 2);
     }
 
     #[test]

@@ -10,6 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smol_str::SmolStr;
 
+use crate::wire::{self, Reader, Shape, Wire, Writer};
+
 /// Text that is not 32 hexadecimal digits.
 #[derive(Debug, thiserror::Error)]
 #[error("{0:?} is not an id: expected 32 hexadecimal digits")]
@@ -37,6 +39,29 @@ macro_rules! wide_id {
                 let mut id = Self::default();
                 reader.read_exact(&mut id.0)?;
                 Ok(id)
+            }
+        }
+
+        impl Wire for $name {
+            const SHAPE: Shape = Shape::Id(16);
+            const LIST_SHAPE: Shape = Shape::Packed(16);
+
+            #[inline(always)]
+            fn write_to(&self, out: &mut Writer) {
+                out.bytes(&self.0);
+            }
+
+            #[inline(always)]
+            fn read_from(input: &mut Reader) -> wire::Result<Self> {
+                Ok(Self(*input.id()?))
+            }
+
+            fn write_list(ids: &[Self], out: &mut Writer) {
+                out.packed(ids.iter().map(|id| id.0));
+            }
+
+            fn read_list(input: &mut Reader) -> wire::Result<Vec<Self>> {
+                Ok(input.packed()?.iter().copied().map(Self).collect())
             }
         }
 
@@ -135,7 +160,7 @@ macro_rules! number {
     ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[derive(BorshSerialize, BorshDeserialize, Wire, Serialize, Deserialize)]
         pub struct $name(pub $inner);
 
         impl fmt::Display for $name {
@@ -181,7 +206,7 @@ impl ExtentGeneration {
 ///
 /// Every grant and every hit carries one. Up to 23 bytes lie inline, so threads don't contend for a reference count.
 #[derive(
-    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Wire, Serialize, Deserialize,
 )]
 pub struct Address(SmolStr);
 

@@ -3,14 +3,15 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+
+use crate::wire::Wire;
 
 /// How often a worker names its key space, even if it is idle.
 pub const KEY_SPACE_PERIOD: Duration = Duration::from_secs(5);
 pub const MAX_NAME_BYTES: usize = 200;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Wire, Serialize, Deserialize)]
 pub struct KeySpace {
     pub model: String,
     /// Equal for workers that make the same keys.
@@ -31,7 +32,7 @@ impl KeySpace {
 }
 
 /// Blocks that were looked up, with no load.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire, Serialize, Deserialize)]
 pub struct Matches {
     pub found: u64,
     pub missed: u64,
@@ -48,7 +49,7 @@ impl Matches {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct KeySpaceStatus {
     #[serde(flatten)]
     pub key_space: KeySpace,

@@ -1,5 +1,8 @@
 //! The names, messages and checksums that every part of kvkeep shares.
 
+// Derived code names this crate as other crates do.
+extern crate self as kvkeep_protocol;
+
 pub mod admin;
 pub mod binding;
 mod checksum;
@@ -22,8 +25,10 @@ mod prefetch;
 pub mod probe;
 mod problem;
 pub mod relay;
+mod run;
 pub mod tasks;
 mod time;
+pub mod wire;
 
 pub use checksum::Identity;
 pub use extent::*;
@@ -34,6 +39,7 @@ pub use keyed_hash::{KeyedHash, KeyedMap};
 pub use naming::{BadList, ClusterName, MasterList};
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
+pub use run::*;
 pub use time::{Time, time_for};
 
 /// This release. Releases that share a version of the wire may run together.

@@ -18,12 +18,13 @@ use crate::{
     data::{Grant, GrantKey},
     objects::CopyAt,
     problem::Problem,
+    wire::Wire,
 };
 
 /// The answer takes at most 1.1 KB for each.
 pub const COPIES_PER_DESCRIBE: usize = 256;
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 #[allow(clippy::large_enum_variant, reason = "nodes send few messages")]
 pub enum NodeMessage {
     Mount(Mount),
@@ -106,7 +107,7 @@ pub enum NodeMessage {
 }
 
 /// Answers a [`NodeOrder::Describe`].
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Wire)]
 pub struct Described {
     pub token: u64,
     /// The id that the file had before it was found to be behind, or zero.
@@ -116,7 +117,7 @@ pub struct Described {
 }
 
 /// An entry of a disk's index.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Wire)]
 pub struct HeldCopy {
     pub tenant: TenantId,
     pub identity: Identity,
@@ -124,7 +125,7 @@ pub struct HeldCopy {
     pub extents: Vec<Extent>,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub enum NodeOrder {
     /// Refuse it if the epoch is below the one persisted. If epoch and mount are those that the node already holds,
     /// just answer. Otherwise stop serving, persist the mark, stop or drain all writers, and then answer.
@@ -202,7 +203,7 @@ pub enum NodeOrder {
 /// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or
 /// `replaces` is the current generation and the current instance no longer answers. A node that wants to report afresh, because its index has filled with
 /// copies that were never released or has lost some, mounts with a new instance id.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Mount {
     pub instance: InstanceId,
     pub replaces: Option<MountGeneration>,
@@ -223,7 +224,7 @@ pub struct Mount {
 }
 
 /// The newest writes that a file has been given. Writes end out of order, so the highest generation alone would not tell.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Wire)]
 pub struct Newest {
     /// It was given every copy that was saved up to here. `None` if it has served since it was opened, or damage hides its age.
     pub whole_through: Option<ExtentGeneration>,
@@ -244,7 +245,7 @@ impl Newest {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Wire)]
 pub struct Disk {
     pub address: Address,
     /// Copies of one object go to different hosts.
@@ -256,7 +257,7 @@ pub struct Disk {
 
 /// Names one `kvkeep recover`. Of two histories that have parted, the one with the lesser gives way. The default is that
 /// of a cluster which has never been recovered.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Wire)]
 pub struct Recovery {
     pub number: u32,
     /// Random. Tells apart attempts that took the same number.
@@ -264,7 +265,7 @@ pub struct Recovery {
 }
 
 /// A point in the committed history. A primary whose log lacks it has lost history, and can't open the namespace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Wire)]
 pub struct Mark {
     pub epoch: Epoch,
     pub position: u64,
@@ -280,7 +281,7 @@ impl Mark {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum MountRefusal {
     /// An instance that has never been fenced tries again, replacing `current`. One that has been is superseded, and
     /// stops for good.
@@ -309,13 +310,13 @@ pub enum MountRefusal {
     OlderCopy,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Wire)]
 pub struct CopyId {
     pub generation: ExtentGeneration,
     pub object: ObjectId,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Health {
     Good,
     /// Writes are failing, so puts go elsewhere. Reads still work.
@@ -336,7 +337,7 @@ impl Health {
 }
 
 /// How hard a disk and its node's link are working.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire, Serialize, Deserialize)]
 pub struct Load {
     /// The link, which all of a node's disks share.
     pub send: Gauge,
@@ -347,7 +348,7 @@ pub struct Load {
 }
 
 /// One direction of a link or a drive, in bytes as they are stored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire, Serialize, Deserialize)]
 pub struct Gauge {
     /// Bytes a second that it can move, as measured while it had work. Zero if that is not known yet.
     pub rate: u64,

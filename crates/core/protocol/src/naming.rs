@@ -5,15 +5,13 @@
 
 use std::{fmt, str::FromStr};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
-use crate::{Address, BadAddress, ClusterId};
+use crate::{Address, BadAddress, ClusterId, wire::Wire};
 
 const NAME_BYTES: usize = 8;
 const MAX_NAME_CHARACTERS: usize = 128;
 
 /// Written as 16 hexadecimal digits. Any other word stands for its digest.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Wire)]
 pub struct ClusterName(pub [u8; NAME_BYTES]);
 
 impl ClusterId {

@@ -2,17 +2,16 @@
 //!
 //! A master never holds a request back for a namespace. It says "later", and the client asks again within its deadline.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::{
     Address, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId,
     data::Grant,
-    few,
     key_spaces::{KeySpace, Matches},
     outcomes::Outcomes,
+    wire::Wire,
 };
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
+#[wire(named)]
 pub enum Request {
     /// At any master. Answered by [`Reply::Found`], or by [`Reply::Overloaded`] once it has waited too long there.
     Lookup(Lookup),
@@ -57,7 +56,7 @@ impl Request {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub enum Reply {
     /// One for each key, or up to and including the first that is not a hit when the lookup is a `prefix`. That one
     /// may be [`Found::EXPECTED`].
@@ -79,7 +78,7 @@ pub enum Reply {
     Calm,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Lookup {
     pub keys: Vec<KeyDigest>,
     /// The keys are a chain, head first, and nothing after the first gap is of use.
@@ -107,7 +106,7 @@ impl Lookup {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Found {
     Hit(Stored),
     Miss,
@@ -125,7 +124,7 @@ impl Found {
     pub const EXPECTED: [Self; 2] = [Self::Miss, Self::Later];
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Stored {
     pub object: ObjectId,
     pub size: u64,
@@ -135,14 +134,14 @@ pub struct Stored {
     pub has_hidden_copies: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct CopyAt {
     pub namespace: NamespaceId,
     pub address: Address,
     pub generation: ExtentGeneration,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Reserve {
     /// Each put draws a new object id. So does each new try after a grant. The request is safe to send again: a later
     /// reservation under the same id replaces the earlier one.
@@ -172,7 +171,7 @@ impl Reserve {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Wire)]
 pub struct Wanted {
     pub identity: Identity,
     /// Bytes of disk for each copy. See [`is_footprint`](crate::is_footprint).
@@ -183,7 +182,7 @@ pub struct Wanted {
 
 /// An object whose copies are all durable. It names the grant of its first copy, because a resent reserve may have
 /// reserved another range under the same object id, and that range was never written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Written {
     pub key: KeyDigest,
     pub object: ObjectId,
@@ -197,7 +196,7 @@ impl Written {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct Link {
     /// `None` for the head.
     pub parent: Option<KeyDigest>,
@@ -205,10 +204,10 @@ pub struct Link {
     pub is_last: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Reserved {
     /// One grant for each copy.
-    Granted(#[borsh(serialize_with = "few::write", deserialize_with = "few::read")] Few<Grant>),
+    Granted(Few<Grant>),
     Exists,
     /// Another put of this key is under way.
     Busy,
@@ -222,7 +221,7 @@ pub enum Reserved {
     Unwitnessed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum NoRoom {
     #[error("too few hosts have a writable disk")]
     TooFewHosts,
@@ -238,7 +237,7 @@ pub enum NoRoom {
     AnothersDisk,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Committed {
     Saved,
     /// There is no such reservation, and the key does not hold this object. If the commit was sent only once, the
@@ -249,7 +248,7 @@ pub enum Committed {
     Unwitnessed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Removed {
     /// This request removed the named object.
     Done,

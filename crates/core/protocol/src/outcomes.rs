@@ -2,14 +2,15 @@
 
 use std::{ops::AddAssign, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+
+use crate::wire::Wire;
 
 /// How long a client gathers outcomes before it reports them. 6,000 busy clients then send 3,000 reports a second.
 pub const REPORT_PERIOD: Duration = Duration::from_secs(2);
 
 /// Bytes are counted as their writers gave them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire, Serialize, Deserialize)]
 pub struct Outcomes {
     /// Blocks that reached their buffers. In a prefix, only those before its first gap count, here and below.
     pub loaded_blocks: u64,
@@ -77,7 +78,7 @@ impl AddAssign for Outcomes {
 }
 
 /// Why blocks missed, as the masters estimate it from a sample of the keys. All but the last are numbers of blocks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire, Serialize, Deserialize)]
 pub struct Misses {
     /// Or gone for so long that it is forgotten.
     pub never_saved: u64,

@@ -1,10 +1,11 @@
 //! What nodes and masters tell an operator is wrong.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Wire;
+
 /// Something that is wrong, or that keeps being tried without progress.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]
 pub struct Problem {
     /// A fixed name in snake case, such as `mount_stuck`.
     pub kind: String,

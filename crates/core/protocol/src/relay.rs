@@ -3,15 +3,14 @@
 //! The primary treats such a request as if it had come on the client's own connection, which the client names by its
 //! ticket. A relayed request may be lost. No request but an abort is taken after a later one: see [`Route`].
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::{
     Address, ConnectionId, RequestId, TenantId,
     objects::{Reply, Request},
+    wire::Wire,
 };
 
 /// From a client to a standby.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Relay {
     pub primary: Address,
     /// From the primary's announcement.
@@ -21,7 +20,7 @@ pub struct Relay {
 }
 
 /// From a standby to the primary.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub struct RelayedRequest {
     /// The client's connection to the standby, and whose credential opened it.
     pub client: ConnectionId,
@@ -32,7 +31,7 @@ pub struct RelayedRequest {
 }
 
 /// From the primary to a standby.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub struct RelayedReply {
     pub client: ConnectionId,
     pub id: RequestId,

@@ -5,11 +5,10 @@
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use crate::{
-    Few, Identity, KeyDigest, ObjectId, chunk_count, chunk_length, few,
+    Few, Identity, KeyDigest, ObjectId, chunk_count, chunk_length,
     limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_OBJECT_BYTES},
+    wire::Wire,
 };
 
 pub const MAX_RUN_BLOCKS: usize = 256;
@@ -89,13 +88,12 @@ impl Shape {
 }
 
 /// Consecutive blocks of one run, which is what a transfer moves. A write or a copy names them all.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Wire)]
 pub struct Blocks {
     pub object: ObjectId,
     pub block_size: u64,
     /// The place in the run of the first of `keys`.
     pub first: u16,
-    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
     pub keys: Few<KeyDigest>,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kvkeep_net::FrameSender;
-use kvkeep_protocol::{RequestId, admin::AdminReply, control::FromMaster};
+use kvkeep_protocol::{RequestId, admin::AdminReply, control::FromMaster, wire};
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::dumps::UNREAD_LIMIT;
@@ -20,7 +20,8 @@ impl LargeReplies {
 
     /// A large reply goes in pieces, as fast as its reader takes them.
     pub fn send(&self, sender: &FrameSender, request: RequestId, reply: AdminReply) {
-        if borsh::object_length(&reply).is_ok_and(|length| length <= PIECE_BYTES) {
+        let encoded = wire::to_vec(&reply);
+        if encoded.len() <= PIECE_BYTES {
             sender.queue(&FromMaster::Admin(request, reply));
             return;
         }
@@ -31,7 +32,7 @@ impl LargeReplies {
         let sender = sender.clone();
         tokio::spawn(async move {
             let send = |piece: &[u8]| sender.send(&FromMaster::Admin(request, AdminReply::Piece(piece.into())));
-            for piece in borsh::to_vec(&reply).expect("writing to memory cannot fail").chunks(PIECE_BYTES) {
+            for piece in encoded.chunks(PIECE_BYTES) {
                 send(piece);
                 if timeout(UNREAD_LIMIT, sender.flushed()).await != Ok(true) {
                     return sender.close();

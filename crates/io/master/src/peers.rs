@@ -4,13 +4,13 @@
 
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_consensus::{PollReply, Round};
 use kvkeep_master::ToPeer;
 use kvkeep_net::{Accepted, Endpoint, Error, FrameSender, Link, Rejection};
 use kvkeep_protocol::{
     Address, ConnectionId, Principal,
     relay::{RelayedReply, RelayedRequest},
+    wire::Wire,
 };
 use parking_lot::RwLock;
 use tokio::{
@@ -40,7 +40,7 @@ const WINDOW: usize = 256;
 const PADDING_BYTES: usize = 10_000;
 const PAD_EVERY: Duration = Duration::from_millis(250);
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Wire)]
 pub enum Frame {
     Message(ToPeer),
     /// For lookups. It and its reply never wait for the core thread.

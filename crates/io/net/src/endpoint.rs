@@ -6,9 +6,8 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_host::after_predecessor;
-use kvkeep_protocol::{Address, ClusterId, ClusterName, Principal, TenantId, limits::MAX_TENANT_BYTES};
+use kvkeep_protocol::{Address, ClusterId, ClusterName, Principal, TenantId, limits::MAX_TENANT_BYTES, wire::Wire};
 use socket2::{Domain, Socket, Type};
 
 use crate::{Error, Security, link::Budgets, tls::Keyring, web::WebServer};
@@ -17,7 +16,7 @@ use crate::{Error, Security, link::Budgets, tls::Keyring, web::WebServer};
 const BACKLOG: i32 = 8192;
 
 /// Who a process claims to be. With credentials, its certificate must agree.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub enum Role {
     /// A worker, whether or not it lends a disk.
     Tenant(String),

@@ -5,11 +5,11 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     BadList, ClusterId, ClusterName,
     frame::{FrameError, WIRE_VERSION},
     limits::MAX_TENANT_BYTES,
+    wire::Wire,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +59,7 @@ fn unless_secret(path: &Path) -> String {
 }
 
 /// Why a handshake ended without a connection. Either end may have decided it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire, thiserror::Error)]
 pub enum Rejection {
     #[error("the peer does not speak kvkeep's protocol")]
     NotKvkeep,

@@ -9,10 +9,10 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     ClusterId, ClusterName, Principal, TenantId,
     frame::{self, PREFIX_BYTES, WIRE_VERSION},
+    wire::Wire,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -45,14 +45,14 @@ pub(crate) enum Target {
     Tunnel,
 }
 
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Wire)]
 pub(crate) enum Service {
     Master,
     Data,
     Tunnel,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Wire)]
 struct Hello {
     service: Service,
     role: Role,
@@ -61,7 +61,7 @@ struct Hello {
     name: Option<ClusterName>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Wire)]
 struct Welcome {
     role: Role,
     plaintext_bodies: bool,
@@ -147,7 +147,8 @@ async fn answer<S: Socket>(
     let peer = hello.role.principal();
     let verdict = verdict.and_then(|trust| if has_room(&peer) { Ok(trust) } else { Err(Rejection::Full) });
     let plaintext_bodies = own.plaintext_bodies && service == Service::Data;
-    let welcome = verdict.as_ref().map(|_| Welcome { role: own.role.clone(), plaintext_bodies });
+    let welcome =
+        verdict.as_ref().map(|_| Welcome { role: own.role.clone(), plaintext_bodies }).map_err(Rejection::clone);
     send(&mut transport, &welcome).await?;
     Ok(Established { trust: verdict?, transport, service: hello.service, peer, role: hello.role, plaintext_bodies })
 }
@@ -215,14 +216,14 @@ async fn exchange_preambles(own: &Endpoint, socket: &mut impl Socket) -> Result<
     Err(rejection.into())
 }
 
-pub(crate) async fn send(socket: &mut impl Socket, message: &impl BorshSerialize) -> io::Result<()> {
+pub(crate) async fn send(socket: &mut impl Socket, message: &impl Wire) -> io::Result<()> {
     let mut bytes = Vec::new();
     frame::encode(message, &mut bytes);
     socket.write_all(&bytes).await?;
     socket.flush().await
 }
 
-pub(crate) async fn receive<M: BorshDeserialize>(socket: &mut impl Socket) -> Result<M, Error> {
+pub(crate) async fn receive<M: Wire>(socket: &mut impl Socket) -> Result<M, Error> {
     let mut prefix = [0; PREFIX_BYTES];
     socket.read_exact(&mut prefix).await.map_err(classify)?;
     let mut body = vec![0; frame::body_length(prefix, MAX_GREETING_BYTES).map_err(bad_frame)?];

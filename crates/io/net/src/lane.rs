@@ -13,13 +13,13 @@ use std::{
     time::Duration,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_host::ClosedInChild;
 use kvkeep_host::ParentOnly;
 use kvkeep_protocol::{
     Address, Principal, TenantId,
     frame::{self, PREFIX_BYTES},
     limits::{BULK_BYTES, CHUNK_BYTES},
+    wire::Wire,
 };
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -171,12 +171,12 @@ impl LaneSender {
     }
 
     /// It may wait here until [`Self::flush`].
-    pub async fn send(&mut self, message: &impl BorshSerialize) -> io::Result<()> {
+    pub async fn send(&mut self, message: &impl Wire) -> io::Result<()> {
         self.send_with(message, &[]).await
     }
 
     /// Sends a message and then at most a chunk of bytes. If those are few, both may wait here until [`Self::flush`].
-    pub async fn send_with(&mut self, message: &impl BorshSerialize, body: &[u8]) -> io::Result<()> {
+    pub async fn send_with(&mut self, message: &impl Wire, body: &[u8]) -> io::Result<()> {
         if self.shared.len() >= BULK_BYTES as usize - MAX_FRAME_BYTES - PREFIX_BYTES {
             self.flush().await?;
         }
@@ -241,7 +241,7 @@ impl LaneReceiver {
     }
 
     /// Waits as long as it takes for a message to begin. One that is malformed or over 4 KiB is `InvalidData`.
-    pub async fn next<M: BorshDeserialize>(&mut self) -> io::Result<M> {
+    pub async fn next<M: Wire>(&mut self) -> io::Result<M> {
         self.turn.yield_if_over().await;
         if self.used == self.shared.len() {
             self.shared = Vec::new();

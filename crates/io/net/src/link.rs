@@ -12,12 +12,12 @@ use std::{
     time::Duration,
 };
 
-use borsh::BorshDeserialize;
 use bytes::{Buf, BytesMut};
 use kvkeep_protocol::{
     Address, Principal,
     frame::{self, PREFIX_BYTES},
     limits::MAX_FRAME_BYTES,
+    wire::{self, Wire},
 };
 use tokio::{
     net::TcpStream,
@@ -47,7 +47,7 @@ const DEAD_TICKS: u32 = 4;
 const PING_TICKS: u32 = 5;
 /// Either end gives up on a peer that has finished no frame for this many ticks.
 const IDLE_TICKS: u32 = 30;
-/// Begins a frame that holds a new certificate. A message begins with its kind, which is never 255.
+/// Begins a frame that holds a new certificate. No message begins with 255.
 const RENEWAL: [u8; 8] = *b"\xffrenewal";
 const PING: [u8; PREFIX_BYTES] = [0; PREFIX_BYTES];
 
@@ -169,7 +169,7 @@ struct TicksSince {
 
 impl FrameReader {
     /// The next message. Any error ends the link, and a close is `UnexpectedEof`. Safe to cancel.
-    pub async fn next<M: BorshDeserialize>(&mut self) -> io::Result<M> {
+    pub async fn next<M: Wire>(&mut self) -> io::Result<M> {
         loop {
             if let Some(message) = self.buffered()? {
                 return Ok(message);
@@ -202,7 +202,7 @@ impl FrameReader {
     }
 
     /// The next message if it has already arrived whole, so that a caller can batch.
-    pub fn buffered<M: BorshDeserialize>(&mut self) -> io::Result<Option<M>> {
+    pub fn buffered<M: Wire>(&mut self) -> io::Result<Option<M>> {
         while let Some((prefix, rest)) = self.buffer.split_first_chunk() {
             let length = frame::body_length(*prefix, self.limit).map_err(bad_frame)?;
             let Some(body) = rest.get(..length) else { break };
@@ -229,7 +229,8 @@ impl FrameReader {
 
     fn tick(&mut self) -> io::Result<()> {
         if let Some(renewal) = self.trust.as_mut().map_or(Ok(None), Trust::check_and_renew)? {
-            self.sender.send(&(RENEWAL, renewal));
+            let body = [&RENEWAL[..], &wire::to_vec(&renewal)].concat();
+            self.sender.push(&[&(body.len() as u32).to_le_bytes()[..], &body].concat(), true);
         }
         let since = &mut self.ticks_since;
         if since.frame >= IDLE_TICKS || self.dialled && since.byte >= DEAD_TICKS {

@@ -8,9 +8,8 @@ use std::{
     task::{Context, Poll, Waker, ready},
 };
 
-use borsh::BorshSerialize;
 use bytes::{Buf, BytesMut};
-use kvkeep_protocol::{frame, limits::MAX_FRAME_BYTES};
+use kvkeep_protocol::{frame, limits::MAX_FRAME_BYTES, wire};
 use tokio::{
     io::{AsyncReadExt, AsyncWrite},
     sync::Notify,
@@ -105,12 +104,12 @@ impl FrameSender {
     }
 
     /// Writes from this thread if the socket has room, for the lowest latency. False if the link is closed.
-    pub fn send(&self, message: &impl BorshSerialize) -> bool {
+    pub fn send(&self, message: &impl wire::Wire) -> bool {
         self.push(&encoded(message), true)
     }
 
     /// Leaves the system call to the link's task, which batches. For a thread that serves many links.
-    pub fn queue(&self, message: &impl BorshSerialize) -> bool {
+    pub fn queue(&self, message: &impl wire::Wire) -> bool {
         self.push(&encoded(message), false)
     }
 
@@ -143,7 +142,7 @@ impl FrameSender {
 
     /// Writes what is queued and then this, though the link's task may be getting no CPU. It waits for no other thread, and
     /// leaves the message out if another has the socket, or that is full.
-    pub fn send_if_free(&self, message: &impl BorshSerialize) {
+    pub fn send_if_free(&self, message: &impl wire::Wire) {
         let Ok(mut wire) = self.0.wire.try_lock() else { return };
         let context = &mut Context::from_waker(Waker::noop());
         if let Poll::Ready(Ok(())) = wire.poll_write(context, &mut &[][..]) {
@@ -201,7 +200,7 @@ impl FrameSender {
     }
 }
 
-fn encoded(message: &impl BorshSerialize) -> Vec<u8> {
+fn encoded(message: &impl wire::Wire) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(512);
     frame::encode(message, &mut bytes);
     bytes

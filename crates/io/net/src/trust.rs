@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::wire::Wire;
 use rustls::{
     SignatureScheme,
     pki_types::{CertificateDer, UnixTime},
@@ -26,7 +26,7 @@ const RECHECK_EVERY: Duration = Duration::from_secs(2);
 /// A link's peer may be about to notice the same change, and gets this many more looks to prove it.
 const LOOKS_OF_GRACE: u32 = 3;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Wire)]
 pub(crate) struct Renewal {
     certificate: Vec<u8>,
     signature: Vec<u8>,

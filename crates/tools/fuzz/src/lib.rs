@@ -8,6 +8,7 @@ mod disks;
 mod draw;
 mod local_cache;
 mod memory;
+mod messages;
 mod mutate;
 pub mod primary;
 mod records;

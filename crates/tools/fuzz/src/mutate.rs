@@ -59,12 +59,6 @@ impl io::Read for Improviser {
     }
 }
 
-/// Any value of a type.
-pub fn improvise<T: BorshDeserialize>(rng: &mut SmallRng) -> T {
-    let attempt = || T::deserialize_reader(&mut Improviser { rng: SmallRng::from_rng(rng), said: Vec::new() });
-    std::iter::repeat_with(attempt).find_map(Result::ok).expect("the attempts never end")
-}
-
 /// Valid encodings of any type, so that a new message needs no new seed.
 pub fn encodings<T: BorshDeserialize>(count: usize) -> impl Iterator<Item = Vec<u8>> {
     let attempt = |seed| {

@@ -6,7 +6,6 @@ use std::{
     sync::LazyLock,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_consensus::PeerMessage;
 use kvkeep_net::{Endpoint, Role, Security};
 use kvkeep_protocol::{
@@ -14,10 +13,11 @@ use kvkeep_protocol::{
     control::{FromMaster, ToMaster},
     data::{FromNode, ToNode},
     frame,
+    wire::{self, Wire},
 };
 use kvkeep_test_peer::{accept, block_on};
 
-use crate::{Target, mutate::encodings};
+use crate::{Target, messages::encodings};
 
 /// Every input is tried as every kind of message.
 pub const FRAMES: Target = Target {
@@ -36,8 +36,8 @@ pub const FRAMES: Target = Target {
 };
 
 /// What decodes must survive being passed on.
-fn decodes<M: BorshDeserialize + BorshSerialize>(body: &[u8]) -> bool {
-    let pass_on = |body: &[u8]| frame::decode::<M>(body).ok().map(|message| borsh::to_vec(&message).unwrap());
+fn decodes<M: Wire>(body: &[u8]) -> bool {
+    let pass_on = |body: &[u8]| frame::decode::<M>(body).ok().map(|message| wire::to_vec(&message));
     pass_on(body).inspect(|passed| assert_eq!(pass_on(passed).as_ref(), Some(passed))).is_some()
 }
 
@@ -47,7 +47,7 @@ pub const HANDSHAKE: Target = Target {
     seeds: || {
         let greet = |(request, role): (Vec<u8>, Role)| {
             const DATA_SERVICE: u8 = 1;
-            let mut bytes = b"KVKEEP\x06\0\0".to_vec();
+            let mut bytes = b"KVKEEP\x07\0\0".to_vec();
             frame::encode(&(DATA_SERVICE, role, Some(ClusterId::from(7)), Some(ClusterId::from(7).name())), &mut bytes);
             // A record's length, and then the frame in it.
             bytes.extend(((frame::PREFIX_BYTES + request.len()) as u32).to_le_bytes());

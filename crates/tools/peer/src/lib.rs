@@ -3,12 +3,12 @@
 
 use std::{io, sync::LazyLock, time::Duration};
 
-use borsh::BorshSerialize;
 use kvkeep_net::{Endpoint, Error, Lane, Threads};
 use kvkeep_protocol::{
     Address, Identity, TenantId, chunk_count,
     data::{Begin, ChunkHeader, DataRequest, FromNode, Read, Refusal, ToNode, TransferId, Write, WriteReply},
     limits::CHUNK_BYTES,
+    wire::Wire,
 };
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -38,7 +38,7 @@ impl Peer {
         Ok(peer)
     }
 
-    pub fn send(&mut self, message: &impl BorshSerialize, body: &[u8]) -> io::Result<()> {
+    pub fn send(&mut self, message: &impl Wire, body: &[u8]) -> io::Result<()> {
         block_on(async {
             self.lane.sender.send_with(message, body).await?;
             self.lane.sender.flush().await

@@ -13,6 +13,7 @@ use kvkeep_protocol::{
     objects::Request,
     probe,
     relay::{RelayedReply, RelayedRequest, Route},
+    wire::{self, Wire},
 };
 use rand::seq::IteratorRandom;
 
@@ -130,7 +131,7 @@ impl World {
     }
 
     /// How long the message takes to leave, unless the link is closed.
-    fn queue(&mut self, id: ConnectionId, direction: usize, message: &impl borsh::BorshSerialize) -> Option<Duration> {
+    fn queue(&mut self, id: ConnectionId, direction: usize, message: &impl Wire) -> Option<Duration> {
         let limit = self.plan.link_queue;
         let (now, speed, link) = (self.now, self.plan.link_speed, self.link(id));
         if !link.closed && [link.up.len(), link.down.len()][direction] >= limit {
@@ -138,7 +139,7 @@ impl World {
             self.close(id, Duration::ZERO);
             return None;
         }
-        let bytes = borsh::object_length(message).expect("it can be encoded") as u64;
+        let bytes = wire::to_vec(message).len() as u64;
         let busy_until = &mut link.busy_until[direction];
         *busy_until = now.max(*busy_until) + Duration::from_nanos(bytes * 1_000_000_000 / speed);
         (!link.closed).then_some(*busy_until - now)

@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{Time, wire::Wire};
 
 use super::Consensus;
 
@@ -18,7 +17,7 @@ pub struct WallClock {
 }
 
 /// Part of every message. Times are in milliseconds.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, Wire)]
 pub(crate) struct Stamp {
     unix_ms: i64,
     /// On the sender's monotonic clock.

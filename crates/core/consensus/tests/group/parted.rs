@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_consensus::Keeps;
-use kvkeep_protocol::{ClusterId, mount::Recovery};
+use kvkeep_protocol::{ClusterId, mount::Recovery, wire};
 use rand::Rng;
 
 use crate::world::{LOSSLESS, World, address};
@@ -296,7 +296,7 @@ fn a_late_reply_from_history_that_was_given_up_does_not_stop_a_master_that_has_c
         }
         for bytes in replies {
             let now = world.now();
-            world.consensus(lone).receive(now, &address(standby), borsh::from_slice(&bytes).unwrap());
+            world.consensus(lone).receive(now, &address(standby), wire::from_slice(&bytes).unwrap());
             world.run(20);
         }
         world.load = 0.2;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kvkeep_consensus::{Keeps, MAX_ENTRY_BYTES, MemoryFolder, PeerMessage, Refused};
-use kvkeep_protocol::{admin::Role, probe};
+use kvkeep_protocol::{admin::Role, probe, wire};
 use rand::Rng;
 
 use crate::world::{LOSSLESS, World, address};
@@ -112,7 +112,7 @@ fn a_voter_whose_release_came_inside_a_snapshot_is_offered_a_rejoin() {
     (0..3).for_each(|master| world.kill(master));
     world.masters[2].folder = MemoryFolder::default();
     (0..3).for_each(|master| world.start(master));
-    let is_append = |bytes: &[u8]| format!("{:?}", borsh::from_slice::<PeerMessage>(bytes)).contains("body: Append {");
+    let is_append = |bytes: &[u8]| format!("{:?}", wire::from_slice::<PeerMessage>(bytes)).contains("body: Append {");
     world.wait_until("a winner", |world| world.in_flight().any(|(_, to, bytes)| to == 2 && is_append(bytes)));
     world.masters[2].frozen = true;
     world.wait_until("a primary", |world| world.primary().is_some());
@@ -598,7 +598,7 @@ fn a_refusal_that_arrives_after_the_snapshot_does_not_strand_the_standby() {
     world.cut.clear();
     let mut refusals = Vec::new();
     world.wait_until("the snapshot", |world| {
-        let sent = world.in_flight().map(|(.., bytes)| borsh::from_slice::<PeerMessage>(bytes).unwrap());
+        let sent = world.in_flight().map(|(.., bytes)| wire::from_slice::<PeerMessage>(bytes).unwrap());
         refusals.extend(sent.filter(|message| format!("{message:?}").contains("AppendRefused")));
         world.process(standby).state.0 == world.committed()
     });
@@ -699,7 +699,7 @@ fn mangled_messages_cause_no_panic() {
                 // Mostly spare the term, or the group would do nothing but hold elections.
                 if (at > 25 || world.rng.random_bool(0.01))
                     && world.rng.random_bool(0.3)
-                    && let Ok(message) = borsh::from_slice::<PeerMessage>(&bytes)
+                    && let Ok(message) = wire::from_slice::<PeerMessage>(&bytes)
                 {
                     let now = world.now();
                     world.consensus(to).receive(now, &address(from), message);

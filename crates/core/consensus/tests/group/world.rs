@@ -9,7 +9,7 @@ use std::{
 };
 
 use kvkeep_consensus::*;
-use kvkeep_protocol::{Address, Time, admin::Role};
+use kvkeep_protocol::{Address, Time, admin::Role, wire};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
@@ -319,7 +319,7 @@ impl World {
         }
         for (from, bytes) in process.inbox.drain(..) {
             match bytes {
-                Some(bytes) => consensus.receive(now, &address(from), borsh::from_slice(&bytes).unwrap()),
+                Some(bytes) => consensus.receive(now, &address(from), wire::from_slice(&bytes).unwrap()),
                 None => consensus.peer_closed(now, &address(from)),
             }
         }
@@ -340,7 +340,7 @@ impl World {
         let loads_slowly = self.masters[master].loads_slowly;
         match output {
             Output::Send { to, message } => {
-                let bytes = borsh::to_vec(&message).unwrap();
+                let bytes = wire::to_vec(&message);
                 self.trace = XxHash3_64::oneshot_with_seed(self.trace, &bytes);
                 let copies =
                     1 + u32::from(self.rng.random_bool(self.mischief)) - u32::from(self.rng.random_bool(self.mischief));

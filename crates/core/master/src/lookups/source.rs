@@ -148,13 +148,13 @@ impl Entry {
 
 #[cfg(test)]
 mod tests {
-    use borsh::BorshDeserialize;
     use kvkeep_catalog::{
         Allocation, Cause, CopyName, DiskCommand, ObjectCommand, PolicyHint, Save, StorageOptions, TermCommand,
     };
     use kvkeep_protocol::{
         Epoch, Extent, ExtentGeneration, Geometry, Identity, MountGeneration, NamespaceId,
         mount::{CopyId, Disk},
+        wire,
     };
 
     use super::*;
@@ -182,9 +182,9 @@ mod tests {
     }
 
     fn standby(listed: &[(u64, u8)], unapplied: &[Command]) -> Standby {
-        let briefing = borsh::to_vec(&(NONCE, 1u64, true, listed, SavingLog::new(0).take_changes())).unwrap();
+        let briefing = wire::to_vec(&(NONCE, 1u64, true, listed.to_vec(), SavingLog::new(0).take_changes()));
         let (mut briefed, mut bytes) = (None, Vec::new());
-        Briefing::try_from_slice(&briefing).unwrap().add_to(&mut briefed);
+        wire::from_slice::<Briefing>(&briefing).unwrap().add_to(&mut briefed);
         unapplied.iter().for_each(|command| command.append_to(&mut bytes));
         let entry = Entry { bytes: bytes.into(), decoded: OnceLock::new() };
         assert!(entry.decoded().is_some());

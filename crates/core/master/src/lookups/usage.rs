@@ -2,13 +2,13 @@
 
 use std::{mem, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_catalog::{Catalog, Name, Slot};
 use kvkeep_eviction::Used;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
     admin::Totals,
     objects::{Found, Lookup},
+    wire::Wire,
 };
 use rustc_hash::FxHashSet;
 
@@ -38,7 +38,7 @@ pub(crate) struct Hits {
 }
 
 /// A standby's usage. It names keys, since each master keeps a record in a slot of its own choosing.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Wire)]
 pub struct Uses {
     totals: Box<Totals>,
     chains: Vec<(TenantId, Vec<KeyDigest>)>,

@@ -1,10 +1,10 @@
 //! Which keys are followed. They are picked by hash, so every master picks the same, and sees all that happens to them.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_catalog::{Catalog, Name};
 use kvkeep_protocol::{
     KeyDigest, TenantId,
     objects::{Found, Lookup},
+    wire::Wire,
 };
 
 /// A larger cache is sampled down to between this many of its objects and twice as many.
@@ -39,14 +39,14 @@ impl Sample {
 }
 
 /// A sampled block that a lookup asked for and did not give.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Wire)]
 pub(crate) struct Missed {
     pub(super) name: (TenantId, KeyDigest),
     pub(super) state: State,
 }
 
 /// What the master that answered could see.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Wire)]
 pub(super) enum State {
     Absent,
     /// It is stored, and a block before it is absent.

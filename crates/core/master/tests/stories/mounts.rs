@@ -7,7 +7,7 @@ use kvkeep_protocol::{
     control::{FromMaster, ToMaster},
     mount::*,
     objects::*,
-    *,
+    wire, *,
 };
 
 use crate::stage::*;
@@ -364,7 +364,7 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
     while !stage.unobeyed.is_empty() {
         let (mut answers, mut bytes_down, released_before) = (Vec::new(), 0, released);
         for (id, order) in std::mem::take(&mut stage.unobeyed) {
-            bytes_down += borsh::object_length(&order).unwrap();
+            bytes_down += wire::to_vec(&order).len();
             let answer = match order {
                 NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
                 NodeOrder::SendReport { mount, from, page } => {
@@ -385,7 +385,7 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
             };
             answers.push(ToMaster::Node(id, answer));
         }
-        assert!(borsh::object_length(&answers).unwrap() < 1_100_000 && bytes_down < 3_000_000);
+        assert!(wire::to_vec(&answers).len() < 1_100_000 && bytes_down < 3_000_000);
         // These releases encode short, so their bytes alone would not show a missing window.
         assert!(released - released_before < 125_000, "{} releases in one turn", released - released_before);
         answers.into_iter().for_each(|answer| stage.send(link, answer));

@@ -1,6 +1,6 @@
 //! A reservation ends exactly once, and nothing late changes what came after it.
 
-use kvkeep_protocol::{control::ToMaster, mount::*, objects::*, *};
+use kvkeep_protocol::{control::ToMaster, mount::*, objects::*, wire, *};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
@@ -169,7 +169,7 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
             })),
             _ => node(NodeMessage::Heartbeat(Health::Good, Default::default())),
         };
-        let mut bytes = borsh::to_vec(&message).unwrap();
+        let mut bytes = wire::to_vec(&message);
         for _ in 0..rng.random_range(0..3) {
             let at = rng.random_range(0..bytes.len());
             bytes[at] = [0, 1, 0xff, rng.random()][rng.random_range(0..4)];

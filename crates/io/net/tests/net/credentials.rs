@@ -95,8 +95,8 @@ fn retiring_an_authority_ends_the_connections_that_it_vouched_for() {
     let dir = authority();
     let [(mut plain, mut plain_node), (mut sly, mut sly_node)] =
         [(); 2].map(|()| pair(&secured(&copy_of(&dir), tenant("acme")), &secured(&dir, Role::Node)));
-    // No record of the second peer's ends where a message does: an empty frame's length is the next one's last half.
-    let half_a_message = [8, 0, 0, 0, 1, 1, 1, 1];
+    // No record of the second peer's ends where a message does: each frame of `()` is the last five bytes of a number.
+    let half_a_message = [9, 0, 0, 0, 0xcf, 1, 1, 1];
     block_on(async { sly.sender.send_with(&0u64, &half_a_message).await.and(sly.sender.flush().await) }).unwrap();
     block_on(sly_node.receiver.next::<u64>()).unwrap();
     for step in [RotationStep::Trust, RotationStep::Switch, RotationStep::Retire] {

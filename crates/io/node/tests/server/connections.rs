@@ -2,7 +2,10 @@
 
 use std::{fs, io::Read, net::TcpStream};
 
-use kvkeep_protocol::data::{self, ChunkHeader, ToNode, TransferId, Write};
+use kvkeep_protocol::{
+    data::{self, ChunkHeader, ToNode, TransferId, Write},
+    wire::{self, Reader, Shape, Wire, Writer},
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::tempdir;
 
@@ -11,9 +14,15 @@ use crate::rig::*;
 /// A frame of exactly these bytes.
 struct Bytes(Vec<u8>);
 
-impl borsh::BorshSerialize for Bytes {
-    fn serialize<W: std::io::Write>(&self, out: &mut W) -> std::io::Result<()> {
-        out.write_all(&self.0)
+impl Wire for Bytes {
+    const SHAPE: Shape = Shape::Packed(1);
+
+    fn write_to(&self, out: &mut Writer) {
+        *out = [std::mem::take(out).into_bytes(), self.0.clone()].concat().into();
+    }
+
+    fn read_from(_: &mut Reader) -> wire::Result<Self> {
+        unreachable!("it is only sent")
     }
 }
 
@@ -39,13 +48,9 @@ fn a_bad_request_ends_only_its_own_connection() {
     let mut rig = Rig::open(&dir.path().join("disk"));
     let (write, mut bystander) = (rig.put(0, 100), rig.connect());
     let too_long = ToNode::Chunk(ChunkHeader { transfer: TransferId(1), index: 0, length: u32::MAX, checksum: 0 });
-    for garbage in [
-        vec![],
-        vec![9],
-        vec![0; 5000],
-        borsh::to_vec(&too_long).unwrap(),
-        borsh::to_vec(&ToNode::Join { session: 1, lane: 0 }).unwrap(),
-    ] {
+    for garbage in
+        [vec![], vec![9], vec![0; 5000], wire::to_vec(&too_long), wire::to_vec(&ToNode::Join { session: 1, lane: 0 })]
+    {
         let mut peer = rig.connect();
         peer.send(&Bytes(garbage), &[]).unwrap();
         assert!(peer.hear().is_err());

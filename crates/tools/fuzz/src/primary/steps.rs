@@ -16,7 +16,7 @@ use rand::Rng;
 use super::{
     HONEST_CLIENTS, LARGE_DISKS, LENT_DISK, LIAR, LYING_LENDER, LYING_NODE, TENANTS, host::Stuck, world::World,
 };
-use crate::{Draw, mutate::improvise};
+use crate::{Draw, messages::improvise};
 
 /// As many as [`Draw`] draws from.
 const KEYS: u128 = 40;
