@@ -1,20 +1,17 @@
 //! Makes each kind of call, and records what it sent and got back. It judges nothing.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use anyhow::Result;
-use kvkeep::{Answer, Client, KeyDigest, Location, Operation, Origin, PutOptions, Sink};
+use kvkeep::{Answer, Client, Location, Operation, Origin, Prefix, PutOptions, Sink};
 use kvkeep_cluster::{MARKER, is_blank};
-use kvkeep_protocol::TenantId;
 
 use crate::{
     body,
     history::{Call, Event, Found, Micros, Recorder, Status, now},
+    prompts::{LARGEST, LONGEST, Prompts},
 };
 
-/// Keys come in chains of this many.
-pub const CHAIN: usize = 4;
-const LARGEST: usize = 900 << 10;
 /// Room past the object's end, which a get must leave alone.
 const SLACK: usize = 64;
 
@@ -23,7 +20,7 @@ pub struct Caller<'a> {
     pub client: Client,
     tenant: &'a str,
     run: &'a str,
-    large_one_in: u8,
+    prompts: Prompts,
     recorder: &'a Recorder,
     /// Full of the marker between calls.
     buffers: Vec<Vec<u8>>,
@@ -36,55 +33,54 @@ pub struct Located {
     end: Micros,
 }
 
-/// A few pages, or for one key in so many, up to several chunks. Every version of a key has this size.
-fn size(key: usize, large_one_in: u8) -> usize {
-    let draw = u128::from_be_bytes(KeyDigest::of(TenantId::default(), &key.to_le_bytes()).0);
-    body::legal_size(
-        (draw >> 64) as usize % if draw.is_multiple_of(large_one_in.into()) { LARGEST - SLACK } else { 16 << 10 },
-    )
-}
-
 impl<'a> Caller<'a> {
-    pub fn new(client: Client, tenant: &'a str, run: &'a str, large_one_in: u8, recorder: &'a Recorder) -> Self {
-        Self { client, tenant, run, large_one_in, recorder, buffers: vec![vec![MARKER; LARGEST + SLACK]; CHAIN] }
+    pub fn new(client: Client, tenant: &'a str, run: &'a str, prompts: Prompts, recorder: &'a Recorder) -> Self {
+        Self { client, tenant, run, prompts, recorder, buffers: vec![vec![MARKER; LARGEST + SLACK]; LONGEST] }
     }
 
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.client = self.client.with_timeout(timeout);
     }
 
-    fn names(&self, keys: Range<usize>) -> Vec<String> {
-        keys.map(|key| format!("{}-{key}", self.run)).collect()
+    fn names(&self, keys: &[usize]) -> Vec<String> {
+        keys.iter().map(|key| format!("{}-{key}", self.run)).collect()
     }
 
     fn label(&self, key: usize) -> String {
         format!("{}/{}-{key}", self.tenant, self.run)
     }
 
-    /// A prefix save names the chain from its head. Returns the keys that were saved.
-    pub fn put(&self, call: Call, keys: Range<usize>, copies: u8, ttl_s: u8) -> Result<Vec<usize>> {
+    /// Puts the chain's blocks from `first` on. Returns the keys that were saved.
+    pub fn put(&self, call: Call, chain: &[usize], first: usize, copies: u8, ttl_s: u8) -> Result<Vec<usize>> {
+        let keys = &chain[first..];
         let id = self.recorder.ids(keys.len());
-        let labels: Vec<_> = keys.clone().map(|key| self.label(key)).collect();
-        let bodies = keys.clone().zip(&labels).zip(id..);
+        let labels: Vec<_> = keys.iter().copied().map(|key| self.label(key)).collect();
+        let bodies = keys.iter().copied().zip(&labels).zip(id..);
         let bodies: Vec<_> =
-            bodies.map(|((key, label), version)| body::make(label, version, size(key, self.large_one_in))).collect();
+            bodies.map(|((key, label), version)| body::make(label, version, self.prompts.size(key))).collect();
         let ttl = (ttl_s > 0).then(|| Duration::from_secs(ttl_s.into()));
         let client = self.client.with_options(PutOptions { copies, ttl, ..PutOptions::default() });
         self.recorder.record(&Event::Put { id, at: now(), call, keys: labels, copies, ttl_s })?;
         let answers = match call {
-            Call::SavePrefix => client.save_prefix(&self.names(keys.start / CHAIN * CHAIN..keys.end), &bodies),
-            _ => client.put_many(&self.names(keys.clone()), &bodies),
+            Call::SavePrefix => client.save_prefix(&self.names(chain), &bodies),
+            _ => client.put_many(&self.names(keys), &bodies),
         }?;
         self.answered(id, &answers)?;
-        Ok(keys.zip(answers).filter(|(_, answer)| answer.status == kvkeep::Status::Saved).map(|(key, _)| key).collect())
+        Ok(keys
+            .iter()
+            .copied()
+            .zip(answers)
+            .filter(|(_, answer)| answer.status == kvkeep::Status::Saved)
+            .map(|(key, _)| key)
+            .collect())
     }
 
-    pub fn remove(&self, keys: Range<usize>) -> Result<()> {
+    pub fn remove(&self, keys: &[usize]) -> Result<()> {
         let id = self.recorder.ids(1);
         self.recorder.record(&Event::Remove {
             id,
             at: now(),
-            keys: keys.clone().map(|key| self.label(key)).collect(),
+            keys: keys.iter().copied().map(|key| self.label(key)).collect(),
         })?;
         self.answered(id, &self.client.remove_many(&self.names(keys))?)
     }
@@ -94,15 +90,15 @@ impl<'a> Caller<'a> {
         self.recorder.record(&Event::Answered { id, at: now(), statuses })
     }
 
-    /// Any read but `read_into`, of at most one chain. Returns whether every key had a definite answer.
-    pub fn read(&mut self, call: Call, keys: Range<usize>) -> Result<bool> {
-        self.read_as(call, call, keys)
+    /// Any read but `read_into`, of at most one prompt. Returns whether every key had a definite answer.
+    pub fn read(&mut self, call: Call, keys: &[usize]) -> Result<bool> {
+        self.read_as(call, call, keys, None)
     }
 
     /// Reads the keys for the last time. While it `may_wait`, a try that finds one unavailable is an ordinary get.
-    pub fn read_back(&mut self, keys: Range<usize>, may_wait: impl Fn() -> bool) -> Result<()> {
+    pub fn read_back(&mut self, keys: &[usize], may_wait: impl Fn() -> bool) -> Result<()> {
         while may_wait() {
-            if self.read_as(Call::ReadBack, Call::GetManyInto, keys.clone())? {
+            if self.read_as(Call::ReadBack, Call::GetManyInto, keys, None)? {
                 return Ok(());
             }
             std::thread::sleep(Duration::from_millis(5));
@@ -110,23 +106,44 @@ impl<'a> Caller<'a> {
         self.read(Call::ReadBack, keys).map(drop)
     }
 
-    fn read_as(&mut self, call: Call, if_unavailable: Call, keys: Range<usize>) -> Result<bool> {
-        let names = self.names(keys.clone());
+    /// Looks a prompt up, and reads only its blocks from `first` on, as one of an engine's lanes does.
+    pub fn read_part(&mut self, chain: &[usize], first: usize) -> Result<()> {
+        let begin = now();
+        let prefix = self.client.locate_prefix(&self.names(chain))?;
+        match chain.get(first..prefix.len()) {
+            None | Some([]) => Ok(()),
+            Some(keys) => {
+                self.read_as(Call::LoadPrefix, Call::LoadPrefix, keys, Some((&prefix, first, begin))).map(drop)
+            }
+        }
+    }
+
+    /// `part` is an earlier lookup to read from, with the first block to read and when it began.
+    fn read_as(
+        &mut self,
+        call: Call,
+        if_unavailable: Call,
+        keys: &[usize],
+        part: Option<(&Prefix, usize, Micros)>,
+    ) -> Result<bool> {
+        let names = self.names(keys);
         let slack = if call == Call::LoadPrefix { 0 } else { SLACK };
-        self.check_buffers(keys.clone())?;
-        let sinks = keys.clone().zip(&mut self.buffers).map(|(key, buffer)| {
+        self.check_buffers(keys)?;
+        let sinks = keys.iter().copied().zip(&mut self.buffers).map(|(key, buffer)| {
             // In two slices, as engines keep a block.
-            let (head, tail) =
-                buffer[..size(key, self.large_one_in) + slack].split_at_mut(size(key, self.large_one_in) / 3);
+            let (head, tail) = buffer[..self.prompts.size(key) + slack].split_at_mut(self.prompts.size(key) / 3);
             Sink::scatter([head, tail])
         });
         let operation = match call {
-            Call::LoadPrefix => Operation::load_prefix(&names, sinks),
+            Call::LoadPrefix => match part {
+                Some((prefix, first, _)) => Operation::read_prefix(prefix, first, sinks),
+                None => Operation::load_prefix(&names, sinks),
+            },
             Call::MatchPrefix => Operation::match_prefix(&names),
             Call::Exists => Operation::exists(&names),
             _ => Operation::get_many_into(&names, sinks),
         };
-        let begin = now();
+        let begin = part.map_or_else(now, |(.., begin)| begin);
         let completion = self.client.run(operation)?;
         let answers = completion.answers?;
         let end = now();
@@ -137,9 +154,9 @@ impl<'a> Caller<'a> {
         }
         let definite = !statuses.contains(&Status::Unavailable);
         let has_buffers = !matches!(call, Call::MatchPrefix | Call::Exists);
-        let found = keys.zip(statuses).enumerate().map(|(slot, (key, status))| match has_buffers {
+        let found = keys.iter().copied().zip(statuses).enumerate().map(|(slot, (key, status))| match has_buffers {
             true => self.inspect(slot, key, status),
-            false => Found { key: self.label(key), status, buffer: None, homes: Vec::new() },
+            false => Found { key: self.label(key), status, buffer: None, homes: Vec::new(), object: None },
         });
         let (found, call) = (found.collect(), if definite { call } else { if_unavailable });
         self.recorder.record(&Event::Read { begin, end, call, found })?;
@@ -152,29 +169,29 @@ impl<'a> Caller<'a> {
     }
 
     pub fn locate(&self, key: usize) -> Result<Option<Located>> {
-        let (name, begin) = (&self.names(key..key + 1)[0], now());
+        let (name, begin) = (&self.names(&[key])[0], now());
         Ok(self.client.locate(name)?.map(|location| Located { key, location, begin, end: now() }))
     }
 
     pub fn read_into(&mut self, &Located { key, ref location, begin, end }: &Located) -> Result<()> {
-        self.check_buffers(key..key + 1)?;
-        let answer = self.client.read_into(location, &mut self.buffers[0][..size(key, self.large_one_in) + SLACK])?;
+        self.check_buffers(&[key])?;
+        let answer = self.client.read_into(location, &mut self.buffers[0][..self.prompts.size(key) + SLACK])?;
         let homes = location.copies.iter().map(|copy| copy.namespace).collect();
-        let found = vec![Found { homes, ..self.inspect(0, key, answer.status.into()) }];
+        let found = vec![Found { homes, object: Some(location.object), ..self.inspect(0, key, answer.status.into()) }];
         self.recorder.record(&Event::Read { begin, end, call: Call::ReadInto, found })
     }
 
     fn inspect(&mut self, slot: usize, key: usize, status: Status) -> Found {
-        let (label, size) = (self.label(key), size(key, self.large_one_in));
+        let (label, size) = (self.label(key), self.prompts.size(key));
         let buffer = &mut self.buffers[slot][..size + SLACK];
         let contents = body::inspect(&label, size, buffer);
         buffer.fill(MARKER);
-        Found { key: label, status, buffer: Some(contents), homes: Vec::new() }
+        Found { key: label, status, buffer: Some(contents), homes: Vec::new(), object: None }
     }
 
-    fn check_buffers(&mut self, keys: Range<usize>) -> Result<()> {
-        for (key, buffer) in keys.zip(&mut self.buffers) {
-            if !is_blank(&buffer[..size(key, self.large_one_in) + SLACK]) {
+    fn check_buffers(&mut self, keys: &[usize]) -> Result<()> {
+        for (key, buffer) in keys.iter().copied().zip(&mut self.buffers) {
+            if !is_blank(&buffer[..self.prompts.size(key) + SLACK]) {
                 self.recorder.record(&Event::Touched { at: now() })?;
                 buffer.fill(MARKER);
             }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use kvkeep_protocol::{NamespaceId, admin::StoredExtent};
+use kvkeep_protocol::{NamespaceId, ObjectId, admin::StoredExtent};
 use serde::{Deserialize, Serialize};
 
 pub const VERSION: u32 = 2;
@@ -170,6 +170,9 @@ pub struct Found {
     /// The disks that a `locate` named.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub homes: Vec<NamespaceId>,
+    /// The object that it named, which the blocks of a run share.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub object: Option<ObjectId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

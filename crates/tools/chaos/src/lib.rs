@@ -9,6 +9,7 @@ mod history;
 mod load;
 mod local;
 mod network;
+mod prompts;
 mod race;
 mod stage;
 

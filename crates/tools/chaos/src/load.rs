@@ -15,8 +15,9 @@ use kvkeep_units::{parse_duration, parse_size};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    caller::{CHAIN, Caller, Located},
+    caller::{Caller, Located},
     history::{Call, Event, Recorder, now},
+    prompts::{Prompt, Prompts},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,21 +86,20 @@ pub fn run(args: &Args) -> Result<()> {
     let clients: Vec<_> = (0..args.tenants.len()).map(|tenant| connect(args, tenant)).collect::<Result<_>>()?;
     let admin = args.dumps.then(|| args.connect.admin()).transpose()?;
     let recorder = Recorder::create(&args.out, args.evicting)?;
-    let caller = |tenant: usize| {
-        Caller::new(clients[tenant].clone(), &args.tenants[tenant], &args.name, args.large_one_in, &recorder)
-    };
+    let prompts = Prompts::new(args.keys as usize, args.large_one_in);
+    let caller =
+        |tenant: usize| Caller::new(clients[tenant].clone(), &args.tenants[tenant], &args.name, prompts, &recorder);
     let mut seeds = SmallRng::seed_from_u64(args.seed.unwrap_or_else(now));
-    let chains = args.keys as usize / CHAIN;
     let tenants = (0..clients.len()).cycle().take(clients.len() * usize::from(args.threads));
     let workers = tenants.map(|tenant| (caller(tenant), Vec::new(), SmallRng::from_rng(&mut seeds)));
     let driver = Driver::default();
     let call =
-        || driver.repeat(workers, |(caller, held, rng)| call_once(caller, held, chains, args.usual_timeout, rng));
+        || driver.repeat(workers, |(caller, held, rng)| call_once(caller, held, prompts, args.usual_timeout, rng));
     let watch = || driver.repeat(admin, |admin| watch(admin, &recorder));
     // With no threads, it only lends its disk.
     driver.during(|| side_by_side(call, watch).map(drop), || Ok(driver.sleep_until(args.duration)))?;
     match args.read_back {
-        Some(patience) => read_back((0..clients.len()).map(caller).collect(), chains, patience),
+        Some(patience) => read_back((0..clients.len()).map(caller).collect(), prompts, patience),
         None => Ok(()),
     }
 }
@@ -120,14 +120,14 @@ fn connect(args: &Args, tenant: usize) -> Result<Client> {
 fn call_once(
     caller: &mut Caller,
     held: &mut Vec<Located>,
-    chains: usize,
+    prompts: Prompts,
     usual_timeout: Duration,
     rng: &mut SmallRng,
 ) -> Result<()> {
-    // A few chains are fought over, and most lie undisturbed through many faults.
-    let head = (rng.random::<f64>().powi(4) * chains as f64) as usize * CHAIN;
-    let start = head + rng.random_range(0..CHAIN);
-    let (some, prefix) = (start..rng.random_range(start..head + CHAIN) + 1, head..start + 1);
+    let Prompt { keys, may_be_removed } = prompts.draw(rng);
+    let start = rng.random_range(0..keys.len());
+    let chain = &keys[..=rng.random_range(start..keys.len())];
+    let (some, prefix) = (&chain[start..], &chain[..=start]);
     // Short deadlines end calls at every stage, and keep load on the cluster while it is in trouble.
     caller.set_timeout(match rng.random_range(0..10) {
         0 => Duration::from_micros(rng.random_range(100..3000)),
@@ -139,7 +139,7 @@ fn call_once(
             let call = if kind < 12 { Call::PutMany } else { Call::SavePrefix };
             let copies = if rng.random_ratio(1, 3) { 2 } else { 1 };
             let ttl_s = if rng.random_ratio(1, 8) { [1, 2, 3, u8::MAX][rng.random_range(0..4)] } else { 0 };
-            for key in caller.put(call, some, copies, ttl_s)? {
+            for key in caller.put(call, chain, start, copies, ttl_s)? {
                 // Tells the checker which disks hold it.
                 let Some(located) = caller.locate(key)? else { continue };
                 caller.read_into(&located)?;
@@ -149,9 +149,10 @@ fn call_once(
                 }
             }
         }
-        25..37 if head < chains * CHAIN / 2 => caller.remove(some)?,
+        25..37 if may_be_removed => caller.remove(some)?,
         25..60 => drop(caller.read(Call::GetManyInto, some)?),
-        60..78 => drop(caller.read(Call::LoadPrefix, prefix)?),
+        60..74 => drop(caller.read(Call::LoadPrefix, prefix)?),
+        74..78 => caller.read_part(&keys, start)?,
         78..83 => drop(caller.read(Call::MatchPrefix, prefix)?),
         83..88 => drop(caller.read(Call::Exists, some)?),
         88..98 if !held.is_empty() => caller.read_into(&held[rng.random_range(0..held.len())])?,
@@ -173,20 +174,20 @@ pub(crate) fn watch(admin: &mut Admin, recorder: &Recorder) -> Result<()> {
     Ok(())
 }
 
-fn read_back(mut callers: Vec<Caller>, chains: usize, patience: Duration) -> Result<()> {
-    let chain = |at: usize| at * CHAIN..(at + 1) * CHAIN;
-    let all: Vec<_> = (0..callers.len()).flat_map(|caller| (0..chains).map(move |at| (caller, at))).collect();
+fn read_back(mut callers: Vec<Caller>, prompts: Prompts, patience: Duration) -> Result<()> {
+    let of_caller = |caller| prompts.batches().map(move |keys| (caller, Vec::from_iter(keys)));
+    let all: Vec<_> = (0..callers.len()).flat_map(of_caller).collect();
     let (began, mut unavailable) = (Instant::now(), VecDeque::from(all.clone()));
     let may_wait = || began.elapsed() < patience && !interrupted();
-    while let Some((caller, at)) = unavailable.pop_front().filter(|_| may_wait()) {
-        if !callers[caller].read(Call::GetManyInto, chain(at))? {
-            unavailable.push_back((caller, at));
+    while let Some((caller, keys)) = unavailable.pop_front().filter(|_| may_wait()) {
+        if !callers[caller].read(Call::GetManyInto, &keys)? {
+            unavailable.push_back((caller, keys));
             thread::sleep(Duration::from_millis(5));
         }
     }
-    for (caller, at) in all {
+    for (caller, keys) in all {
         ensure!(!interrupted(), "interrupted");
-        callers[caller].read_back(chain(at), may_wait)?;
+        callers[caller].read_back(&keys, may_wait)?;
     }
     Ok(())
 }

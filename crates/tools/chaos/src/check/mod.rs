@@ -12,7 +12,7 @@ use std::{
 };
 
 use kvkeep_cluster::overlaps;
-use kvkeep_protocol::NamespaceId;
+use kvkeep_protocol::{NamespaceId, ObjectId};
 use kvkeep_units::parse_duration;
 
 use self::key::{KeyHistory, Loss, NEVER, Put, Sighting, Span};
@@ -49,15 +49,17 @@ struct Checker {
     losses: Vec<Loss>,
     drains: Vec<(NamespaceId, Micros)>,
     purges: Vec<(String, Span)>,
+    /// The object in which each version was first read.
+    runs: HashMap<u64, ObjectId>,
     verdict: Verdict,
 }
 
 impl Checker {
     fn new(uncertainty: Duration, lost: &[NamespaceId]) -> Self {
         let losses = lost.iter().map(|&namespace| Loss { namespace, span: Span { begin: 0, end: NEVER }, since: 0 });
-        let (keys, unanswered, drains, purges, verdict) = Default::default();
+        let (keys, unanswered, drains, purges, runs, verdict) = Default::default();
         let margin = uncertainty.as_micros().div_ceil(2).try_into().unwrap_or(NEVER);
-        Self { margin, keys, unanswered, losses: losses.collect(), drains, purges, verdict }
+        Self { margin, keys, unanswered, losses: losses.collect(), drains, purges, runs, verdict }
     }
 
     fn span(&self, begin: Micros, end: Micros) -> Span {
@@ -131,7 +133,7 @@ impl Checker {
         }
     }
 
-    fn read(&mut self, span: Span, call: Call, Found { key, status, buffer, homes }: Found) {
+    fn read(&mut self, span: Span, call: Call, Found { key, status, buffer, homes, object }: Found) {
         let verdict = &mut self.verdict;
         let detail = || format!("{call:?} of {key} at {}: {status:?} with {buffer:?}", span.begin);
         match (status, buffer) {
@@ -140,6 +142,11 @@ impl Checker {
                 verdict.broke(Rule::IncompleteHit, detail())
             }
             _ => {}
+        }
+        if let (Some(Contents::Whole(version) | Contents::Part(version)), Some(object)) = (buffer, object)
+            && *self.runs.entry(version).or_insert(object) != object
+        {
+            verdict.broke(Rule::TwoRuns, detail());
         }
         if buffer.is_some() && status != Status::Unreached {
             verdict.reads += 1;
@@ -170,6 +177,9 @@ impl Checker {
             own.for_each(|(_, history)| history.removes.push((*span, Status::Removed)));
         }
         let mut verdict = self.verdict;
+        let mut objects = Vec::from_iter(self.runs.into_values());
+        objects.sort_unstable();
+        verdict.packed_runs = objects.chunk_by(PartialEq::eq).filter(|blocks| blocks.len() > 1).count() as u64;
         self.keys.iter().for_each(|(key, history)| history.judge(key, &self.losses, &self.drains, &mut verdict));
         // The read-back goes twice through every key, however few of them a short run has put.
         if verdict.hits < min_hits.max(verdict.reads.saturating_sub(2 * verdict.read_back) / 20) {

@@ -24,7 +24,12 @@ fn remove(at: Micros, status: Status) -> Events {
 
 fn read(call: Call, at: Micros, status: Status, buffer: Option<Contents>, homes: &[u128]) -> Events {
     let homes = homes.iter().map(|&home| home.into()).collect();
-    vec![Event::Read { begin: at, end: at + 5, call, found: vec![Found { key: "k".into(), status, buffer, homes }] }]
+    vec![Event::Read {
+        begin: at,
+        end: at + 5,
+        call,
+        found: vec![Found { key: "k".into(), status, buffer, homes, object: None }],
+    }]
 }
 
 fn get(at: Micros, status: Status, contents: Contents) -> Events {
@@ -144,6 +149,42 @@ fn a_lost_disk_explains_only_what_it_held() {
     }
     assert_eq!(broken(&[saved_on(&[7, 8]), lose(30, 7, 0), miss(40)]), [Rule::Vanished]);
     assert_eq!(judge(Checker::new(Duration::ZERO, &[7.into()]), &[saved_on(&[7]), miss(40)], 0), []);
+}
+
+/// A save of the blocks `a`, `b` and `k`, whose versions are 1 to 3.
+fn save_run() -> Events {
+    let keys = ["a", "b", "k"].map(String::from).into();
+    let sent = Event::Put { id: 1, at: 10, call: Call::SavePrefix, keys, copies: 1, ttl_s: 0 };
+    vec![sent, Event::Answered { id: 1, at: 15, statuses: vec![Saved; 3] }]
+}
+
+fn read_block(key: &str, at: Micros, status: Status, contents: Contents, object: Option<u128>) -> Events {
+    let (buffer, object) = (Some(contents), object.map(Into::into));
+    let found = vec![Found { key: key.into(), status, buffer, homes: Vec::new(), object }];
+    vec![Event::Read { begin: at, end: at + 5, call: Call::GetManyInto, found }]
+}
+
+#[test]
+fn a_block_is_stored_in_one_run() {
+    let again = |object| {
+        [save_run(), read_block("b", 20, Hit, Whole(2), Some(7)), read_block("b", 30, Hit, Whole(2), Some(object))]
+    };
+    assert_eq!(broken(&again(7)), []);
+    assert_eq!(broken(&again(8)), [Rule::TwoRuns]);
+}
+
+#[test]
+fn a_block_may_not_read_as_its_neighbour() {
+    assert_eq!(broken(&[save_run(), hit(20, 3)]), []);
+    assert_eq!(broken(&[save_run(), hit(20, 2)]), [Rule::NeverStored]);
+}
+
+#[test]
+fn removing_a_block_ends_it_and_no_other_of_its_run() {
+    let then = |read| broken(&[save_run(), remove(20, Removed), read]);
+    assert_eq!(then([miss(30), read_block("b", 30, Hit, Whole(2), None)].concat()), []);
+    assert_eq!(then(hit(30, 3)), [Rule::StaleValue]);
+    assert_eq!(then(read_block("b", 30, Miss, Untouched, None)), [Rule::Vanished]);
 }
 
 #[test]

@@ -13,6 +13,7 @@ pub enum Rule {
     IncompleteHit,
     NeverStored,
     StaleValue,
+    TwoRuns,
     Overlap,
     Vanished,
     NoService,
@@ -26,6 +27,7 @@ impl fmt::Display for Rule {
             Self::IncompleteHit => "a hit did not deliver the whole object",
             Self::NeverStored => "a read gave a value that was refused, or had not been put",
             Self::StaleValue => "a removed, replaced or expired value came back",
+            Self::TwoRuns => "one put stored a block twice",
             Self::Overlap => "two records shared a range of a disk",
             Self::Vanished => "a saved object vanished without cause",
             Self::NoService => "a process failed, or service did not return",
@@ -57,6 +59,8 @@ pub struct Verdict {
     pub reads: u64,
     pub hits: u64,
     pub hits_from_peers: u64,
+    /// Objects from which several blocks were read.
+    pub packed_runs: u64,
     pub unavailable: u64,
     pub read_back: u64,
     pub misses_from_lost_disks: u64,
@@ -80,6 +84,7 @@ impl fmt::Display for Verdict {
         self.seed.map_or(Ok(()), |seed| writeln!(f, "Seed {seed}"))?;
         writeln!(f, "{faults} faults, {dumps} dumps, {puts} puts ({saved} saved), {removed} removed")?;
         writeln!(f, "{reads} reads ({hits} hits, {unavailable} unavailable, {read_back} in the read-back)")?;
+        writeln!(f, "{} runs were seen to hold several blocks", self.packed_runs)?;
         if self.hits_from_peers > 0 {
             writeln!(f, "{} hits came from peers", self.hits_from_peers)?;
         }
