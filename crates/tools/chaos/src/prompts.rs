@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use kvkeep::KeyDigest;
-use kvkeep_protocol::TenantId;
+use kvkeep_protocol::{TenantId, limits::CHUNK_BYTES};
 use rand::Rng;
 
 use crate::body;
@@ -67,11 +67,12 @@ impl Prompts {
     pub fn size(&self, key: usize) -> usize {
         let draw = |key: usize| u128::from_be_bytes(KeyDigest::of(TenantId::default(), &key.to_le_bytes()).0);
         let one_in = usize::from(self.large_one_in);
-        let (draw, most) = match key.checked_sub(self.chains * CHAIN).map(|key| key / TREE) {
-            Some(tree) => (draw(tree), (tree % one_in == 1 % one_in).then_some(LARGEST / 2)),
-            None => (draw(key), draw(key).is_multiple_of(one_in as u128).then_some(LARGEST - 64)),
+        let (draw, large) = match key.checked_sub(self.chains * CHAIN).map(|key| key / TREE) {
+            Some(tree) => (draw(tree), (tree % one_in == 1 % one_in).then_some(CHUNK_BYTES..LARGEST / 3)),
+            None => (draw(key), draw(key).is_multiple_of(one_in as u128).then_some(0..LARGEST - 64)),
         };
-        body::legal_size((draw >> 64) as usize % most.unwrap_or(16 << 10))
+        let sizes = large.unwrap_or(0..16 << 10);
+        body::legal_size(sizes.start + (draw >> 64) as usize % sizes.len())
     }
 }
 
@@ -79,7 +80,6 @@ impl Prompts {
 mod tests {
     use std::collections::BTreeSet;
 
-    use kvkeep_protocol::limits::CHUNK_BYTES;
     use rand::{SeedableRng, rngs::SmallRng};
 
     use super::*;

@@ -24,6 +24,8 @@ const CONCURRENCY: usize = 6;
 const BRIEF_LIFE: Duration = Duration::from_secs(1);
 const LONG_LIFE: Duration = Duration::from_secs(3600);
 const HELD_LOCATIONS: usize = 16;
+/// Where prompts are to pack, so many blocks in a row have one size.
+const EQUAL_BLOCKS: u8 = 12;
 
 pub struct ClientHost {
     machine: Machine,
@@ -92,7 +94,9 @@ impl World {
 
     /// Every value of a key has one size, as a prefix's blocks do.
     pub fn size_of(&self, key: KeyDigest) -> u64 {
-        1 + (u64::from(key.0[15]) + self.plan.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) % self.plan.max_object_bytes
+        let stretch = if self.plan.packs { EQUAL_BLOCKS } else { 1 };
+        1 + (u64::from(key.0[15] / stretch) + self.plan.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            % self.plan.max_object_bytes
     }
 
     pub fn start_client(&mut self, host: HostId) {
@@ -128,33 +132,52 @@ impl World {
         }
     }
 
-    fn any_call(&mut self, host: HostId) -> Call {
+    fn any_keys(&mut self) -> Vec<KeyDigest> {
         // Low keys are the popular ones. Both tenants use the same digests, so only the tenant keeps them apart.
         let popular = self.rng.random_range(1..=self.plan.keys);
         let first = self.rng.random_range(0..popular);
         // A long prefix goes on to a second node.
         let longest = if self.rng.random_ratio(1, 16) { 20 } else { 3 };
-        let keys: Vec<KeyDigest> =
-            (first..first + self.rng.random_range(1..=longest)).map(|key| (key as u128).into()).collect();
-        let (sizes, prefix) = (Vec::from_iter(keys.iter().map(|&key| self.size_of(key))), self.rng.random());
+        if !self.plan.packs {
+            return (first..first + self.rng.random_range(1..=longest)).map(|key| (key as u128).into()).collect();
+        }
+        let longest = *[1, longest, 8, 8].choose(&mut self.rng).expect("there are choices");
+        let depths = first..first + self.rng.random_range(1..=longest);
+        // One prompt in three leaves the common one somewhere, for a branch that others may take there too.
+        let fork = self.rng.random_range(first..first + 3 * depths.len());
+        depths.map(|depth| (if depth > fork { (1 + fork % 2) << 8 | depth } else { depth } as u128).into()).collect()
+    }
+
+    fn any_call(&mut self, host: HostId) -> Call {
+        let keys = self.any_keys();
+        let sizes = Vec::from_iter(keys.iter().map(|&key| self.size_of(key)));
+        let prefix = self.rng.random() || self.plan.packs && self.rng.random();
         let kinds = if self.now < self.plan.writes_for { 0..20 } else { 9..20 };
         match (self.rng.random_range(kinds), self.clients[&host].locations.choose(&mut self.rng).cloned()) {
             (0..=6, _) => {
                 let copies = if self.rng.random_ratio(1, 4) && !self.plan.roomy { 2 } else { 1 };
                 let ttl = [BRIEF_LIFE, LONG_LIFE].get(self.rng.random_range(0..20)).copied();
                 let pin = self.rng.random_ratio(1, if self.plan.pins_often { 2 } else { 20 });
-                let leading = if self.plan.pins_often && prefix { self.rng.random_range(0..keys.len()) } else { 0 };
+                let has_head = prefix && (self.plan.pins_often || self.plan.packs && self.rng.random());
+                let leading = if has_head { self.rng.random_range(0..keys.len()) } else { 0 };
                 Call::Put { keys, sizes: sizes[leading..].to_vec(), prefix, options: PutOptions { copies, ttl, pin } }
             }
             (7..=8, _) if self.plan.removes => Call::Remove { keys },
             (9, _) => Call::Exists { keys, prefix },
             (10..=11, _) => Call::Locate { key: keys[0] },
             (12..=13, Some(location)) => Call::Read { capacity: location.size, location, ends_a_get: false },
+            (14..=15, _) if self.plan.packs => Call::LocatePrefix { keys },
             _ => Call::Get { keys, capacities: sizes, prefix },
         }
     }
 
     pub fn call(&mut self, host: HostId, call: Call, timeout: Duration) {
+        let began = self.oracle.moment();
+        self.continue_call(host, call, timeout, began);
+    }
+
+    /// Its answers may fit any moment since `began`.
+    fn continue_call(&mut self, host: HostId, call: Call, timeout: Duration, began: Moment) {
         let keys = match &call {
             Call::Exists { keys, .. }
             | Call::Identify { keys, .. }
@@ -183,7 +206,7 @@ impl World {
         let lent = lends.and_then(|lent| self.nodes.get(&lent)?.node.as_ref());
         // As in the real client, a disk that has stopped is no longer its own.
         let own_disk = lent.filter(|node| node.stopped().is_none()).map(|node| node.namespace());
-        let (now, began) = (self.clock(host), self.oracle.moment());
+        let now = self.clock(host);
         let client = self.clients.get_mut(&host).expect("it is up");
         client.machine.set_own_disk(own_disk);
         let id = client.machine.start(now, call.clone(), timeout).expect("the call is well formed");
@@ -236,7 +259,7 @@ impl World {
                     let mut body = None;
                     if let DataRequest::Write(write) = &job.begin.request {
                         let pending = &self.clients[&host].calls[&job.call];
-                        self.oracle.putting(write, pending.values[job.buffer].clone());
+                        self.oracle.putting(write, &pending.values[job.buffer..][..1]);
                         body = Some(pending.bodies[job.buffer].clone());
                         self.local_cache.insert(write.identity.object, pending.bodies[job.buffer].clone());
                     }
@@ -261,6 +284,21 @@ impl World {
         });
     }
 
+    /// Reads a prefix that has been located, from any of its blocks on.
+    fn read_part(&mut self, host: HostId, lookup: &Pending, found: Vec<Result<Location, Answer>>) {
+        let (mut locations, began) = (Vec::from_iter(found.into_iter().map_while(Result::ok)), lookup.began);
+        for (&name, location) in lookup.names.iter().zip(&locations) {
+            self.oracle.check_hit(name, began, Some(location.object));
+        }
+        locations.drain(..self.rng.random_range(0..=locations.len() / 2));
+        let capacities = locations.iter().map(|location| location.size).collect();
+        self.step(host, Duration::ZERO, move |world| {
+            if world.stormy {
+                world.continue_call(host, Call::ReadPrefix { locations, capacities }, Duration::from_secs(1), began);
+            }
+        });
+    }
+
     fn done(&mut self, host: HostId, id: CallId, outcome: Outcome) {
         tracing::debug!(?id, ?outcome);
         let client = self.clients.get_mut(&host).expect("it is up");
@@ -268,7 +306,7 @@ impl World {
         assert!(pending.open_locally.is_empty(), "the local cache may touch a buffer after its call");
         let answers = match outcome {
             Outcome::Answers(answers) => answers,
-            Outcome::Identified(_) => unreachable!("no call here asks for that"),
+            Outcome::Identified(found) => return self.read_part(host, &pending, found),
             Outcome::Located(location) => {
                 self.oracle.check_hit(pending.names[0], pending.began, Some(location.object));
                 client.locations.insert(0, location);
@@ -282,7 +320,10 @@ impl World {
         if !self.stormy {
             client.audited.extend(pending.names.iter().zip(&answers).map(|(&name, answer)| (name, answer.status)));
         }
-        let prefix = matches!(pending.call, Call::Get { prefix: true, .. } | Call::Exists { prefix: true, .. });
+        let prefix = matches!(
+            pending.call,
+            Call::Get { prefix: true, .. } | Call::Exists { prefix: true, .. } | Call::ReadPrefix { .. }
+        );
         for (index, answer) in answers.into_iter().enumerate() {
             self.note(answer.status as u64);
             judge(&mut self.oracle, &pending, index, answer);
@@ -307,7 +348,7 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         Status::Unavailable => "answer: unavailable",
     });
     match (answer.status, &pending.call) {
-        (Status::Hit, Call::Get { .. } | Call::Read { .. })
+        (Status::Hit, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. })
             if whole.is_none_or(|object| oracle.size(object) != answer.size) =>
         {
             oracle.violate(Promise::RightBytes, format!("a hit on {name:?} left its buffer incomplete"));

@@ -33,6 +33,9 @@ struct Args {
     /// Pins half of the puts.
     #[arg(long)]
     pins: bool,
+    /// Gives prompts equal blocks, which are packed into runs, and branches.
+    #[arg(long)]
+    packed: bool,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -70,6 +73,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let plan = Plan::from_seed(seed);
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan { pins_often: args.pins, ..plan };
+        let plan = if args.packed { plan.packed() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };
         let plan = if args.neighbour { plan.with_neighbour() } else { plan };
         if args.turn_back { plan.turning_back() } else { plan }

@@ -2,6 +2,7 @@
 //!
 //! An entry takes effect when any master first applies it. From those entries the oracle keeps its own account of what
 //! each key held when, and of what lies where on each disk. Every answer must fit some moment of its call.
+//! Keys and their values are accounted for block by block, and copies object by object.
 
 mod fork;
 mod pins;
@@ -23,6 +24,7 @@ use kvkeep_protocol::{
     Epoch, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
     mount::CopyId,
+    probe,
 };
 use rand::RngCore;
 use twox_hash::XxHash3_64;
@@ -44,6 +46,8 @@ pub enum Promise {
     NoCrash,
     /// A purge leaves none of the tenant's bytes on a disk, and a time to live ends.
     Erased,
+    /// A block is live in at most one run, and ends without the others of its run.
+    Packed,
     /// Pins keep to their bound and end only for a cause, and nothing that is pinned is evicted.
     Pinned,
 }
@@ -65,7 +69,7 @@ impl fmt::Display for Violation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Moment(u64);
 
-/// What one put stores. It may be tried under several object ids, of which at most one may ever be stored.
+/// What one put stores under one key. It may be tried under several object ids, of which at most one may ever be stored.
 pub struct Value {
     name: Name,
     pub bytes: Rc<Vec<u8>>,
@@ -125,7 +129,8 @@ pub struct Oracle {
     now: Duration,
     moment: Moment,
     log: BTreeMap<u64, u64>,
-    values: BTreeMap<ObjectId, Rc<Value>>,
+    /// Each object's blocks.
+    runs: BTreeMap<ObjectId, Rc<[Rc<Value>]>>,
     written: BTreeMap<(NamespaceId, CopyId), Moment>,
     tenures: BTreeMap<Name, Vec<Tenure>>,
     /// Every copy that each object has had, and whether it still does.
@@ -149,7 +154,7 @@ impl Oracle {
             now: Duration::ZERO,
             moment: Moment(0),
             log: BTreeMap::new(),
-            values: BTreeMap::new(),
+            runs: BTreeMap::new(),
             written: BTreeMap::new(),
             tenures: BTreeMap::new(),
             copies: BTreeMap::new(),
@@ -183,8 +188,8 @@ impl Oracle {
         }
     }
 
-    pub fn putting(&mut self, write: &Write, value: Rc<Value>) {
-        self.values.insert(write.identity.object, value);
+    pub fn putting(&mut self, write: &Write, blocks: &[Rc<Value>]) {
+        self.runs.insert(write.identity.object, blocks.into());
         self.writing(write);
     }
 
@@ -257,8 +262,17 @@ impl Oracle {
         report.extend(&copies.0);
     }
 
+    fn value(&self, name: Name, object: ObjectId) -> Option<&Rc<Value>> {
+        self.runs[&object].iter().find(|value| value.name == name)
+    }
+
+    fn values(&self) -> impl Iterator<Item = (ObjectId, &Rc<Value>)> {
+        self.runs.iter().flat_map(|(&object, run)| run.iter().map(move |value| (object, value)))
+    }
+
+    /// Of each of its blocks.
     pub fn size(&self, object: ObjectId) -> u64 {
-        self.values[&object].bytes.len() as u64
+        self.runs[&object][0].bytes.len() as u64
     }
 
     fn may_be_gone(&self, place: (NamespaceId, CopyId)) -> bool {
@@ -291,8 +305,8 @@ impl Oracle {
 
     /// Bytes are about to enter a buffer that was given for `name`, and that is bound to `object`.
     pub fn entering(&mut self, name: Name, object: ObjectId, offset: usize, bytes: &[u8]) {
-        let value = &self.values[&object];
-        let own = value.name == name && value.bytes.get(offset..offset + bytes.len()) == Some(bytes);
+        let own =
+            self.value(name, object).is_some_and(|value| value.bytes.get(offset..offset + bytes.len()) == Some(bytes));
         self.require(own, Promise::OwnBytes, || format!("bytes that are not {object}'s entered a buffer for {name:?}"));
     }
 
@@ -349,9 +363,7 @@ impl Oracle {
                 self.check_not_drained(self.catalog.namespace(self.catalog.namespace_of(slot)).mounted.id);
                 self.inserted(slot);
             }
-            (Change::Removed(gone), _) => {
-                self.removed(&gone, matches!(command, Command::Object(ObjectCommand::Save(_))))
-            }
+            (Change::Removed(gone), _) => self.removed(&gone, command),
             (Change::Mounted(_), &Command::Disk(DiskCommand::Mount { namespace, .. }))
                 if self.disks.get(&namespace).is_some_and(|disk| disk.cloned) =>
             {
@@ -363,7 +375,7 @@ impl Oracle {
                 let mut unlisted = copies.filter(|copy| !disk.reports[&mount].contains(&copy.generation));
                 let home = self.catalog.namespace_number(namespace).expect("it has reported");
                 let lacking = unlisted.find(|&copy| {
-                    let slot = self.catalog.find_copy(home, CopyName { name: self.values[&copy.object].name, copy });
+                    let slot = self.catalog.find_copy(home, CopyName { name: self.runs[&copy.object][0].name, copy });
                     slot.is_none_or(|slot| self.catalog.absence(slot).is_none())
                 });
                 self.require(lacking.is_none(), Promise::ReportReplaces, || {
@@ -392,7 +404,7 @@ impl Oracle {
     }
 
     fn inserted(&mut self, slot: Slot) {
-        let (name, copy) = (self.catalog.name_of(slot), self.catalog.record(slot).copy_id());
+        let copy = self.catalog.record(slot).copy_id();
         let namespace = self.catalog.namespace(self.catalog.namespace_of(slot)).mounted.id;
         self.homes.insert(slot, namespace);
         for extent in self.catalog.extents(slot).collect::<Vec<_>>() {
@@ -407,41 +419,78 @@ impl Oracle {
         self.witnessed(namespace, (copy.generation.epoch(), self.grant_marks[&(namespace, copy.generation)]));
         let (object, from) = (copy.object, self.moment());
         self.copies.entry(object).or_default().insert((namespace, copy), true);
-        let tenures = self.tenures.entry(name).or_default();
-        let held = tenures.last().filter(|tenure| tenure.until.is_none()).map(|tenure| tenure.object);
-        if held != Some(object) {
-            tenures.push(Tenure { object, from, until: None, ended_at: None, was_replaced: false });
-            let again = self.values[&object].stored.replace(true);
-            self.require(held.is_none() && !again, Promise::RightBytes, || {
-                format!("{object} came back, or joined {held:?}, under {name:?}")
+        if !self.live_blocks(object).is_empty() {
+            return;
+        }
+        let run = self.runs[&object].clone();
+        if run.len() > 1 {
+            probe::reached("oracle: several blocks were saved as a run");
+        }
+        for value in run.iter() {
+            let (name, held) = (value.name, self.holder(value.name));
+            self.require(held.is_none(), Promise::Packed, || format!("{object} joined {held:?} under {name:?}"));
+            self.require(!value.stored.replace(true), Promise::RightBytes, || {
+                format!("{object} came back under {name:?}")
             });
+            let tenures = self.tenures.entry(name).or_default();
+            if run.len() > 1 && tenures.last().is_some_and(|last| self.runs[&last.object][0].name != run[0].name) {
+                probe::reached("oracle: a block was saved again with other bounds");
+            }
+            tenures.push(Tenure { object, from, until: None, ended_at: None, was_replaced: false });
         }
     }
 
-    fn removed(&mut self, gone: &Removal, replaced: bool) {
+    fn holder(&self, name: Name) -> Option<ObjectId> {
+        self.tenures.get(&name)?.last().filter(|tenure| tenure.until.is_none()).map(|tenure| tenure.object)
+    }
+
+    fn live_blocks(&self, object: ObjectId) -> Vec<Name> {
+        let names = self.runs[&object].iter().map(|value| value.name);
+        names.filter(|&name| self.holder(name) == Some(object)).collect()
+    }
+
+    fn replaces(&self, command: &Command, name: Name) -> bool {
+        matches!(command, Command::Object(ObjectCommand::Save(save)) if self.value(name, save.identity.object).is_some())
+    }
+
+    /// Whether the command is about this very block, and a client has asked for that.
+    fn may_end(&self, command: &Command, name: Name) -> bool {
+        match *command {
+            Command::Object(ObjectCommand::Remove { name: named, .. }) => {
+                named == name && self.ever_removed.contains(&name)
+            }
+            _ => self.replaces(command, name),
+        }
+    }
+
+    /// For a live block.
+    fn end_block(&mut self, command: &Command, name: Name) {
+        let (now, was_replaced) = (self.moment(), self.replaces(command, name));
+        let tenure = self.tenures.get_mut(&name).and_then(|tenures| tenures.last_mut()).expect("it is live");
+        let ended_at = Some((self.catalog.epoch(), self.catalog.mark().position));
+        *tenure = Tenure { until: Some(now), ended_at, was_replaced, ..*tenure };
+    }
+
+    fn removed(&mut self, gone: &Removal, command: &Command) {
         // It has no home here if it outlived the loss of history.
         let Some(namespace) = self.homes.remove(&gone.slot) else { return };
-        let (copy, now) = (gone.record.copy_id(), self.moment());
-        let value = self.values[&copy.object].clone();
-        self.check_not_pinned(value.name, gone);
+        let copy = gone.record.copy_id();
+        self.check_not_pinned(gone);
         let disk = self.disks.entry(namespace).or_default();
         disk.dropped.insert(copy.generation);
         gone.extents.iter().for_each(|extent| _ = disk.extents.remove(&extent.offset));
         let copies = self.copies.entry(copy.object).or_default();
         copies.insert((namespace, copy), false);
         let last = copies.values().all(|&kept| !kept);
-        let tenure = self.tenures.entry(value.name).or_default().last_mut();
-        let live = tenure.filter(|tenure| tenure.object == copy.object && tenure.until.is_none());
-        let was_dead = live.is_none();
-        if let Some(tenure) = live.filter(|_| last) {
-            tenure.until = Some(now);
-            tenure.was_replaced = replaced;
-            tenure.ended_at = Some((self.catalog.epoch(), self.catalog.mark().position));
+        let live = self.live_blocks(copy.object);
+        let was_dead = live.is_empty();
+        if last {
+            live.iter().for_each(|&name| self.end_block(command, name));
         }
         let justified = match gone.cause {
             Cause::Evicted => was_dead || !last || self.may_need_room() && !self.has_room_to_spare(gone.record.tenant),
             Cause::Forgotten => true,
-            Cause::Removed => replaced || was_dead || self.ever_removed.contains(&value.name),
+            Cause::Removed => live.iter().all(|&name| self.may_end(command, name)),
             // A copy that lacks only expired or purged objects keeps its id.
             Cause::Lost(_) => {
                 self.may_be_gone((namespace, copy))
@@ -512,9 +561,7 @@ impl Oracle {
         if !self.copies.contains_key(&object) && self.has_lost_history() {
             return;
         }
-        let is_held =
-            self.tenures[&name].last().is_some_and(|tenure| tenure.object == object && tenure.until.is_none());
-        let missed = is_held && self.is_undamaged(object);
+        let missed = self.holder(name) == Some(object) && self.is_undamaged(object);
         self.require(!missed, Promise::NoLoss, || format!("a location of {name:?} missed while it held {object}"));
     }
 
@@ -538,7 +585,9 @@ impl Oracle {
     /// Whether this key holds a value whose put was confirmed. Any other may still wait for its witnesses.
     pub fn is_confirmed(&mut self, name: Name) -> bool {
         let now = self.moment();
-        self.throughout(name, now).is_some_and(|object| self.values[&object].confirmed.get())
+        self.throughout(name, now)
+            .and_then(|object| self.value(name, object))
+            .is_some_and(|value| value.confirmed.get())
     }
 
     /// The keys that must hit now: those with an undamaged copy on one of these namespaces.

@@ -78,6 +78,8 @@ pub struct Plan {
     pub has_false_marks: bool,
     /// Whether half of the puts pin, where else few do, and a prefix may leave its head to be pinned by name.
     pub pins_often: bool,
+    /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
+    pub packs: bool,
 }
 
 impl Plan {
@@ -115,6 +117,7 @@ impl Plan {
             has_neighbour: false,
             has_false_marks: false,
             pins_often: false,
+            packs: false,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),
             link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),
@@ -157,6 +160,11 @@ impl Plan {
             writes_for: Duration::from_secs(5),
             ..self
         }
+    }
+
+    /// The same, with prompts that pack.
+    pub fn packed(self) -> Self {
+        Self { packs: true, ..self }
     }
 
     /// The same, with a lender that is there before the nodes, and away when they come.

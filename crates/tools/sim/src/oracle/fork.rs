@@ -22,7 +22,7 @@ pub(super) struct Witnesses {
     terms: Vec<Term>,
     forgotten: BTreeSet<NamespaceId>,
     /// The values that a client has been told are gone: when it was told.
-    retired: BTreeMap<ObjectId, Moment>,
+    retired: BTreeMap<(Name, ObjectId), Moment>,
     /// The disks at whose address another has been mounted.
     displaced: BTreeSet<NamespaceId>,
     /// Witnesses whose seats were given up without them. They count as having stored that, and as rolled back if they return.
@@ -193,7 +193,7 @@ impl Oracle {
         let now = self.moment();
         let earlier = self.tenures[&name].iter().rev().skip_while(|tenure| tenure.object != object).skip(1);
         for tenure in earlier.filter(|tenure| tenure.ended_at.is_some()) {
-            if *self.witnesses.retired.entry(tenure.object).or_insert(now) != now {
+            if *self.witnesses.retired.entry((name, tenure.object)).or_insert(now) != now {
                 break;
             }
         }
@@ -202,9 +202,10 @@ impl Oracle {
     /// A client has been told that whatever these keys held before `before` is gone.
     pub fn retire(&mut self, is_named: impl Fn(Name) -> bool, before: Moment) {
         let now = self.moment();
-        let tenures = self.tenures.iter().filter(|(name, _)| is_named(**name)).flat_map(|(_, tenures)| tenures);
-        for tenure in tenures.filter(|tenure| tenure.from < before && tenure.ended_at.is_some()) {
-            self.witnesses.retired.entry(tenure.object).or_insert(now);
+        let named = self.tenures.iter().filter(|(name, _)| is_named(**name));
+        let tenures = named.flat_map(|(&name, tenures)| tenures.iter().map(move |tenure| (name, tenure)));
+        for (name, tenure) in tenures.filter(|(_, tenure)| tenure.from < before && tenure.ended_at.is_some()) {
+            self.witnesses.retired.entry((name, tenure.object)).or_insert(now);
         }
     }
 
@@ -282,7 +283,7 @@ impl Oracle {
     pub(super) fn check_hit_after_fork(&mut self, name: Name, began: Moment, object: Option<ObjectId>) {
         let Witnesses { retired, fork, .. } = &self.witnesses;
         let fork = fork.as_ref().expect("the call overlaps it");
-        if object.and_then(|object| retired.get(&object)).is_none_or(|told| *told >= began) {
+        if object.and_then(|object| retired.get(&(name, object))).is_none_or(|told| *told >= began) {
             return;
         }
         let speaks_for_tenant = |owner: &Option<TenantId>| owner.is_none_or(|owner| owner == name.tenant);

@@ -26,7 +26,7 @@ impl Oracle {
     /// Takes them from a catalog that the oracle did not see being built.
     pub(super) fn find_pins_again(&mut self) {
         let pin = |name| Some((name, (self.catalog.holder(name)?.object, self.catalog.pins().get(name)?.follows)));
-        self.pins.held = self.values.values().filter_map(|value| pin(value.name)).collect();
+        self.pins.held = self.values().filter_map(|(_, value)| pin(value.name)).collect();
     }
 
     /// A command has been applied.
@@ -70,10 +70,11 @@ impl Oracle {
         copies().all(|record| record.is_pinned())
             && on_disks.fold((0, 0), |sum, it| (sum.0 + it.records, sum.1 + it.bytes))
                 == (copies().count() as u64, copies().map(|record| record.footprint()).sum())
-            && catalog.pinned().records == asked.sum()
+            && catalog.pinned().records == asked.sum::<u64>()
     }
 
-    pub(super) fn check_not_pinned(&mut self, name: Name, gone: &Removal) {
+    pub(super) fn check_not_pinned(&mut self, gone: &Removal) {
+        let name = Name { tenant: self.runs[&gone.record.object][0].name.tenant, key: gone.record.key };
         let is_evicted = gone.cause == Cause::Evicted && !self.catalog.is_dead(&gone.record);
         let is_pinned = self.pins.held.contains_key(&name);
         self.require(!(is_evicted && is_pinned), Promise::Pinned, || {

@@ -132,7 +132,7 @@ impl Oracle {
                     |oracle: &Self, name| oracle.catalog.holder(name).is_some_and(|it| it.terms().expired(unix_s));
                 let expired = self.tenures.keys().filter(|&&name| is_over(self, name));
                 let mut objects = expired.filter_map(|&name| Some(self.catalog.holder(name)?.object));
-                let early = objects.find(|object| !self.values[object].is_brief);
+                let early = objects.find(|&object| !self.expires(object));
                 self.require(early.is_none() || self.upkeep.distrusts_clocks, Promise::NoLoss, || {
                     format!("{early:?} expired early")
                 });
@@ -144,7 +144,10 @@ impl Oracle {
             }
             Command::Tenant(TenantCommand::Purge { tenant, below }) => {
                 self.end_tenures(|_, name| name.tenant == tenant);
-                let stored = self.values.values().filter(|value| value.name.tenant == tenant && value.stored.get());
+                let stored = self
+                    .values()
+                    .map(|(_, value)| value)
+                    .filter(|value| value.name.tenant == tenant && value.stored.get());
                 let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
                 self.upkeep.purged.insert(below, starts.collect());
             }
@@ -181,7 +184,7 @@ impl Oracle {
     }
 
     pub(super) fn expires(&self, object: ObjectId) -> bool {
-        self.values[&object].is_brief
+        self.runs[&object][0].is_brief
     }
 
     /// A node says that it has erased this disk. One that was restored or miswritten may hold anything.
@@ -277,10 +280,11 @@ impl Oracle {
             self.upkeep.recovery = primary.consensus().committed_recovery();
             self.find_pins_again();
             // The survivor may have held saves that only now commit.
-            let held = |(object, value): &(&ObjectId, &std::rc::Rc<super::Value>)| {
-                self.catalog.holder(value.name).is_some_and(|it| it.object == **object)
-            };
-            self.values.iter().filter(held).for_each(|(_, value)| value.stored.set(true));
+            for (object, value) in self.values() {
+                if self.catalog.holder(value.name).is_some_and(|it| it.object == object) {
+                    value.stored.set(true);
+                }
+            }
         }
     }
 }
