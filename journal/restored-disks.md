@@ -19,11 +19,11 @@ With two ids, no record is in another's way. The original is a disk that is away
 | Its report lacks a record | Not built. Damage would change the id, and unseat a witness. And the report comes after the mount, which has by then displaced a frozen original and counted in a roll call |
 | Its highest generation is below a live record's | The plan. It misses a backup from the midst of a slow put: generation 5 is on the disk, 4 lands later, and nothing follows. The backup would keep the id, and the record of 4 would be dropped as damage |
 | The same, and hide what an undamaged file lacks | Not built. That is the lacking record again |
-| A list of gaps in the superblock | Not built. The index already says which generations are there |
+| A list of gaps in the superblock | Not built at first, since the index says which generations are there. That was a wrong guess: a damaged index does not |
 | **A watermark in the superblock, and the index above it** | The primary's heartbeats already name the oldest grant that can still commit. The file is whole below that, and lists what it holds above it |
 
-Damage must not pass for age. So a damaged index or a corrupt body raises the watermark over what it may have hit, up to the newest write that the file
-shows. At first a file that had lost a superblock too claimed nothing, which [cost its original dearly](bugs/b481-backup-hides-its-age.md). A process that has served claims nothing either: its `Mount` can be overtaken by a put's commit, and would look behind.
+Damage must not pass for age. At first a damaged index or a corrupt body raised the watermark over what it may have hit, which
+[cost a backup's original its objects](bugs/b481-backup-hides-its-age.md). The superblock now lists the writes above the watermark, and a damaged file claims just those. A process that has served claims nothing either: its `Mount` can be overtaken by a put's commit, and would look behind.
 
 The primary judges twice, since a put may commit between the first look and the mount's own entry (`a_put_that_commits_while_a_copy_mounts_shows_it_to_be_behind`).
 

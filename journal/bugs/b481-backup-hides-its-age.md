@@ -8,16 +8,33 @@ so a copy from then hid a slow put. And a file with a damaged index claimed ever
 **Fix.** A new file's watermark is 1. A damaged file claims only the writes up to the newest that it shows. If its last superblock and its last entry are both lost,
 it therefore takes a new id, which loses nothing.
 
-**Left.** Damage can't be told from a write that came later. So a damaged backup keeps its id if all that it lacks is below its newest write, and
-so does one of format 1 or 2, or of format 3 or 4 from before its first put.
+That left damage which could not be told from a write that came later. A damaged backup kept its id if all that it lacked was below its newest write, as when
+it was taken during a slow put. So did any damaged file of format 1 or 2. Tests for the second fix then showed four more ways to hide a missing write:
 
-**Test.** `a_copy_from_before_the_first_heartbeat_lacks_a_slow_put_too`, `no_damage_makes_a_copy_look_as_new_as_a_later_put`.
+- A corrupt body raised the watermark over a slow put.
+- With over 32,768 writes above the watermark, the mount claimed the oldest of them whole, gaps included.
+- A file from before format 5 claimed everything up to its newest write, even with no damage.
+- A snapshot that held half of a flush claimed that flush's writes. The slots that had not landed were zeros, which passed for damage.
 
-**Still open.** `tests/known_bugs/disks/damaged_backup_keeps_its_id.py` shows the first case on real processes. The slow put's key misses once the original is back, and hits if the backup is not damaged.
-The cases of older formats come from reading the code. No wrong bytes are served. These fixes were weighed, and none was built:
+**Second fix.** A file claims only what it can prove. In format 6 each superblock lists the writes above the watermark, as stretches of generations, in the 3.5 KiB of its block that were padding.
+Each write already stored that block, so this costs no I/O. An undamaged file claims what both the list and the index show. A damaged one claims the list.
+The list has a checksum of its own, so it outlives damage to the superblock's first sector. It holds about 1,750 gaps, and then leaves out the oldest stretches, for which the index speaks alone.
+That is also the rule for older formats, which have no list. A mount carries stretches too, and claims less if they don't fit.
+At first the list relied on the first sector's watermark. The simulator tore a block between the two, and the file took a needless id, so the list now holds its own.
+
+**What it costs.** Damage to an entry that no list covers now changes the id, which loses nothing. That takes a file of an earlier release, or a stop within seconds of the write
+together with damage to the list or 1,750 abandoned grants behind one slow put.
+
+**What nothing can show.** A backup that was given every write and then damaged equals a damaged original, so it costs the entries that were hit. And an undamaged file from before format 5
+is still believed below its newest 16,384 gaps, or every large disk would change its id at the upgrade.
+
+**Tests.** Those marked B481 in `core/node/tests/node/restored.rs`, and on real processes
+`a_damaged_backup_from_the_midst_of_a_slow_put_takes_a_new_id_and_its_damaged_original_does_not`. All seven new ones failed before the second fix.
 
 | Option | Why not |
 |---|---|
 | Don't raise the watermark over damage | Damage to any recent entry would change the id, and unseat a witness |
 | Hide the records that a damaged file lacks above its watermark | The file must remember that range after its slots are cleared, which takes a new field in the superblock and in `Mount`. Plain damage would be `UNAVAILABLE` and hold its room with no end, like the lacking records that [were removed](../restored-disks.md) |
-| List in the superblock the generations that it has skipped above the watermark | The most promising, since each write already stores the superblock. It changes the format, needs a rule for a list that overflows, and does nothing for older formats |
+| Count the damaged slots, and excuse as many missing records | A damaged slot may have been empty, or have held an old entry |
+| When the list is full, refuse the grants in its oldest gaps | It would always be exact, but would fail slow puts on a healthy disk |
+| Log each flush's sequence with its puts | Exact in one number, but it passes through clients, and changes every commit |

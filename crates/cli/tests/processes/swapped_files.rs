@@ -260,6 +260,41 @@ fn a_backup_from_under_load_may_be_killed_at_each_step_of_its_change_of_id() -> 
     rig.finish()
 }
 
+/// B481.
+#[test]
+fn a_damaged_backup_from_the_midst_of_a_slow_put_takes_a_new_id_and_its_damaged_original_does_not() -> Result<()> {
+    const SECOND_SLOT: u64 = 8192 + 128;
+    let mut cluster = Cluster::plan(spec(1))?;
+    let relay = DataRelay::install(&mut cluster.nodes[0])?;
+    let mut rig = Rig::start(cluster)?;
+    let (disk, first, slow) = (rig.disk_of(0)?.id, rig.put("first", 1, &[KB])?, Objects::new("slow", 1, &[200 * KB]));
+    let damaged = rig.put("damaged", 1, &[KB])?;
+    let timeout = std::time::Duration::from_secs(60);
+    let patient = Client::new(Config { timeout, ..Config::new(rig.addresses(), TENANT) })?;
+    relay.hold_each_after(100 * KB);
+    relay.hold_after(100 * KB);
+    let later = std::thread::scope(|scope| {
+        let put = scope.spawn(|| slow.put(&patient));
+        relay.wait_holding()?;
+        let later = rig.put("later", 1, &[KB])?;
+        fs::copy(&rig.nodes[0].data, rig.path("aside-0"))?;
+        relay.release();
+        put.join().unwrap().map(|()| later)
+    })?;
+    for is_original in [false, true] {
+        swap(&mut rig, 0)?;
+        damage(&rig.nodes[0].data, SECOND_SLOT + 60, 3)?;
+        rig.revive()?;
+        [&first, &later].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
+        if is_original {
+            rig.all_hit(&slow)?;
+            rig.all_miss(&damaged)?;
+        }
+        assert_eq!(rig.disk_of(0)?.id == disk, is_original);
+    }
+    rig.finish()
+}
+
 /// B480.
 #[test]
 fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() -> Result<()> {

@@ -48,6 +48,8 @@ pub(crate) struct Copies {
     unread: Unread,
     /// Slots that were damaged, or could not be read.
     pub damaged_at_start: usize,
+    /// Those among them that a flush may have left, which was cut short.
+    pub torn_at_start: usize,
 }
 
 impl Copies {
@@ -74,7 +76,18 @@ impl Copies {
         let free = FreeSlots::excluding(superblock.slots, scan.used_slots, taken);
         let (first_id, unread, not_durable) = (superblock.first_id(), scan.unread, BTreeSet::new());
         let damaged_at_start = scan.damaged.len() + unread.slots().count();
-        Self { first_id, held, owners, not_durable, free, slot_owners, dirty, unread, damaged_at_start }
+        Self {
+            first_id,
+            held,
+            owners,
+            not_durable,
+            free,
+            slot_owners,
+            dirty,
+            unread,
+            damaged_at_start,
+            torn_at_start: scan.torn,
+        }
     }
 
     /// The first slot of each block of the index that has not been read yet.

@@ -111,6 +111,7 @@ impl Node {
         self.superblock.used_slots = self.superblock.used_slots.max(used_slots);
         self.superblock.written_slots = self.copies.written_slots(self.superblock.written_slots);
         let generations = self.flusher.waiting.iter().map(|access| access.generation);
+        self.superblock.recent.add(generations.clone());
         self.superblock.newest = generations.fold(self.superblock.newest, Ord::max);
         let lazy_due = now >= self.flusher.lazy_due;
         if lazy_due {
@@ -171,6 +172,7 @@ impl Node {
         self.monitor.flushed(now, !flush.covers.is_empty());
         if let Some(superblock) = flush.superblock {
             self.superblock.sequence = superblock.sequence;
+            self.superblock.recent.synced_slots = superblock.written_slots;
             self.flusher.durable = superblock;
             self.answer_witness();
             if self.is_report_due(now) {

@@ -62,7 +62,7 @@ impl StoredSlot {
     }
 }
 
-fn checksum(namespace: NamespaceId, checked: &[u8]) -> [u8; 8] {
+pub(crate) fn checksum(namespace: NamespaceId, checked: &[u8]) -> [u8; 8] {
     XxHash3_64::oneshot_with_seed(u128::from_le_bytes(namespace.0) as u64, checked).to_le_bytes()
 }
 
@@ -141,6 +141,8 @@ impl Entry {
 pub(crate) struct Scan {
     /// Slots that hold neither a whole entry's part nor nothing.
     pub damaged: Vec<u32>,
+    /// How many of those may be no damage: zeros, or parts of entries, as a flush leaves that is cut short.
+    pub torn: usize,
     /// Slots that are zeros, below one that is not. A crash leaves some, as did any stop before version 3.
     pub skipped: Vec<u32>,
     /// No slot from here on has been written.
@@ -215,6 +217,7 @@ pub(crate) fn scan(disk: &impl Disk, superblock: &Superblock, mut found: impl Fn
             is_untouched = false;
             if *bytes != CLEARED && !scan.unread.decode(superblock, (bytes, number), &mut found) {
                 scan.damaged.push(number);
+                scan.torn += usize::from(*bytes == [0; SLOT_BYTES] && number >= superblock.recent.synced_slots);
             }
         }
         // Slots are taken lowest first, so an untouched segment is the end, even if the superblock is behind.
@@ -222,7 +225,9 @@ pub(crate) fn scan(disk: &impl Disk, superblock: &Superblock, mut found: impl Fn
             break;
         }
     }
-    scan.damaged.extend(scan.unread.join_parts(superblock, &mut found));
+    let lone_parts = scan.unread.join_parts(superblock, &mut found);
+    scan.torn += lone_parts.len();
+    scan.damaged.extend(lone_parts);
     scan
 }
 

@@ -30,6 +30,7 @@ mod meter;
 mod node;
 mod popularity;
 mod ranges;
+mod recent;
 mod recovery;
 mod restored;
 mod salvage;

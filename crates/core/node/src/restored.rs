@@ -9,32 +9,30 @@ use kvkeep_protocol::{
 };
 use twox_hash::XxHash3_64;
 
-use crate::{
-    BUFFER_BYTES, Disk, Node,
-    audit::is_intact,
-    copies::Copies,
-    index::Entry,
-    superblock::{BEFORE_ANY_GRANT, Superblock},
-};
+use crate::{BUFFER_BYTES, Disk, Node, audit::is_intact, copies::Copies, index::Entry, recent, superblock::Superblock};
 
-/// What a file that has just been opened holds of the latest writes. Damage must not pass for age, so whatever it may
-/// have hit counts as held, from now on. That ends at the newest write that the file shows: a needless new id loses nothing,
-/// and a backup that kept its id would cost the original its later objects.
+/// What a file that has just been opened can prove that it was given of the latest writes. Damage must not pass for age,
+/// so the writes that it lists count from then on, with or without their entries. Nothing else does: a needless new id loses
+/// nothing, and a backup that kept its id would cost the original its later objects.
 pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
-    let is_damaged = copies.damaged_at_start > 0;
-    let is_recorded = superblock.newest.max(superblock.whole_through) != ExtentGeneration(0);
+    let (mut whole_through, recent) = (superblock.whole_through, &mut superblock.recent);
+    let entries = copies.above(whole_through);
     superblock.newest = superblock.newest.max(copies.newest());
-    if is_damaged || superblock.whole_through == ExtentGeneration(0) {
-        superblock.whole_through = superblock.whole_through.max(superblock.newest).max(BEFORE_ANY_GRANT);
+    let is_damaged = copies.damaged_at_start > copies.torn_at_start;
+    if is_damaged {
+        recent.damaged_through = recent.damaged_through.max(recent.newest());
     }
-    // Before version 3 only the index knew.
-    if is_damaged && !is_recorded {
-        return Newest::default();
+    let flushed = entries.iter().filter(|&&entry| recent.may_include(entry));
+    let later = recent::joined(flushed.map(|&entry| [entry; 2]).chain(recent.before_damage()));
+    let mut later = Vec::from_iter(later.into_iter().flat_map(|[first, last]| first.0..=last.0).map(ExtentGeneration));
+    let left_out = later.drain(..later.len().saturating_sub(REPORT_PAGE)).next_back();
+    // Before version 5 there is no watermark, and evictions have left more gaps than a message holds.
+    if let (Some(last), ExtentGeneration(0), false) = (left_out, whole_through, is_damaged) {
+        whole_through = last;
     }
-    let (mut whole_through, mut later) = (superblock.whole_through, copies.above(superblock.whole_through));
-    let too_many = later.len().saturating_sub(REPORT_PAGE);
-    let unbroken = later.iter().zip(1..).take_while(|(copy, step)| copy.0 == whole_through.0.saturating_add(*step));
-    whole_through = later.drain(..unbroken.count().max(too_many)).next_back().unwrap_or(whole_through);
+    // This is stored only with a fence, once the file has been judged. Any entry may then be adopted.
+    recent.unlisted_through = superblock.newest;
+    recent.add(entries);
     Newest { whole_through: Some(whole_through), later: Generations(later), mount: None }
 }
 
@@ -71,12 +69,10 @@ impl Node {
     /// No grant below this can still commit, and the file has been given all that did.
     pub(crate) fn note_oldest_grant(&mut self, oldest: ExtentGeneration) {
         if self.is_open() {
-            self.note_whole_through(ExtentGeneration(oldest.0.saturating_sub(1)));
+            let Superblock { whole_through, recent, .. } = &mut self.superblock;
+            *whole_through = ExtentGeneration(oldest.0.saturating_sub(1)).max(*whole_through);
+            recent.forget_through(*whole_through);
         }
-    }
-
-    pub(crate) fn note_whole_through(&mut self, generation: ExtentGeneration) {
-        self.superblock.whole_through = self.superblock.whole_through.max(generation);
     }
 
     pub(crate) fn describe(&mut self, token: u64, copies: Generations, verify: bool) {

@@ -15,17 +15,18 @@ use twox_hash::XxHash3_64;
 
 use crate::{
     Disk,
+    recent::{RECENT_BYTES, Recent},
     salvage::{self, Unreadable},
 };
 
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
 pub const MIN_DISK_BYTES: u64 = 64 << 10;
 const SUPERBLOCKS_BYTES: u64 = 2 * BLOCK_BYTES;
 pub(crate) const SLOT_BYTES: usize = 128;
 /// The index is read in pieces of this many slots: 1 MiB.
 pub(crate) const SEGMENT_SLOTS: u32 = 8192;
 /// The `whole_through` of a file that has been given nothing. Zero would say that it is too old to know.
-pub(crate) const BEFORE_ANY_GRANT: ExtentGeneration = ExtentGeneration(1);
+const BEFORE_ANY_GRANT: ExtentGeneration = ExtentGeneration(1);
 
 const MAGIC: &[u8; 12] = b"kvkeep disk\n";
 /// The magic and the version. Every later format must keep these where they are.
@@ -78,13 +79,15 @@ pub(crate) struct Superblock {
     pub newest: ExtentGeneration,
     /// The bound of the last erasure that has finished. Before version 4, padding reads as zero.
     pub erased_below: ExtentGeneration,
-    /// Every copy that was saved up to here has been written to this file. Before version 5 it is zero, and `newest` stands in.
+    /// Every copy that was saved up to here has been written to this file. Before version 5 it is zero.
     pub whole_through: ExtentGeneration,
     /// The file's first id and its last before this one. Both are zero until it has been found to be behind.
     pub first: NamespaceId,
     pub former: NamespaceId,
     /// The latest that a master has ordered. Before version 5, padding reads as none.
     pub recovery: Recovery,
+    #[borsh(skip)]
+    pub recent: Recent,
 }
 
 fn write_unsigned(mark: &Option<Mark>, out: &mut impl io::Write) -> io::Result<()> {
@@ -132,6 +135,7 @@ impl Superblock {
         (self, signature).serialize(&mut block).expect("writing to memory cannot fail");
         block.resize(CHECKED_BYTES, 0);
         block.extend(XxHash3_64::oneshot(&block).to_le_bytes());
+        block.extend(self.recent.encode(self.first_id(), self.sequence));
         block.resize(BLOCK, 0);
         (self.sequence % 2 * BLOCK_BYTES, block)
     }
@@ -189,7 +193,11 @@ impl Superblock {
         match current {
             Self { sequence: 0, .. } => Err(OpenError::Unformatted),
             Self { size, .. } if actual < size => Err(OpenError::Truncated { expected: size, actual }),
-            current => Ok(current),
+            current => {
+                let stored = [BLOCK, 2 * BLOCK].map(|end| &blocks[end - RECENT_BYTES..end]);
+                let recent = Recent::read(current.first_id(), stored);
+                Ok(Self { whole_through: current.whole_through.max(recent.whole_through), recent, ..current })
+            }
         }
     }
 }

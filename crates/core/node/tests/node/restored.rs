@@ -11,6 +11,8 @@ use kvkeep_protocol::{
 use crate::rig::*;
 
 const INDEX: u64 = 8192;
+/// Where a superblock's list of recent writes begins.
+const RECENT: u64 = 512;
 
 /// Which of these writes a node that started on this file would say that it was given.
 fn given<const N: usize>(image: Vec<u8>, writes: &[Write; N]) -> [bool; N] {
@@ -58,6 +60,103 @@ fn no_damage_makes_a_copy_look_as_new_as_a_later_put() {
         let backup = MemoryDisk::from_image(rig.disk.image());
         superblock.into_iter().chain([INDEX + 60]).for_each(|offset| backup.write_at(offset, b"rot").unwrap());
         assert_eq!(given(backup.image(), &[rig.put(3, 100)]), [false], "{earlier} {superblock:?}");
+    }
+}
+
+/// B481.
+#[test]
+fn no_damage_makes_a_copy_look_as_new_as_a_slow_put_at_this_start_or_the_next() {
+    let others = [60, 4096 + 60, RECENT + 9, 4096 + RECENT + 9].map(Some).into_iter().chain([None]);
+    for (slot, other) in others.flat_map(|other| [0, 1].map(|slot| (slot, other))) {
+        let (original, writes, backup) = with_a_slow_put();
+        let backup = MemoryDisk::from_image(backup);
+        other.into_iter().chain([INDEX + slot * 128 + 60]).for_each(|at| backup.write_at(at, b"rot").unwrap());
+        assert!(!given(backup.image(), &writes)[1], "{slot} {other:?}");
+        let mut rig = Rig::unmounted(backup);
+        rig.epoch = original.epoch;
+        rig.take_over();
+        assert!(!given(rig.disk.image(), &writes)[1], "{slot} {other:?}");
+    }
+}
+
+/// B481.
+#[test]
+fn a_corrupt_body_does_not_make_a_copy_look_as_new_as_a_slow_put() {
+    let mut rig = Rig::open(1 << 20);
+    let writes = [rig.grant(0, 100), rig.put(1, 100)];
+    rig.disk.write_at(writes[1].grant.extents[0].offset, b"rot").unwrap();
+    assert!(rig.get(&writes[1]).is_err());
+    rig.put(2, 100);
+    assert_eq!(given(rig.disk.image(), &writes), [false, true]);
+}
+
+/// B481. A snapshot of a drive can hold any part of a flush that the original goes on to finish.
+#[test]
+fn a_copy_with_half_of_a_flush_lacks_its_write() {
+    for half in [0..INDEX as usize, INDEX as usize..INDEX as usize + 4096] {
+        let mut rig = Rig::open(1 << 20);
+        let (first, mut backup) = (rig.put(0, 100), rig.disk.image());
+        let writes = [first, rig.put(1, 100)];
+        backup[half.clone()].copy_from_slice(&rig.disk.image()[half]);
+        assert_eq!(given(backup, &writes), [true, false]);
+    }
+}
+
+#[test]
+fn a_torn_superblock_does_not_make_a_file_look_older() {
+    for landed in [0..RECENT as usize, RECENT as usize..4096] {
+        let (mut rig, writes, _) = with_a_slow_put();
+        let mut torn = rig.disk.image();
+        rig.order(NodeOrder::Alive { mark: rig.mark(), oldest_grant: writes[2].grant.generation.next() });
+        rig.put(3, 100);
+        for block in [0, 4096] {
+            torn[block..][landed.clone()].copy_from_slice(&rig.disk.image()[block..][landed.clone()]);
+        }
+        assert_eq!(given(torn, &writes), [true; 3]);
+    }
+}
+
+/// A grant that is never written, and then `count` writes, each after `skipped` more. Gives the first two and the last.
+fn behind_a_slow_put(count: u64, skipped: usize) -> (Rig, [Write; 3]) {
+    let mut rig = Rig::open(count * 5000);
+    let (slow, mut writes) = (rig.grant(0, 1), Vec::new());
+    for block in 1..=count {
+        (0..skipped).for_each(|_| _ = rig.grant(block, 1));
+        writes.push(rig.grant(block, 1));
+        rig.write_unsynced(&writes[writes.len() - 1]).unwrap();
+    }
+    rig.flush();
+    (rig, [slow, writes[0].clone(), writes.pop().unwrap()])
+}
+
+/// B481.
+#[test]
+fn no_number_of_later_puts_makes_a_copy_look_as_new_as_a_slow_put() {
+    let (rig, writes) = behind_a_slow_put(34_000, 0);
+    assert!(!given(rig.disk.image(), &writes)[0]);
+    let (rig, writes) = behind_a_slow_put(17_000, 1);
+    assert!(!given(rig.disk.image(), &writes)[0]);
+}
+
+#[test]
+fn a_file_with_more_gaps_than_it_can_list_claims_only_what_it_can_prove() {
+    for (gaps, is_listed) in [(1500, true), (3000, false)] {
+        let (rig, writes) = behind_a_slow_put(gaps, 1);
+        assert_eq!(given(rig.disk.image(), &writes), [false, true, true]);
+        [0, gaps - 1].into_iter().for_each(|slot| rig.disk.write_at(INDEX + slot * 128 + 60, b"rot").unwrap());
+        assert_eq!(given(rig.disk.image(), &writes), [false, is_listed, true]);
+    }
+}
+
+/// B481.
+#[test]
+fn a_file_of_an_older_format_claims_only_what_its_index_shows() {
+    for damage in [&b"rot"[..], &[0; 128], &[0xFE; 128]] {
+        let mut rig = Rig::open(64 << 10);
+        let writes = [0, 1, 2, 3, 4].map(|block| rig.grant(block, 1));
+        let stored = MemoryDisk::from_image(include_bytes!("../fixtures/version-1.disk").to_vec());
+        stored.write_at(INDEX + 128, damage).unwrap();
+        assert_eq!(given(stored.image(), &writes), [true, false, true, true, false]);
     }
 }
 
