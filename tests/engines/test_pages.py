@@ -328,7 +328,7 @@ def test_a_short_load_passes_a_long_one(site, monkeypatch):
             passed.set()
         return 0 if passed.wait(0.1) else len(buffers)
 
-    monkeypatch.setattr(site.store, "locate", lambda keys, deadline: keys)
+    monkeypatch.setattr(site.store, "locate", lambda keys, deadline, size: keys)
     monkeypatch.setattr(site.store, "read", slow_until_passed)
     with ThreadPoolExecutor(1) as thread:
         thread.submit(site.load, objects=LOADED * 100, keys=[b"long"] * 100 * OBJECTS)

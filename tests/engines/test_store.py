@@ -225,3 +225,17 @@ def test_each_rank_lends_its_own_disk(connect, cluster, options, tmp_path):
         connect(lending, rank)
     wait_for(lambda: len(cluster.status()["namespaces"]) == 4, "two more disks")
     assert {path.name for path in tmp_path.iterdir()} == {"lent", "lent.1"}
+
+
+def test_a_load_tells_the_cluster_its_rate_unless_the_user_set_a_timeout(connect, options, monkeypatch):
+    rates = []
+    measured = {name: value for name, value in options.items() if name != "timeout"}
+    for store in connect(measured), connect(measured | {"timeout": 20}):
+
+        def locate_prefix(keys, locate=store.client.locate_prefix, **terms):
+            rates.append(terms["recompute_rate"])
+            return locate(keys, **terms)
+
+        monkeypatch.setattr(store.client, "locate_prefix", locate_prefix)
+        assert store.save(KEYS, BODIES, soon()) == store.load(KEYS, [bytearray(1000) for _ in KEYS], soon()) == 3
+    assert rates == [pytest.approx(3000 / 20, rel=0.2), None]

@@ -89,6 +89,10 @@ class Costs:
             return self._settings.timeout
         return min(GRACE_S + wait + tokens * per_token, self._settings.timeout)
 
+    def recompute_rate(self, size: int, timeout: float) -> float | None:
+        """The rate behind a `load_timeout`, for a load of `size` bytes. Another process may have measured it."""
+        return None if "timeout" in self._settings.given else size / timeout
+
     def best_load(self, loads: Mapping[int, Sizes], queued: Sizes, wait: float = 0) -> int | None:
         """Of `loads`, by the tokens that each saves, the one that gains the most time. None if none gains any.
 

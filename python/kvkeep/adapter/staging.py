@@ -191,7 +191,7 @@ class StagedMover:
     ) -> int:
         pages.check(objects)
         size = pages.object_bytes(objects)
-        if not (prefix := self._store.locate(keys, deadline)):
+        if not (prefix := self._store.locate(keys, deadline, len(keys) * size)):
             return 0
 
         def move(lane: _Lane, start: int, end: int) -> int:

@@ -231,16 +231,17 @@ class Store:
             self.client.remove(key)
 
     def load(self, keys: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
-        prefix = self.locate(keys, deadline)
+        prefix = self.locate(keys, deadline, len(buffers) * size_of(buffers[0]) if buffers else 0)
         return self.read(prefix, 0, buffers[: len(prefix)]) if prefix else 0
 
     @never_raises(None)
-    def locate(self, keys: Sequence[bytes], deadline: float) -> Prefix | None:
-        """The one lookup of a load that is then `read` in parts."""
+    def locate(self, keys: Sequence[bytes], deadline: float, size: int) -> Prefix | None:
+        """The one lookup of a load of about `size` bytes, which is then `read` in parts."""
         prefix = None
         if (remaining := deadline - time.monotonic()) > 0:
             with self._surviving_refusal():
-                prefix = self.client.locate_prefix(keys, timeout=remaining)
+                rate = self.costs.recompute_rate(size, remaining)
+                prefix = self.client.locate_prefix(keys, timeout=remaining, recompute_rate=rate)
         counters.add(failed_loads=len(keys) - (len(prefix) if prefix else 0))
         return prefix
 

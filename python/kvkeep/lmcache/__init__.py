@@ -122,7 +122,10 @@ class Connector:
             counters.add(loaded_objects=sum(done), failed_loads=len(keys) - sum(done))
             return _answered(results), done
 
-        return self._submit(keys, lambda ours: self._queue.submit_get(ours, buffers, timeout=timeout), judge)
+        rate = self._store.costs.recompute_rate(sizes.total(), timeout)
+        return self._submit(
+            keys, lambda ours: self._queue.submit_get(ours, buffers, timeout=timeout, recompute_rate=rate), judge
+        )
 
     def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
         sizes = [buffer.nbytes for buffer in buffers]
