@@ -11,6 +11,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Wire)]
+#[wire(ignore_unknown)]
 pub enum ToMaster {
     Request(RequestId, Request),
     Node(NamespaceId, NodeMessage),
@@ -22,6 +23,7 @@ pub enum ToMaster {
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]
+#[wire(ignore_unknown)]
 pub enum FromMaster {
     /// Sent on each new connection, and whenever its contents change.
     Announce(Announce),

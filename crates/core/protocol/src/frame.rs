@@ -2,8 +2,10 @@
 
 use crate::wire::{self, Wire};
 
-/// The version of every message in this crate. The handshake carries it.
+/// The handshake carries it. Messages gain fields and kinds without a new version.
 pub const WIRE_VERSION: u16 = 7;
+/// Any later peer is accepted, since only that peer can know whether it still speaks this version.
+pub const OLDEST_WIRE_VERSION: u16 = 7;
 pub const PREFIX_BYTES: usize = 4;
 
 #[derive(Debug, thiserror::Error)]

@@ -43,8 +43,8 @@ macro_rules! wide_id {
         }
 
         impl Wire for $name {
-            const SHAPE: Shape = Shape::Id(16);
-            const LIST_SHAPE: Shape = Shape::Packed(16);
+            const SHAPE: Shape = Shape::Newtype(stringify!($name), &Shape::Id(16));
+            const LIST_SHAPE: Shape = Shape::Newtype(stringify!($name), &Shape::Packed(16));
 
             #[inline(always)]
             fn write_to(&self, out: &mut Writer) {

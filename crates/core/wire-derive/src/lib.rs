@@ -20,10 +20,10 @@ fn implement(input: &DeriveInput) -> Result<TokenStream> {
     let (ident, name) = (&input.ident, input.ident.to_string());
     let Code { shape, write, read } = match &input.data {
         Data::Struct(data) => match &data.fields {
-            Fields::Unnamed(fields) if fields.unnamed.len() == 1 => newtype(&fields.unnamed[0].ty),
+            Fields::Unnamed(fields) if fields.unnamed.len() == 1 => newtype(&name, &fields.unnamed[0].ty),
             fields => record(&name, fields)?,
         },
-        Data::Enum(data) => choice(&name, data, mark(&input.attrs, &["named"])?.is_some())?,
+        Data::Enum(data) => choice(&name, data, mark(&input.attrs, &["named", "ignore_unknown"])?)?,
         Data::Union(_) => return Err(Error::new_spanned(ident, "a union can't go on the wire")),
     };
     Ok(quote! {
@@ -54,9 +54,9 @@ fn mark(attributes: &[Attribute], allowed: &[&'static str]) -> Result<Option<&'s
     Ok(found)
 }
 
-fn newtype(inner: &Type) -> Code {
+fn newtype(name: &str, inner: &Type) -> Code {
     Code {
-        shape: quote!(<#inner as Wire>::SHAPE),
+        shape: quote!(Shape::Newtype(#name, &<#inner as Wire>::SHAPE)),
         write: quote!(Wire::write_to(&self.0, out)),
         read: quote!(Wire::read_from(input).map(Self)),
     }
@@ -66,13 +66,14 @@ fn record(name: &str, fields: &Fields) -> Result<Code> {
     let (pattern, Code { shape, write, read }) = each_field(name, &quote!(Self), fields)?;
     let count = fields.len();
     Ok(Code {
-        shape: quote!(Shape::Record(#name, #shape)),
+        shape: quote!(Shape::Record(concat!(env!("CARGO_CRATE_NAME"), "::", #name), #shape)),
         write: quote!(let #pattern = self; out.array(#count); #write),
         read: quote!(let count = input.array()?; #read),
     })
 }
 
-fn choice(name: &str, data: &DataEnum, is_named: bool) -> Result<Code> {
+fn choice(name: &str, data: &DataEnum, style: Option<&str>) -> Result<Code> {
+    let (is_named, may_ignore) = (style == Some("named"), style == Some("ignore_unknown"));
     let (mut shapes, mut writes, mut reads, mut fallback) = (Vec::new(), Vec::new(), Vec::new(), None);
     for (number, variant) in (0u64..).zip(&data.variants) {
         let (ident, kind, count) = (&variant.ident, variant.ident.to_string(), variant.fields.len());
@@ -93,16 +94,23 @@ fn choice(name: &str, data: &DataEnum, is_named: bool) -> Result<Code> {
             }
         }
     }
-    let (read_tag, unknown) =
-        if is_named { (quote!(name), quote!(unknown_name)) } else { (quote!(integer::<u64>), quote!(unknown_number)) };
+    let (read_tag, unknown) = if is_named {
+        (quote!(name), quote!(wire::Error::unknown_name(#name, other)))
+    } else {
+        (quote!(integer::<u64>), quote!(input.unknown_kind(#name, other, count, #may_ignore)))
+    };
     let mut read = quote! {
         let count = input.kind()?;
-        match input.#read_tag()? { #(#reads)* other => Err(wire::Error::#unknown(#name, other)) }
+        match input.#read_tag()? { #(#reads)* other => Err(#unknown) }
     };
     if let Some(fallback) = fallback {
         read = quote!(input.known_or(|input| { #read }, #fallback));
     }
-    Ok(Code { shape: quote!(Shape::Choice(#name, &[#(#shapes),*])), write: quote!(match self { #(#writes)* }), read })
+    Ok(Code {
+        shape: quote!(Shape::Choice(concat!(env!("CARGO_CRATE_NAME"), "::", #name), &[#(#shapes),*])),
+        write: quote!(match self { #(#writes)* }),
+        read,
+    })
 }
 
 /// Also gives the pattern that binds the fields for `write`. `read` needs the `count` of the fields that were sent.

@@ -41,6 +41,7 @@ use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;
 pub use memory::Allocator;
+pub use peers::Frame as PeerFrame;
 use rustix::io::fcntl_dupfd_cloexec;
 use signal_hook::{
     consts::{SIGINT, SIGTERM, SIGUSR1},

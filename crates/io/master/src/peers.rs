@@ -41,6 +41,7 @@ const PADDING_BYTES: usize = 10_000;
 const PAD_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Wire)]
+#[wire(ignore_unknown)]
 pub enum Frame {
     Message(ToPeer),
     /// For lookups. It and its reply never wait for the core thread.

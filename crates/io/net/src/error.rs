@@ -7,7 +7,7 @@ use std::{
 
 use kvkeep_protocol::{
     BadList, ClusterId, ClusterName,
-    frame::{FrameError, WIRE_VERSION},
+    frame::{FrameError, OLDEST_WIRE_VERSION},
     limits::MAX_TENANT_BYTES,
     wire::Wire,
 };
@@ -63,7 +63,7 @@ fn unless_secret(path: &Path) -> String {
 pub enum Rejection {
     #[error("the peer does not speak kvkeep's protocol")]
     NotKvkeep,
-    #[error("the peer speaks wire version {0}, and this build only version {WIRE_VERSION}")]
+    #[error("the peer speaks wire version {0}, and this build needs {OLDEST_WIRE_VERSION} or later: upgrade the peer")]
     Version(u16),
     #[error("the dialling end belongs to cluster {dialler}, and the listening end to cluster {listener}")]
     Cluster { dialler: ClusterId, listener: ClusterId },
@@ -75,6 +75,10 @@ pub enum Rejection {
     Full,
     #[error("the dialling end belongs to a cluster named {dialler}, and the listening end to one named {listener}")]
     Name { dialler: ClusterName, listener: ClusterName },
+    /// A greeting or a refusal that its reader does not know. A later release also refuses this one so, if it must.
+    #[wire(unknown)]
+    #[error("the two ends' releases differ: {0}")]
+    Unsupported(String),
 }
 
 impl Rejection {
@@ -86,7 +90,7 @@ impl Rejection {
     pub(crate) fn label(&self) -> &'static str {
         match self {
             Self::NotKvkeep => "not_kvkeep",
-            Self::Version(_) => "version",
+            Self::Version(_) | Self::Unsupported(_) => "version",
             Self::Cluster { .. } | Self::Name { .. } => "cluster",
             Self::Credential(_) => "credential",
             Self::WrongPeer(_) => "wrong_peer",

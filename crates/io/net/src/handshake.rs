@@ -11,14 +11,19 @@ use std::{io, sync::Arc, time::Duration};
 
 use kvkeep_protocol::{
     ClusterId, ClusterName, Principal, TenantId,
-    frame::{self, PREFIX_BYTES, WIRE_VERSION},
-    wire::Wire,
+    frame::{self, FrameError, OLDEST_WIRE_VERSION, PREFIX_BYTES, WIRE_VERSION},
+    wire::{self, Shape, Wire},
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::{Endpoint, Error, Holder, Rejection, Role, error::bad_frame, tls::Configs, trust::Trust};
+use crate::{
+    Endpoint, Error, Holder, Rejection, Role,
+    error::bad_frame,
+    tls::Configs,
+    trust::{Renewal, Trust},
+};
 
 /// The longest that a peer which has not said who it is can hold a connection.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -66,6 +71,10 @@ struct Welcome {
     role: Role,
     plaintext_bodies: bool,
 }
+
+/// The frames that belong to a connection itself.
+pub const HANDSHAKE_SHAPES: [(&str, Shape); 3] =
+    [("hello", Hello::SHAPE), ("welcome", Result::<Welcome, Rejection>::SHAPE), ("renewal", Renewal::SHAPE)];
 
 pub(crate) struct Established<S> {
     pub transport: Transport<S>,
@@ -141,7 +150,14 @@ async fn answer<S: Socket>(
             Err((error, _socket)) => return Err(classify(error)),
         },
     };
-    let hello: Hello = receive(&mut transport).await?;
+    let hello: Hello = match frame::decode(&receive_frame(&mut transport).await?) {
+        Err(FrameError::Unreadable(unknown @ wire::Error::Unknown { .. })) => {
+            let rejection = Rejection::Unsupported(unknown.to_string());
+            send(&mut transport, &Err::<Welcome, _>(rejection.clone())).await?;
+            return Err(rejection.into());
+        }
+        hello => hello.map_err(bad_frame)?,
+    };
     let verdict = authenticate(own, configs, &transport, &hello.role)
         .and_then(|trust| admit(own, service, &hello).map(|()| trust));
     let peer = hello.role.principal();
@@ -206,7 +222,7 @@ async fn exchange_preambles(own: &Endpoint, socket: &mut impl Socket) -> Result<
     let version = u16::from_le_bytes([theirs[6], theirs[7]]);
     let rejection = match theirs[8] {
         _ if !theirs.starts_with(MAGIC) => Rejection::NotKvkeep,
-        _ if version != WIRE_VERSION => Rejection::Version(version),
+        _ if version < OLDEST_WIRE_VERSION => Rejection::Version(version),
         theirs if theirs == mode => return Ok(sent?),
         TLS => Rejection::Credential("the peer needs credentials, and none were given".into()),
         PLAIN => Rejection::Credential("credentials were given, but the peer runs without any".into()),
@@ -224,11 +240,15 @@ pub(crate) async fn send(socket: &mut impl Socket, message: &impl Wire) -> io::R
 }
 
 pub(crate) async fn receive<M: Wire>(socket: &mut impl Socket) -> Result<M, Error> {
+    Ok(frame::decode(&receive_frame(socket).await?).map_err(bad_frame)?)
+}
+
+async fn receive_frame(socket: &mut impl Socket) -> Result<Vec<u8>, Error> {
     let mut prefix = [0; PREFIX_BYTES];
     socket.read_exact(&mut prefix).await.map_err(classify)?;
     let mut body = vec![0; frame::body_length(prefix, MAX_GREETING_BYTES).map_err(bad_frame)?];
     socket.read_exact(&mut body).await.map_err(classify)?;
-    Ok(frame::decode(&body).map_err(bad_frame)?)
+    Ok(body)
 }
 
 /// Tells a refused certificate from a fault of the network.

@@ -37,6 +37,7 @@ use tokio_util::either::Either;
 use crate::{
     Endpoint, Error, Rejection, Scratch,
     cipher::{Cipher, TAG_BYTES},
+    decoder::Decoder,
     error::{bad_frame, timed_out},
     handshake::{self, Established, Service, Target},
     socket::{avoid_pacing, set_option},
@@ -116,6 +117,7 @@ impl Lane {
                 shared: Vec::new(),
             },
             receiver: LaneReceiver {
+                decoder: Decoder::default(),
                 input,
                 turn: Turn::default(),
                 cipher: opening,
@@ -226,6 +228,7 @@ async fn write_all(socket: &OwnedWriteHalf, mut parts: &mut [IoSlice<'_>]) -> io
 
 pub struct LaneReceiver {
     input: Input,
+    decoder: Decoder,
     turn: Turn,
     cipher: Option<Cipher>,
     /// An opened record, of which `used` bytes have been handed out.
@@ -242,6 +245,15 @@ impl LaneReceiver {
 
     /// Waits as long as it takes for a message to begin. One that is malformed or over 4 KiB is `InvalidData`.
     pub async fn next<M: Wire>(&mut self) -> io::Result<M> {
+        loop {
+            let frame = self.next_frame().await?;
+            if let Some(message) = self.decoder.decode(&frame)? {
+                return Ok(message);
+            }
+        }
+    }
+
+    async fn next_frame(&mut self) -> io::Result<Vec<u8>> {
         self.turn.yield_if_over().await;
         if self.used == self.shared.len() {
             self.shared = Vec::new();
@@ -254,7 +266,7 @@ impl LaneReceiver {
         self.body(&mut prefix).await?;
         let mut message = vec![0; frame::body_length(prefix, MAX_FRAME_BYTES).map_err(bad_frame)?];
         self.body(&mut message).await?;
-        frame::decode(&message).map_err(bad_frame)
+        Ok(message)
     }
 
     /// Fills `into` with the bytes that follow a message. After an error it may hold anything.

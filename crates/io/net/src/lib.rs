@@ -13,6 +13,7 @@
 mod admin;
 mod authority;
 mod cipher;
+mod decoder;
 mod endpoint;
 mod error;
 mod handshake;
@@ -35,7 +36,7 @@ pub use admin::{Admin, AdminError, ConnectArgs};
 pub use authority::{Authority, RotationStep, fingerprint};
 pub use endpoint::{Endpoint, Role};
 pub use error::{Error, Rejection};
-pub use handshake::HANDSHAKE_TIMEOUT;
+pub use handshake::{HANDSHAKE_SHAPES, HANDSHAKE_TIMEOUT};
 pub use holder::Holder;
 pub use lane::{Lane, LaneReceiver, LaneSender};
 pub use link::{Accepted, FrameReader, Link};

@@ -28,6 +28,7 @@ use tokio_util::either::Either;
 
 use crate::{
     Endpoint, Error, FrameSender,
+    decoder::Decoder,
     error::{bad_frame, timed_out},
     handshake::{Established, Service, Target},
     sender::KEPT_BUFFER_BYTES,
@@ -131,6 +132,7 @@ impl Link {
         let reader = FrameReader {
             sender: sender.clone(),
             buffer: BytesMut::new(),
+            decoder: Decoder::default(),
             limit: if matches!(peer, Principal::Master(_)) { MAX_FRAME_BYTES } else { MAX_REQUEST_BYTES },
             budget: match peer {
                 Principal::Master(_) => None,
@@ -150,6 +152,7 @@ impl Link {
 pub struct FrameReader {
     sender: FrameSender,
     buffer: BytesMut,
+    decoder: Decoder,
     limit: usize,
     budget: Option<Arc<Semaphore>>,
     /// Held while a large frame is arriving.
@@ -211,7 +214,7 @@ impl FrameReader {
                 (Some(renewal), Some(trust)) if length <= READ_BYTES => {
                     trust.offered = Some(frame::decode(renewal).map_err(bad_frame)?);
                 }
-                _ if length > 0 => message = Some(frame::decode(body).map_err(bad_frame)?),
+                _ if length > 0 => message = self.decoder.decode(body)?,
                 _ if !self.dialled => drop(self.sender.push(&PING, true)),
                 _ => {}
             }

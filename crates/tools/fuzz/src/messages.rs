@@ -28,7 +28,7 @@ fn write(shape: &Shape, length: Option<usize>, rng: &mut SmallRng, out: &mut Wri
         Shape::Packed(bytes) => out.bytes(&ids(length, bytes, rng)),
         Shape::Custom(_, examples) => out.bytes(examples.choose(rng).expect("it has an example")),
         Shape::Optional(_) if rng.random() => out.nil(),
-        Shape::Optional(inner) => write(inner, None, rng, out),
+        Shape::Optional(inner) | Shape::Newtype(_, inner) => write(inner, Some(length), rng, out),
         Shape::Exactly(length, list) => write(list, Some(length), rng, out),
         Shape::List(item) => {
             out.array(length);

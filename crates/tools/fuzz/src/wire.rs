@@ -6,7 +6,7 @@ use std::{
     sync::LazyLock,
 };
 
-use kvkeep_consensus::PeerMessage;
+use kvkeep_master_server::PeerFrame;
 use kvkeep_net::{Endpoint, Role, Security};
 use kvkeep_protocol::{
     ClusterId,
@@ -24,12 +24,16 @@ pub const FRAMES: Target = Target {
     name: "frames",
     seeds: || {
         let control = encodings::<ToMaster>(2000).chain(encodings::<FromMaster>(2000));
-        control.chain(encodings::<PeerMessage>(1000)).chain(encodings::<ToNode>(50)).collect()
+        control
+            .chain(encodings::<PeerFrame>(4000))
+            .chain(encodings::<FromNode>(50))
+            .chain(encodings::<ToNode>(50))
+            .collect()
     },
     run: |body| {
         decodes::<ToMaster>(body)
             | decodes::<FromMaster>(body)
-            | decodes::<PeerMessage>(body)
+            | decodes::<PeerFrame>(body)
             | decodes::<ToNode>(body)
             | decodes::<FromNode>(body)
     },

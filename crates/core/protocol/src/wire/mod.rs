@@ -7,9 +7,15 @@
 //!
 //! - **A new last field, marked `#[wire(added)]`.** An older reader skips it. From an older writer it is the default.
 //! - **A new last field, marked `#[wire(required)]`.** The same while it holds its default. With any other value, an
-//!   older reader treats what holds it as an unknown kind. Use this if ignoring the field could give a wrong answer.
-//! - **A new last kind.** To an older reader, the nearest enclosing enum that has a kind marked `#[wire(unknown)]`
-//!   takes that kind. If there is none, decoding ends in [`Error::Unknown`].
+//!   older reader does not read what holds it. Use this if ignoring the field could give a wrong answer, if it changes
+//!   which bytes follow the frame, or if its receiver must store it.
+//! - **A new last kind.**
+//!
+//! When a reader meets a kind or a required field that it does not know, the first of these rules that fits applies.
+//!
+//! 1. The nearest enclosing enum that has a kind marked `#[wire(unknown)]` takes that kind.
+//! 2. A message is ignored if it is a new kind of an enum marked `#[wire(ignore_unknown)]`, and sets no required field.
+//! 3. The connection ends, with an error that names what was not known.
 
 mod reader;
 mod shape;
@@ -32,8 +38,8 @@ pub enum Error {
     #[error("malformed message: {0}")]
     Malformed(&'static str),
     /// A kind or a required field from a later release.
-    #[error("kvkeep {version} does not know {0}", version = crate::VERSION)]
-    Unknown(String),
+    #[error("kvkeep {version} does not know {what}, which is from a later release", version = crate::VERSION)]
+    Unknown { what: String, may_ignore: bool },
 }
 
 impl Error {
@@ -42,15 +48,11 @@ impl Error {
         Box::new(Self::Malformed(why))
     }
 
-    #[cold]
-    pub fn unknown_number(owner: &str, number: u64) -> Box<Self> {
-        Box::new(Self::Unknown(format!("{owner}::{number}")))
-    }
-
     /// The name is the peer's, and ends up in logs.
     #[cold]
     pub fn unknown_name(owner: &str, name: &[u8]) -> Box<Self> {
-        Box::new(Self::Unknown(format!("{owner}::{}", name[..name.len().min(MAX_NAME_BYTES)].escape_ascii())))
+        let what = format!("{owner}::{}", name[..name.len().min(MAX_NAME_BYTES)].escape_ascii());
+        Box::new(Self::Unknown { what, may_ignore: false })
     }
 }
 

@@ -111,7 +111,14 @@ impl<'a> Reader<'a> {
         })
     }
 
-    /// Reads a value. If it holds something unknown, passes over all of it, and gives that thing's name to `instead`.
+    /// The error for a kind whose fields come next.
+    #[cold]
+    pub fn unknown_kind(&mut self, owner: &str, number: u64, fields: usize, may_ignore: bool) -> Box<Error> {
+        let what = format!("{owner}::{number}");
+        self.skip_fields(&what, fields).err().unwrap_or_else(|| Error::Unknown { what, may_ignore }.into())
+    }
+
+    /// Reads a value. If it holds something unknown, passes over all of it, and gives a sentence that names it to `instead`.
     #[inline]
     pub fn known_or<T>(
         &mut self,
@@ -124,9 +131,9 @@ impl<'a> Reader<'a> {
 
     #[cold]
     fn skip_unknown(&mut self, start: &'a [u8], error: Error) -> Result<String> {
-        let Error::Unknown(name) = error else { return Err(error.into()) };
+        let Error::Unknown { .. } = error else { return Err(error.into()) };
         self.0 = start;
-        self.skip().map(|()| name)
+        self.skip().map(|()| error.to_string())
     }
 
     /// Passes over one value. It counts what is nested and does not recurse, and each turn takes at least a byte.

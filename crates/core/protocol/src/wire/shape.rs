@@ -13,6 +13,8 @@ pub enum Shape {
     Packed(usize),
     /// A byte string in the named type's own format, with examples.
     Custom(&'static str, &'static [&'static [u8]]),
+    /// Travels as what it wraps.
+    Newtype(&'static str, &'static Shape),
     Optional(&'static Shape),
     List(&'static Shape),
     /// A `List` or a `Packed` with this many items.

@@ -105,7 +105,6 @@ wire! {
     |input| (0..input.array()?).map(|_| T::read_from(input)).collect()
 }
 
-/// As a struct is, so that it can become one when it needs another field.
 macro_rules! tuple {
     ($count:literal $(, $type:ident $value:ident)*) => {
         wire! {

@@ -2,7 +2,7 @@
 
 use std::io::{ErrorKind, Read, Write};
 
-use kvkeep_protocol::{ClusterId, Principal};
+use kvkeep_protocol::{ClusterId, Principal, frame};
 
 use super::*;
 
@@ -28,18 +28,48 @@ fn a_stored_greeting_is_answered_as_it_always_was() {
 }
 
 #[test]
-fn an_unknown_version_is_refused_by_name_at_either_end() {
+fn an_older_version_is_refused_by_name_at_either_end() {
     let (_peer, socket) = raw_peer(b"KVKEEP\x01\0\0");
     assert!(rejection(accept(&plain(Role::Node), socket)).to_string().contains("wire version 1"));
 
     let (listener, address) = listen();
-    let newer = thread::spawn(move || {
+    let older = thread::spawn(move || {
         let mut socket = listener.accept().unwrap().0;
-        socket.write_all(b"KVKEEP\x08\0\0").unwrap();
+        socket.write_all(b"KVKEEP\x06\0\0").unwrap();
         socket
     });
-    assert_eq!(rejection(dial(&plain(tenant("acme")), &address)), Rejection::Version(8));
-    newer.join().unwrap();
+    assert_eq!(rejection(dial(&plain(tenant("acme")), &address)), Rejection::Version(6));
+    older.join().unwrap();
+}
+
+#[test]
+fn a_later_version_with_longer_greetings_is_accepted_at_either_end() {
+    let mut hello = b"KVKEEP\x09\0\0".to_vec();
+    frame::encode(&(1u8, tenant("acme"), None::<u8>, None::<u8>, String::from("more")), &mut hello);
+    let (_peer, socket) = raw_peer(&hello);
+    assert_eq!(accept(&plain(Role::Node), socket).unwrap().peer, Principal::Tenant(TenantId::of("acme")));
+
+    let (listener, address) = listen();
+    let later = thread::spawn(move || {
+        let (mut socket, mut welcome) = (listener.accept().unwrap().0, b"KVKEEP\x09\0\0".to_vec());
+        frame::encode(&Ok::<_, ()>((Role::Node, false, String::from("more"))), &mut welcome);
+        socket.write_all(&welcome).unwrap();
+        socket
+    });
+    assert_eq!(dial(&plain(tenant("acme")), &address).unwrap().peer, Principal::Node);
+    later.join().unwrap();
+}
+
+#[test]
+fn a_dialler_that_wants_an_unknown_service_is_told_so() {
+    let mut hello = b"KVKEEP\x09\0\0".to_vec();
+    frame::encode(&(40u8, tenant("acme"), None::<u8>, None::<u8>), &mut hello);
+    let (mut peer, socket) = raw_peer(&hello);
+    let refusal = rejection(accept(&plain(Role::Node), socket));
+    assert!(refusal.to_string().contains("does not know Service::40"), "{refusal}");
+    let mut answer = Vec::new();
+    peer.read_to_end(&mut answer).unwrap();
+    assert_eq!(frame::decode::<Result<(), Rejection>>(&answer[9 + frame::PREFIX_BYTES..]).unwrap(), Err(refusal));
 }
 
 #[test]

@@ -10,6 +10,8 @@ use kvkeep_protocol::{
     ConnectionId, Epoch, Principal, RequestId,
     admin::AdminRequest,
     control::{Announce, FromMaster, ToMaster},
+    frame,
+    wire::Wire,
 };
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -311,4 +313,23 @@ async fn a_tunnel_is_left_only_once_the_direct_link_is_up() {
         }
     };
     let _ = tokio::join!(accepted.tunnel(|_| true), meet);
+}
+
+#[tokio::test]
+async fn a_new_kind_of_notice_is_ignored_unless_it_sets_a_required_field() {
+    #[derive(Wire)]
+    struct Notice {
+        kind: u8,
+        #[wire(required)]
+        must_be_obeyed: bool,
+    }
+    let (mut said, known) = (Vec::new(), ToMaster::Admin(RequestId(1), AdminRequest::Status));
+    for must_be_obeyed in [false, true] {
+        frame::encode(&Notice { kind: 100, must_be_obeyed }, &mut said);
+        frame::encode(&known, &mut said);
+    }
+    let (_peer, mut link) = link_to_raw_peer(&said).await;
+    assert_eq!(link.reader.next::<ToMaster>().await.unwrap(), known);
+    let error = link.reader.next::<ToMaster>().await.unwrap_err().to_string();
+    assert!(error.contains("does not know ToMaster::100::must_be_obeyed"), "{error}");
 }
