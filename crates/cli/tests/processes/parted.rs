@@ -391,3 +391,53 @@ fn a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object() ->
     rig.all_hit(&kept)?;
     rig.all_hit(&rig.put("new", 10, &[KB])?)
 }
+
+/// The forgotten disk holds no mark of the change of witnesses, so only the other side's disk can show it.
+#[test]
+fn a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let (early, forgotten) = (rig.put("early", 1, &[KB])?, rig.disk_of(0)?.id);
+    let [primary, standby, lone] = rig.roles()?;
+    // Only the lone master can complete these commits, so its log has them.
+    rig.masters[standby].freeze();
+    rig.put("last", 1, &[KB])?.remove(&rig.client)?;
+    rig.masters[standby].wake();
+    rig.masters[lone].kill();
+    early.remove(&rig.client)?;
+    rig.nodes[0].kill();
+    let new = rig.plan_node()?;
+    rig.nodes[new].start()?;
+    rig.wait_for("one disk in place of the other", |status| {
+        let is_in = |state| status.namespaces.iter().any(|disk| disk.state == state);
+        is_in(NamespaceState::Open) && is_in(NamespaceState::Dormant)
+    })?;
+    rig.run(&["forget", &forgotten.to_string()]).succeeds();
+    rig.wait_for("one disk", |status| status.namespaces.len() == 1)?;
+
+    let far_side = |rig: &mut Rig, act: fn(&mut Process)| {
+        [primary, standby].into_iter().for_each(|master| act(&mut rig.masters[master]));
+        act(&mut rig.nodes[new]);
+    };
+    far_side(&mut rig, Process::freeze);
+    start_part(&mut rig, lone, 0)?;
+    recover_at(&rig, lone, &["--accept-loss"])?.succeeds();
+    let objects = Objects::new("twice", 5, &[KB]);
+    objects.put(&client_of(&rig.masters[lone])?)?;
+    rig.masters[lone].kill();
+    rig.nodes[0].kill();
+
+    far_side(&mut rig, Process::wake);
+    let far = client_of(&rig.masters[primary])?;
+    eventually("the thawed node", || Ok(far.put(b"probe", b"probe")? == Status::Saved))?;
+    objects.version(1).put(&far)?;
+    objects.remove(&far)?;
+
+    start_part(&mut rig, lone, 0)?;
+    rig.wait_for("the alarm", |status| status.problems.iter().any(|problem| problem.kind == "history_lost"))?;
+    assert_eq!(count(&objects.try_get(&rig.client.with_timeout(BRIEFLY))?, Status::Hit), 0);
+    rig.recover();
+    rig.all_miss(&objects)?;
+    rig.all_hit(&rig.put("new", 10, &[KB])?)?;
+    rig.kill_all();
+    Ok(())
+}

@@ -71,7 +71,7 @@ impl Catalog {
     pub fn has_lost_a_change_of_seats(&self, mark: Mark, near: &Panel) -> bool {
         let sitting = self.doubts.seats.iter().map(|seats| &seats.sitting);
         ![0, self.digest_of_seats(), digest(sitting), digest([near])].contains(&(mark.signature & SEATS))
-            && !self.has_seen(mark)
+            && self.has_lost(mark, None)
             && self.may_be_genuine(mark, None)
     }
 

@@ -61,6 +61,16 @@ impl Master {
         self.as_primary(now, |primary, cx| primary.lost_epoch(cx.catalog)).flatten()
     }
 
+    /// What each promotion logs first. It empties the cache if a recovery has come since the last.
+    pub(crate) fn count_of_recoveries(&self) -> TermCommand {
+        let (times, at_start) = (self.consensus.forced_recoveries(), self.forced_at_start);
+        if self.consensus.reaches_every_member() || times == self.catalog().times_forced().unwrap_or(0) {
+            return TermCommand::Forced { times, at_start, without_loss: false };
+        }
+        let shown = self.near_disks.of_nodes().filter_map(|(_, near)| near.seen).collect();
+        TermCommand::ForcedApart { times, at_start, shown }
+    }
+
     /// Call with every message from a disk, and returns whether the primary is to see it.
     pub(crate) fn heard_disk(
         &mut self,

@@ -65,11 +65,7 @@ impl Master {
     pub(crate) fn promote(&mut self, now: Time, at_least: Epoch) {
         self.resign(now);
         let nonce = self.out.rng.random();
-        self.out.propose(&Command::Term(TermCommand::Forced {
-            times: self.consensus.forced_recoveries(),
-            at_start: self.forced_at_start,
-            without_loss: false,
-        }));
+        self.out.propose(&Command::Term(self.count_of_recoveries()));
         self.out.propose(&Command::Term(TermCommand::Sign(MarkKey(derive(&self.seed, "marks")))));
         self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least }));
         self.role = Role::Promoting { nonce };

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
     Epoch,
+    mount::Mark,
     probe::{self, Guard},
 };
 
@@ -34,12 +35,14 @@ pub enum TermCommand {
         /// The last time is known to have lost nothing.
         without_loss: bool,
     } = 18,
+    /// As [`TermCommand::Forced`], while some masters are absent. With the marks of the nodes' disks within reach.
+    ForcedApart { times: u32, at_start: u32, shown: Vec<Mark> } = 144,
     /// The secret that signs marks, unless the log has one already. It comes before a `Promote`.
     Sign(MarkKey) = 159,
 }
 
 impl TermCommand {
-    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18, 159];
+    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18, 144, 159];
 }
 
 impl Catalog {
@@ -57,10 +60,15 @@ impl Catalog {
             }
             TermCommand::Recover => self.recover(previous, changes),
             TermCommand::Forced { times, at_start, without_loss } => {
-                // It belongs to the epoch that the next command begins, so it must not lengthen the last one.
-                self.position = previous;
-                if times > self.times_forced.replace(times).unwrap_or(at_start).saturating_add(without_loss.into()) {
+                if self.newly_forced(times, at_start, previous) > without_loss.into() {
                     self.recover(previous, changes);
+                }
+            }
+            TermCommand::ForcedApart { times, at_start, ref shown } => {
+                if self.newly_forced(times, at_start, previous) > 0 {
+                    let shown = Vec::from_iter(shown.iter().copied().filter(|&mark| self.may_be_genuine(mark, None)));
+                    self.recover(previous, changes);
+                    self.history.forgive_only(&shown);
                 }
             }
             TermCommand::Sign(key) => {
@@ -70,6 +78,12 @@ impl Catalog {
             }
             TermCommand::Barrier(token) => changes.push(Change::Barrier(token)),
         }
+    }
+
+    fn newly_forced(&mut self, times: u32, at_start: u32, previous: u64) -> u32 {
+        // It belongs to the epoch that the next command begins, so it must not lengthen the last one.
+        self.position = previous;
+        times.saturating_sub(self.times_forced.replace(times).unwrap_or(at_start))
     }
 
     fn recover(&mut self, position: u64, changes: &mut Vec<Change>) {

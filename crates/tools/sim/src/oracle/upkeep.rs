@@ -152,7 +152,7 @@ impl Oracle {
                 self.upkeep.purged.insert(below, starts.collect());
             }
             Command::Tenant(TenantCommand::SetQuota { .. }) => self.upkeep.had_quota = true,
-            Command::Term(TermCommand::Recover) | Command::Term(TermCommand::Forced { .. }) => {
+            Command::Term(TermCommand::Recover | TermCommand::Forced { .. } | TermCommand::ForcedApart { .. }) => {
                 let catalog = &self.catalog;
                 self.upkeep.drained.retain(|&disk| catalog.namespace_number(disk).is_some());
             }
