@@ -428,7 +428,7 @@ fn a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm() -
 
     far_side(&mut rig, Process::wake);
     let far = client_of(&rig.masters[primary])?;
-    eventually("the thawed node", || Ok(far.put(b"probe", b"probe")? == Status::Saved))?;
+    eventually("the thawed node", || Ok(far.put(b"probe", b"probe")?.status == Status::Saved))?;
     objects.version(1).put(&far)?;
     objects.remove(&far)?;
 
