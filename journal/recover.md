@@ -84,7 +84,7 @@ The first version listed a third case among those that no rule prevents, and an 
 A panel is replaced only once most of it has stored a mark from after the change. So if the other side has left the panel that the log names, one of the fenced
 disks shows a lost mark with another digest, and `recover` then offers only a new cluster. The first try refused every other digest, and so turned away a master that had died while the first
 two disks were being seated. A panel of just the disks within reach now passes too, and most of those must store the number. The exception is a panel whose disks the other side's operator has forgotten as gone for good,
-and which then turn up beside the stale log. They hold no such mark, and [that case is open](bugs/b490-merge-after-the-seats-moved.md). Neither the model nor the simulator covers this rule.
+and which then turn up beside the stale log. They hold no such mark, so [the other side's first disk raises the alarm](bugs/b490-merge-after-the-seats-moved.md). Neither the model nor the simulator covers this rule.
 
 ## What no rule prevents
 

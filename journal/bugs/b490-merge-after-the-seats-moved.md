@@ -11,11 +11,25 @@ partition, and saves ten keys. The other side then removes those keys and saves 
 
 **Test.** `masters_that_have_moved_the_seats_to_unknown_disks_are_never_merged_with`.
 
-**Still open.** If the other side's operator has forgotten the old witnesses, they hold no mark of the change. `tests/known_bugs/disks/recover_beside_forgotten_witnesses.py` shows that on real processes:
-five of five removed values are served after the sides meet, and `status` lists no problem.
+**A second case.** If the other side's operator has forgotten the old witnesses, they hold no mark of the change. On real processes,
+five of five removed values were served after the sides met, and `status` listed no problem.
 
 No rule prevents the split itself. The stale master and its disks see just what they would if the others were dead, and the others went on by their operator's word. So even with
 the others stopped, a recovery that finds no lost history serves what they had removed (three of three keys in a trial). Their first disk to mount then raises `history_lost`.
 
-The silence could be prevented. It needs a recovery that did find lost history, since that accepts every mark of an earlier epoch. The log could keep the digests of the seats that the recovery
-fenced, and raise the alarm for a lost mark with any other. That was not built. It takes a new field in the log and the snapshot, and must spare the late disks of a recovery with every master in reach, which fences none.
+The silence came from a recovery that did find lost history, since that forgave every mark of an earlier epoch, even one that was made afterwards.
+
+| Option | Verdict, by reading |
+|---|---|
+| Lost history with a master absent always makes a new cluster | It needs no state. But when a dead master's machine reboots, every client that reaches both refuses both. That turns a likely event into an outage |
+| Log the digests of the seats that were fenced | It misses absent masters that save new keys on an unknown disk which holds no seat |
+| Log the ids of the disks that were fenced | A backup of one of them takes a new id, and would raise a false alarm long after |
+| Log the marks of those disks, and forgive no later lost mark | Chosen. It keeps 12 bytes for each recovery |
+
+Only lost marks set that limit. The recovered side may already have had an epoch of its own, whose marks would forgive too much. They are sorted out when the
+entry is applied, since the master that proposes it may not have applied its whole log. A recovery with every master within reach forgives everything, as before.
+
+**Cost.** If the absent masters are really dead, and a disk out of reach saw more than any within reach, its return costs a second `recover`. That takes a disk that
+the log did not know, since `recover` waits for the others.
+
+**Tests.** `a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm`, and `a_recovery_without_some_masters_forgives_only_what_its_disks_saw` through a snapshot.

@@ -75,3 +75,18 @@ fn an_upgraded_log_believes_a_lender_whose_history_had_another_key() {
     assert!(!restored.has_seen(mark) && restored.may_be_genuine(mark, tenant));
     assert!(!Log::default().promote(Some(2)).mount(1).catalog().may_be_genuine(mark, tenant));
 }
+
+#[test]
+fn a_recovery_without_some_masters_forgives_only_what_its_disks_saw() {
+    let start = || Log::default().promote(Some(1)).mount(1);
+    let [fenced, later] = [start().mount(1), start().mount(1).mount(2)].map(|log| log.catalog().mark());
+    let mut log = start().promote(None);
+    let (own, forged) = (log.catalog().mark(), Mark { position: 99, ..later });
+    log.0.push(Command::Term(TermCommand::ForcedApart { times: 1, at_start: 0, shown: vec![fenced, own, forged] }));
+    let recovered = log.catalog();
+    assert_eq!([fenced, own, later].map(|mark| recovered.has_lost(mark, None)), [false, false, true]);
+    assert!(!recovered.has_lost(later, Some(TenantId([1; 16]))));
+
+    log.0.push(Command::Term(TermCommand::Forced { times: 2, at_start: 0, without_loss: false }));
+    assert!(!log.catalog().has_lost(later, None));
+}

@@ -46,7 +46,7 @@ impl MountRequest {
         // A purge has killed all that a lent disk could have seen removed before it.
         let lender = self.owner.and_then(|tenant| catalog.tenant_number(tenant));
         let purged_in = lender.map(|number| catalog.tenant(number).purged_below.epoch());
-        self.mount.seen.is_some_and(|mark| Some(mark.epoch) >= purged_in && !catalog.has_seen(mark))
+        self.mount.seen.is_some_and(|mark| Some(mark.epoch) >= purged_in && catalog.has_lost(mark, self.owner))
     }
 }
 
