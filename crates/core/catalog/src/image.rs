@@ -157,7 +157,7 @@ impl Image {
         (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
         (&self.absences.0, &self.given_up, &self.old_pins, &self.former_tenants).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| frozen.mounted.adopted_in)).serialize(out)?;
-        self.header.history.signing.serialize(out)?;
+        (&self.header.history.signing, &self.header.history.forgiven).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)
     }
 

@@ -147,6 +147,7 @@ impl Preamble {
         let given_up = Vec::deserialize_reader(input)?;
         let (old_pins, former_tenants, adopted_in) = BorshDeserialize::deserialize_reader(input)?;
         header.history.signing = Option::deserialize_reader(input)?;
+        header.history.forgiven = legacy::read_if(version >= 9, input)?;
         let labels = legacy::read_if(version >= 9, input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
