@@ -47,6 +47,7 @@ class Client:
         local_cache: A folder, in memory or on a local drive, through which this machine's clients share objects.
         local_cache_size: The most that the folder holds for all of them, in bytes or as text.
         serve_peers: Whether the tenant's other workers may read the local cache, when a node is busy.
+        rack: The label of this machine's rack. Near copies and peers are preferred. Defaults to `$KVKEEP_RACK`.
     """
 
     def __init__(
@@ -65,6 +66,7 @@ class Client:
         local_cache: str | os.PathLike[str] | None = None,
         local_cache_size: int | str | None = None,
         serve_peers: bool = True,
+        rack: str | None = None,
     ) -> None:
         if disk is None and disk_size is not None:
             raise ConfigError("disk_size describes a lent disk, so it needs disk=")
@@ -72,6 +74,9 @@ class Client:
             raise ConfigError("listen and advertise say where a client serves, so they need disk= or local_cache=")
         if not isinstance(serve_peers, bool):
             raise ConfigError(f"serve_peers must be True or False, not {serve_peers!r}")
+        rack = os.environ.get("KVKEEP_RACK", "") if rack is None else rack
+        if not isinstance(rack, str):
+            raise ConfigError(f"rack must be text, not {rack!r}")
         addresses = masters.split(",") if isinstance(masters, str) else list(masters)
         credentials = credentials or os.environ.get("KVKEEP_CREDENTIALS") or None
         # Paths often come from an engine's JSON or YAML, where no shell has expanded them.
@@ -86,7 +91,9 @@ class Client:
         if local_cache is not None and local_size is not None:
             local = (local_cache, local_size, serve_peers, listen, advertise)
         streams = _positive("streams", streams)
-        self._native = _native.Client(addresses, tenant, timeout, credentials, lent, streams, local, recompute_rate)
+        self._native = _native.Client(
+            addresses, tenant, timeout, credentials, lent, streams, local, recompute_rate, rack
+        )
         self._timeout = timeout
 
     @property

@@ -31,6 +31,9 @@ pub struct Args {
     /// How many storage nodes. With 0 or 2, a witness runs too. A resumed cluster may grow [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=4096))]
     pub nodes: Option<u16>,
+    /// Deals the masters and nodes out to this many racks, rack-0 and so on. A resumed cluster may change it [default: no labels]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=4096))]
+    pub racks: Option<u16>,
     /// The size of each node's disk file. A resumed cluster's may grow [default: 1GiB]
     #[arg(long, value_parser = parse_size)]
     pub disk_size: Option<u64>,
@@ -51,6 +54,7 @@ struct Layout {
     nodes: Vec<u16>,
     /// Its port, once the cluster has needed one.
     witness: Option<u16>,
+    racks: Option<u16>,
 }
 
 /// What a resumed cluster is asked to grow to. It binds later starts only as far as it came about.
@@ -91,8 +95,15 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
         layout.write(&path)?;
     }
     let name = layout.name.as_deref().map(str::parse).transpose().with_context(|| format!("in {}", path.display()))?;
-    let spec =
-        Spec { name, masters: masters.len(), nodes: nodes.len(), disk_size: layout.disk_size, ..Spec::default() };
+    let racks = layout.racks.map_or(0, usize::from);
+    let spec = Spec {
+        name,
+        masters: masters.len(),
+        nodes: nodes.len(),
+        racks,
+        disk_size: layout.disk_size,
+        ..Spec::default()
+    };
     let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
     let mut cluster = Cluster::plan_in(&args.dir, spec, masters, nodes)?;
     witness.into_iter().for_each(|port| cluster.plan_witness(port));
@@ -158,6 +169,7 @@ impl Layout {
             masters: vec![0; args.masters.unwrap_or(3).into()],
             nodes: vec![0; args.nodes.unwrap_or(4).into()],
             witness: None,
+            racks: args.racks,
         }
     }
 
@@ -178,6 +190,7 @@ impl Layout {
         let same_ports = args.base_port.is_none_or(|wanted| wanted == base_port || wanted == 0);
         ensure!(same_ports, "it was made with --base-port {base_port}");
         self.nodes.resize(nodes, 0);
+        self.racks = args.racks.or(self.racks);
         Ok(self)
     }
 

@@ -10,6 +10,7 @@ mod masters;
 mod objects;
 mod operator;
 mod output;
+mod racks;
 mod recover;
 mod resume;
 mod settings;

@@ -19,6 +19,7 @@ use crate::{
     exit::Failure,
     operator::{OperatorArgs, explain, parse_timeout},
     output::{self, size},
+    racks,
 };
 
 #[derive(clap::Args)]
@@ -70,6 +71,7 @@ fn unreachable(masters: &[Address]) -> ClusterStatus {
         voter: true,
         version: None,
         busy: None,
+        rack: None,
     };
     ClusterStatus { masters: masters.iter().map(master).collect(), ..Default::default() }
 }
@@ -153,6 +155,13 @@ fn render(status: &ClusterStatus) -> String {
     )];
     misses.extend(explain_misses("all tenants".into(), &status.misses, &status.outcomes));
     misses.extend(status.tenants.iter().filter_map(|it| explain_misses(it.label(), &it.misses, &it.outcomes)));
+    parts.extend(racks::render(status));
+    let masters_racks = Vec::from_iter(status.masters.iter().map(|it| it.rack.as_deref()));
+    let [disks_racks, witnesses_racks] =
+        [&status.namespaces, &status.witnesses].map(|disks| Vec::from_iter(disks.iter().map(|it| it.rack.as_deref())));
+    for (rows, racks) in [(&mut masters, masters_racks), (&mut disks, disks_racks), (&mut witnesses, witnesses_racks)] {
+        racks::add_column(rows, &racks);
+    }
     parts.extend(
         [masters, disks, witnesses, tenants, key_spaces, misses]
             .iter()

@@ -115,6 +115,7 @@ impl Client {
         streams: Option<usize>,
         local_cache: Option<CacheFolder>,
         recompute_rate: &Bound<'_, PyAny>,
+        rack: Option<String>,
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
@@ -125,6 +126,7 @@ impl Client {
             timeout: request::seconds("timeout", timeout)?,
             recompute_rate: request::recompute_rate(recompute_rate)?,
             credentials,
+            rack,
             ..Config::from_list(masters, tenant)
         };
         if let Some(streams) = streams {

@@ -33,6 +33,7 @@ class Settings:
     local_cache: str | None = None
     local_cache_size: int | str | None = None
     serve_peers: bool = True
+    rack: str | None = None
     trace: str | None = None
     #: Read by `Release`, before the adapter is imported.
     try_release: str | Sequence[str] | None = None
@@ -90,7 +91,7 @@ class Settings:
             options |= {"disk": f"{self.disk}.{rank}" if rank else self.disk, "disk_size": self.disk_size}
         if rank is not None:
             options |= {"listen": _shift_port(self.listen, rank), "advertise": _shift_port(self.advertise, rank)}
-        return Client(list(self.masters), **options)
+        return Client(list(self.masters), rack=self.rack, **options)
 
 
 def _is_positive(number: object) -> bool:

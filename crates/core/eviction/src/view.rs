@@ -49,6 +49,16 @@ impl View {
         self.entries.is_shared(slot)
     }
 
+    /// Whether several chains go on from this block, or many requests have ended just after it.
+    pub fn is_shared_by_many(&self, slot: Slot) -> bool {
+        self.entries.is_shared_by_many(slot)
+    }
+
+    /// The blocks that follow this one. Take only a few, since it may never end.
+    pub fn children(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        self.entries.children(slot)
+    }
+
     /// This block and those before it, back to where its chain branched off another. It may stop sooner.
     pub fn branch(&self, slot: Slot) -> impl Iterator<Item = Slot> {
         self.entries.branch(slot)

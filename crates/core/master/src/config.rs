@@ -8,6 +8,7 @@ use kvkeep_protocol::limits;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub consensus: kvkeep_consensus::Config,
+    pub rack: Option<String>,
     /// Past this many records, each put evicts. At 128 bytes each the default is 26 GB of memory.
     pub max_records: u64,
     /// Copies in one page of a report.
@@ -30,6 +31,7 @@ impl Config {
     pub fn new(consensus: kvkeep_consensus::Config) -> Self {
         Self {
             consensus,
+            rack: None,
             max_records: 200_000_000,
             report_page: limits::REPORT_PAGE as u32,
             lease: limits::LEASE,

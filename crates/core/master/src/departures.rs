@@ -11,13 +11,18 @@ use kvkeep_protocol::{NamespaceId, TenantId};
 const AWAITED_FOR: Duration = Duration::from_secs(3600);
 
 /// A disk has departed if it is dormant and was lent, or has been away for long, or another serves at its host and path.
+/// Where two machines have been seen to share those, it must serve at its address too.
 pub(crate) fn departed(catalog: &Catalog, unix_s: u32) -> BTreeSet<NamespaceId> {
     let disks = || catalog.namespaces().map(|(_, namespace)| &namespace.mounted);
-    let taken: BTreeSet<_> = disks().filter(|disk| !disk.is_dormant()).map(location).collect();
+    let serving = || disks().filter(|disk| !disk.is_dormant());
+    let taken: BTreeSet<_> = serving().filter(|disk| !disk.labels.has_namesake).map(location).collect();
+    let taken_at: BTreeSet<_> = serving().map(|disk| (location(disk), &disk.disk.address)).collect();
     let has_departed = |disk: &&Mounted| {
         let Some(since) = disk.dormant_since_unix_s else { return false };
         let away = Duration::from_secs(unix_s.saturating_sub(since).into());
-        disk.owner.is_some() || away > AWAITED_FOR || taken.contains(&location(disk))
+        let is_replaced = !disk.labels.has_namesake && taken.contains(&location(disk))
+            || taken_at.contains(&(location(disk), &disk.disk.address));
+        disk.owner.is_some() || away > AWAITED_FOR || is_replaced
     };
     disks().filter(has_departed).map(|disk| disk.id).collect()
 }

@@ -18,6 +18,7 @@ mod job;
 mod key_spaces;
 mod log;
 mod lookups;
+mod master_racks;
 mod misses;
 mod near_disks;
 mod peers;
@@ -95,6 +96,7 @@ pub struct Master {
     /// The one that the witnesses are being asked to store.
     begun_recovery: Option<Recovery>,
     slack: slack::Slack,
+    master_racks: master_racks::MasterRacks,
     traffic: traffic::Traffic,
     succession: succession::Succession,
     tenant_names: tenants::TenantNames,
@@ -146,6 +148,7 @@ impl Master {
             near_disks: Default::default(),
             begun_recovery: None,
             slack: Default::default(),
+            master_racks: Default::default(),
             traffic: Default::default(),
             succession: Default::default(),
             tenant_names: Default::default(),
@@ -262,6 +265,7 @@ impl Master {
         self.reports.tick(now);
         self.key_spaces.tick(now);
         self.slack.tick(now);
+        self.tell_rack(now);
         self.near_disks.tick(now);
         self.traffic.tick(now, &self.lookups);
         self.ranking.misses.tick(now, &self.lookups.read(), matches!(self.role, Role::Primary(_)));

@@ -14,6 +14,8 @@ pub enum ToPeer {
     Uses(Uses),
     /// To the primary.
     Busy(Busy),
+    /// Where the sender stands.
+    Rack(Option<String>),
 }
 
 impl Master {
@@ -23,6 +25,7 @@ impl Master {
             ToPeer::Briefing(briefing) if self.consensus.primary() == Some(from) => briefing.add_to(&mut self.briefed),
             ToPeer::Briefing(_) => {}
             ToPeer::Uses(uses) => self.lookups.add_uses(uses),
+            ToPeer::Rack(rack) => self.master_racks.heard(from, rack),
             ToPeer::Busy(busy) => self.slack.heard(now, from, busy),
         }
     }

@@ -91,6 +91,7 @@ impl Master {
         let mut masters = group.masters;
         for master in &mut masters {
             master.busy = self.slack.of(&master.address);
+            master.rack = self.rack_of(&master.address);
         }
         // Until its first entry commits, an elected master has no epoch and serves nothing.
         let serving = |address: &_| primary.is_some() || *address != self.config.consensus.me;
@@ -147,6 +148,7 @@ fn logged_status(namespace: &Namespace, slices: u64) -> NamespaceStatus {
             (false, true) => NamespaceState::Open,
             (false, false) => NamespaceState::Quarantined,
         },
+        rack: mounted.labels.rack.clone(),
         generation: mounted.mount,
         used: usage.bytes,
         uncompressed: usage.uncompressed,

@@ -152,6 +152,8 @@ pub struct MasterStatus {
     pub version: Option<String>,
     /// A standby knows only its own.
     pub busy: Option<Busy>,
+    /// As it last said.
+    pub rack: Option<String>,
 }
 
 /// The part of a master that has the least slack, over about the last second.
@@ -182,6 +184,7 @@ pub struct NamespaceStatus {
     pub id: NamespaceId,
     pub address: Address,
     pub host: String,
+    pub rack: Option<String>,
     /// The release that its node or lender runs, while that is connected.
     pub version: Option<String>,
     pub state: NamespaceState,
@@ -221,6 +224,7 @@ impl NamespaceStatus {
             id,
             address: disk.address.clone(),
             host: disk.host.clone(),
+            rack: None,
             version: None,
             state: NamespaceState::Quarantined,
             generation: MountGeneration(0),

@@ -24,6 +24,7 @@ mod peer;
 mod prefetch;
 pub mod probe;
 mod problem;
+mod rack;
 pub mod relay;
 mod run;
 pub mod tasks;
@@ -39,6 +40,7 @@ pub use keyed_hash::{KeyedHash, KeyedMap};
 pub use naming::{BadList, ClusterName, MasterList};
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
+pub use rack::{BadRack, parse_rack};
 pub use run::*;
 pub use time::{Time, time_for};
 

@@ -19,6 +19,8 @@ pub struct Config {
     pub recompute_rate: Option<NonZeroU64>,
     /// The tenant's file from `kvkeep credentials`. A cluster on loopback needs none.
     pub credentials: Option<PathBuf>,
+    /// The label of this machine's rack, as its nodes have it. Of equally busy copies and peers, the client reads one there.
+    pub rack: Option<String>,
     pub disk: Option<Disk>,
     pub local_cache: Option<LocalCache>,
     pub settings: Settings,
@@ -35,6 +37,7 @@ impl Config {
             timeout: Self::DEFAULT_TIMEOUT,
             recompute_rate: None,
             credentials: None,
+            rack: None,
             disk: None,
             local_cache: None,
             settings: Settings::default(),

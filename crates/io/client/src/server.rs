@@ -7,7 +7,7 @@ use std::{io, thread};
 use kvkeep_host::is_shortage;
 use kvkeep_net::Endpoint;
 use kvkeep_node_server::{DiskConfig, Node};
-use kvkeep_protocol::Address;
+use kvkeep_protocol::{Address, parse_rack};
 
 use crate::{Config, Error, local_cache::Local};
 
@@ -16,11 +16,13 @@ const SERVING_NICENESS: i32 = 5;
 
 /// `None` if the client has nothing to serve.
 pub(crate) fn start(config: &Config, endpoint: &Endpoint, local: Option<&Local>) -> Result<Option<Node>, Error> {
+    let rack = parse_rack(config.rack.as_deref().unwrap_or_default()).map_err(|why| Error::Config(why.to_string()))?;
     let (disk, cache) = (config.disk.as_ref(), config.served_cache());
     let disks = disk.map(|disk| DiskConfig { path: disk.path.clone(), size: disk.size });
     let mut node = kvkeep_node_server::Config::new(endpoint.clone(), config.masters.clone(), Vec::from_iter(disks));
     let listen = disk.and_then(|disk| disk.listen.as_ref()).or(cache.and_then(|cache| cache.listen.as_ref()));
     let advertise = disk.and_then(|disk| disk.advertise.as_ref()).or(cache.and_then(|cache| cache.advertise.as_ref()));
+    node.rack = rack;
     node.listen = listen.map(Address::to_string);
     node.advertise = advertise.cloned();
     node.local_cache = cache.and(local).map(Local::to_serve);

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use kvkeep_consensus::{MAX_MASTERS, Timings};
 use kvkeep_master::Config;
 use kvkeep_net::SecurityArgs;
-use kvkeep_protocol::{Address, MasterList, limits::SILENT_AFTER};
+use kvkeep_protocol::{Address, MasterList, limits::SILENT_AFTER, parse_rack};
 use kvkeep_units::{parse_duration, parse_size};
 
 #[derive(Debug, clap::Args)]
@@ -24,6 +24,9 @@ pub struct Args {
     /// default, this one alone.
     #[arg(long, value_name = "[NAME@]HOST:PORT,...")]
     pub masters: Vec<MasterList>,
+    /// The rack that this master stands in, so that `kvkeep status` can warn if one holds most of them.
+    #[arg(long, value_name = "LABEL", value_parser = |text: &str| parse_rack(text).map(Option::unwrap_or_default))]
+    pub rack: Option<String>,
     /// Never create a cluster, but wait to be added to one.
     #[arg(long)]
     pub join: bool,
@@ -55,6 +58,7 @@ pub struct Args {
 impl Args {
     pub(crate) fn config(&self) -> anyhow::Result<Config> {
         let mut config = Config::new(self.group()?);
+        config.rack = self.rack.clone().filter(|label| !label.is_empty());
         config.max_records = self.max_records.unwrap_or(config.max_records);
         config.direct_connections = self.direct_connections.unwrap_or(config.direct_connections);
         config.lease = self.lease.unwrap_or(config.lease);

@@ -12,7 +12,7 @@ use std::{
 };
 
 use kvkeep_net::{Endpoint, Role, SecurityArgs};
-use kvkeep_protocol::{Address, MasterList, limits::HEARTBEAT};
+use kvkeep_protocol::{Address, MasterList, limits::HEARTBEAT, parse_rack};
 use kvkeep_units::parse_size;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -44,6 +44,9 @@ pub struct Args {
     /// Copies of one object go to nodes with different labels [default: the machine's host name]
     #[arg(long, value_name = "LABEL", value_parser = parse_label)]
     host: Option<String>,
+    /// The rack that this node stands in. A prefix keeps to one rack, and copies and witnesses go to different ones.
+    #[arg(long, value_name = "LABEL", value_parser = |text: &str| parse_rack(text).map(Option::unwrap_or_default))]
+    rack: Option<String>,
     /// The most that each disk may be written, in drive writes a day [default: no limit]
     #[arg(long, value_name = "DWPD", value_parser = parse_drive_writes)]
     write_budget: Option<f64>,
@@ -109,6 +112,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         listen: Some(args.listen.to_string()),
         advertise: args.advertise,
         host: args.host,
+        rack: args.rack.filter(|label| !label.is_empty()),
         write_budget: if args.witness { Some(0.0) } else { args.write_budget },
         cache_bytes: args.ram_cache,
         bandwidth: args.bandwidth,

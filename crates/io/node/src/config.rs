@@ -26,6 +26,7 @@ pub struct Config {
     pub advertise: Option<Address>,
     /// Copies of one object go to different hosts. The default is the machine's host name.
     pub host: Option<String>,
+    pub rack: Option<String>,
     /// Drive writes a day, for each disk.
     pub write_budget: Option<f64>,
     /// RAM for chunks that are read often. None of it is taken until it is needed.
@@ -51,6 +52,7 @@ impl Config {
             listen: None,
             advertise: None,
             host: None,
+            rack: None,
             write_budget: None,
             cache_bytes: DEFAULT_CACHE_BYTES,
             bandwidth: None,

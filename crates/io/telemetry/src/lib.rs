@@ -11,6 +11,7 @@ mod exposition;
 mod log_queue;
 mod logs;
 mod problems;
+mod racks;
 mod recorder;
 mod routes;
 mod saturation;

@@ -2,7 +2,7 @@
 
 use kvkeep_protocol::admin::{ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Problem, Role};
 
-use crate::saturation;
+use crate::{racks, saturation};
 
 /// Adds the problems that show in the primary's lists of masters and disks to those that it named itself, and says what is
 /// saturated.
@@ -14,6 +14,7 @@ pub fn add_evident_problems(status: &mut ClusterStatus) {
         evident.push(Problem::new("no_disks", "", "No disk takes puts, so nothing can be saved."));
     }
     status.problems.append(&mut evident);
+    racks::add_problems(status);
     status.saturated = saturation::find(status);
 }
 

@@ -40,6 +40,7 @@ fn a_master_is_full_from_nine_tenths() {
     use kvkeep_protocol::admin::{MasterStatus, Role};
 
     let master = |percent: Option<u8>| MasterStatus {
+        rack: None,
         address: "master:1".into(),
         role: Role::Standby,
         voter: true,

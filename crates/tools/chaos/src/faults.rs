@@ -5,6 +5,7 @@
 
 mod lost_history;
 mod operator;
+mod racks;
 
 use std::{collections::HashMap, fs, os::unix::fs::FileExt, path::PathBuf, thread, time::Duration};
 
@@ -44,6 +45,9 @@ impl<'a> Faults<'a> {
     /// Starts from a settled cluster, and undoes every fault before it returns. An operator may be at work meanwhile.
     pub fn round(&mut self) -> Result<()> {
         let status = self.stage.settle()?;
+        if self.stage.cluster.spec.racks > 0 && self.rng.random() {
+            return self.lose_a_rack();
+        }
         match self.rng.random_range(0..16) {
             0..2 => self.retire_a_disk(&status),
             2 => self.purge(&status),

@@ -74,6 +74,9 @@ pub struct Args {
     /// How others reach --listen.
     #[arg(long, value_name = "HOST:PORT", requires = "disk")]
     pub advertise: Option<Address>,
+    /// The rack that this machine stands in.
+    #[arg(long, value_name = "LABEL")]
+    rack: Option<String>,
     /// A folder through which this machine's clients share what they load and save.
     #[arg(long, value_name = "DIR")]
     pub local_cache: Option<PathBuf>,
@@ -107,6 +110,7 @@ pub fn run(args: &Args) -> Result<()> {
 fn connect(args: &Args, tenant: usize) -> Result<Client> {
     let mut config = Config::from_list(args.connect.masters()?, &args.tenants[tenant]);
     config.timeout = TIMEOUT;
+    config.rack = args.rack.clone();
     config.credentials = args.connect.security.credentials.clone();
     config.disk = args.disk.as_ref().filter(|_| tenant == 0).map(|path| Disk {
         listen: args.listen.clone(),

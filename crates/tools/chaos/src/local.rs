@@ -47,6 +47,9 @@ pub struct Args {
     peers: bool,
     #[arg(long, value_name = "COUNT", default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=9))]
     masters: u8,
+    /// Deal the processes out to this many racks. Half of the rounds then kill, freeze or cut off a whole one.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(2..=4))]
+    racks: Option<u8>,
     /// Where the cluster's files go while it runs, up to 1.9 GB [default: under TMPDIR]
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
@@ -84,6 +87,7 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
     load_args.extend(args.evicting.then(|| "--evicting".into()));
     let disk_size = if args.evicting { TIGHT_DISK } else { ROOMY_DISK };
     let mut spec = Spec { masters: args.masters.into(), disk_size, scratch: args.dir.clone(), ..Spec::default() };
+    spec.racks = args.racks.map_or(0, usize::from);
     if args.peers {
         spec.node_args.push("--bandwidth=4MB".into());
         load_args

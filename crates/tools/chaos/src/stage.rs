@@ -70,6 +70,7 @@ impl Stage {
             let words = ["chaos", "load", "--masters", &relayed, "--duration", "1year", "--seed", &seed];
             let argv = [&[program().into()], &words.map(OsString::from)[..], &credentials, load_args].concat();
             let mut process = Process::new(name, port, disk.clone(), argv);
+            process.argv.extend(cluster.spec.rack_of(worker).map(|rack| format!("--rack={rack}").into()));
             if worker != WORKER_WITHOUT_CACHE {
                 process.argv.extend(["--local-cache".into(), cluster.dir().join(LOCAL_CACHE).into()]);
             }
@@ -100,6 +101,12 @@ impl Stage {
 
     pub fn everyone(&self) -> Range<usize> {
         0..self.masters().end + NODES + WORKERS
+    }
+
+    /// Its number among the masters, the nodes or the workers.
+    pub fn nth_of_its_kind(&self, index: usize) -> usize {
+        let nodes = self.masters().end;
+        [nodes + NODES, nodes].into_iter().find_map(|first| index.checked_sub(first)).unwrap_or(index)
     }
 
     fn processes(&self) -> impl Iterator<Item = &Process> {

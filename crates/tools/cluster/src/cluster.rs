@@ -21,6 +21,8 @@ pub struct Spec {
     pub name: Option<ClusterName>,
     pub masters: usize,
     pub nodes: usize,
+    /// The masters, and then the nodes, are dealt out to this many racks in turn. With none, they have no labels.
+    pub racks: usize,
     pub disks_per_node: usize,
     pub disk_size: u64,
     /// Where the cluster's own directory is made, and deleted with the cluster. By default, under `TMPDIR`.
@@ -42,6 +44,7 @@ impl Default for Spec {
             name: None,
             masters: 3,
             nodes: 4,
+            racks: 0,
             disks_per_node: 1,
             disk_size: 256 << 20,
             scratch,
@@ -50,6 +53,17 @@ impl Default for Spec {
             tenants,
             topology,
         }
+    }
+}
+
+impl Spec {
+    /// The label of the master, node or worker's machine with this index.
+    pub fn rack_of(&self, index: usize) -> Option<String> {
+        index.checked_rem(self.racks).map(|rack| format!("rack-{rack}"))
+    }
+
+    fn rack_flag(&self, index: usize) -> impl Iterator<Item = OsString> {
+        self.rack_of(index).into_iter().flat_map(|rack| ["--rack".into(), rack.into()])
     }
 }
 
@@ -154,6 +168,7 @@ impl Cluster {
         let data = self.dir.join(&name);
         let mut argv = command_line("master", &port, &self.list(masters));
         argv.extend(["--dir".into(), data.clone().into()]);
+        argv.extend(self.spec.rack_flag(self.masters.len()));
         argv.extend(self.spec.master_args.clone());
         self.masters.push(Process::new(name, port, data, argv));
     }
@@ -163,6 +178,7 @@ impl Cluster {
         let mut argv = command_line("node", &port, &self.masters_flag());
         argv.extend(["--host", &name, "--disk-size", &self.spec.disk_size.to_string()].map(OsString::from));
         argv.extend(disks.iter().flat_map(|disk| ["--disk".into(), disk.into()]));
+        argv.extend(self.spec.rack_flag(self.nodes.len()));
         argv.extend(self.spec.node_args.clone());
         self.nodes.push(Process::new(name, port, disks[0].clone(), argv));
     }

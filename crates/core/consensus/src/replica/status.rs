@@ -90,6 +90,7 @@ impl Consensus {
             voter: self.members.is_voter(who),
             version: self.version(who),
             busy: None,
+            rack: None,
         };
         let recovered = |who: &Address| self.standing(who).is_some_and(|standing| !standing.recovering);
         let stuck = self.primary().is_none() && !self.members.has_quorum(recovered);

@@ -14,6 +14,9 @@ use crate::{Slot, shared::Shared};
 pub const MAX_WALK: usize = 512;
 /// A conversation leaves a partial block behind at each turn that is too short to fill one.
 const MAX_DEAD_ENDS: usize = 3;
+/// From this many chains, or this many blocks of any kind, many share the block that they follow.
+const MANY_CHAINS: usize = 3;
+const MANY_CHILDREN: usize = 16;
 
 /// An [`Entry`] where it lies.
 pub(super) struct Cell {
@@ -131,9 +134,20 @@ impl Entries {
 
     /// Whether other chains go on from this block, or more than a few requests have ended just after it.
     pub fn is_shared(&self, slot: Slot) -> bool {
-        let older = |&child: &Slot| self.older_sibling(self.get(child));
-        let mut children = std::iter::successors(self.get(slot).child(), older).enumerate();
-        children.any(|(count, child)| count == MAX_DEAD_ENDS || !self.is_dead_end(child))
+        self.children(slot).enumerate().any(|(count, child)| count == MAX_DEAD_ENDS || !self.is_dead_end(child))
+    }
+
+    pub fn is_shared_by_many(&self, slot: Slot) -> bool {
+        let mut chains = 0;
+        (1..).zip(self.children(slot)).any(|(count, child)| {
+            chains += usize::from(!self.is_dead_end(child));
+            chains == MANY_CHAINS || count == MANY_CHILDREN
+        })
+    }
+
+    /// The newest first. It may never end, if the links change meanwhile.
+    pub fn children(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        std::iter::successors(self.get(slot).child(), |&child| self.older_sibling(self.get(child)))
     }
 
     /// Whether a block ended its request, and nothing came of it. It was probably partial.

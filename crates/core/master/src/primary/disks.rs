@@ -4,4 +4,5 @@ pub(super) mod clashes;
 pub(super) mod drives;
 pub(super) mod leases;
 pub(super) mod mounts;
+pub(super) mod namesakes;
 pub(super) mod opening;

@@ -78,6 +78,8 @@ pub(crate) struct Primary {
     roll_call: RollCall,
     /// The version of `namespaces` that copies last heard of.
     seen_version: u64,
+    /// And the one that was last searched for namesakes.
+    namesakes_version: u64,
     /// Connections that closed since the last flush.
     closed: BTreeSet<ConnectionId>,
     last_round: Time,
@@ -110,6 +112,7 @@ impl Primary {
             witnesses: Witnesses::default(),
             roll_call: RollCall::new(catalog),
             seen_version: 0,
+            namesakes_version: 0,
             closed: BTreeSet::new(),
             last_round: now,
         }

@@ -9,6 +9,7 @@ use crate::{
     primary::{
         Primary, ROUND,
         copies::{Copies, Parts},
+        disks::namesakes,
     },
 };
 
@@ -30,6 +31,9 @@ impl Primary {
             self.drives.review(cx.now);
             self.leases.review(cx, &mut self.namespaces, gap);
             self.openings.review();
+            if mem::replace(&mut self.namesakes_version, self.namespaces.version()) != self.namesakes_version {
+                namesakes::note(cx, &self.namespaces);
+            }
             self.roll_call.review(cx, &mut self.sweeps, gap);
             self.witnesses.review(cx, &self.namespaces);
             let being_written = self.placement.loads.being_written();

@@ -1,5 +1,7 @@
 //! Keeps the panel of witnesses filled with nodes' disks that are up. [`choose`] decides which. A lent disk never sits.
 
+mod racks;
+
 use std::collections::BTreeSet;
 
 use kvkeep_catalog::{Catalog, Mounted, Name, Panel, Seats, WitnessCommand};
@@ -182,6 +184,8 @@ impl<'a> Seating<'a> {
             return;
         }
         let is_there = |disk| !self.is_away(disk);
+        let nodes = self.nodes().map(|(disk, _)| disk).filter(|disk| is_there(disk.id));
+        problems.extend(doubts.seats.as_ref().and_then(|seats| racks::problem(self.catalog, &seats.sitting, nodes)));
         let harm = if doubts.can_witness(is_there) {
             "A restart of the masters would hide every object"
         } else if doubts.seats.is_none() || doubts.unwitnessed_doubt.is_some() {
@@ -259,12 +263,14 @@ fn width(groups: &[Group]) -> (usize, usize) {
 }
 
 /// Gives each host the same number of seats, so that no host holds more than half. On one host, each node, and on one
-/// node, each disk.
+/// node, each disk. The hosts are [spread over the racks](racks).
 fn spread<'a>(claims: &[(Claim, &'a Mounted)], worst: Claim) -> Vec<Group<'a>> {
     let has_hosts = claims.iter().any(|(_, mounted)| mounted.disk.host != claims[0].1.disk.host);
     let has_nodes = claims.iter().any(|(_, mounted)| mounted.disk.address != claims[0].1.disk.address);
     let mut groups: Vec<(&str, Group)> = Vec::new();
-    for &(_, mounted @ Mounted { disk, .. }) in claims.iter().filter(|(claim, _)| *claim <= worst) {
+    let claims = claims.iter().filter(|(claim, _)| *claim <= worst);
+    let hosts = racks::hosts_to_seat(claims.clone().map(|&(claim, mounted)| (mounted, claim <= Claim::Leaving)));
+    for &(_, mounted @ Mounted { disk, .. }) in claims.filter(|(_, it)| hosts.contains(&it.disk.host.as_str())) {
         let name = if has_hosts { disk.host.as_str() } else { disk.address.as_str() };
         if let Some((_, disks)) = groups.iter_mut().find(|(other, _)| *other == name && (has_hosts || has_nodes)) {
             disks.push(mounted);

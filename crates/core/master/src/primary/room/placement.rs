@@ -12,6 +12,7 @@ mod joining;
 mod need;
 mod planner;
 mod pools;
+mod racks;
 mod reachability;
 mod search;
 
@@ -24,6 +25,7 @@ pub(in crate::primary) use self::{
     need::{Need, NodeNumber, Prefer, Unplaced},
     planner::{Position, Put},
     pools::Debt,
+    racks::RackStripe,
     reachability::Reachability,
 };
 use super::{
@@ -73,6 +75,17 @@ impl Placement {
         self.pools.node_count()
     }
 
+    /// Whether the disks stood in several racks at the last [`Self::refresh`].
+    pub fn has_racks(&self) -> bool {
+        self.pools.racks.are_several
+    }
+
+    /// Whether the copy would go to a rack that has none of the object's others.
+    #[expect(dead_code, reason = "for copies, which follow")]
+    pub fn has_another_rack(&self, cx: &Context, namespaces: &Namespaces, need: &Need) -> bool {
+        self.search(cx, namespaces, need).keeps_racks_apart
+    }
+
     /// How many nodes a chain of this size must lie on, if it is not to evict itself there.
     pub fn nodes_to_hold(&self, chain_bytes: u64) -> usize {
         let nodes = self.pools.mean_node_bytes().and_then(|bytes| chain_bytes.checked_div(bytes / CHAIN_PART));
@@ -105,7 +118,10 @@ impl Placement {
         self.refresh(cx, namespaces, evictions);
         let search = self.search(cx, namespaces, need);
         let suits = |disk| has_time(self.loads.of(disk)) && self.pools[disk].is_within_budget(cx.now, need);
-        let home = self.pools.in_turn(need.name.tenant).find(|&disk| suits(disk) && search.has_room_to_spare(disk))?;
+        let takes_it = |disk| suits(disk) && search.has_room_to_spare(disk);
+        let near =
+            need.prefer.rack().and_then(|rack| self.pools.earliest_of(self.pools.racks.disks_in(rack), takes_it));
+        let home = near.or_else(|| self.pools.in_turn(need.name.tenant).find(|&disk| takes_it(disk)))?;
         self.pools.take_turn(home, need, &mut cx.out.rng);
         Some(home)
     }

@@ -1,18 +1,19 @@
 //! What the blocks before a new one say about it: which node it should go to, and whether the cache can hold them all.
 
-use kvkeep_catalog::{Name, NamespaceNumber};
+use kvkeep_catalog::{Name, NamespaceNumber, Slot};
+use kvkeep_eviction::View;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
     objects::{Reserve, Wanted},
 };
-use kvkeep_space::{Stripe, longest_chain, stripe_width};
+use kvkeep_space::{longest_chain, stripe_width};
 
 use super::capacity::Capacity;
 use crate::{
     context::Context,
     primary::room::{
         eviction::Evictions,
-        placement::{NodeNumber, Placement, Prefer},
+        placement::{NodeNumber, Placement, Prefer, RackStripe},
         reservations::Reservations,
     },
 };
@@ -30,7 +31,7 @@ pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
 
 /// A chain, as far as it has been placed.
 pub(super) struct Chain {
-    stripe: Stripe<NodeNumber>,
+    stripe: RackStripe,
     /// If it may come to outgrow the cache or its writer's own disk.
     size: Option<Size>,
 }
@@ -56,20 +57,26 @@ impl Chain {
         let head = &blocks[0];
         // A lone key has no blocks before or after it.
         if head.link.is_none() {
-            return Self { stripe: Stripe::new(1, std::iter::empty()), size: None };
+            return Self { stripe: RackStripe::new(1, 0, None, std::iter::empty()), size: None };
         }
         let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
 
         // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
-        let is_branch = parent(head).is_some_and(|key| {
-            let is_shared = |slot| cx.ranking.view.is_shared(slot);
-            cx.catalog.copies(Name { tenant, key }).any(is_shared)
-                || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
-        });
-        let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|(disk, ..)| placement.node_of(disk));
+        let is_parent = |is_shared: fn(&View, Slot) -> bool| {
+            parent(head).is_some_and(|key| {
+                cx.catalog.copies(Name { tenant, key }).any(|slot| is_shared(&cx.ranking.view, slot))
+                    || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
+            })
+        };
+        let is_branch = is_parent(View::is_shared);
+        let nodes = || ancestors().map(|(disk, ..)| placement.node_of(disk));
+        let earlier = (!is_branch).then(nodes).into_iter().flatten();
+        // But it leaves that prompt's rack only if so many share the prompt that it is worth a copy in a second.
+        let keeps_rack = placement.has_racks() && !(is_branch && is_parent(View::is_shared_by_many));
+        let beside = keeps_rack.then(|| nodes().next()).flatten();
         let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
         let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
-        let width = stripe_width(placement.node_count(), largest.unwrap_or(0)).max(placement.nodes_to_hold(at_most));
+        let width = stripe_width(placement.node_count(), largest.unwrap_or(0));
 
         let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0) };
         let (most_in_cache, most_on_own_disk) = (capacity.in_cache(at_most), capacity.on_own_disk());
@@ -87,7 +94,7 @@ impl Chain {
             let pinned = longest_chain(named.map(|slot| cx.catalog.record(slot).footprint()).sum::<u64>().max(linked));
             Size { bytes, most_in_cache: most_in_cache.saturating_add(pinned), most_on_own_disk }
         });
-        Self { stripe: Stripe::new(width, earlier), size }
+        Self { stripe: RackStripe::new(width, placement.nodes_to_hold(at_most), beside, earlier), size }
     }
 
     /// Counts the next block. Says whether storing it would evict its own head, without which nobody could reach it.
@@ -100,7 +107,7 @@ impl Chain {
 
     /// For the block that was counted last. What the writer's own disk could hold only by evicting the chain's head goes elsewhere.
     pub fn prefer(&self, own_disk: Option<NamespaceNumber>) -> Prefer<'_> {
-        let Some(own) = own_disk else { return self.stripe.next().into() };
+        let Some(own) = own_disk else { return self.stripe.next() };
         let is_outgrown = self.size.as_ref().is_some_and(|size| size.bytes > size.most_on_own_disk);
         if is_outgrown { Prefer::Apart(&[]) } else { Prefer::OwnDisk(own) }
     }

@@ -2,13 +2,16 @@
 
 use kvkeep_catalog::{Name, NamespaceNumber};
 use kvkeep_protocol::{ConnectionId, NamespaceId, objects::Reserved};
-use kvkeep_space::Next;
 
+use super::racks::Rack;
 use crate::primary::room::parked::Wait;
 
 /// One node's link, and so all of its disks. It holds only until the namespaces next change.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct NodeNumber(pub(super) usize);
+pub(crate) struct NodeNumber {
+    pub(super) index: usize,
+    pub(super) rack: Option<Rack>,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Need<'a> {
@@ -16,7 +19,7 @@ pub(crate) struct Need<'a> {
     pub bytes: u64,
     /// `None` for a copy between nodes.
     pub writer: Option<ConnectionId>,
-    /// The object's other copies. This one goes to another host.
+    /// The object's other copies. This one goes to another host, and to another rack if any is open to it.
     pub beside: &'a [NamespaceNumber],
     /// Passed over, unless no other disk has room.
     pub avoid: &'a [NamespaceId],
@@ -36,13 +39,25 @@ pub(crate) enum Prefer<'a> {
     Node(NodeNumber),
     /// Any node but these.
     Apart(&'a [NodeNumber]),
+    /// Any of this rack's nodes but these, or else one of these.
+    InRack(Rack, &'a [NodeNumber]),
+    /// Any host, though its rack may have one of the object's other copies.
+    #[expect(dead_code, reason = "for copies, which follow")]
+    AnyRack,
 }
 
-impl<'a> From<Next<'a, NodeNumber>> for Prefer<'a> {
-    fn from(next: Next<'a, NodeNumber>) -> Self {
-        match next {
-            Next::On(node) => Self::Node(node),
-            Next::Apart(nodes) => Self::Apart(nodes),
+impl Prefer<'_> {
+    /// Any node in this one's rack.
+    #[expect(dead_code, reason = "for copies, which follow")]
+    pub fn near(node: NodeNumber) -> Self {
+        node.rack.map_or(Self::Apart(&[]), |rack| Self::InRack(rack, &[]))
+    }
+
+    pub(super) fn rack(self) -> Option<Rack> {
+        match self {
+            Self::Node(node) => node.rack,
+            Self::InRack(rack, _) => Some(rack),
+            Self::OwnDisk(_) | Self::Apart(_) | Self::AnyRack => None,
         }
     }
 }

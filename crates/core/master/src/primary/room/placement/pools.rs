@@ -15,6 +15,7 @@ use rand::Rng;
 
 use super::{
     need::{Need, NodeNumber, Prefer},
+    racks::Racks,
     reachability::Reachability,
 };
 use crate::{
@@ -89,6 +90,7 @@ pub(super) struct Pools {
     nodes: Vec<Vec<NamespaceNumber>>,
     /// Those that are no lenders, and have a disk that is not dormant.
     node_count: usize,
+    pub racks: Racks,
     /// The disks that copies have committed to, or in place of, since the last flush.
     owing: BTreeSet<NamespaceNumber>,
     /// That of the namespaces at the last refresh.
@@ -144,10 +146,19 @@ impl Pools {
 
     /// Of a node's disks that suit, the one whose turn is next.
     pub fn earliest_on(&self, node: NodeNumber, suits: impl Fn(NamespaceNumber) -> bool) -> Option<NamespaceNumber> {
-        match **self.nodes.get(node.0)? {
+        self.earliest_of(self.nodes.get(node.index)?, suits)
+    }
+
+    /// The same among any disks of one pool.
+    pub fn earliest_of(
+        &self,
+        disks: &[NamespaceNumber],
+        suits: impl Fn(NamespaceNumber) -> bool,
+    ) -> Option<NamespaceNumber> {
+        match *disks {
             [] => None,
             [only] => suits(only).then_some(only),
-            ref disks => {
+            _ => {
                 let turns = &self.beside(disks[0]).turns;
                 let earliest = turns.earliest(disks.iter().copied()).filter(|&disk| suits(disk));
                 earliest.or_else(|| turns.earliest(disks.iter().copied().filter(|&disk| suits(disk))))
@@ -182,7 +193,8 @@ impl Pools {
         let in_turn = match prefer {
             Prefer::OwnDisk(own) => own != number,
             Prefer::Node(node) => node != self[number].node,
-            Prefer::Apart(_) => true,
+            Prefer::InRack(rack, _) => Some(rack) != self[number].node.rack,
+            Prefer::Apart(_) | Prefer::AnyRack => true,
         };
         self[number].headroom.saw_put(bytes);
         self.bytes_until_stale = self.bytes_until_stale.saturating_sub(bytes);
@@ -295,15 +307,17 @@ impl Pools {
         let mut numbers = BTreeMap::new();
         let mut lasting = BTreeSet::new();
         self.nodes.clear();
+        self.racks = Racks::of(cx.catalog);
         for (number, _) in namespaces.iter() {
             let mounted = &cx.catalog.namespace(number).mounted;
-            let node = *numbers.entry((mounted.owner, &mounted.disk.address)).or_insert_with(|| {
+            let index = *numbers.entry((mounted.owner, &mounted.disk.address)).or_insert_with(|| {
                 self.nodes.push(Vec::new());
-                NodeNumber(self.nodes.len() - 1)
+                self.nodes.len() - 1
             });
-            self.nodes[node.0].push(number);
+            let node = NodeNumber { index, rack: self.racks.named(&mounted.labels.rack) };
+            self.nodes[index].push(number);
             if mounted.owner.is_none() && !mounted.is_dormant() && !mounted.is_witness_only() {
-                lasting.insert(node.0);
+                lasting.insert(index);
             }
 
             if self.disks.len() <= number.0 as usize {

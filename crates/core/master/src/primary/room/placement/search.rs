@@ -44,6 +44,8 @@ pub(super) struct Search<'a> {
     ticket: Ticket,
     has_plan: bool,
     is_patient: bool,
+    /// Whether the copy must keep out of the racks of the object's other copies.
+    pub keeps_racks_apart: bool,
     now: Time,
     catalog: &'a Catalog,
     namespaces: &'a Namespaces,
@@ -62,7 +64,45 @@ impl<'a> Search<'a> {
     ) -> Self {
         let (now, catalog, reachability) = (cx.now, cx.catalog, Some(reachability));
         let (ticket, has_plan, is_patient) = (Ticket::LAST, false, true);
-        Self { need, pools, queue, ticket, has_plan, is_patient, now, catalog, namespaces, reachability }
+        let keeps_racks_apart = false;
+        let search = Self {
+            need,
+            pools,
+            queue,
+            ticket,
+            has_plan,
+            is_patient,
+            keeps_racks_apart,
+            now,
+            catalog,
+            namespaces,
+            reachability,
+        };
+        let may_part = pools.racks.are_several && !need.beside.is_empty() && !matches!(need.prefer, Prefer::AnyRack);
+        Self { keeps_racks_apart: may_part && search.is_another_rack_open(), ..search }
+    }
+
+    /// Lent disks count only where there are no nodes.
+    fn is_another_rack_open(&self) -> bool {
+        let search = Search { reachability: self.reachability.filter(|_| self.need.writer.is_some()), ..*self };
+        let suits = |disk| self.is_in_another_rack(self.mounted(disk)) && search.is_welcome(disk);
+        let is_taken = |mounted: &Mounted| mounted.rack().is_some() && !self.is_in_another_rack(mounted);
+        match self.pools.racks.disks_by_rack() {
+            [] => self.pools.in_turn(self.need.name.tenant).any(suits),
+            racks => racks.iter().filter(|disks| !is_taken(self.mounted(disks[0]))).flatten().copied().any(suits),
+        }
+    }
+
+    fn is_in_another_rack(&self, mounted: &Mounted) -> bool {
+        self.need.beside.iter().all(|&other| self.mounted(other).failure_domain() != mounted.failure_domain())
+    }
+
+    /// The disks of this one's pool in the order of their turns, but those of the copy's rack first.
+    fn pool_of(&self, disk: NamespaceNumber) -> impl Iterator<Item = NamespaceNumber> + Clone {
+        let (pool, rack) = (self.pools.beside(disk), self.need.prefer.rack());
+        let is_near = move |disk: &NamespaceNumber| rack.is_some() && self.pools[*disk].node.rack == rack;
+        let near = rack.map(|_| pool.in_turn().filter(is_near));
+        near.into_iter().flatten().chain(pool.in_turn().filter(move |disk| !is_near(disk)))
     }
 
     /// Without this, the copy leaves room for all that wait.
@@ -134,7 +174,13 @@ impl<'a> Search<'a> {
         match self.need.prefer {
             Prefer::OwnDisk(own) => self.is_welcome(own).then_some(own),
             Prefer::Node(node) => self.pools.earliest_on(node, |disk| self.is_welcome(disk)),
-            Prefer::Apart(_) => None,
+            Prefer::InRack(rack, nodes) => {
+                let disks = self.pools.racks.disks_in(rack);
+                let is_new = |disk| !nodes.contains(&self.pools[disk].node);
+                (self.pools.earliest_of(disks, |disk| is_new(disk) && self.is_welcome(disk)))
+                    .or_else(|| self.pools.earliest_of(disks, |disk| self.is_welcome(disk)))
+            }
+            Prefer::Apart(_) | Prefer::AnyRack => None,
         }
     }
 
@@ -162,14 +208,16 @@ impl<'a> Search<'a> {
             return None;
         }
         let pool = self.pools.beside(first);
-        let mut roomy = pool.in_turn().filter(|&disk| self.has_room(disk));
+        let mut roomy = self.pool_of(first).filter(|&disk| self.has_room(disk));
         if !pool.is_full {
             // Even a disk that the writer would avoid is better than an eviction.
             return roomy.clone().find(|&disk| self.is_welcome(disk)).or_else(|| roomy.next());
         }
         // The gaps of a full pool are only headroom, and not worth leaving a stripe or a plan for.
         let is_tied = has_waited || matches!(self.need.prefer, Prefer::Node(_));
-        if is_tied { None } else { roomy.find(|&disk| self.is_welcome(disk)) }
+        let rack = self.need.prefer.rack().filter(|&rack| self.pools[first].node.rack == Some(rack));
+        let mut near = roomy.take_while(|&disk| rack.is_none() || self.pools[disk].node.rack == rack);
+        if is_tied { None } else { near.find(|&disk| self.is_welcome(disk)) }
     }
 
     /// Whether a disk of this owner's pool has room worth waiting for, and is in quarantine, restarting or stalled.
@@ -238,7 +286,7 @@ impl<'a> Search<'a> {
 
     /// The disks that may evict for the copy, beginning with `first`.
     pub fn evicting_from(&self, first: NamespaceNumber) -> impl Iterator<Item = NamespaceNumber> {
-        let pool = (!self.need.is_own(first)).then(|| self.pools.beside(first).in_turn());
+        let pool = (!self.need.is_own(first)).then(|| self.pool_of(first));
         let others = pool.into_iter().flatten().filter(move |&disk| {
             disk != first && self.is_welcome(disk) && self.pools[disk].is_within_budget(self.now, self.need)
         });
@@ -255,6 +303,7 @@ impl<'a> Search<'a> {
         bytes <= mounted.disk.geometry.data.length
             && mounted.owner.is_none_or(|owner| owner == name.tenant && !self.need.nodes_only)
             && beside.iter().all(|&other| self.mounted(other).disk.host != mounted.disk.host)
+            && (!self.keeps_racks_apart || self.is_in_another_rack(mounted))
             && !mounted.draining
     }
 
