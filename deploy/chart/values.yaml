@@ -18,6 +18,9 @@ annotations: {}
 clusterDomain: cluster.local
 # Whether pods' addresses are IPv6.
 ipv6: false
+# The label that names a machine's rack, or empty for none. It is read from each pod, to which Kubernetes 1.35 and later copy
+# this one. Any other needs an admission policy that copies it.
+rackLabel: topology.kubernetes.io/zone
 
 master:
   # 1, 3 or 5. Run `kvkeep masters add` after raising it, and `kvkeep masters remove` before lowering it.
@@ -28,7 +31,7 @@ master:
   # An SSD. Empty means the cluster's default class.
   storageClass: ""
   storage: 100Gi
-  # Never put two masters on one machine.
+  # Never put two masters on one machine, and prefer different racks.
   spread: true
   # A restarted master has a new IP address. It is not ready for this long, for DNS caches to forget the old one.
   minReadySeconds: 30

@@ -21,7 +21,8 @@ class ControlPlane:
         flags = f"""--etcd-servers=http://127.0.0.1:2379 --cert-dir=. --token-auth-file=tokens.csv
             --bind-address=127.0.0.1 --advertise-address={GATEWAY} --service-cluster-ip-range=10.96.0.0/16
             --service-account-key-file=accounts.key --service-account-signing-key-file=accounts.key
-            --service-account-issuer=test --disable-admission-plugins=TaintNodesByCondition"""
+            --service-account-issuer=test --disable-admission-plugins=TaintNodesByCondition
+            --feature-gates=PodTopologyLabelsAdmission=true"""
         spawn(stack, "api.log", "kube-apiserver", *flags.split())
         wait_for(self._is_ready, "the API server")
         authority = "--certificate-authority=apiserver.crt"

@@ -79,6 +79,7 @@ class Pod:
             run(*(f"{self.root}{word}" if word.startswith("/") else word for word in first["command"]))
 
         fields = {"metadata.name": self.name, "spec.nodeName": self.spec["nodeName"], "status.podIP": self.address}
+        fields |= {f"metadata.labels['{name}']": value for name, value in self.labels.items()}
         env = dict(variable.split("=", 1) for variable in image["Env"])
         for variable in self.container.get("env", []):
             env[variable["name"]] = variable.get("value") or self._look_up(variable["valueFrom"], fields)
@@ -97,7 +98,8 @@ class Pod:
             return self.api.call(f"/api/v1/namespaces/{self.namespace}/configmaps/{entry['name']}")["data"][
                 entry["key"]
             ]
-        return fields[source["fieldRef"]["fieldPath"]]
+        path = source["fieldRef"]["fieldPath"]
+        return fields.get(path, "") if path.startswith("metadata.labels[") else fields[path]
 
     def _mount(self, source, target):
         inside = Path(f"{self.root}{target}")

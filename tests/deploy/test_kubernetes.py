@@ -180,6 +180,9 @@ def test_from_a_checkout_through_restarts_at_new_addresses(stack, checkout):
     assert min(second - first, third - second) >= MIN_READY_SECONDS
     assert not set(old) & set(kubelet.pods.values()) and after["epoch"] > before["epoch"]
     assert {disk["id"] for disk in after["namespaces"]} == {disk["id"] for disk in before["namespaces"]}
+    # Each machine is a zone.
+    assert all(disk["rack"] == disk["host"] for disk in after["namespaces"])
+    assert sorted(master["rack"] for master in after["masters"]) == MACHINES
     assert all(disk["capacity"] > 60e6 for disk in after["namespaces"])
     assert len(saved) > 60 and all(client.get(key) == value(key) for key in saved)
 

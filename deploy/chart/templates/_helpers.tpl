@@ -24,7 +24,7 @@ annotations: {{ toJson (merge dict ($own.podAnnotations | default dict) ($all.an
 {{- end }}
 
 {{/* Takes (dict "self" (list $ COMPONENT) "apart" BOOL). With "apart", no two of its pods share a machine.
-It prefers machines with none of the components that "avoids" lists. */}}
+It prefers machines with none of the components that "avoids" lists, and with "overRacks", racks with none of its own pods. */}}
 {{- define "kvkeep.placement" -}}
 {{- $own := get (first .self).Values (last .self) -}}
 {{- $peers := dict "matchLabels" (include "kvkeep.selector" .self | fromYaml) -}}
@@ -42,12 +42,25 @@ It prefers machines with none of the components that "avoids" lists. */}}
 {{- $rule := dict "weight" 100 "podAffinityTerm" (dict "topologyKey" "kubernetes.io/hostname" "labelSelector" $others) -}}
 {{- $_ := set $affinity "podAntiAffinity" (set $anti $field (append (get $anti $field | default list) $rule)) -}}
 {{- end -}}
+{{- with and .overRacks (first .self).Values.rackLabel -}}
+{{- $field := "preferredDuringSchedulingIgnoredDuringExecution" -}}
+{{- $anti := $affinity.podAntiAffinity | default dict -}}
+{{- $rule := dict "weight" 100 "podAffinityTerm" (dict "topologyKey" . "labelSelector" $peers) -}}
+{{- $_ := set $affinity "podAntiAffinity" (set $anti $field (append (get $anti $field | default list) $rule)) -}}
+{{- end -}}
 {{- $spread := list -}}
 {{- range $own.topologySpreadConstraints -}}
 {{- $spread = append $spread (set (deepCopy .) "labelSelector" (.labelSelector | default $peers)) -}}
 {{- end -}}
 affinity: {{ toJson $affinity }}
 topologySpreadConstraints: {{ toJson $spread }}
+{{- end }}
+
+{{/* An entry of `env`. On a pod without that label it is empty, which means no rack. */}}
+{{- define "kvkeep.rack" -}}
+{{- with .Values.rackLabel -}}
+- {name: KVKEEP_RACK, valueFrom: {fieldRef: {fieldPath: "metadata.labels['{{ . }}']"}}}
+{{- end -}}
 {{- end }}
 
 {{/* What follows a master's pod name in its address. */}}

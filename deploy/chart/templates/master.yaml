@@ -58,7 +58,7 @@ spec:
     metadata:
       {{- include "kvkeep.podMetadata" $self | nindent 6 }}
     spec:
-      {{- include "kvkeep.placement" (dict "self" $self "apart" $master.spread) | nindent 6 }}
+      {{- include "kvkeep.placement" (dict "self" $self "apart" $master.spread "overRacks" $master.spread) | nindent 6 }}
       {{- include "kvkeep.pod" (dict "root" . "values" $master) | nindent 6 }}
       containers:
         - name: master
@@ -72,6 +72,7 @@ spec:
             - --credentials=/credentials
             {{- include "kvkeep.flags" (mergeOverwrite $settings $master.settings) | indent 12 }}
           env:
+            {{- include "kvkeep.rack" . | nindent 12 }}
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - name: KVKEEP_MASTERS
               valueFrom: {configMapKeyRef: {name: {{ .Release.Name }}-master, key: masters}}

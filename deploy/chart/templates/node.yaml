@@ -63,6 +63,7 @@ spec:
             - --credentials=/credentials
             {{- include "kvkeep.flags" (mergeOverwrite $settings $node.settings) | indent 12 }}
           env:
+            {{- include "kvkeep.rack" . | nindent 12 }}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           ports: [{name: kvkeep, containerPort: 7110}]

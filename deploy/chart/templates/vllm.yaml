@@ -45,6 +45,10 @@ spec:
             {{- range $vllm.args }}
             - {{ quote . }}
             {{- end }}
+          {{- if .Values.rackLabel }}
+          env:
+            {{- include "kvkeep.rack" . | nindent 12 }}
+          {{- end }}
           ports: [{name: http, containerPort: 8000}]
           readinessProbe:
             httpGet: {path: /health, port: http}

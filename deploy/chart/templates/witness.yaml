@@ -17,7 +17,7 @@ spec:
     metadata:
       {{- include "kvkeep.podMetadata" $self | nindent 6 }}
     spec:
-      {{- include "kvkeep.placement" (dict "self" $self "apart" false "avoids" (list "node" "witness")) | nindent 6 }}
+      {{- include "kvkeep.placement" (dict "self" $self "apart" false "overRacks" true "avoids" (list "node" "witness")) | nindent 6 }}
       {{- include "kvkeep.pod" (dict "root" . "values" $witness) | nindent 6 }}
       containers:
         - name: witness
@@ -34,6 +34,7 @@ spec:
             - --credentials=/credentials
             - --log-format=json
           env:
+            {{- include "kvkeep.rack" . | nindent 12 }}
             - {name: MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           ports: [{name: kvkeep, containerPort: 7110}]
