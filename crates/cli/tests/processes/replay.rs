@@ -52,6 +52,41 @@ fn a_prefix_that_cannot_come_in_time_still_counts_as_found() -> Result<()> {
 }
 
 #[test]
+fn a_trace_gives_each_request_a_real_tenant_and_a_size() -> Result<()> {
+    let rig = Rig::with(spec(2))?;
+    let trace = rig.path("trace.jsonl").to_str().unwrap().to_owned();
+    let replay = || rig.run(&["bench", "replay", "--trace", &trace, "--workers", "1", "--block-size", "10", "--json"]);
+    let lines =
+        [r#""tenant": "a", "block_bytes": 1000,"#, r#""tenant": "b", "block_bytes": 1000,"#, r#""tenant": "b","#, ""]
+            .map(|fields| format!("{{{fields} \"hash_ids\": [1, 2]}}\n"));
+    fs::write(&trace, lines.concat().repeat(2))?;
+    let report = replay().json();
+    // The first two use the same keys for other bodies.
+    assert!(report["saved_blocks"] == 8 && report["wrong_bytes"] == 0, "{report}");
+    for (tenant, bytes) in [("a", 2000), ("b", 2020), ("replay", 20)] {
+        let own = &report["by_tenant"][tenant];
+        assert!(own["hit_bytes"] == bytes && own["lru_hit_bytes"] == bytes, "{report}");
+    }
+    fs::write(&trace, format!(r#"{{"tenant": "{}", "hash_ids": [1]}}"#, "long".repeat(1000)))?;
+    replay().fails(1, "cannot replay the tenant");
+    rig.finish()
+}
+
+#[test]
+fn generated_tenants_of_several_sizes_go_through_a_surge() {
+    let flags = "bench replay --json --master-count 1 --nodes 1 --disk-size 256MiB --block-size 4KB --sessions 9 --tenants 3 \
+                 --tenant-skew 0 --tenant-block-sizes 4KB,9KB --burstiness 0.5 --rate 60 --duration 3s --surge 4 \
+                 --memory 64MiB --workers 8 --timeout 20s";
+    let report = kvkeep(flags.split_whitespace()).json();
+    for (tenant, size) in [("tenant-0", 4000), ("tenant-1", 9000), ("tenant-2", 4000)] {
+        assert!(report["by_tenant"][tenant]["hit_bytes"].as_u64().is_some_and(|bytes| bytes > 0 && bytes % size == 0));
+    }
+    let [before, during, after] =
+        ["before", "during", "after"].map(|part| report["surge"][part]["requests"].as_u64().unwrap());
+    assert!(before > 0 && after > 0 && during > before + after, "{report}");
+}
+
+#[test]
 fn the_recovery_benchmark_counts_what_was_kept() {
     for scenario in ["freeze-primary", "restart-lender", "everything-off"] {
         let row = kvkeep(["bench", "recovery", scenario, "--objects", "500", "--repeats", "1", "--json"]).json();

@@ -1,6 +1,6 @@
 //! Benchmarks' bodies, which compress as attention state does or not at all, and which a reader checks from the key.
 //!
-//! A body is a window on a sample of state, with the low four bits of each number mixed with a [`Value`]. Those bits are
+//! A body is a window on a sample of state, with the low bits of each number mixed with a [`Value`]. Those bits are
 //! noise in real state too, so it compresses no better than the sample, while every part of it is its own key's.
 
 use std::{convert::Infallible, fs::File, io::Read, path::PathBuf, str::FromStr};
@@ -13,13 +13,16 @@ use crate::Value;
 
 const WORD: usize = 8;
 const PAGE: usize = 4096;
-const NOISE_BITS: u64 = u64::from_le_bytes([15, 0, 15, 0, 15, 0, 15, 0]);
+const NOISE_IN_16_BITS: u64 = u64::from_le_bytes([15, 0, 15, 0, 15, 0, 15, 0]);
+const NOISE_IN_8_BITS: u64 = u64::from_le_bytes([7; WORD]);
 const LONGEST_SAMPLE: u64 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum BodyKind {
     Random,
     Bfloat16,
+    /// E4M3, at a scale of 1.
+    Fp8,
     /// Raw little-endian numbers.
     File(PathBuf),
 }
@@ -31,6 +34,7 @@ impl FromStr for BodyKind {
         Ok(match text {
             "random" => Self::Random,
             "bfloat16" => Self::Bfloat16,
+            "fp8" => Self::Fp8,
             path => Self::File(path.into()),
         })
     }
@@ -39,6 +43,8 @@ impl FromStr for BodyKind {
 pub struct Bodies {
     /// Whole pages. Without any, a body is a plain [`Value`].
     sample: Vec<u8>,
+    /// The bits of each word that are mixed.
+    noise: u64,
 }
 
 impl Bodies {
@@ -46,7 +52,8 @@ impl Bodies {
         let mut sample = Vec::new();
         match kind {
             BodyKind::Random => {}
-            BodyKind::Bfloat16 => sample = generate_state(),
+            BodyKind::Bfloat16 => sample.extend(generate_state().into_iter().flat_map(to_bfloat16)),
+            BodyKind::Fp8 => sample.extend(generate_state().into_iter().map(to_fp8)),
             BodyKind::File(path) => {
                 let read = File::open(path).and_then(|file| file.take(LONGEST_SAMPLE).read_to_end(&mut sample));
                 read.with_context(|| format!("cannot read the bodies in {}", path.display()))?;
@@ -54,7 +61,7 @@ impl Bodies {
                 sample.truncate(sample.len() / PAGE * PAGE);
             }
         }
-        Ok(Self { sample })
+        Ok(Self { sample, noise: if *kind == BodyKind::Fp8 { NOISE_IN_8_BITS } else { NOISE_IN_16_BITS } })
     }
 
     /// The state that bodies are made from. Random ones have none.
@@ -92,7 +99,7 @@ impl Bodies {
         let mut mix = |state: &[u8; WORD]| {
             series = series.wrapping_add(value.step);
             // The low bits of a series repeat soon, and its high ones don't.
-            (u64::from_le_bytes(*state) ^ (series >> 12 & NOISE_BITS)).to_le_bytes()
+            (u64::from_le_bytes(*state) ^ (series >> 12 & self.noise)).to_le_bytes()
         };
         let (words, tail) = page.as_chunks_mut::<WORD>();
         words.iter_mut().zip(state).for_each(|(word, state)| *word = mix(state));
@@ -102,9 +109,20 @@ impl Bodies {
     }
 }
 
-/// 8 MiB of keys and values, as `[layer][key or value][token][channel]`. Each channel is normal, with a scale of its own.
+fn to_bfloat16(number: f32) -> [u8; 2] {
+    ((number.to_bits() >> 16) as u16).to_le_bytes()
+}
+
+fn to_fp8(number: f32) -> u8 {
+    const LARGEST: f32 = 448.0;
+    // This moves the exponent's bias from 127 to 7, and makes subnormal what is so in eight bits.
+    let rebiased = (number.abs().min(LARGEST) * 2f32.powi(-120)).to_bits();
+    u8::from(number < 0.0) << 7 | ((rebiased + (1 << 19)) >> 20) as u8
+}
+
+/// Four million numbers of keys and values, as `[layer][key or value][token][channel]`. Each channel is normal, with a scale of its own.
 /// Keys' scales differ far more than values' do.
-fn generate_state() -> Vec<u8> {
+fn generate_state() -> Vec<f32> {
     const LAYERS: usize = 8;
     const TOKENS: usize = 256;
     const CHANNELS: usize = 1024;
@@ -117,9 +135,7 @@ fn generate_state() -> Vec<u8> {
     for spread in SPREADS.repeat(LAYERS) {
         let layer = normal();
         let scales: Vec<_> = (0..CHANNELS).map(|_| (layer + spread * normal()).exp()).collect();
-        for scale in scales.repeat(TOKENS) {
-            state.extend(&(scale * normal()).to_le_bytes()[2..]);
-        }
+        state.extend(scales.repeat(TOKENS).into_iter().map(|scale| scale * normal()));
     }
     state
 }
@@ -129,8 +145,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn fp8_is_e4m3() {
+        assert_eq!([0.0, 1.0, -1.5, 1.0 / 512.0, 1e9].map(to_fp8), [0, 0x38, 0xbc, 1, 0x7e]);
+    }
+
+    #[test]
     fn a_changed_byte_another_key_and_another_place_are_all_noticed() {
-        let bodies = Bodies::new(&BodyKind::Bfloat16).unwrap();
+        [BodyKind::Bfloat16, BodyKind::Fp8].iter().for_each(|kind| notices_changes(&Bodies::new(kind).unwrap()));
+    }
+
+    fn notices_changes(bodies: &Bodies) {
         let value = Value::new(b"key", 0);
         for size in [1, 9, PAGE, 3 * PAGE + 5, bodies.sample.len() + 2 * PAGE] {
             let mut body = vec![0; size];

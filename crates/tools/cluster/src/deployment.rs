@@ -31,7 +31,7 @@ pub struct Deployment {
     pub machines: u16,
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=64))]
     pub disks_per_node: u16,
-    /// `random`, `bfloat16` for generated attention state, or a file of real state [default: bfloat16 if deployed]
+    /// `random`, `bfloat16` or `fp8` for generated attention state, or a file of real state [default: bfloat16 if deployed]
     #[arg(long, value_name = "KIND")]
     bodies: Option<BodyKind>,
     /// The cache that the clients of each worker machine share [default: none]

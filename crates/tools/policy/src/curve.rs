@@ -179,7 +179,8 @@ mod tests {
     #[test]
     fn the_policy_beats_lru_when_space_is_short_and_keeps_up_when_it_is_not() {
         for &kind in Kind::value_variants() {
-            let rows = rows(kind, "--capacity-blocks 500,12000").unwrap();
+            let capacities = if kind == Kind::LongAgent { "100000,450000" } else { "500,12000" };
+            let rows = rows(kind, &format!("--capacity-blocks {capacities}")).unwrap();
             let [tight, roomy] = [0, 1].map(|row| rows[row].whole.hit_rate - rows[row].whole.lru_hit_rate);
             assert!(tight > 0.02 && roomy > -0.01, "{kind:?}: {tight} {roomy}");
             assert!(rows.iter().all(|row| row.whole.hit_rate <= row.whole.belady_hit_rate));

@@ -23,7 +23,7 @@ use serde::Serialize;
 #[derive(clap::Args)]
 pub struct Args {
     /// A trace to replay: a JSON object a line, with `timestamp` and the chain of blocks in `hash_ids`
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["traffic", "requests"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["traffic", "requests", "sessions", "max_blocks"])]
     trace: Option<PathBuf>,
     /// The unit of the trace's timestamps [default: ms, or the one in which they are dates]
     #[arg(long, requires = "trace", ignore_case = true)]
@@ -34,6 +34,12 @@ pub struct Args {
     /// How many requests to generate
     #[arg(long, default_value_t = 12_000, value_parser = value_parser!(u32).range(1..=10_000_000))]
     requests: u32,
+    /// Generated sessions in progress
+    #[arg(long, default_value_t = 400, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    sessions: u32,
+    /// The most blocks in a generated prompt [default: 256, or 2000 for long-agent]
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    max_blocks: Option<u16>,
     /// How many blocks the cache holds between requests; several sizes with commas [default: 0.5% to 50% of the distinct blocks]
     #[arg(long, value_name = "N", value_delimiter = ',', value_parser = value_parser!(u32).range(1..=1_000_000_000))]
     capacity_blocks: Vec<u32>,
@@ -93,7 +99,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // Only a write budget goes by the clock.
         Some(path) if args.drive_writes_per_day.is_none() => read_trace_order(path, args.time_unit)?,
         Some(path) => read_trace(path, args.time_unit)?,
-        None => Generator::new(Shape::new(args.traffic, args.seed)).take(args.requests as usize).collect(),
+        None => {
+            let max_blocks = args.max_blocks.map_or(args.traffic.max_blocks(), usize::from);
+            let shape = Shape { sessions: args.sessions, max_blocks, ..Shape::new(args.traffic, args.seed) };
+            shape.check(args.requests.into())?;
+            Generator::new(shape).take(args.requests as usize).collect()
+        }
     };
     print(out, args.json, &curve::measure(&requests, &args)?, curve::print)
 }

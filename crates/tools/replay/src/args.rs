@@ -6,14 +6,17 @@ use anyhow::ensure;
 use clap::value_parser;
 use kvkeep_cluster::Deployment;
 use kvkeep_net::SecurityArgs;
-use kvkeep_traffic::{Generator, Kind, Request, Shape, TimeUnit, read_trace};
+use kvkeep_traffic::{Kind, TimeUnit};
 use kvkeep_units::{parse_duration, parse_size};
 
-use crate::{fault::Fault, sizes::SizeMix, worker_fault::WorkerFault};
+use crate::{
+    fault::Fault,
+    sizes::{SizeMix, parse_block_size},
+    tenants::MAX_TENANTS,
+    worker_fault::WorkerFault,
+};
 
 const GENERATED_FOR: Duration = Duration::from_secs(30);
-/// Each request is held in memory with its outcome: about 3 GB at this many.
-const MAX_GENERATED: usize = 10_000_000;
 /// A model of 8 billion parameters makes 128 KiB of state a token, and one GPU reads about 16,000 tokens a second.
 const DEPLOYED_COMPUTE_RATE: u64 = 2_000_000_000;
 const TRAFFIC: &str = "Traffic";
@@ -31,7 +34,7 @@ pub struct Args {
     /// Copies of each block, on different hosts
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..=8))]
     pub copies: u8,
-    /// Clients, each with its own connections
+    /// Clients, each with its own connections. Each tenant has up to this many, by its share of the traffic
     #[arg(long, default_value_t = 8, value_parser = value_parser!(u16).range(1..=1024))]
     pub clients: u16,
     /// The most requests in flight. One that waits for its turn is late
@@ -47,6 +50,9 @@ pub struct Args {
     /// A load is on time within 100 ms, plus its bytes at this many a second. Lower it only for links that are slower.
     #[arg(long, default_value = "1GB", value_parser = parse_rate, value_name = "SIZE")]
     pub on_time_rate: u64,
+    /// Don't give that rate to the clients as their `recompute_rate`, so that only --timeout ends a load
+    #[arg(long)]
+    pub no_recompute_rate: bool,
     /// Send every turn of a session to the same client. Otherwise requests go to the clients in turn
     #[arg(long)]
     pub affinity: bool,
@@ -54,14 +60,17 @@ pub struct Args {
     /// bytes found, come on time
     #[arg(long, conflicts_with = "masters")]
     pub sweep: bool,
+    /// The percentage that must come on time, for --sweep and after a --surge
+    #[arg(long, default_value_t = 95.0, value_parser = parse_percent, value_name = "PERCENT")]
+    pub least_on_time: f64,
 
-    /// JSON lines with `timestamp` and `hash_ids`. Without it, traffic is generated
+    /// JSON lines with `timestamp` and `hash_ids`, and perhaps `tenant` and `block_bytes`. Without it, traffic is generated
     #[arg(long, value_name = "FILE", help_heading = TRAFFIC)]
     pub trace: Option<PathBuf>,
     /// The unit of the trace's timestamps [default: ms, or the one in which they are dates]
     #[arg(long, requires = "trace", ignore_case = true, help_heading = TRAFFIC)]
     pub time_unit: Option<TimeUnit>,
-    /// One size, or a weighted mix such as 2MB:3,40MB:1
+    /// One size, or a weighted mix such as 2MB:3,40MB:1, for the requests that give none
     #[arg(long, default_value = "256KiB", help_heading = TRAFFIC)]
     pub block_size: SizeMix,
     /// How many times faster than recorded, or than --rate
@@ -76,15 +85,32 @@ pub struct Args {
     /// Before the warm-up, fill the cache with this many requests, back to back and with no limit on the links
     #[arg(long, default_value_t = 0, value_name = "REQUESTS", help_heading = TRAFFIC)]
     pub prefill: u32,
-    /// Longer prompts are cut to this many blocks
-    #[arg(long, default_value_t = 256, value_parser = value_parser!(u16).range(1..), help_heading = TRAFFIC)]
-    pub max_blocks: u16,
+    /// Play this many times faster for the middle third of --duration, and report how soon loads are on time again
+    #[arg(long, value_parser = parse_positive, value_name = "FACTOR", help_heading = TRAFFIC)]
+    pub surge: Option<f64>,
+    /// Longer prompts are cut to this many blocks [default: 256, or 2000 for long-agent]
+    #[arg(long, value_parser = value_parser!(u16).range(1..), help_heading = TRAFFIC)]
+    pub max_blocks: Option<u16>,
     /// What to generate
     #[arg(long, default_value = "chat", conflicts_with = "trace", help_heading = TRAFFIC)]
     pub traffic: Kind,
     /// Generated requests a second
     #[arg(long, default_value_t = 200.0, value_parser = parse_positive, conflicts_with = "trace", help_heading = TRAFFIC)]
     pub rate: f64,
+    /// The shape of the gamma distribution of the gaps between generated requests. Below 1 they come in bursts
+    #[arg(long, default_value_t = 1.0, value_parser = parse_positive, conflicts_with = "trace", help_heading = TRAFFIC)]
+    pub burstiness: f64,
+    /// Share the generated sessions among this many tenants, from tenant-0 on, each with its own clients and credentials
+    #[arg(long, value_parser = value_parser!(u32).range(1..=MAX_TENANTS as i64))]
+    #[arg(conflicts_with = "trace", help_heading = TRAFFIC)]
+    pub tenants: Option<u32>,
+    /// The exponent of the Zipf law by which they share them. At 0 they share them evenly
+    #[arg(long, default_value_t = 1.0, value_parser = parse_skew, requires = "tenants", help_heading = TRAFFIC)]
+    pub tenant_skew: f64,
+    /// Sizes of block that the tenants take in turn. A prompt keeps the bytes that --block-size gives it, in whole blocks
+    #[arg(long, value_name = "SIZE,...", value_delimiter = ',', value_parser = parse_block_size)]
+    #[arg(requires = "tenants", help_heading = TRAFFIC)]
+    pub tenant_block_sizes: Vec<u32>,
     /// Generated sessions in progress
     #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=1_000_000))]
     #[arg(conflicts_with = "trace", help_heading = TRAFFIC)]
@@ -145,6 +171,15 @@ fn parse_positive(text: &str) -> Result<f64, String> {
     text.parse().ok().filter(|number| (1e-3..=1e9).contains(number)).ok_or("expected a number from 0.001 to 1e9".into())
 }
 
+fn parse_percent(text: &str) -> Result<f64, String> {
+    let percent = text.trim_end_matches('%').parse().ok();
+    percent.filter(|percent| (1.0..100.0).contains(percent)).ok_or("expected a number from 1 to below 100".into())
+}
+
+fn parse_skew(text: &str) -> Result<f64, String> {
+    text.parse().ok().filter(|skew| (0.0..=10.0).contains(skew)).ok_or("expected a number from 0 to 10".into())
+}
+
 fn parse_rate(text: &str) -> Result<u64, String> {
     parse_size(text).and_then(|rate| if rate > 0 { Ok(rate) } else { Err("it must be above zero".into()) })
 }
@@ -155,8 +190,8 @@ impl Args {
         rate.filter(|&rate| rate > 0).map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes as f64 / rate as f64))
     }
 
-    /// The requests, each at the time that it is due. Those of the prefill are all due at once.
-    pub(crate) fn requests(&self) -> anyhow::Result<Vec<Request>> {
+    /// Refuses flags that don't go together.
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
         let lone = self.master_count < 3 && self.fault.is_some_and(Fault::hits_primary);
         ensure!(!lone, "a failover needs at least 3 masters");
         let can_strike_peer = self.fault.is_none_or(Fault::hits_primary);
@@ -164,38 +199,13 @@ impl Args {
         let can_strike_workers = self.deployment.topology().is_some() && self.deployment.machines.min(self.clients) > 1;
         let needs = "--worker-fault needs --deployed, and clients on two machines or more";
         ensure!(self.worker_fault.is_none() || can_strike_workers, needs);
-        let max_blocks = self.max_blocks.into();
-        let (source, duration): (Box<dyn Iterator<Item = Request>>, _) = match &self.trace {
-            Some(path) => {
-                (Box::new(read_trace(path, self.time_unit)?.into_iter()), self.duration.unwrap_or(Duration::MAX))
-            }
-            None => {
-                let duration = self.duration.unwrap_or(GENERATED_FOR);
-                let count = self.warmup.saturating_add(duration).as_secs_f64() * self.rate * self.speed
-                    + f64::from(self.prefill);
-                ensure!(count <= MAX_GENERATED as f64, "that is over {MAX_GENERATED} requests: shorten the run");
-                let (sessions, requests_per_second) = (self.sessions, self.rate);
-                let shape = Shape { sessions, requests_per_second, max_blocks, ..Shape::new(self.traffic, self.seed) };
-                (Box::new(Generator::new(shape)), duration)
-            }
-        };
-        let end = self.warmup.saturating_add(duration).min(Duration::from_secs(u32::MAX.into()));
-        let mut start = Duration::ZERO;
-        let schedule = |(number, mut request): (usize, Request)| {
-            if number < self.prefill as usize {
-                start = request.at;
-            }
-            request.at = Duration::try_from_secs_f64((request.at - start).as_secs_f64() / self.speed)
-                .ok()
-                .filter(|at| *at <= end)?;
-            request.blocks.truncate(max_blocks);
-            Some(request)
-        };
-        let requests: Vec<_> =
-            source.filter(|request| !request.blocks.is_empty()).enumerate().map_while(schedule).collect();
-        let longest = requests.iter().map(|request| self.block_size.bytes_of(&request.blocks)).max().unwrap_or(0);
-        ensure!(longest <= self.memory, "the longest prompt is {longest} bytes: raise --memory or lower --max-blocks");
-        Ok(requests)
+        ensure!(self.surge.is_none() || self.measured_for().is_some(), "with --trace, --surge needs --duration");
+        Ok(())
+    }
+
+    /// `None` for a whole trace.
+    pub(crate) fn measured_for(&self) -> Option<Duration> {
+        self.duration.or(self.trace.is_none().then_some(GENERATED_FOR))
     }
 }
 

@@ -1,10 +1,9 @@
 //! The memory that prompts in flight share, as an engine's blocks share its pool.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     fs::File,
     io,
-    ops::{Deref, DerefMut},
     sync::{Condvar, Mutex},
 };
 
@@ -12,9 +11,12 @@ use kvkeep_cluster::MARKER;
 use memmap2::{Advice, MmapMut, MmapOptions};
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use crate::sizes::SizeMix;
-
 const PAGE: usize = 4096;
+
+/// The length of the buffer that a block takes, which is at most an eighth more. Any sizes then make few kinds of buffer.
+fn class_of(size: usize) -> usize {
+    size.next_multiple_of(1 << size.ilog2().saturating_sub(3))
+}
 
 /// Address space for a pool. Only what is used takes memory.
 pub struct Arena {
@@ -25,8 +27,9 @@ pub struct Arena {
 
 impl Arena {
     #[allow(unsafe_code)]
-    pub fn new(limit: usize, sizes: &SizeMix, shared: bool) -> io::Result<Self> {
-        let length = limit.saturating_mul(sizes.sizes().count());
+    pub fn new(limit: usize, sizes: &BTreeSet<usize>, shared: bool) -> io::Result<Self> {
+        let classes = BTreeSet::from_iter(sizes.iter().copied().map(class_of));
+        let length = limit.saturating_add(limit / 8).saturating_mul(classes.len());
         if !shared {
             let memory = MmapOptions::new().len(length).no_reserve_swap().map_anon()?;
             // Only a hint. Engines' buffers are pinned, and so already mapped.
@@ -50,16 +53,16 @@ pub struct Pool<'m> {
 struct State<'m> {
     unused: &'m mut [u8],
     lent: usize,
-    /// By size. Each list is bounded by the limit, since a buffer is made only when its list is empty.
+    /// By class. Each list is bounded by the limit, since a buffer is made only when its list is empty.
     idle: HashMap<usize, Vec<&'m mut [u8]>>,
 }
 
 impl<'m> Pool<'m> {
-    /// Touches a quarter of the memory now, so that few page faults are timed as loads.
-    pub fn new(unused: &'m mut [u8], limit: usize, sizes: &SizeMix) -> Self {
+    /// Touches a quarter of the memory now, for the first of these blocks, so that few page faults are timed as loads.
+    pub fn new(unused: &'m mut [u8], limit: usize, sizes: impl Iterator<Item = usize>) -> Self {
         let pool = Self { limit, state: Mutex::new(State { unused, ..State::default() }), returned: Condvar::new() };
         let mut total = 0;
-        let warm = (0..16_384).map(|block| sizes.size_of(block)).take_while(|size| {
+        let warm = sizes.take(1 << 20).take_while(|size| {
             total += size;
             total <= limit / 4
         });
@@ -74,17 +77,16 @@ impl<'m> Pool<'m> {
         let mut state = self.returned.wait_while(self.state.lock().unwrap(), full).unwrap();
         state.lent += wanted;
         let one = |&size: &usize| {
-            let reused = state.idle.get_mut(&size).and_then(Vec::pop);
-            reused
-                .or_else(|| state.unused.split_off_mut(..size))
-                .expect("the arena has room for the limit in each size")
+            let reused = state.idle.get_mut(&class_of(size)).and_then(Vec::pop);
+            let buffer = reused.or_else(|| state.unused.split_off_mut(..class_of(size)));
+            (buffer.expect("the arena has room for the limit in each class"), size)
         };
-        let mut buffers: Vec<_> = sizes.iter().map(one).collect();
+        let mut loan = Loan { pool: self, buffers: sizes.iter().map(one).collect() };
         drop(state);
-        for page in buffers.iter_mut().flat_map(|buffer| buffer.chunks_mut(PAGE)) {
+        for page in loan.buffers().into_iter().flat_map(|buffer| buffer.chunks_mut(PAGE)) {
             page.iter_mut().take(8).for_each(|byte| *byte = MARKER);
         }
-        Loan { pool: self, buffers }
+        loan
     }
 
     pub fn limit(&self) -> usize {
@@ -94,32 +96,23 @@ impl<'m> Pool<'m> {
 
 pub struct Loan<'a, 'm> {
     pool: &'a Pool<'m>,
-    buffers: Vec<&'m mut [u8]>,
+    /// Each with the size of its block.
+    buffers: Vec<(&'m mut [u8], usize)>,
 }
 
 impl Loan<'_, '_> {
+    pub fn buffers(&mut self) -> Vec<&mut [u8]> {
+        self.buffers.iter_mut().map(|(buffer, size)| &mut buffer[..*size]).collect()
+    }
+
     /// Gives the first `count` buffers back.
     pub fn give_back(&mut self, count: usize) {
         let mut state = self.pool.state.lock().unwrap();
-        for buffer in self.buffers.drain(..count) {
-            state.lent -= buffer.len();
+        for (buffer, size) in self.buffers.drain(..count) {
+            state.lent -= size;
             state.idle.entry(buffer.len()).or_default().push(buffer);
         }
         self.pool.returned.notify_all();
-    }
-}
-
-impl<'m> Deref for Loan<'_, 'm> {
-    type Target = [&'m mut [u8]];
-
-    fn deref(&self) -> &Self::Target {
-        &self.buffers
-    }
-}
-
-impl DerefMut for Loan<'_, '_> {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.buffers
     }
 }
 

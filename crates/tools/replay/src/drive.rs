@@ -3,6 +3,7 @@
 //! Invariant: the schedule never waits for the cluster. A request is due when the traffic says, whatever came before.
 
 use std::{
+    num::NonZeroU64,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -12,8 +13,9 @@ use indicatif::{ProgressBar, ProgressStyle};
 use kvkeep::{Origin, Status};
 use kvkeep_cluster::{Bodies, Driver, Value, interrupted, side_by_side};
 use kvkeep_traffic::Request;
+use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Args, buffers::Pool, score::Outcome, store::Store, worker_fault::Clients};
+use crate::{Args, buffers::Pool, clients::Clients, score::Outcome, store::Store, tenants};
 
 /// Lets the workers' threads start before the first request is due.
 const LEAD_IN: Duration = Duration::from_millis(200);
@@ -28,6 +30,8 @@ pub struct Replay<'a> {
     /// Part of every key, so that nothing which an earlier run left can hit.
     run: u64,
     saving_bytes: AtomicUsize,
+    /// None during the prefill, which has no clock.
+    recompute_rate: Option<NonZeroU64>,
     pub driver: Driver,
 }
 
@@ -40,6 +44,7 @@ impl<'a> Replay<'a> {
             bodies,
             run: rand::random(),
             saving_bytes: AtomicUsize::new(0),
+            recompute_rate: None,
             driver: Driver::default(),
         }
     }
@@ -57,6 +62,7 @@ impl<'a> Replay<'a> {
     /// Starts the clock again.
     pub fn wind(&mut self) {
         self.driver = Driver::starting_at(Instant::now() + LEAD_IN);
+        self.recompute_rate = NonZeroU64::new(self.args.on_time_rate).filter(|_| !self.args.no_recompute_rate);
     }
 
     /// One outcome for each request, in order, and the result of what this thread did meanwhile.
@@ -71,7 +77,8 @@ impl<'a> Replay<'a> {
         progress.set_style(ProgressStyle::with_template("{prefix} {wide_bar} {pos}/{len} requests")?);
         let schedule = requests.iter().enumerate().map(|(index, request)| (request.at, (index, request)));
         let serve = |_: &mut usize, _, (index, request): (usize, &Request)| {
-            let client = self.clients.pick(if self.args.affinity { request.session as usize } else { index });
+            let turn = if self.args.affinity { request.session as usize } else { index };
+            let client = self.clients.pick(tenants::name_of(self.args, request), turn);
             self.serve(request, client).inspect(|_| progress.inc(1))
         };
         let results = side_by_side(|| self.driver.play(0..workers, schedule, serve), meanwhile);
@@ -81,10 +88,14 @@ impl<'a> Replay<'a> {
     }
 
     fn serve(&self, request: &Request, store: &dyn Store) -> anyhow::Result<Outcome> {
-        let key = |&block: &u64| (u128::from(self.run) << 64 | u128::from(block)).to_be_bytes();
-        let keys: Vec<_> = request.blocks.iter().map(key).collect();
-        let sizes: Vec<_> = request.blocks.iter().map(|&block| self.args.block_size.size_of(block)).collect();
-        let mut buffers = self.pool.take(&sizes);
+        let key = |block: u64| (u128::from(self.run) << 64 | u128::from(block)).to_be_bytes();
+        let keys: Vec<_> = request.block_names().map(key).collect();
+        // Tenants that use one key have different bodies under it.
+        let values = || request.blocks.iter().map(|&block| Value::new(&key(block), 0));
+        let sizes: Vec<_> = self.args.block_size.sizes_of(request).collect();
+        let mut harness_cpu = Duration::ZERO;
+        let mut loan = counting_cpu(&mut harness_cpu, || self.pool.take(&sizes));
+        let mut buffers = loan.buffers();
         let mut outcome = Outcome {
             due: request.at,
             load_began: self.driver.now(),
@@ -93,16 +104,15 @@ impl<'a> Replay<'a> {
             ..Outcome::default()
         };
 
-        let loaded = store.load(&keys, &mut buffers)?;
+        let loaded = store.load(&keys, &mut buffers, self.recompute_rate)?;
         let hits = loaded.hits;
         outcome.load_ended = loaded.ended.saturating_duration_since(self.driver.start());
         (outcome.cut_short, outcome.needed_victim) = (loaded.cut_short, loaded.needed_victim);
         outcome.found_bytes = sizes[..loaded.found].iter().sum::<usize>() as u64;
         outcome.hit_blocks = hits as u64;
-        for (key, buffer) in keys.iter().zip(&buffers[..hits]) {
-            outcome.hit_bytes += buffer.len() as u64;
-            outcome.wrong_bytes += self.bodies.wrong_bytes(Value::new(key, 0), buffer);
-        }
+        outcome.hit_bytes = sizes[..hits].iter().sum::<usize>() as u64;
+        let checks = values().zip(&buffers[..hits]).map(|(value, buffer)| self.bodies.wrong_bytes(value, buffer));
+        outcome.wrong_bytes = counting_cpu(&mut harness_cpu, || checks.sum());
         for (origin, &size) in loaded.origins.iter().zip(&sizes[..hits]) {
             match origin {
                 Origin::Local => outcome.local_bytes += size as u64,
@@ -111,17 +121,16 @@ impl<'a> Replay<'a> {
             }
         }
         outcome.time_for_hits = Duration::from_secs_f64(outcome.hit_bytes as f64 / self.args.on_time_rate as f64);
-        buffers.give_back(hits);
+        loan.give_back(hits);
 
+        let mut buffers = loan.buffers();
         let unsaved: usize = sizes[hits..].iter().sum();
         let already_saving = self.saving_bytes.fetch_add(unsaved, Relaxed);
         if already_saving > 0 && already_saving + unsaved > self.pool.limit() / 2 {
             outcome.shed_blocks = buffers.len() as u64;
         } else if unsaved > 0 {
-            keys[hits..]
-                .iter()
-                .zip(buffers.iter_mut())
-                .for_each(|(key, buffer)| self.bodies.fill(Value::new(key, 0), buffer));
+            let missed = values().skip(hits).zip(&mut buffers);
+            counting_cpu(&mut harness_cpu, || missed.for_each(|(value, buffer)| self.bodies.fill(value, buffer)));
             self.driver.sleep_until(outcome.load_ended + self.args.time_to_compute(unsaved));
             outcome.save_began = self.driver.now();
             let statuses = store.save(&keys, &buffers)?;
@@ -135,6 +144,15 @@ impl<'a> Replay<'a> {
             }
         }
         self.saving_bytes.fetch_sub(unsaved, Relaxed);
-        Ok(outcome)
+        Ok(Outcome { harness_cpu, ..outcome })
     }
+}
+
+/// Adds the CPU time that this thread spends on `work` to `total`.
+fn counting_cpu<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let so_far = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("CPU time is not negative");
+    let before = so_far();
+    let result = work();
+    *total += so_far().saturating_sub(before);
+    result
 }

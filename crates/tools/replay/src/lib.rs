@@ -2,6 +2,7 @@
 
 mod args;
 mod buffers;
+mod clients;
 mod drive;
 mod fault;
 mod links;
@@ -14,7 +15,10 @@ mod score;
 mod servers;
 mod sizes;
 mod store;
+mod surge;
 mod sweep;
+mod tenants;
+mod traffic;
 mod victim;
 mod worker_fault;
 
@@ -27,6 +31,7 @@ use crate::{
     pass::{Measured, measure},
     report::{FaultReport, Report},
     score::{ByNeed, Resumed, Second, Share, Totals},
+    surge::Surge,
 };
 
 type Key = [u8; 16];
@@ -36,6 +41,7 @@ pub fn demo(args: DemoArgs) -> anyhow::Result<()> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.check()?;
     catch_interrupts()?;
     let bodies = Bodies::new(&args.deployment.bodies())?;
     if args.sweep {
@@ -53,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
-    let requests = args.requests()?;
+    let requests = traffic::requests(args)?;
     let warmup = requests.partition_point(|request| request.at < args.warmup).max(args.prefill as usize);
     ensure!(warmup < requests.len(), "the warm-up leaves no request to measure");
 
@@ -89,6 +95,8 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
         servers: measured.servers,
         cost: measured.cost,
         links: measured.links,
+        surge: Surge::of(args).map(|surge| surge.report(outcomes, &lru[warmup..], args.least_on_time / 100.0)),
+        by_tenant: tenants::score(args, &requests[warmup..], outcomes, &lru[warmup..]),
         by_second: Second::all(outcomes, &lru[warmup..]),
     })
 }

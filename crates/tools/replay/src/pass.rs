@@ -1,6 +1,6 @@
 //! One pass over the requests: on the user's cluster, on a new one, or on a peer.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use kvkeep::Config;
@@ -12,15 +12,16 @@ use kvkeep_traffic::Request;
 use crate::{
     Args,
     buffers::{Arena, Pool},
+    clients::Clients,
     drive::Replay,
     fault::Fault,
     links::{AllLinks, Reading},
     peer::Peer,
     score::Outcome,
     servers::Servers,
-    store::{Kvkeep, Store},
+    store::Kvkeep,
+    tenants::{self, Tenant},
     victim::Victim,
-    worker_fault::Clients,
 };
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,11 +47,15 @@ pub fn measure(
     fault: Option<Fault>,
     label: &str,
 ) -> Result<Measured> {
-    let mut arena = Arena::new(args.memory as usize, &args.block_size, !args.peer.is_empty())?;
-    let mut cluster = args.masters.is_empty().then(|| Cluster::plan(spec(args))).transpose()?;
+    let tenants = tenants::deal(args, requests)?;
+    let sizes = || requests.iter().flat_map(|request| args.block_size.sizes_of(request));
+    let mut distinct_sizes = BTreeSet::new();
+    distinct_sizes.extend(sizes());
+    let mut arena = Arena::new(args.memory as usize, &distinct_sizes, !args.peer.is_empty())?;
+    let mut cluster = args.masters.is_empty().then(|| Cluster::plan(spec(args, &tenants))).transpose()?;
     let (mut peer, mut before) = (None, None);
     match &mut cluster {
-        planned if !args.peer.is_empty() => peer = Some(Peer::start(args, planned.as_ref(), &arena)?),
+        planned if !args.peer.is_empty() => peer = Some(Peer::start(args, planned.as_ref(), &arena, &distinct_sizes)?),
         Some(cluster) => {
             cluster.start_all()?;
             cluster.wait_ready()?;
@@ -61,12 +66,11 @@ pub fn measure(
     let capacity = args.capacity.map_or_else(|| capacity(args, before.as_ref()), Ok)?;
     ensure!(capacity > 0, "the cluster has no open disk");
 
-    let stores = match &peer {
-        Some(peer) => (0..args.clients.into()).map(|client| peer.store(client)).collect(),
-        None => connect(args, cluster.as_ref())?,
+    let clients = match &peer {
+        Some(peer) => Clients::new(args, &tenants, |tenant, place| Ok(peer.store(tenant, place)))?,
+        None => connect(args, &tenants, cluster.as_ref())?,
     };
-    let pool = Pool::new(&mut arena.memory, args.memory as usize, &args.block_size);
-    let clients = Clients::new(stores, args.deployment.machines.into());
+    let pool = Pool::new(&mut arena.memory, args.memory as usize, sizes());
     let mut replay = Replay::new(args, &clients, pool, bodies);
     let network = cluster.as_ref().and_then(|cluster| cluster.network.clone());
     let (early, timed) = requests.split_at(args.prefill as usize);
@@ -85,7 +89,7 @@ pub fn measure(
         links_before = network.as_ref().map(Reading::take).transpose()?;
         if let Some((worker_fault, network)) = args.worker_fault.zip(network.as_ref()) {
             ensure!(replay.driver.sleep_until(first + (last - first) / 4), "interrupted");
-            clients.strike(worker_fault, network)?;
+            worker_fault.strike(&clients, network)?;
         }
         let Some((fault, cluster)) = fault.zip(cluster.as_mut()) else { return Ok((cost, None)) };
         ensure!(replay.driver.sleep_until((first + last) / 2), "interrupted");
@@ -115,8 +119,10 @@ pub fn measure(
     Ok(Measured { outcomes, struck, capacity, overlaps: checked, servers, cost, links })
 }
 
-fn spec(args: &Args) -> Spec {
+fn spec(args: &Args, tenants: &[Tenant]) -> Spec {
+    let has_tls = args.deployment.topology().is_some();
     Spec {
+        tenants: tenants.iter().filter(|_| has_tls).map(|tenant| tenant.name.to_owned()).collect(),
         masters: args.master_count.into(),
         nodes: args.nodes.into(),
         disk_size: args.disk_size,
@@ -147,20 +153,21 @@ fn capacity(args: &Args, own: Option<&ClusterStatus>) -> Result<u64> {
     }
 }
 
-fn connect(args: &Args, cluster: Option<&Cluster>) -> Result<Vec<Box<dyn Store>>> {
+fn connect(args: &Args, tenants: &[Tenant], cluster: Option<&Cluster>) -> Result<Clients> {
     let masters = kvkeep::MasterList::join(&args.masters)?;
-    let config = cluster.map_or_else(
-        || Config { credentials: args.security.credentials.clone(), ..Config::from_list(masters, &args.tenant) },
-        |cluster| cluster.client_config(&args.tenant),
-    );
     let strikes_node = args.fault.is_some_and(|fault| !fault.hits_primary());
     let victim =
         cluster.filter(|_| strikes_node).map(|cluster| Arc::new(Victim::new(cluster.nodes[0].address.clone())));
-    let connect = |number| {
-        let worker = args.deployment.worker(config.clone(), cluster, number)?;
+    Clients::new(args, tenants, |tenant, place| {
+        let config = match cluster {
+            Some(cluster) => cluster.client_config(tenant),
+            None => {
+                Config { credentials: args.security.credentials.clone(), ..Config::from_list(masters.clone(), tenant) }
+            }
+        };
+        let worker = args.deployment.worker(config, cluster, place)?;
         // Connecting to the masters is not part of any load.
         worker.client()?.with_timeout(ADMIN_TIMEOUT).match_prefix(&["connect"])?;
-        Ok(Box::new(Kvkeep::new(args, worker, victim.clone())) as Box<dyn Store>)
-    };
-    (0..args.clients.into()).map(connect).collect()
+        Ok(Box::new(Kvkeep::new(args, worker, victim.clone())))
+    })
 }

@@ -5,11 +5,14 @@
 //! It stops when its input ends. If the first line has `masters` and no `machines`, the store is already running there,
 //! and this machine is the only worker.
 //!
-//! A connection to a socket carries one call: a line `{"call": "load" | "save", "keys", "offsets", "sizes"}`, whose
-//! buffers are in the shared memory. A save's answer has a boolean for each key, and a load's for each that its lookup found.
+//! A connection to a socket carries one call: a line `{"call": "load" | "save", "first", "keys", "offsets", "sizes", "rate"}`.
+//! Its buffers are in the shared memory, `first` is its first key's place in the chain, and `rate` is a load's recompute rate.
+//! A save's answer has a boolean for each key, and a load's for each that its lookup found.
 
 use std::{
+    collections::BTreeSet,
     io::{BufRead, BufReader, Write},
+    num::NonZeroU64,
     os::{fd::AsRawFd, unix::net::UnixStream},
     path::PathBuf,
     process::{self, Child, ChildStdout, Command, Stdio},
@@ -37,7 +40,7 @@ pub struct Peer {
 
 impl Peer {
     /// On the machines, and in the directory, of a cluster that is never started. Without one, at `--masters`.
-    pub fn start(args: &Args, planned: Option<&Cluster>, arena: &Arena) -> Result<Self> {
+    pub fn start(args: &Args, planned: Option<&Cluster>, arena: &Arena, sizes: &BTreeSet<usize>) -> Result<Self> {
         ensure!(planned.is_some() || args.capacity.is_some(), "with --masters, --peer needs --capacity");
         let describe =
             |planned: &Cluster| planned.network.as_ref().map(Network::describe).context("--peer needs --deployed");
@@ -55,7 +58,7 @@ impl Peer {
             "memory": format!("/proc/{}/fd/{memory}", process::id()),
             "node_size": args.disk_size * u64::from(args.deployment.disks_per_node),
             "local_cache_size": args.deployment.local_cache_size,
-            "largest_block": args.block_size.sizes().max(),
+            "largest_block": sizes.last(),
             "fault": args.fault,
             "timeout_s": args.timeout.as_secs_f64(),
         }))?;
@@ -63,8 +66,9 @@ impl Peer {
         Ok(peer)
     }
 
-    pub fn store(&self, client: usize) -> Box<dyn Store> {
-        Box::new(Remote { socket: self.sockets[client % self.sockets.len()].clone(), base: self.memory_address })
+    pub fn store(&self, tenant: &str, place: usize) -> Box<dyn Store> {
+        let socket = self.sockets[place % self.sockets.len()].clone();
+        Box::new(Remote { socket, tenant: tenant.to_owned(), base: self.memory_address })
     }
 
     pub fn strike(&mut self, fault: Fault) -> Result<()> {
@@ -92,16 +96,21 @@ fn exchange<T: DeserializeOwned>(mut to: impl Write, mut from: impl BufRead, req
 
 struct Remote {
     socket: PathBuf,
+    tenant: String,
     base: usize,
 }
 
 impl Remote {
-    fn call(&self, call: &str, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<bool>> {
-        let keys = Vec::from_iter(keys.iter().map(|key| format!("{:032x}", u128::from_be_bytes(*key))));
+    fn call(&self, call: &str, keys: &[Key], buffers: &[&mut [u8]], rate: Option<NonZeroU64>) -> Result<Vec<bool>> {
+        let first = keys.len() - buffers.len();
+        let keys = Vec::from_iter(
+            keys[first..].iter().map(|key| format!("{}/{:032x}", self.tenant, u128::from_be_bytes(*key))),
+        );
         let offsets = Vec::from_iter(buffers.iter().map(|buffer| buffer.as_ptr().addr() - self.base));
         let sizes = Vec::from_iter(buffers.iter().map(|buffer| buffer.len()));
         let socket = UnixStream::connect(&self.socket).context("cannot reach the peer")?;
-        let request = json!({"call": call, "keys": keys, "offsets": offsets, "sizes": sizes});
+        let request =
+            json!({"call": call, "first": first, "keys": keys, "offsets": offsets, "sizes": sizes, "rate": rate});
         let done: Vec<bool> = exchange(&socket, BufReader::new(&socket), &request)?;
         ensure!(done.len() <= buffers.len(), "the peer answered for too many keys");
         Ok(done)
@@ -109,14 +118,14 @@ impl Remote {
 }
 
 impl Store for Remote {
-    fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded> {
-        let done = self.call("load", keys, buffers)?;
+    fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]], recompute_rate: Option<NonZeroU64>) -> Result<Loaded> {
+        let done = self.call("load", keys, buffers, recompute_rate)?;
         let hits = done.iter().take_while(|&&hit| hit).count();
         Ok(Loaded::ending_now(done.len(), hits, hits < done.len()))
     }
 
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>> {
-        let done = self.call("save", &keys[keys.len() - buffers.len()..], buffers)?;
+        let done = self.call("save", keys, buffers, None)?;
         Ok(done.into_iter().map(|saved| if saved { Status::Saved } else { Status::Unavailable }).collect())
     }
 }

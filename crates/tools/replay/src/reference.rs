@@ -1,33 +1,35 @@
 //! The yardstick: an LRU cache of the same size that never fails, wastes no space and saves in no time.
 
-use std::collections::{BTreeMap, HashMap};
-
 use kvkeep_traffic::Request;
+use rustc_hash::FxHashMap;
 
 use crate::sizes::SizeMix;
 
 /// For each request, the bytes of the leading blocks that the cache holds.
 pub fn lru_hits(requests: &[Request], sizes: &SizeMix, capacity: u64) -> Vec<u64> {
-    let (mut last_use, mut by_age) = (HashMap::new(), BTreeMap::new());
+    // Every use there will be, oldest first, with its time on the clock. Only a block's last use evicts it.
+    let uses = requests.iter().flat_map(|request| request.blocks.iter().rev().map(move |&block| (request, block)));
+    let mut by_age = uses.zip(1..);
+    let mut last_use = FxHashMap::default();
     let (mut clock, mut used) = (0u64, 0);
     let serve = |request: &Request| {
         let leading = request.blocks.iter().take_while(|block| last_use.contains_key(*block)).count();
         // Tail first, so that tails are evicted before their heads. That is the stronger LRU.
         for &block in request.blocks.iter().rev() {
             clock += 1;
-            match last_use.insert(block, clock) {
-                Some(earlier) => drop(by_age.remove(&earlier)),
-                None => used += sizes.size_of(block) as u64,
+            if last_use.insert(block, clock).is_none() {
+                used += sizes.size_of(request, block) as u64;
             }
-            by_age.insert(clock, block);
         }
         while used > capacity
-            && let Some((_, oldest)) = by_age.pop_first()
+            && let Some(((user, oldest), time)) = by_age.next()
         {
-            last_use.remove(&oldest);
-            used -= sizes.size_of(oldest) as u64;
+            if last_use.get(&oldest) == Some(&time) {
+                last_use.remove(&oldest);
+                used -= sizes.size_of(user, oldest) as u64;
+            }
         }
-        sizes.bytes_of(&request.blocks[..leading])
+        sizes.sizes_of(request).take(leading).sum::<usize>() as u64
     };
     requests.iter().map(serve).collect()
 }

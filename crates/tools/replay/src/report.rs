@@ -1,6 +1,9 @@
 //! A replay's result, for a person or as JSON.
 
-use std::io::{self, Write};
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+};
 
 use anyhow::ensure;
 use indicatif::{HumanBytes, HumanCount};
@@ -11,8 +14,9 @@ use crate::{
     fault::Fault,
     links::{AllLinks, Links, Use},
     losses::Losses,
-    score::{ByNeed, Resumed, Second, Share, Times, Totals},
+    score::{ByNeed, Part, Resumed, Second, Share, Times, Totals},
     servers::Servers,
+    surge::SurgeReport,
 };
 
 #[derive(Serialize)]
@@ -37,6 +41,8 @@ pub struct Report {
     pub cost: Cost,
     #[serde(flatten)]
     pub links: AllLinks,
+    pub surge: Option<SurgeReport>,
+    pub by_tenant: BTreeMap<String, Part>,
     /// With the LRU cache as the yardstick.
     pub by_second: Vec<Second>,
 }
@@ -107,6 +113,8 @@ impl Report {
         ]);
         rows.extend(self.on_time_share_of_own_hits.iter().map(|own| ("", share(own, "kvkeep hit without the fault"))));
         rows.push(("", format!("{} of the bytes that were found", percent(totals.found_on_time))));
+        rows.extend(self.tenant_row());
+        rows.extend(self.surge.iter().flat_map(surge_rows));
         if totals.local_bytes + totals.peer_bytes > 0 {
             let [local, peers] = [totals.local_bytes, totals.peer_bytes]
                 .map(|bytes| percent(Some(bytes as f64 / totals.hit_bytes as f64)));
@@ -133,8 +141,30 @@ impl Report {
                 (name, format!("sending {}; receiving {}", link_use(sending), link_use(receiving)))
             }));
         }
+        let [clients, servers, harness] =
+            [self.cost.client_cpu_seconds, self.cost.server_cpu_seconds, totals.harness_cpu_seconds]
+                .map(|cpu| cpu / seconds);
+        let cores = format!("{:.1}, of which {harness:.1} made and checked bodies", clients + servers);
+        rows.extend(self.cost.network.map(|_| ("cores", cores)));
         rows.extend(self.overlaps.map(|overlaps| ("overlaps", overlaps.to_string())));
         rows.push(("wrong bytes", format!("{} in {} checked", self.wrong_bytes, HumanBytes(totals.hit_bytes))));
         rows
     }
+
+    fn tenant_row(&self) -> Option<(&'static str, String)> {
+        let shares = self.by_tenant.iter().filter_map(|(name, part)| Some((name, part.found_on_time?)));
+        let (name, share) = shares.min_by(|first, second| first.1.total_cmp(&second.1))?;
+        let (count, share) = (self.by_tenant.len(), percent(Some(share)));
+        (count > 1).then(|| ("tenants", format!("{count}; the worst, {name}, had {share} of its found bytes on time")))
+    }
+}
+
+fn surge_rows(surge: &SurgeReport) -> [(&'static str, String); 2] {
+    let SurgeReport { factor, seconds, .. } = surge;
+    let [before, during, after] = [&surge.before, &surge.during, &surge.after].map(|part| part.on_time_gb_per_s);
+    let again = surge.on_time_again_seconds.map(|seconds| format!("on time again {seconds} s after it"));
+    [
+        ("surge", format!("{factor} times for {seconds:.0} s; {}", again.unwrap_or("never on time again".into()))),
+        ("", format!("{before:.2} GB/s on time before, {during:.2} during, {after:.2} after")),
+    ]
 }

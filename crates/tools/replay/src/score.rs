@@ -37,6 +37,8 @@ pub struct Outcome {
     pub cut_short: bool,
     /// Known only in a replay that strikes a node.
     pub needed_victim: bool,
+    /// Spent on spoiling buffers, and on making and checking bodies.
+    pub harness_cpu: Duration,
 }
 
 impl Outcome {
@@ -63,6 +65,47 @@ impl Share {
         let pairs = || seconds.iter().map(|second| (second.on_time_bytes, second.yardstick_bytes));
         let total = pairs().fold((0, 0), |total, second| (total.0 + second.0, total.1 + second.1));
         Self { overall: ratio(total), worst_second: pairs().filter_map(ratio).min_by(f64::total_cmp) }
+    }
+}
+
+/// What some of the requests add up to, such as one tenant's.
+#[derive(Debug, Serialize)]
+pub struct Part {
+    pub requests: usize,
+    pub found_bytes: u64,
+    pub hit_bytes: u64,
+    pub on_time_bytes: u64,
+    pub lru_hit_bytes: u64,
+    pub found_on_time: Option<f64>,
+    pub on_time_share: Option<f64>,
+    pub offered_gb_per_s: f64,
+    pub on_time_gb_per_s: f64,
+    pub load_p99_ms: Option<f64>,
+}
+
+impl Part {
+    /// Of requests that were due over this many seconds, each with the bytes that the LRU cache hit.
+    pub fn of<'a>(requests: impl Iterator<Item = (&'a Outcome, u64)>, seconds: f64) -> Self {
+        let (outcomes, lru): (Vec<_>, Vec<_>) = requests.unzip();
+        let sum = |field: fn(&Outcome) -> u64| outcomes.iter().copied().map(field).sum::<u64>();
+        let (found_bytes, on_time_bytes) = (sum(|o| o.found_bytes), sum(Outcome::on_time_bytes));
+        let lru_hit_bytes = lru.into_iter().sum();
+        Self {
+            requests: outcomes.len(),
+            found_bytes,
+            hit_bytes: sum(|o| o.hit_bytes),
+            on_time_bytes,
+            lru_hit_bytes,
+            found_on_time: ratio((on_time_bytes, found_bytes)),
+            on_time_share: ratio((on_time_bytes, lru_hit_bytes)),
+            offered_gb_per_s: sum(|o| o.bytes) as f64 / 1e9 / seconds,
+            on_time_gb_per_s: on_time_bytes as f64 / 1e9 / seconds,
+            load_p99_ms: Times::of(outcomes).map(|times| times.p99_ms),
+        }
+    }
+
+    pub fn passes(&self, least_share: f64) -> bool {
+        self.found_on_time > Some(least_share) && self.on_time_share > Some(least_share)
     }
 }
 
@@ -172,6 +215,10 @@ pub struct Totals {
     pub short_prompts: Option<Times>,
     /// Loads that ended at an unavailable block.
     pub cut_short: u64,
+    /// How long requests waited for a worker and for buffers. If that is long, the limit is the benchmark's.
+    pub start_delay_p99_ms: f64,
+    /// The part of the clients' CPU time that went to spoiling buffers, and to making and checking bodies.
+    pub harness_cpu_seconds: f64,
 }
 
 impl Totals {
@@ -183,6 +230,8 @@ impl Totals {
         let seconds = (end - outcomes[0].due).as_secs_f64();
         let due_for = (outcomes[outcomes.len() - 1].due - outcomes[0].due).as_secs_f64();
         let times = Times::of(outcomes).expect("there are outcomes");
+        let mut start_delays = Vec::from_iter(outcomes.iter().map(|o| o.load_began.saturating_sub(o.due)));
+        start_delays.sort_unstable();
         let (blocks, hit_blocks, hit_bytes) = (sum(|o| o.blocks), sum(|o| o.hit_blocks), sum(|o| o.hit_bytes));
         Self {
             requests: outcomes.len(),
@@ -209,6 +258,8 @@ impl Totals {
             load_max_ms: times.max_ms,
             short_prompts: Times::of_short(outcomes),
             cut_short: sum(|o| o.cut_short.into()),
+            start_delay_p99_ms: milliseconds(percentile(&start_delays, 99)),
+            harness_cpu_seconds: outcomes.iter().map(|o| o.harness_cpu).sum::<Duration>().as_secs_f64(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The two calls of the main job, as kvkeep's client makes them. A peer's client has the same shape.
 
-use std::{sync::Arc, time::Instant};
+use std::{num::NonZeroU64, sync::Arc, time::Instant};
 
 use anyhow::{Result, bail};
 use kvkeep::{Answer, Client, Error, Operation, Origin, PutOptions, Status};
@@ -28,7 +28,8 @@ impl Loaded {
 }
 
 pub trait Store: Sync {
-    fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded>;
+    /// With a `recompute_rate`, in bytes a second, it may end early with the head that is on time.
+    fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]], recompute_rate: Option<NonZeroU64>) -> Result<Loaded>;
 
     /// The buffers are the last blocks of the chain.
     fn save(&self, keys: &[Key], buffers: &[&mut [u8]]) -> Result<Vec<Status>>;
@@ -68,10 +69,10 @@ fn locate_and_read(client: &Client, keys: &[Key], buffers: &mut [&mut [u8]]) -> 
 }
 
 impl Store for Kvkeep {
-    fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]]) -> Result<Loaded> {
+    fn load(&self, keys: &[Key], buffers: &mut [&mut [u8]], recompute_rate: Option<NonZeroU64>) -> Result<Loaded> {
         let client = self.worker.client()?;
         let held = self.victim.as_ref().map_or_else(Vec::new, |victim| victim.is_known_to_hold(keys));
-        let loaded = match locate_and_read(&client, keys, buffers) {
+        let loaded = match locate_and_read(&client.with_recompute_rate(recompute_rate), keys, buffers) {
             Err(Error::Closed) => Loaded::ending_now(0, 0, true),
             loaded => loaded?,
         };

@@ -11,7 +11,6 @@ use crate::{
     report::{Report, link_use, percent},
 };
 
-const LEAST_SHARE: f64 = 0.95;
 /// The factor between speeds, until one has passed and one has failed.
 const STRIDE: f64 = 1.4;
 /// The search ends once the speeds that passed and failed are within this factor.
@@ -58,7 +57,8 @@ pub fn run(args: &Args, replay: impl Fn(f64) -> Result<Report>) -> Result<()> {
             percent(found_on_time)
         )?;
         steps.push(Step { requests_per_s, speed, report });
-        Ok(share > Some(LEAST_SHARE) && found_on_time > Some(LEAST_SHARE))
+        let least = Some(args.least_on_time / 100.0);
+        Ok(share > least && found_on_time > least)
     })?;
     steps.sort_by(|first, second| first.speed.total_cmp(&second.speed));
     let capacity = steps.iter().find(|step| Some(step.speed) == best);

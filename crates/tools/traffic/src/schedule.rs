@@ -1,6 +1,6 @@
 //! When each line of a trace is due. Sessions run side by side, wherever their lines stand in the file.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use crate::Request;
 
@@ -12,27 +12,25 @@ pub(crate) struct Turn {
     /// After the session's previous turn. It counts only if there is no stamp.
     pub delay: Duration,
     pub blocks: Vec<u64>,
-}
-
-#[derive(Default)]
-struct Progress {
-    last_due: Duration,
-    turns: u64,
+    pub tenant: Option<Arc<str>>,
+    pub block_bytes: Option<u32>,
 }
 
 /// A session's turns keep their order: one that is stamped earlier than the one before it is due with that one. A session
-/// without a stamp begins at the start. All lines that name no session count as one.
+/// without a stamp begins at the start. All of a tenant's lines that name no session count as one.
 pub(crate) fn schedule(turns: Vec<Turn>) -> Vec<Request> {
-    let mut sessions: HashMap<Option<u64>, Progress> = HashMap::new();
+    let (mut last_due, mut turns_taken) = (HashMap::<_, Duration>::new(), HashMap::<_, u64>::new());
     let mut numbered = Vec::with_capacity(turns.len());
-    for Turn { stamp, session, delay, blocks } in turns {
-        let progress = sessions.entry(session).or_default();
-        let at = stamp.unwrap_or(progress.last_due.saturating_add(delay)).max(progress.last_due);
-        progress.last_due = at;
-        progress.turns += 1;
+    for Turn { stamp, session, delay, blocks, tenant, block_bytes } in turns {
+        let due = last_due.entry((tenant.clone(), session)).or_default();
+        let at = stamp.unwrap_or(due.saturating_add(delay)).max(*due);
+        *due = at;
+        // Lines that name no session keep the file's order among themselves, whatever their tenants.
+        let taken = turns_taken.entry(session.map(|session| (tenant.clone(), session))).or_default();
+        *taken += 1;
         // Where no session is named, the first block is a system prompt, and the second mostly one user's own.
         let session = session.or(blocks.iter().take(2).next_back().copied()).unwrap_or(0);
-        numbered.push((progress.turns, Request { at, blocks, tenant: 0, session }));
+        numbered.push((*taken, Request { at, blocks, tenant, block_bytes, session }));
     }
     // Of the turns that are due together, every session's first comes before any second.
     numbered.sort_by_key(|(turn, request)| (request.at, *turn));

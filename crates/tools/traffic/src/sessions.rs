@@ -15,6 +15,7 @@ const SHIFT_AFTER: u64 = 8;
 enum User {
     Chat,
     Agent,
+    LongAgent,
     Retrieval,
     Scan,
 }
@@ -28,6 +29,8 @@ pub struct Session {
     /// How many of them other sessions share.
     shared: usize,
     turns: u32,
+    /// It ends once it has this many blocks, if not before.
+    final_length: usize,
 }
 
 pub struct Turn {
@@ -61,21 +64,29 @@ impl World {
             kind => kind,
         };
         let (tenant, user) = match kind {
-            Kind::Chat | Kind::Mixed => (0, User::Chat),
-            Kind::Agent => (0, User::Agent),
+            Kind::Chat | Kind::Mixed => (self.pick_tenant(), User::Chat),
+            Kind::Agent => (self.pick_tenant(), User::Agent),
+            Kind::LongAgent => (self.pick_tenant(), User::LongAgent),
             // One period in four has a batch job that reads documents which nobody asks about again.
-            Kind::Retrieval if self.period() % 4 == 2 && self.rng.random_bool(0.4) => (0, User::Scan),
-            Kind::Retrieval => (0, User::Retrieval),
+            Kind::Retrieval if self.period() % 4 == 2 && self.rng.random_bool(0.4) => (self.pick_tenant(), User::Scan),
+            Kind::Retrieval => (self.pick_tenant(), User::Retrieval),
             Kind::ManyTenant => {
-                let tenant = (self.zipf(TENANTS, 1.0) + 5 * self.period()) % u64::from(TENANTS);
+                let tenants = self.shape.tenants.unwrap_or(TENANTS);
+                let tenant = (self.zipf(tenants, self.shape.tenant_skew) + 5 * self.period()) % u64::from(tenants);
                 let users = [User::Chat, User::Agent, User::Retrieval, User::Chat, User::Retrieval, User::Scan];
                 (tenant as u32, users[tenant as usize % users.len()])
             }
         };
-        let mut session = Session { number: self.sessions, tenant, user, history: Vec::new(), shared: 0, turns: 0 };
+        let (number, final_length) = (self.sessions, usize::MAX);
+        let mut session = Session { number, tenant, user, history: Vec::new(), shared: 0, turns: 0, final_length };
         match user {
             User::Chat => self.add_popular(&mut session, 20, 1.4, 1..5),
             User::Agent => self.add_popular(&mut session, 30, 1.0, 8..33),
+            User::LongAgent => {
+                // A system prompt with its tools is 8,000 to 24,000 tokens, at 128 to a block.
+                let shortest = (self.shape.max_blocks as u64 / 30).clamp(1, 64);
+                self.add_popular(&mut session, 8, 1.0, shortest..3 * shortest);
+            }
             User::Retrieval | User::Scan => self.add_popular(&mut session, 2, 1.0, 1..3),
         }
         if user == User::Retrieval {
@@ -84,7 +95,26 @@ impl World {
             }
         }
         session.shared = session.history.len();
+        if user == User::LongAgent {
+            self.plan_long_session(&mut session);
+        }
         session
+    }
+
+    fn pick_tenant(&mut self) -> u32 {
+        self.shape.tenants.map_or(0, |tenants| self.zipf(tenants, self.shape.tenant_skew) as u32 - 1)
+    }
+
+    /// These lengths give the median prompt that vLLM reports for agents, 142,000 tokens, where chains may be long enough.
+    fn plan_long_session(&mut self, session: &mut Session) {
+        let length = self.rng.sample(LogNormal::new(1900f64.ln(), 0.5).expect("the deviation is finite"));
+        session.final_length = (length as usize).min(self.shape.max_blocks);
+        // A session takes about 80 turns, so the first ones are met midway. Otherwise a short run would see only short prompts.
+        if self.requests == 0 {
+            for _ in session.shared..self.rng.random_range(0..session.final_length) {
+                session.push(self.rng.random());
+            }
+        }
     }
 
     pub fn take_turn(&mut self, session: &mut Session) -> Turn {
@@ -96,11 +126,18 @@ impl World {
             User::Chat if first => (4.0, 0.4, 0.7),
             User::Chat => (1.2, 0.7, 0.7),
             User::Agent => (2.0, 0.93, if self.rng.random_bool(0.1) { 4.0 } else { 0.25 }),
+            // The mean is 24.
+            User::LongAgent => (14.6, 1.0, 0.3),
             User::Retrieval => (0.5, 0.15, 0.7),
             User::Scan => (30.0, 0.0, 0.7),
         };
         if session.user == User::Agent && self.rng.random_bool(0.08) {
             session.history.truncate(self.rng.random_range(session.shared..=session.history.len()));
+        }
+        // A step that is tried again branches off within the last few turns.
+        if session.user == User::LongAgent && self.rng.random_bool(0.08) {
+            let undone = self.spread(new_blocks) as usize;
+            session.history.truncate(session.history.len().saturating_sub(undone).max(session.shared));
         }
         for _ in 0..self.spread(new_blocks).round() as usize {
             let content = self.rng.random();
@@ -108,16 +145,19 @@ impl World {
         }
         let mut blocks = session.history.clone();
         // A person's prompt ends in a partial block, which the next turn fills. Agents' engines save whole ones only.
-        if session.user != User::Agent {
+        if !matches!(session.user, User::Agent | User::LongAgent) {
             blocks.push(self.rng.random());
         }
+        let is_done = blocks.len() >= session.final_length;
         let full = blocks.len() >= self.shape.max_blocks;
         blocks.truncate(self.shape.max_blocks);
         if full {
             session.history.truncate(session.shared);
         }
         let pace = if self.shape.kind == Kind::ManyTenant { 0.5 + f64::from(session.tenant % 5) * 0.4 } else { 1.0 };
-        Turn { blocks, pause: self.spread(pause * pace), is_last: !self.rng.random_bool(goes_on) }
+        // The answer to a long prompt takes a while, and the next turn can't begin before it ends.
+        let answer = if session.user == User::LongAgent { 0.5 } else { 0.0 };
+        Turn { blocks, pause: answer + self.spread(pause * pace), is_last: is_done || !self.rng.random_bool(goes_on) }
     }
 
     fn period(&self) -> u64 {

@@ -1,4 +1,5 @@
 //! Traces in the Mooncake format: a JSON object a line, with `hash_ids` and a `timestamp`, or a `session_id` and a `delay`.
+//! A line may also give its `tenant`, and the size of its blocks as `block_bytes`.
 //!
 //! Invariant: a trace is read whole or refused, with the number of its first bad line.
 
@@ -6,10 +7,12 @@ use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
+    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
 use flate2::bufread::MultiGzDecoder;
+use kvkeep_protocol::limits::MAX_OBJECT_BYTES;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use twox_hash::XxHash3_64;
@@ -17,6 +20,7 @@ use twox_hash::XxHash3_64;
 use crate::{
     Request,
     schedule::{Turn, schedule},
+    tenant_salt,
 };
 
 /// Room for a chain of 700,000 blocks. It stops a file that is not a trace from filling memory.
@@ -87,6 +91,10 @@ struct Line<'a> {
     session_id: Option<&'a RawValue>,
     #[serde(borrow, alias = "delay_ms")]
     delay: Option<&'a RawValue>,
+    #[serde(borrow)]
+    tenant: Option<&'a RawValue>,
+    #[serde(borrow)]
+    block_bytes: Option<&'a RawValue>,
 }
 
 struct Parsed {
@@ -95,6 +103,8 @@ struct Parsed {
     session: Option<u64>,
     delay: Duration,
     blocks: Vec<u64>,
+    tenant: Option<Arc<str>>,
+    block_bytes: Option<u32>,
 }
 
 /// Without a `unit`, the timestamps must show theirs. The file may be gzipped.
@@ -149,14 +159,21 @@ fn into_requests(name: &str, lines: Vec<Parsed>, unit: Option<TimeUnit>) -> Resu
         let span = Duration::try_from_secs_f64(span(&stamps) / 1000.0).unwrap_or(Duration::MAX);
         TraceError::UnitInDoubt { name: name.into(), requests: lines.len(), span }
     })?;
-    // A file that lists one session after another need not begin with the earliest.
-    let has_sessions = lines.iter().any(|line| line.session.is_some());
+    // A file that lists one session or tenant after another need not begin with the earliest.
+    let has_sessions = lines.iter().any(|line| line.session.is_some() || line.tenant.is_some());
     let start = if has_sessions { earliest(&stamps) } else { stamps.first().copied().unwrap_or(0.0) };
-    let turn = |Parsed { line, stamp, session, delay, blocks }| {
+    let turn = |Parsed { line, stamp, session, delay, blocks, tenant, block_bytes }| {
         let since_start = |stamp: f64| Duration::try_from_secs_f64((stamp - start).max(0.0) / unit.per_second());
         let too_late =
             |_| TraceError::BadLine { name: name.into(), line, problem: "the timestamp is too large".into() };
-        Ok(Turn { stamp: stamp.map(since_start).transpose().map_err(too_late)?, session, delay, blocks })
+        Ok(Turn {
+            stamp: stamp.map(since_start).transpose().map_err(too_late)?,
+            session,
+            delay,
+            blocks,
+            tenant,
+            block_bytes,
+        })
     };
     lines.into_iter().map(turn).collect::<Result<_, _>>().map(schedule)
 }
@@ -178,13 +195,34 @@ fn parse_line(number: usize, bytes: &[u8], unit: Option<TimeUnit>) -> Result<Opt
         // The parser saw one line, so its own line number would mislead.
         error.to_string().replace(" at line 1 column ", " at column ")
     })?;
+    let tenant = line.tenant.map(parse_tenant).transpose()?;
+    let block_bytes = line.block_bytes.map(parse_block_bytes).transpose()?;
+    // An id names another block under another tenant, or at another size, which is another model's.
+    let salt =
+        tenant_salt(tenant.as_deref()) ^ block_bytes.map_or(0, |size| XxHash3_64::oneshot_with_seed(size.into(), &[]));
+    let block = |id| parse_id("block", id).map(|id| id ^ salt);
     Ok(Some(Parsed {
         line: number,
         stamp: line.timestamp.map(|stamp| parse_stamp(stamp, unit)).transpose()?,
         session: line.session_id.map(|id| parse_id("session", id)).transpose()?,
         delay: line.delay.map(parse_delay).transpose()?.unwrap_or_default(),
-        blocks: line.hash_ids.into_iter().map(|id| parse_id("block", id)).collect::<Result<_, _>>()?,
+        blocks: line.hash_ids.into_iter().map(block).collect::<Result<_, _>>()?,
+        tenant,
+        block_bytes,
     }))
+}
+
+fn parse_tenant(value: &RawValue) -> Result<Arc<str>, String> {
+    let name = scalar(value).filter(|name| !name.is_empty());
+    name.map(Arc::from).ok_or_else(|| format!("the tenant {:.40} is neither a number nor a name", value.get()))
+}
+
+fn parse_block_bytes(value: &RawValue) -> Result<u32, String> {
+    let is_size = |bytes: &f64| bytes.fract() == 0.0 && (1.0..=MAX_OBJECT_BYTES as f64).contains(bytes);
+    let bytes = scalar(value).and_then(|text| text.parse().ok()).filter(is_size).map(|bytes| bytes as u32);
+    bytes.ok_or_else(|| {
+        format!("block_bytes is {:.40}, and not a whole number from 1 to {MAX_OBJECT_BYTES}", value.get())
+    })
 }
 
 fn parse_delay(value: &RawValue) -> Result<Duration, String> {
@@ -250,7 +288,10 @@ mod tests {
     #[test]
     fn a_trace_saved_on_windows_reads_the_same() {
         let clean = parse(&format!("{FIRST}\n{SECOND}\n")).unwrap();
-        assert_eq!(clean[1], Request { at: Duration::from_secs(1), blocks: vec![0, 2], tenant: 0, session: 2 });
+        assert_eq!(
+            clean[1],
+            Request { at: Duration::from_secs(1), blocks: vec![0, 2], session: 2, ..Request::default() }
+        );
         assert_eq!(parse(&format!("\u{feff}{FIRST}\r\n\r\n \t\r\n{SECOND}")).unwrap(), clean);
     }
 
@@ -266,6 +307,16 @@ mod tests {
         let blocks = parse(ids).unwrap().remove(0).blocks;
         assert_eq!(blocks[6..], [blocks[0], blocks[3]]);
         assert_eq!(blocks.iter().collect::<std::collections::BTreeSet<_>>().len(), 6);
+    }
+
+    #[test]
+    fn an_id_is_another_block_under_another_tenant_or_size() {
+        let lines = [r#""a", "block_bytes": 9"#, r#""a", "block_bytes": "9""#, r#"7, "block_bytes": 9"#, r#""a""#]
+            .map(|rest| format!(r#"{{"hash_ids": [1], "tenant": {rest}}}"#));
+        let [first, same, other_tenant, other_size] = lines.map(|line| parse(&line).unwrap().remove(0));
+        assert_eq!((first.tenant.as_deref(), first.block_bytes, &first), (Some("a"), Some(9), &same));
+        assert!(first.blocks != other_tenant.blocks && first.block_names().eq(other_tenant.block_names()));
+        assert!(first.blocks != other_size.blocks && first.block_names().ne(other_size.block_names()));
     }
 
     #[test]
@@ -306,6 +357,9 @@ mod tests {
             r#"{"delay": -1, "hash_ids": []}"#,
             r#"{"delay": "soon", "hash_ids": []}"#,
             r#"{"session_id": [], "hash_ids": []}"#,
+            r#"{"tenant": "", "hash_ids": []}"#,
+            r#"{"block_bytes": 0, "hash_ids": []}"#,
+            r#"{"block_bytes": 2e9, "hash_ids": []}"#,
         ] {
             let error = parse(&format!("{FIRST}\n\n{bad}\n{SECOND}")).unwrap_err();
             assert!(error.starts_with("t, line 3: ") && !error.contains("line 1"), "{error}");
