@@ -83,9 +83,9 @@ fn send_nonsense_to_the_master(first_step_with_marks: u64) -> (usize, u64) {
                     ToMaster::Node(disk, NodeMessage::Fenced { epoch: mark.epoch, mount })
                 }
                 FromMaster::Node(disk, NodeOrder::SendReport { mount, .. }) => ToMaster::Node(disk, draw.report(mount)),
-                FromMaster::Node(disk, NodeOrder::Copy { tenant, identity, grant, .. }) => {
-                    let copy = CopyId { generation: grant.generation, object: identity.object };
-                    ToMaster::Node(disk, NodeMessage::Copied { tenant, key: identity.key, copy, durable: true })
+                FromMaster::Node(disk, NodeOrder::Copy { tenant, blocks, grant, .. }) => {
+                    let copy = CopyId { generation: grant.generation, object: blocks.object };
+                    ToMaster::Node(disk, NodeMessage::Copied { tenant, key: blocks.keys[0], copy, durable: true })
                 }
                 FromMaster::Node(_, NodeOrder::Open { .. }) => {
                     opened += 1;
@@ -126,7 +126,7 @@ fn nonsense_on_the_data_path_harms_no_node() {
     let (node, theirs) = (site.cluster.nodes[0].address.clone(), site.client("acme").locate("0").unwrap().unwrap());
     let (namespace, generation) = (theirs.copies[0].namespace, theirs.copies[0].generation);
     let (mut reads, mut durable, mut chunks) =
-        (vec![Read { namespace, identity: theirs.identity(), generation }], 0, 0);
+        (vec![Read { namespace, blocks: theirs.identity().into(), generation }], 0, 0);
     let bytes = vec![7; CHUNK_BYTES];
     for step in 0..steps(1500) {
         let mut peer = Peer::dial(&rival.endpoint, &node, rival.id).unwrap();
@@ -141,9 +141,9 @@ fn nonsense_on_the_data_path_harms_no_node() {
         let Reply::Reserved(answers) = rival.ask(Request::Reserve(reserve)) else { panic!() };
         let [Reserved::Granted(grants)] = &answers[..] else { continue };
 
-        let mut write = Write { identity: Identity { size: draw.or(size), ..identity }, grant: grants[0].clone() };
+        let mut write = Write { blocks: Identity { size: draw.or(size), ..identity }.into(), grant: grants[0].clone() };
         write.grant.extents[0].length = draw.or(write.grant.extents[0].length);
-        reads.push(Read { namespace, identity, generation: write.grant.generation });
+        reads.push(Read { namespace, blocks: identity.into(), generation: write.grant.generation });
         let begin = |draw: &mut Draw, id, request| {
             let (call, bytes_ahead, time_left_ms) = (draw.number(), draw.number(), draw.or(60_000) as u32);
             ToNode::Begin(Begin { id: TransferId(id), call, bytes_ahead, time_left_ms, may_refer: false, request })
@@ -153,24 +153,26 @@ fn nonsense_on_the_data_path_harms_no_node() {
         for (index, length) in (0..).zip(lengths) {
             let (at, chunk) = (draw.or(index) as u32, &bytes[..(draw.or(length as u64) as usize).min(CHUNK_BYTES)]);
             is_whole &= (at, chunk.len()) == (index as u32, length);
-            peer.send(&ToNode::Chunk(ChunkHeader::new(TransferId(0), &identity, at, chunk)), chunk).unwrap();
+            let (length, checksum) = (chunk.len() as u32, identity.checksum(at, chunk));
+            peer.send(&ToNode::Chunk(ChunkHeader { transfer: TransferId(0), index: at, length, checksum }), chunk)
+                .unwrap();
         }
         durable += usize::from(is_whole && peer.verdict().is_ok());
 
-        let mut read = if draw.0.random_bool(0.8) { reads[reads.len() - 1] } else { draw.of(&reads[..1]) };
-        read.identity.size = draw.or(read.identity.size);
-        peer.send(&begin(&mut draw, 1, DataRequest::Read(read)), &[]).unwrap();
+        let mut read = if draw.0.random_bool(0.8) { reads[reads.len() - 1].clone() } else { draw.of(&reads[..1]) };
+        read.blocks.block_size = draw.or(read.blocks.block_size);
+        peer.send(&begin(&mut draw, 1, DataRequest::Read(read.clone())), &[]).unwrap();
         let answer = std::iter::repeat_with(|| peer.hear().unwrap().0).find_map(|message| match message {
             FromNode::Chunk(_) => Some(true),
             FromNode::Ended(TransferId(1), _) => Some(false),
             _ => None,
         });
-        assert!(answer == Some(false) || read.identity == identity, "it read another tenant's object");
+        assert!(answer == Some(false) || read.blocks == identity.into(), "it read another tenant's object");
         chunks += usize::from(answer == Some(true));
         // Ids that are in use, or never were.
         for message in draw.many(|draw| match (draw.of(&[0, 1, 2]), draw.0.random()) {
             (id, true) => ToNode::End(TransferId(id)),
-            (id, false) => begin(draw, id, DataRequest::Read(read)),
+            (id, false) => begin(draw, id, DataRequest::Read(read.clone())),
         }) {
             _ = peer.send(&message, &[]);
         }

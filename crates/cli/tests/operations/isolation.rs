@@ -28,12 +28,13 @@ fn victim() -> (Site, Client, Location) {
 fn read(tenant: &RawTenant, location: &Location) -> Result<usize, Refusal> {
     let (copy, identity) = (&location.copies[0], location.identity());
     let mut peer = Peer::dial(&tenant.endpoint, &copy.address, tenant.id).unwrap();
-    peer.read(Read { namespace: copy.namespace, identity, generation: copy.generation }).map(|stored| stored.len())
+    peer.read(Read { namespace: copy.namespace, blocks: identity.into(), generation: copy.generation })
+        .map(|stored| stored.len())
 }
 
 fn write(tenant: &RawTenant, identity: Identity, grant: &Grant) -> WriteReply {
     let mut peer = Peer::dial(&tenant.endpoint, &grant.address, tenant.id).unwrap();
-    peer.write(&Write { identity, grant: grant.clone() }, &body("poison"))
+    peer.write(&Write { blocks: identity.into(), grant: grant.clone() }, &body("poison"))
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn a_writer_that_stalls_gives_up_its_key_and_extent() {
     let identity = stalled.identity("key", 1);
     let grant = stalled.reserve(identity, Duration::from_millis(300));
     let mut stream = dial_node(&site, &stalled).unwrap();
-    stream.open_write(&data::Write { identity, grant }).unwrap();
+    stream.open_write(&data::Write { blocks: identity.into(), grant }).unwrap();
     eventually("the reservation to lapse", || client.put("key", body("key")).unwrap().status == Status::Saved);
     assert!(holds(&client, "key"));
     assert_eq!(site.cluster.status().unwrap().namespaces[0].used, kvkeep_protocol::footprint(SIZE as u64));
@@ -125,7 +125,7 @@ fn under_a_memory_cap_slow_peers_leave_room_for_work() {
     }
     // Each asks for 30 MB and reads none of it.
     let (namespace, identity, generation) = (copy.namespace, location.identity(), copy.generation);
-    let read = DataRequest::Read(data::Read { namespace, identity, generation });
+    let read = DataRequest::Read(data::Read { namespace, blocks: identity.into(), generation });
     let mut slow_readers: Vec<_> = (0..100).map(|_| dial_node(&site, &raw).unwrap()).collect();
     for stream in &mut slow_readers {
         (0..100).for_each(|_| _ = stream.begin(read.clone()));

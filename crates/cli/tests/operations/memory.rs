@@ -49,10 +49,10 @@ fn an_idle_connection_that_has_moved_chunks_costs_a_node_under_64_kib() {
     assert_eq!(client.put("key", Value::new(b"key", 0).to_vec(SIZE)).unwrap().status, Status::Saved);
     let location = client.locate("key").unwrap().unwrap();
     let (copy, identity) = (&location.copies[0], location.identity());
-    let read = Read { namespace: copy.namespace, identity, generation: copy.generation };
+    let read = Read { namespace: copy.namespace, blocks: identity.into(), generation: copy.generation };
     let used = |_| {
         let mut peer = Peer::dial(&tenant.endpoint, &copy.address, tenant.id).unwrap();
-        assert!(peer.read(read).is_ok());
+        assert!(peer.read(read.clone()).is_ok());
         peer
     };
     // Enough to reach each of the node's threads, whose own buffers are no connection's cost.
@@ -60,7 +60,7 @@ fn an_idle_connection_that_has_moved_chunks_costs_a_node_under_64_kib() {
     let before = resident(&site);
     peers.extend((0..CONNECTIONS).map(used));
     falls_to(&site, before + CONNECTIONS * (64 << 10));
-    assert!(peers.iter_mut().step_by(50).all(|peer| peer.read(read).is_ok()));
+    assert!(peers.iter_mut().step_by(50).all(|peer| peer.read(read.clone()).is_ok()));
 }
 
 #[test]

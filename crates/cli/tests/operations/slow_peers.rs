@@ -38,7 +38,7 @@ fn stored(site: &Site, tenant: &str) -> DataRequest {
     assert_eq!(client.put("large", Value::new(b"large", 0).to_vec(16 * CHUNK_BYTES)).unwrap().status, Status::Saved);
     let location = client.locate("large").unwrap().unwrap();
     let (copy, identity) = (&location.copies[0], location.identity());
-    DataRequest::Read(data::Read { namespace: copy.namespace, identity, generation: copy.generation })
+    DataRequest::Read(data::Read { namespace: copy.namespace, blocks: identity.into(), generation: copy.generation })
 }
 
 /// Asks once, and reads no further than the verdict.
@@ -78,7 +78,7 @@ fn writers_that_trickle_lose_their_places_to_their_own_tenant() {
     let writes: Vec<_> = (1..=300)
         .map(|object| {
             let identity = raw.identity(&format!("slow-{object}"), object);
-            DataRequest::Write(data::Write { identity, grant: raw.reserve(identity, PATIENCE) })
+            DataRequest::Write(data::Write { blocks: identity.into(), grant: raw.reserve(identity, PATIENCE) })
         })
         .collect();
     let mut slow: Vec<_> = writes.iter().map(|_| dial(&site, &raw)).collect();

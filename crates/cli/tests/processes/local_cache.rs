@@ -44,7 +44,7 @@ fn a_load_does_not_wait_out_its_deadline_for_a_neighbours_fetch() -> Result<()> 
     let neighbour =
         kvkeep_local_cache::LocalCache::open(&drive.path().join("cache"), CACHE_BYTES, TenantId::of(TENANT))?;
     let fetches: Vec<_> =
-        objects.keys().iter().map(|key| neighbour.fill(&rig.locate(key).unwrap().identity())).collect();
+        objects.keys().iter().map(|key| neighbour.fill(&rig.locate(key).unwrap().identity().into()).pop()).collect();
     assert!(fetches.iter().all(Option::is_some));
     load(&client, &objects)?;
     rig.finish()

@@ -69,8 +69,8 @@ fn dial(address: &Address, tenant: &str) -> Result<Peer> {
 }
 
 fn ask(peer: &mut Peer, identity: Identity) -> Result<(), Refusal> {
-    let id = peer.begin(DataRequest::Cached(identity));
-    peer.receive(id, identity.size, |_, _| {})
+    let id = peer.begin(DataRequest::Cached(identity.into()));
+    peer.receive(id, kvkeep_protocol::chunk_count(identity.size), |_, _| {})
 }
 
 /// One node, whose link is slow enough for a small machine to fill.
@@ -103,7 +103,13 @@ fn origin_of(rig: &Rig, key: &str, starvation: &Starvation) -> Result<Option<Ori
 fn origin_when_referred(rig: &Rig, key: &str, peer: &Address) -> Result<Origin> {
     let node = &rig.nodes[0].address;
     let referrals = || metric(node, "kvkeep_node_referrals_total");
-    let news = HolderNews { object: rig.locate(key)?.object, holding: vec![peer.clone()], gone: Vec::new() };
+    let news = HolderNews {
+        object: rig.locate(key)?.object,
+        first: 0,
+        count: 1,
+        holding: vec![peer.clone()],
+        gone: Vec::new(),
+    };
     let mut teller = dial(node, TENANT)?;
     let (mut origin, starvation) = (None, Starvation::watch(rig));
     eventually("a referred read", || {
@@ -234,7 +240,7 @@ fn send_first_chunk(listener: &TcpListener, identity: Identity, body: &[u8]) -> 
             lane.receiver.next().await
         });
         let Ok(ToNode::Begin(begin)) = asked else { continue };
-        let mut message = FromNode::Chunk(ChunkHeader::new(begin.id, &identity, 0, &body[..CHUNK_BYTES]));
+        let mut message = FromNode::Chunk(ChunkHeader::new(begin.id, &identity.into(), 0, &body[..CHUNK_BYTES]));
         let mut bytes = &body[..CHUNK_BYTES];
         while block_on(async { lane.sender.send_with(&message, bytes).await.and(lane.sender.flush().await) }).is_ok() {
             (message, bytes) = (FromNode::Alive { has_heard: true }, &[]);
@@ -295,7 +301,7 @@ fn evict_in_mid_send(rig: &Rig, number: usize) -> Result<bool> {
 
     // The sockets hold far less than the object, so its end stays unread for as long as the reader waits.
     let mut reader = dial(&worker.address, TENANT)?;
-    reader.begin(DataRequest::Cached(identity));
+    reader.begin(DataRequest::Cached(identity.into()));
     assert!(matches!(reader.hear()?.0, FromNode::Chunk(_)));
     eventually("the next object to take its pages", || {
         next.hits(&worker.client)?;

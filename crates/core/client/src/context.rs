@@ -67,7 +67,7 @@ pub(crate) trait Task: Send {
     /// `resent` says that an earlier sending of this request may have taken effect.
     fn replied(&mut self, cx: &mut Context, id: RequestId, reply: Reply, resent: bool) -> Result<(), CallError>;
 
-    fn planned(&mut self, _footprints: &[u64]) {}
+    fn planned(&mut self, _stored: &[u64]) {}
 
     fn tried_local_cache(&mut self, _: &mut Context, _buffer: usize, _loaded: bool) {}
 

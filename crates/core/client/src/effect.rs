@@ -1,7 +1,9 @@
 //! What the machine asks of its driver, and how a transfer can end.
 
+use std::ops::Range;
+
 use kvkeep_protocol::{
-    Address, ConnectionId, ExtentGeneration, Identity,
+    Address, Blocks, ConnectionId, ExtentGeneration,
     control::ToMaster,
     data::{Begin, HolderNews, Refusal, TransferId},
 };
@@ -18,11 +20,11 @@ pub enum Effect {
     /// Work out the [`Encoding`](crate::chunks::Encoding) of each of this put's buffers, for
     /// [`Machine::planned`](crate::Machine::planned).
     Plan(CallId),
-    /// Load these objects from the local cache into these buffers of the call, and answer each with
-    /// [`Machine::tried_local_cache`](crate::Machine::tried_local_cache). It may wait for another worker's fetch.
-    TryLocalCache(CallId, Vec<(usize, Identity)>),
-    /// From here on the local cache must not touch this buffer, and others must not wait for its object to be fetched.
-    LeaveLocalCache(CallId, usize),
+    /// Load these blocks from the local cache, each range into the call's buffers from the given one on. Answer for them, in any
+    /// pieces, with [`Machine::tried_local_cache`](crate::Machine::tried_local_cache). It may wait for another worker's fetch.
+    TryLocalCache(CallId, Vec<(usize, Blocks)>),
+    /// From here on the local cache must not touch these buffers, and others must not wait for their blocks to be fetched.
+    LeaveLocalCache(CallId, Range<usize>),
     /// The tenant has been purged. Empty the local cache, if there is one and that has not been done for this purge.
     PurgeLocalCache(ExtentGeneration),
     Start(Job),
@@ -57,7 +59,7 @@ pub enum Sign {
 #[derive(Clone, Debug)]
 pub struct Job {
     pub call: CallId,
-    /// Which of the call's buffers.
+    /// The call's buffer for the first block. The others follow it.
     pub buffer: usize,
     /// A node or a peer. `None` for a read of the disk that this client lends, which needs no session.
     pub node: Option<Address>,

@@ -154,7 +154,7 @@ impl Load {
                 referral.stop(cx);
             }
             if mem::take(&mut slot.asked_locally) {
-                cx.effects.push(Effect::LeaveLocalCache(self.terms.id, index));
+                cx.effects.push(Effect::LeaveLocalCache(self.terms.id, index..index + 1));
             }
             for set in [&mut self.to_look_up, &mut self.to_read, &mut self.reading] {
                 set.remove(&index);
@@ -261,7 +261,7 @@ impl Load {
     fn read(&mut self, cx: &mut Context, index: usize, copy: CopyAt) {
         let slot = &mut self.slots[index];
         let location = slot.location.as_ref().expect("a copy comes from a location");
-        let read = Read { namespace: copy.namespace, identity: location.identity(), generation: copy.generation };
+        let read = Read { namespace: copy.namespace, blocks: location.identity().into(), generation: copy.generation };
         let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
         if location.copies.len() > 1 {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
@@ -366,7 +366,7 @@ impl Task for Load {
             self.has_begun_reading = true;
             let slot = &mut self.slots[index];
             if cx.has_local_cache && !mem::replace(&mut slot.asked_locally, true) {
-                to_try_locally.push((index, slot.location.as_ref().expect("it was found").identity()));
+                to_try_locally.push((index, slot.location.as_ref().expect("it was found").identity().into()));
                 continue;
             }
             match slot.best_copy(cx, self.terms.salt).cloned() {
@@ -445,7 +445,7 @@ impl Task for Load {
         let slot = &mut self.slots[index];
         let (Some(location), Some((id, copy))) = (&slot.location, slot.read.take()) else { return };
         cx.stop(id);
-        slot.referral = Some(Referral::new(cx, copy.address, location.identity(), peers));
+        slot.referral = Some(Referral::new(cx, copy.address, location.identity().into(), peers));
         self.ask_next_peer(cx, index);
     }
 

@@ -240,19 +240,19 @@ impl Machine {
         self.cx.masters.closed(now, connection, &mut self.cx.effects);
     }
 
-    /// Answers an [`Effect::Plan`], with the bytes of disk that each buffer will take.
-    pub fn planned(&mut self, now: Time, call: CallId, footprints: &[u64]) {
+    /// Answers an [`Effect::Plan`], with each buffer's [stored bytes](crate::chunks::Encoding::stored_bytes).
+    pub fn planned(&mut self, now: Time, call: CallId, stored: &[u64]) {
         self.cx.now = now;
         let Some(active) = self.calls.get_mut(&call) else { return };
-        active.task.planned(footprints);
+        active.task.planned(stored);
         self.advance(call);
     }
 
-    /// Answers an [`Effect::TryLocalCache`] for one buffer, which the local cache will not touch again.
-    pub fn tried_local_cache(&mut self, now: Time, call: CallId, buffer: usize, loaded: bool) {
+    /// Answers an [`Effect::TryLocalCache`] for some buffers, which the local cache will not touch again.
+    pub fn tried_local_cache(&mut self, now: Time, call: CallId, buffers: std::ops::Range<usize>, loaded: bool) {
         self.cx.now = now;
         let Some(active) = self.calls.get_mut(&call) else { return };
-        active.task.tried_local_cache(&mut self.cx, buffer, loaded);
+        buffers.for_each(|buffer| active.task.tried_local_cache(&mut self.cx, buffer, loaded));
         self.advance(call);
     }
 
@@ -313,10 +313,9 @@ impl Machine {
         if let Some(own_address) = &self.cx.peers.own_address
             && let Some(Job { node: Some(node), begin, .. }) = self.cx.transfers.get(id)
             && begin.request.namespace().is_some()
-            && begin.request.identity().size >= BULK_BYTES
+            && begin.request.blocks().bytes() >= BULK_BYTES
         {
-            let object = begin.request.identity().object;
-            let news = HolderNews { object, holding: vec![own_address.clone()], gone: Vec::new() };
+            let news = HolderNews::new(begin.request.blocks(), vec![own_address.clone()], Vec::new());
             self.cx.effects.push(Effect::Tell(node.clone(), news));
         }
     }

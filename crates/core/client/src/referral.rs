@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    Address, Identity, Time,
+    Address, Blocks, Time,
     data::{Backlog, DataRequest, HolderNews, Refusal, TransferId},
     limits::TRANSFER_TICK,
     probe,
@@ -21,7 +21,7 @@ pub(crate) const LEAST_TIME: Duration = ON_TIME.saturating_mul(3);
 
 pub(crate) struct Referral {
     node: Address,
-    identity: Identity,
+    blocks: Blocks,
     /// In the node's order.
     untried: Vec<Address>,
     /// Those that lack the object, or have failed.
@@ -37,12 +37,12 @@ struct Asked {
 }
 
 impl Referral {
-    pub fn new(cx: &mut Context, node: Address, identity: Identity, peers: Vec<Address>) -> Self {
+    pub fn new(cx: &mut Context, node: Address, blocks: Blocks, peers: Vec<Address>) -> Self {
         cx.peers.tidy(cx.now, &mut cx.transfers.nodes, &mut cx.effects);
         for peer in &peers {
             cx.peers.named(cx.now, peer, &mut cx.effects);
         }
-        Self { node, identity, untried: peers, gone: Vec::new(), asked: None, met_busy_peer: false }
+        Self { node, blocks, untried: peers, gone: Vec::new(), asked: None, met_busy_peer: false }
     }
 
     pub fn is_asking(&self, id: TransferId) -> bool {
@@ -65,8 +65,8 @@ impl Referral {
     /// a whole prefix, which must not come through its one link while the nodes of the stripe have room.
     fn has_its_share(&self, cx: &Context, peer: &Address) -> bool {
         let nodes = &cx.transfers.nodes;
-        let at_node = nodes.expected(&self.node, self.identity.size).max(nodes.backlog(cx.now, &self.node));
-        nodes.has_transfers(peer) && nodes.expected(peer, self.identity.size) > 2 * at_node
+        let at_node = nodes.expected(&self.node, self.blocks.bytes()).max(nodes.backlog(cx.now, &self.node));
+        nodes.has_transfers(peer) && nodes.expected(peer, self.blocks.bytes()) > 2 * at_node
     }
 
     /// Starts a read from the next peer. If there is none, the caller goes back to the node.
@@ -79,10 +79,10 @@ impl Referral {
         };
         let peer = self.untried.remove(place);
         // A peer is slow if it takes twice as long as the node would. Half of the call's time is kept for the node.
-        let at_node = cx.transfers.nodes.expected_instead(cx.now, &self.node, &peer, self.identity.size);
+        let at_node = cx.transfers.nodes.expected_instead(cx.now, &self.node, &peer, self.blocks.bytes());
         let give_up_at = cx.now + (ON_TIME + 2 * at_node).min(time_left / 2);
         cx.peers.asking(cx.now, &peer);
-        let id = cx.begin(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.identity));
+        let id = cx.begin(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.blocks.clone()));
         self.asked = Some(Asked { id, peer, give_up_at });
         true
     }
@@ -148,7 +148,7 @@ impl Referral {
     }
 
     fn tell_node(&mut self, cx: &mut Context, holding: Vec<Address>) {
-        let news = HolderNews { object: self.identity.object, holding, gone: std::mem::take(&mut self.gone) };
+        let news = HolderNews::new(&self.blocks, holding, std::mem::take(&mut self.gone));
         if !news.holding.is_empty() || !news.gone.is_empty() {
             cx.effects.push(Effect::Tell(self.node.clone(), news));
         }

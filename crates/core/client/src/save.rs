@@ -297,7 +297,7 @@ impl Save {
         block.granted = grants.first().map(|first| Written::new(block.wanted.identity, first));
         for grant in grants {
             let (namespace, address) = (grant.namespace, grant.address.clone());
-            let request = DataRequest::Write(Write { identity: block.wanted.identity, grant });
+            let request = DataRequest::Write(Write { blocks: block.wanted.identity.into(), grant });
             block.writes.push((cx.begin(&self.terms, (index, block.bytes_ahead), Some(address), request), namespace));
         }
     }
@@ -378,8 +378,10 @@ impl Task for Save {
         Ok(())
     }
 
-    fn planned(&mut self, footprints: &[u64]) {
-        self.blocks.iter_mut().zip(footprints).for_each(|(block, bytes)| block.wanted.footprint = *bytes);
+    fn planned(&mut self, stored: &[u64]) {
+        for (Block { wanted, .. }, &stored) in self.blocks.iter_mut().zip(stored) {
+            wanted.footprint = kvkeep_protocol::Shape::lone(wanted.identity.size).least_footprint(stored);
+        }
         self.waiting.extend(0..self.blocks.len());
     }
 

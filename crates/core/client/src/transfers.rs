@@ -59,7 +59,7 @@ pub(crate) struct Ended {
 
 impl Transfer {
     fn bytes(&self) -> u64 {
-        self.job.begin.request.identity().size
+        self.job.begin.request.blocks().bytes()
     }
 
     fn direction(&self) -> usize {

@@ -126,7 +126,7 @@ impl Serving {
             seal: [0; 16],
             priority: u8::MAX,
         };
-        grant.seal = self.key.seal(tenant, identity, &grant);
+        grant.seal = self.key.seal(tenant, &(*identity).into(), &grant);
         Some((Hold { home: self.number, place, object: identity.object }, grant))
     }
 

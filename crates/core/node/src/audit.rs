@@ -1,6 +1,6 @@
 //! Checks a whole disk without changing it.
 
-use kvkeep_protocol::{ClusterId, Epoch, Geometry, NamespaceId, ObjectId, chunk_count};
+use kvkeep_protocol::{ClusterId, Epoch, Geometry, NamespaceId, ObjectId, limits::CHUNK_BYTES};
 
 use crate::{Access, BUFFER_BYTES, Disk, OpenError, Pin, Reader, copies::Copies, index::Entry, superblock::Superblock};
 
@@ -11,6 +11,7 @@ pub struct Audit {
     /// The latest that the disk has seen.
     pub epoch: Option<Epoch>,
     pub geometry: Geometry,
+    /// Each block of a run counts, also one that has been removed.
     pub objects: u64,
     pub object_bytes: u64,
     pub damaged_index_slots: u64,
@@ -37,8 +38,8 @@ pub fn audit(disk: &impl Disk) -> Result<Audit, OpenError> {
         cluster: superblock.cluster,
         epoch: superblock.mark.map(|mark| mark.epoch),
         geometry: superblock.geometry(),
-        objects: copies.durable_count() as u64,
-        object_bytes: copies.durable_from(0).map(|entry| entry.identity.size).sum(),
+        objects: copies.durable_from(0).map(|entry| u64::from(entry.blocks)).sum(),
+        object_bytes: copies.durable_from(0).map(|entry| entry.shape().bytes()).sum(),
         damaged_index_slots: copies.damaged_at_start as u64,
         may_hide_zeroed_slots: superblock.written_slots == 0 && superblock.used_slots > 0,
         damaged_objects: damaged.map(|entry| entry.identity.object).collect(),
@@ -48,6 +49,10 @@ pub fn audit(disk: &impl Disk) -> Result<Audit, OpenError> {
 pub(crate) fn is_intact(disk: &impl Disk, entry: &Entry, buffer: &mut [u8]) -> bool {
     let pin = Pin::new(0, entry.extents.clone());
     let access = Access { generation: entry.generation, serial: 0, extents: entry.extents.clone(), writes: false };
-    let reader = Reader::new(access, entry.identity);
-    (0..chunk_count(entry.identity.size)).all(|index| matches!(reader.read(&pin, disk, index, buffer), Ok(Some(_))))
+    let reader = Reader::new(access, entry.identity, entry.blocks, None);
+    let (chunks, at_once) = (entry.shape().chunks(), entry.shape().chunks_within(CHUNK_BYTES));
+    (0..chunks).step_by(at_once as usize).all(|first| {
+        let read = reader.read_span(&pin, disk, first..chunks.min(first + at_once), buffer);
+        matches!(read, Ok(Ok(chunks)) if chunks.iter().all(|chunk| reader.verify(chunk, buffer).is_some()))
+    })
 }

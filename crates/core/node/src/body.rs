@@ -1,18 +1,18 @@
 //! How a copy lies in its footprint. Nothing here needs the node, so hashing and disk I/O run outside its lock.
 //!
 //! ```text
-//! uncompressed   chunks | a checksum for each | zeros
-//! compressed     chunks, end to end | zeros | a checksum and a length for each
+//! uncompressed   chunks | a checksum for each | digests | zeros
+//! compressed     chunks, end to end | zeros | a checksum and a length for each | digests
 //! ```
 //!
-//! A copy is compressed exactly if its footprint is less than an uncompressed one's.
+//! A copy is compressed exactly if its footprint is less than an uncompressed one's. The digests are those of a run's blocks,
+//! and then their checksum. A run of one has neither.
 
 use std::{io, ops::Range, sync::OnceLock};
 
 use kvkeep_protocol::{
-    Identity, chunk_count, chunk_length, compressed_footprint,
+    Blocks, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, Shape,
     data::{ChunkHeader, Refusal},
-    footprint,
     limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_OBJECT_BYTES},
     probe::{self, Guard},
 };
@@ -20,13 +20,18 @@ use kvkeep_protocol::{
 use crate::{Access, Disk, Pin, WriteId};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
-/// Room for a last chunk, the table of the largest object, and the rest of a block on either side.
-pub const BUFFER_BYTES: usize = CHUNK_BYTES + 12 * (MAX_OBJECT_BYTES as usize / CHUNK_BYTES) + 2 * BLOCK;
+const MOST_CHUNKS: usize = MAX_OBJECT_BYTES as usize / CHUNK_BYTES + MAX_RUN_BLOCKS;
+const MOST_TABLE_BYTES: usize = 12 * MOST_CHUNKS + size_of::<KeyDigest>() * MAX_RUN_BLOCKS + 8;
+/// Room for a last chunk, the largest table, and the rest of a block on either side.
+pub const BUFFER_BYTES: usize = CHUNK_BYTES + MOST_TABLE_BYTES.next_multiple_of(BLOCK) + 2 * BLOCK;
+
+/// The digests are checksummed as this chunk of the first block, which binds them to the object. No block is that long.
+const DIGESTS_CHUNK: u32 = u32::MAX;
 
 /// Positions in a footprint fit any `usize`.
 #[derive(Debug)]
 struct Layout {
-    identity: Identity,
+    shape: Shape,
     footprint: usize,
     is_compressed: bool,
 }
@@ -37,42 +42,75 @@ struct Chunk {
     checksum: u64,
 }
 
+#[derive(Debug)]
+struct Table {
+    run: Blocks,
+    chunks: Vec<Chunk>,
+}
+
 impl Layout {
-    fn new(access: &Access, identity: Identity) -> Self {
-        let is_compressed = access.footprint() < footprint(identity.size);
-        Self { identity, footprint: access.footprint() as usize, is_compressed }
+    fn new(access: &Access, shape: Shape) -> Self {
+        Self { shape, footprint: access.footprint() as usize, is_compressed: access.footprint() < shape.footprint() }
     }
 
     fn chunks(&self) -> usize {
-        chunk_count(self.identity.size) as usize
+        self.shape.chunks() as usize
+    }
+
+    fn longest_chunk(&self) -> usize {
+        CHUNK_BYTES.min(self.shape.block_size as usize)
     }
 
     fn row_bytes(&self) -> usize {
         if self.is_compressed { 12 } else { 8 }
     }
 
+    fn table_bytes(&self) -> usize {
+        self.row_bytes() * self.chunks() + self.shape.digest_bytes() as usize
+    }
+
     /// Where the table begins, and so where the chunks must have ended.
     fn table_at(&self) -> usize {
         match self.is_compressed {
-            true => self.footprint.saturating_sub(self.row_bytes() * self.chunks()),
-            false => self.identity.size as usize,
+            true => self.footprint.saturating_sub(self.table_bytes()),
+            false => self.shape.bytes() as usize,
         }
     }
 
-    /// Where the next chunk lies, if it can have this length.
+    /// Where the next chunk lies, if there is one and it can have this length.
     fn place(&self, before: &[Chunk], length: usize) -> Option<Range<usize>> {
-        let (at, whole) = (end_of(before), chunk_length(self.identity.size, before.len() as u32));
-        let shortest = if self.is_compressed { 1 } else { whole.max(1) };
-        ((shortest..=whole).contains(&length) && at + length <= self.table_at()).then_some(at..at + length)
+        let (at, whole) = (end_of(before), self.shape.chunk(before.len() as u32).bytes.len());
+        let shortest = if self.is_compressed { 1 } else { whole };
+        let fits = (shortest..=whole).contains(&length) && at + length <= self.table_at();
+        (fits && before.len() < self.chunks()).then_some(at..at + length)
     }
 
-    fn parse_table(&self, bytes: &[u8]) -> Option<Vec<Chunk>> {
-        let (mut table, mut rows) = (Vec::with_capacity(self.chunks()), bytes.chunks_exact(self.row_bytes()));
-        for index in 0..self.chunks() as u32 {
-            let (checksum, length) = rows.next()?.split_first_chunk()?;
+    fn write_table(&self, table: &Table, out: &mut [u8]) {
+        let (rows, digests) = out[..self.table_bytes()].split_at_mut(self.row_bytes() * self.chunks());
+        for (row, chunk) in rows.chunks_exact_mut(self.row_bytes()).zip(&table.chunks) {
+            let (checksum, length) = row.split_at_mut(8);
+            checksum.copy_from_slice(&chunk.checksum.to_le_bytes());
+            length.copy_from_slice(&(chunk.bytes.len() as u32).to_le_bytes()[..length.len()]);
+        }
+        if let Some((digests, checksum)) = digests.split_last_chunk_mut() {
+            digests.as_chunks_mut().0.iter_mut().zip(&table.run.keys).for_each(|(digest, key)| *digest = key.0);
+            *checksum = table.run.identity(0).checksum(DIGESTS_CHUNK, digests).to_le_bytes();
+        }
+    }
+
+    /// `first` is the run's first block, as the index has it.
+    fn parse_table(&self, first: Identity, bytes: &[u8]) -> Option<Table> {
+        let (rows, digests) = bytes.get(..self.table_bytes())?.split_at(self.row_bytes() * self.chunks());
+        let mut table = Table { run: first.into(), chunks: Vec::with_capacity(self.chunks()) };
+        for (row, index) in rows.chunks_exact(self.row_bytes()).zip(0..) {
+            let (checksum, length) = row.split_first_chunk()?;
             let length = length.first_chunk().map(|length| u32::from_le_bytes(*length) as usize);
-            let bytes = self.place(&table, length.unwrap_or(chunk_length(self.identity.size, index)))?;
-            table.push(Chunk { bytes, checksum: u64::from_le_bytes(*checksum) });
+            let bytes = self.place(&table.chunks, length.unwrap_or(self.shape.chunk(index).bytes.len()))?;
+            table.chunks.push(Chunk { bytes, checksum: u64::from_le_bytes(*checksum) });
+        }
+        if let Some((digests, checksum)) = digests.split_last_chunk() {
+            (first.checksum(DIGESTS_CHUNK, digests) == u64::from_le_bytes(*checksum)).then_some(())?;
+            table.run.keys = Few::from_iter(digests.as_chunks().0.iter().copied().map(KeyDigest));
         }
         Some(table)
     }
@@ -86,19 +124,20 @@ fn block_start(position: usize) -> usize {
     position - position % BLOCK
 }
 
-/// Turns chunks, in order, into writes of whole blocks.
+/// Turns a run's chunks, in order, into writes of whole disk blocks.
 #[derive(Debug)]
 pub struct Writer {
     pub(crate) access: Access,
     layout: Layout,
-    table: Vec<Chunk>,
+    table: Table,
     /// The bytes accepted since the last whole block, which go out with the next chunk.
     partial_block: Vec<u8>,
 }
 
 impl Writer {
-    pub(crate) fn new(access: Access, identity: Identity) -> Self {
-        Self { layout: Layout::new(&access, identity), access, table: Vec::new(), partial_block: Vec::new() }
+    pub(crate) fn new(access: Access, run: Blocks) -> Self {
+        let layout = Layout::new(&access, run.shape());
+        Self { layout, access, table: Table { run, chunks: Vec::new() }, partial_block: Vec::new() }
     }
 
     pub fn id(&self) -> WriteId {
@@ -110,7 +149,13 @@ impl Writer {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.table.len() == self.layout.chunks()
+        self.table.chunks.len() == self.layout.chunks()
+    }
+
+    /// How long a buffer must be for the next chunk, if that is well formed. It is at most [`BUFFER_BYTES`].
+    pub fn buffer_bytes(&self) -> usize {
+        let unwritten = self.layout.footprint - block_start(end_of(&self.table.chunks));
+        unwritten.min(self.layout.longest_chunk() + self.layout.table_bytes() + 2 * BLOCK)
     }
 
     /// The part of a buffer that the next chunk must be received into.
@@ -119,21 +164,21 @@ impl Writer {
     }
 
     /// Checks the chunk in its [`Self::room`], and gives the position and length to [`Pin::write`] from the start of
-    /// `buffer`. That is [`BUFFER_BYTES`] long, or the footprint if that is less.
+    /// `buffer`, which has at least [`Self::buffer_bytes`].
     pub fn accept(&mut self, header: &ChunkHeader, buffer: &mut [u8]) -> Result<(u64, usize), Refusal> {
-        let (room, layout) = (self.room(header), &self.layout);
-        let bytes = layout.place(&self.table, room.len()).filter(|_| header.index as usize == self.table.len());
+        let (room, layout, table) = (self.room(header), &self.layout, &mut self.table);
+        let bytes = layout.place(&table.chunks, room.len()).filter(|_| header.index as usize == table.chunks.len());
         let bytes = bytes.ok_or(Refusal::Malformed)?;
-        let is_last = self.table.len() + 1 == layout.chunks();
-        let needs = compressed_footprint(layout.identity.size, bytes.end as u64) as usize;
+        let is_last = table.chunks.len() + 1 == layout.chunks();
+        let needs = layout.shape.compressed_footprint(bytes.end as u64) as usize;
         if is_last && layout.is_compressed && needs != layout.footprint {
             return Err(Refusal::Malformed);
-        } else if layout.identity.checksum(header.index, &buffer[room.clone()]) != header.checksum {
+        } else if table.run.checksum(header.index, &buffer[room.clone()]) != header.checksum {
             metrics::counter!("kvkeep_node_checksum_failures_total", "on" => "write").increment(1);
             return Err(Refusal::Corrupt);
         }
         let at = block_start(bytes.start);
-        self.table.push(Chunk { bytes, checksum: header.checksum });
+        table.chunks.push(Chunk { bytes, checksum: header.checksum });
         buffer[..room.start].copy_from_slice(&self.partial_block);
         if !is_last {
             buffer[block_start(room.end)..room.end].clone_into(&mut self.partial_block);
@@ -141,11 +186,7 @@ impl Writer {
         }
         let buffer = &mut buffer[..layout.footprint - at];
         buffer[room.end..].fill(0);
-        for (row, chunk) in buffer[layout.table_at() - at..].chunks_exact_mut(layout.row_bytes()).zip(&self.table) {
-            let (checksum, length) = row.split_at_mut(8);
-            checksum.copy_from_slice(&chunk.checksum.to_le_bytes());
-            length.copy_from_slice(&(chunk.bytes.len() as u32).to_le_bytes()[..length.len()]);
-        }
+        layout.write_table(table, &mut buffer[layout.table_at() - at..]);
         Ok((at as u64, buffer.len()))
     }
 }
@@ -160,76 +201,117 @@ pub struct Verified {
 /// A chunk that has been read into a buffer. Only [`Reader::verify`] says where it is there.
 #[derive(Clone, Debug)]
 pub struct Unverified {
+    block: Identity,
+    /// Among that block's chunks.
     index: u32,
     bytes: Range<usize>,
     checksum: u64,
 }
 
-/// Reads chunks in any order, from any number of threads.
+/// Reads the chunks of a range of a run's blocks, in any order and from any number of threads. They are numbered from the
+/// first of that range, so no other block's can be named.
 #[derive(Debug)]
 pub struct Reader {
     access: Access,
     layout: Layout,
-    /// `None` if it is damaged.
-    table: OnceLock<Result<Option<Vec<Chunk>>, io::ErrorKind>>,
+    first_block: Identity,
+    /// `None` for the whole run, whatever its digests are.
+    wanted: Option<Blocks>,
+    table: OnceLock<Result<Result<Table, Refusal>, io::ErrorKind>>,
 }
 
 impl Reader {
-    pub(crate) fn new(access: Access, identity: Identity) -> Self {
-        Self { layout: Layout::new(&access, identity), access, table: OnceLock::new() }
+    /// `wanted` must lie within the run, which has this first block and so many in all.
+    pub(crate) fn new(access: Access, first_block: Identity, blocks: u16, wanted: Option<Blocks>) -> Self {
+        let layout = Layout::new(&access, Shape { block_size: first_block.size, blocks });
+        Self { layout, access, first_block, wanted, table: OnceLock::new() }
     }
 
     pub fn access(&self) -> &Access {
         &self.access
     }
 
-    pub fn identity(&self) -> &Identity {
-        &self.layout.identity
+    /// Of the blocks that it reads.
+    pub fn shape(&self) -> Shape {
+        self.wanted.as_ref().map_or(self.layout.shape, Blocks::shape)
     }
 
-    /// Reads one chunk and verifies it. `None` if it or the table is corrupt.
-    pub fn read(&self, pin: &Pin, disk: &impl Disk, index: u32, buffer: &mut [u8]) -> io::Result<Option<Verified>> {
+    /// Their share of the copy's footprint.
+    pub fn stored_bytes(&self) -> u64 {
+        let share = self.layout.footprint as u64 * u64::from(self.shape().blocks) / u64::from(self.layout.shape.blocks);
+        share.next_multiple_of(BLOCK_BYTES)
+    }
+
+    /// How long a buffer must be to read so many chunks at once.
+    pub fn buffer_bytes(&self, chunks: usize) -> usize {
+        let layout = &self.layout;
+        layout.footprint.min(chunks * layout.longest_chunk() + layout.table_bytes() + 2 * BLOCK)
+    }
+
+    /// Reads one chunk and verifies it.
+    pub fn read(
+        &self,
+        pin: &Pin,
+        disk: &impl Disk,
+        index: u32,
+        buffer: &mut [u8],
+    ) -> io::Result<Result<Verified, Refusal>> {
         let chunks = self.read_span(pin, disk, index..index + 1, buffer)?;
-        Ok(chunks.and_then(|chunks| self.verify(&chunks[0], buffer)))
+        Ok(chunks.and_then(|chunks| self.verify(&chunks[0], buffer).ok_or(Refusal::Corrupt)))
     }
 
-    /// Reads neighbouring chunks into `buffer` with one I/O. `None` if the table is corrupt. `buffer`
-    /// is [`BUFFER_BYTES`] long and a chunk longer for each but the first, or the footprint if that is less.
+    /// Reads neighbouring chunks with one I/O, into a buffer of at least [`Self::buffer_bytes`].
+    ///
+    /// It reads the table first. That is `Corrupt` if it is damaged, and `Absent` if any digest is not the reader's.
     pub fn read_span(
         &self,
         pin: &Pin,
         disk: &impl Disk,
         span: Range<u32>,
         buffer: &mut [u8],
-    ) -> io::Result<Option<Vec<Unverified>>> {
+    ) -> io::Result<Result<Vec<Unverified>, Refusal>> {
+        assert!(span.end <= self.shape().chunks(), "a read ran past its blocks");
         let layout = &self.layout;
-        // An object that is read whole comes with its table, in the same I/O.
+        // A run that is read whole comes with its table, in the same I/O.
         let mut is_in_buffer = false;
         let table = self.table.get_or_init(|| {
             is_in_buffer = span.len() == layout.chunks();
             let at = if is_in_buffer { 0 } else { block_start(layout.table_at()) };
             let tail = &mut buffer[..layout.footprint - at];
             pin.read(disk, at as u64, tail).map_err(|error| error.kind())?;
-            Ok(layout.parse_table(&tail[layout.table_at() - at..]))
+            Ok(self.check_table(&tail[layout.table_at() - at..]))
         });
-        let Some(table) = table.as_ref().map_err(|kind| *kind)? else { return Ok(None) };
-        let chunks = &table[span.start as usize..span.end as usize];
+        let table = match table.as_ref().map_err(|kind| *kind)? {
+            Ok(table) => table,
+            Err(refusal) => return Ok(Err(*refusal)),
+        };
+        let wanted = self.wanted.as_ref().unwrap_or(&table.run);
+        let chunks = &table.chunks[wanted.first_chunk() as usize..][span.start as usize..span.end as usize];
         let at = block_start(chunks[0].bytes.start);
         if !is_in_buffer {
             pin.read(disk, at as u64, &mut buffer[..end_of(chunks).next_multiple_of(BLOCK) - at])?;
         }
-        let in_buffer = |(index, chunk): (u32, &Chunk)| Unverified {
-            index,
-            bytes: chunk.bytes.start - at..chunk.bytes.end - at,
-            checksum: chunk.checksum,
+        let in_buffer = |(index, chunk): (u32, &Chunk)| {
+            let place = wanted.shape().chunk(index);
+            let bytes = chunk.bytes.start - at..chunk.bytes.end - at;
+            Unverified { block: wanted.identity(place.block), index: place.index, bytes, checksum: chunk.checksum }
         };
-        Ok(Some(span.zip(chunks).map(in_buffer).collect()))
+        Ok(Ok(span.zip(chunks).map(in_buffer).collect()))
+    }
+
+    fn check_table(&self, bytes: &[u8]) -> Result<Table, Refusal> {
+        let table = self.layout.parse_table(self.first_block, bytes).ok_or(Refusal::Corrupt)?;
+        let differs = |wanted: &Blocks| !table.run.keys[wanted.first.into()..].starts_with(&wanted.keys);
+        if self.wanted.as_ref().is_some_and(differs) && !probe::broken(Guard::NodeVerifies) {
+            return Err(Refusal::Absent);
+        }
+        Ok(table)
     }
 
     /// Checks a chunk in the buffer that it was read into, which must not change afterwards. It needs no pin.
     pub fn verify(&self, chunk: &Unverified, buffer: &[u8]) -> Option<Verified> {
-        let Unverified { index, bytes, checksum } = chunk.clone();
-        let is_intact = self.layout.identity.checksum(index, &buffer[bytes.clone()]) == checksum;
+        let Unverified { block, index, bytes, checksum } = chunk.clone();
+        let is_intact = block.checksum(index, &buffer[bytes.clone()]) == checksum;
         (is_intact || probe::broken(Guard::NodeVerifies)).then_some(Verified { bytes, checksum })
     }
 }

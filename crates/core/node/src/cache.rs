@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, hash::BuildHasher};
 
-use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId, limits::CHUNK_BYTES};
+use kvkeep_protocol::{ExtentGeneration, KeyDigest, NamespaceId, ObjectId, data::Read, limits::CHUNK_BYTES};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// A client picks its object ids, so one alone could name another tenant's chunk.
@@ -15,7 +15,18 @@ pub struct ChunkKey {
     pub namespace: NamespaceId,
     pub generation: ExtentGeneration,
     pub object: ObjectId,
+    /// A chunk is found only under the digest that it was verified against.
+    pub block: KeyDigest,
+    /// Among all of the run's chunks.
     pub index: u32,
+}
+
+impl ChunkKey {
+    /// Of one of a read's chunks.
+    pub fn new(Read { namespace, generation, blocks }: &Read, index: u32) -> Self {
+        let (object, block) = (blocks.object, blocks.keys[blocks.shape().chunk(index).block]);
+        Self { namespace: *namespace, generation: *generation, object, block, index: blocks.first_chunk() + index }
+    }
 }
 
 /// `V` is a handle on a chunk, which may still be on its way from the disk. Readers that find it share that read.
@@ -85,8 +96,8 @@ mod tests {
     const CHUNK: u64 = CHUNK_BYTES as u64;
 
     fn hits(cache: &mut Cache<()>, number: u64, bytes: u64) -> bool {
-        let (namespace, object) = Default::default();
-        let key = ChunkKey { namespace, generation: ExtentGeneration(number), object, index: 0 };
+        let (namespace, object, block) = Default::default();
+        let key = ChunkKey { namespace, generation: ExtentGeneration(number), object, block, index: 0 };
         let found = cache.get(&key).is_some();
         if !found && cache.missed(&key) >= 2 {
             cache.insert(key, (), bytes);

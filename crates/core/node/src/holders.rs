@@ -3,7 +3,7 @@
 //! It is all hearsay, from the workers themselves. A wrong entry costs its reader a round trip, and that reader then
 //! corrects it. A tenant hears only of what its own workers said.
 
-use std::{mem, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 
 use kvkeep_protocol::{
     Address, KeyedHash, KeyedMap, ObjectId, TenantId, Time,
@@ -19,7 +19,15 @@ const GENERATION: usize = 1 << 16;
 /// A whole second made loads at an eighth of capacity a sixth slower.
 const BUSY_FOR: Duration = Duration::from_millis(200);
 
-type Table = KeyedMap<(TenantId, ObjectId), Vec<Address>>;
+/// Past the first [`MAX_PEERS`], a holder is kept only for blocks that no one before it has all of.
+const MOST_HOLDERS: usize = 2 * MAX_PEERS;
+
+/// Each holder has the places of its blocks in the run.
+type Table = KeyedMap<(TenantId, ObjectId), Vec<(Address, Range<u16>)>>;
+
+fn covers(held: &Range<u16>, wanted: &Range<u16>) -> bool {
+    held.start <= wanted.start && wanted.end <= held.end
+}
 
 /// An object is forgotten once a whole generation of others has been heard of since.
 pub struct Holders {
@@ -41,19 +49,27 @@ impl Holders {
         now < self.busy_until
     }
 
-    /// Those likeliest to hold the object still come first.
-    pub fn of(&self, tenant: TenantId, object: ObjectId) -> &[Address] {
+    /// Those that hold all of these blocks. The likeliest to hold them still come first.
+    pub fn of(&self, tenant: TenantId, object: ObjectId, places: Range<u16>) -> Vec<Address> {
         let name = (tenant, object);
-        self.recent.get(&name).or(self.older.get(&name)).map_or(&[], Vec::as_slice)
+        let known = self.recent.get(&name).or(self.older.get(&name)).into_iter().flatten();
+        known.filter(|(_, held)| covers(held, &places)).map(|(address, _)| address.clone()).take(MAX_PEERS).collect()
     }
 
     pub fn hear(&mut self, tenant: TenantId, news: HolderNews) {
-        let name = (tenant, news.object);
+        let (name, places) = ((tenant, news.object), news.first..news.first.saturating_add(news.count));
         let known = self.recent.remove(&name).or_else(|| self.older.remove(&name)).unwrap_or_default();
-        let mut holders = Vec::with_capacity(MAX_PEERS);
-        for address in news.holding.into_iter().chain(known) {
-            if holders.len() < MAX_PEERS && !holders.contains(&address) && !news.gone.contains(&address) {
-                holders.push(address);
+        let all = news.holding.into_iter().map(|address| (address, places.clone())).chain(known);
+        let mut holders: Vec<(Address, Range<u16>)> = Vec::with_capacity(MAX_PEERS);
+        for (address, more) in all.filter(|(address, _)| !news.gone.contains(address)) {
+            let is_needed = holders.len() < MAX_PEERS || !holders.iter().any(|(_, held)| covers(held, &more));
+            let has_room = holders.len() < MOST_HOLDERS;
+            match holders.iter_mut().find(|(holder, _)| *holder == address) {
+                Some((_, held)) if held.start <= more.end && more.start <= held.end => {
+                    *held = held.start.min(more.start)..held.end.max(more.end);
+                }
+                None if is_needed && has_room => holders.push((address, more)),
+                _ => {}
             }
         }
         if holders.is_empty() {
@@ -73,7 +89,7 @@ mod tests {
 
     fn news(object: u128, holding: &[&str], gone: &[&str]) -> HolderNews {
         let addresses = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
-        HolderNews { object: object.into(), holding: addresses(holding), gone: addresses(gone) }
+        HolderNews { object: object.into(), first: 0, count: 1, holding: addresses(holding), gone: addresses(gone) }
     }
 
     #[test]
@@ -84,7 +100,19 @@ mod tests {
         }
         holders.hear(tenant, news(7, &[], &["d:1"]));
         holders.hear(TenantId::of("rival"), news(7, &["z:1"], &["e:1"]));
-        assert_eq!(holders.of(tenant, 7.into()), ["c:1", "e:1", "b:1"].map(Address::from));
+        assert_eq!(holders.of(tenant, 7.into(), 0..1), ["c:1", "e:1", "b:1"].map(Address::from));
+    }
+
+    #[test]
+    fn a_read_is_referred_only_to_holders_of_all_its_blocks_and_readers_of_a_head_do_not_displace_those() {
+        let (mut holders, tenant) = (Holders::new(1), TenantId::of("acme"));
+        let heads = ["b:1", "c:1", "d:1", "e:1", "f:1"].map(|name| (name, 0, 2));
+        for (name, first, count) in [("a:1", 0, 10), ("a:1", 10, 14)].into_iter().chain(heads) {
+            holders.hear(tenant, HolderNews { first, count, ..news(7, &[name], &[]) });
+        }
+        assert_eq!(holders.of(tenant, 7.into(), 0..2), ["f:1", "e:1", "d:1", "c:1"].map(Address::from));
+        assert_eq!(holders.of(tenant, 7.into(), 1..24), ["a:1".into()]);
+        assert_eq!(holders.of(tenant, 7.into(), 20..25), []);
     }
 
     #[test]
@@ -102,6 +130,6 @@ mod tests {
             holders.hear(tenant, news(0, &["a:1"], &[]));
         }
         assert!(holders.recent.len() + holders.older.len() <= 2 * GENERATION);
-        assert_eq!([0, 1].map(|object| holders.of(tenant, object.into()).len()), [1, 0]);
+        assert_eq!([0, 1].map(|object| holders.of(tenant, object.into(), 0..1).len()), [1, 0]);
     }
 }

@@ -12,8 +12,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Extent, ExtentGeneration, Identity, KeyDigest, NamespaceId, ObjectId, TenantId, footprint, is_footprint,
-    limits::{BLOCK_BYTES, MAX_EXTENTS, MAX_OBJECT_BYTES},
+    Extent, ExtentGeneration, Identity, KeyDigest, NamespaceId, ObjectId, Shape, TenantId,
+    limits::{BLOCK_BYTES, MAX_EXTENTS},
 };
 use twox_hash::XxHash3_64;
 
@@ -35,7 +35,9 @@ pub(crate) const CLEARED: SlotBytes = [0xFE; SLOT_BYTES];
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Entry {
     pub tenant: TenantId,
+    /// Of the run's first block. The other digests are in the body's table.
     pub identity: Identity,
+    pub blocks: u16,
     pub generation: ExtentGeneration,
     pub extents: Arc<[Extent]>,
 }
@@ -47,12 +49,31 @@ struct StoredSlot {
     key: KeyDigest,
     object: ObjectId,
     size: u32,
-    part: u8,
-    /// The blocks that compression saved, in 24 bits, so that a copy with a slot missing is not taken for a smaller one.
-    /// Version 1 has zeros here.
-    saved_blocks: [u8; 3],
+    counts: Counts,
     /// First block and block count. A count of zero ends the list.
     extents: [(u32, u32); SLOT_EXTENTS],
+}
+
+/// Bits 0 to 3 say which part of its entry the slot is, and 8 to 26 how many disk blocks compression saved. The run's blocks
+/// after its first are counted in bits 4 to 6, and on from there in 27 to 31. Older versions have zeros for what they lack.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Counts(u32);
+
+impl Counts {
+    /// The blocks saved keep a copy with a slot missing from being taken for a smaller one.
+    fn new(entry: &Entry, part: u32) -> Self {
+        let saved = ((entry.shape().footprint() - entry.footprint()) / BLOCK_BYTES) as u32;
+        let further = u32::from(entry.blocks - 1);
+        Self(part | (further & 7) << 4 | saved << 8 | (further >> 3) << 27)
+    }
+
+    fn part(self) -> u32 {
+        self.0 & 0xF
+    }
+
+    fn run_blocks(self) -> u16 {
+        1 + ((self.0 >> 4) & 7 | (self.0 >> 27) << 3) as u16
+    }
 }
 
 impl StoredSlot {
@@ -72,24 +93,23 @@ pub(crate) fn slot_offset(slot: u32) -> u64 {
 }
 
 impl Entry {
+    pub fn shape(&self) -> Shape {
+        Shape { block_size: self.identity.size, blocks: self.blocks }
+    }
+
     /// Whether the extents lie apart, inside `data`, and could hold this object.
     pub fn is_valid(&self, data: Extent) -> bool {
-        let Self { identity, extents, .. } = self;
+        let extents = &self.extents;
         let apart = |(at, extent): (usize, &Extent)| extents[..at].iter().all(|other| !other.overlaps(*extent));
-        (1..=MAX_OBJECT_BYTES).contains(&identity.size)
+        self.shape().is_valid()
             && extents.len() <= MAX_EXTENTS
             && extents.iter().all(|extent| extent.fits(data))
-            && is_footprint(identity.size, self.footprint())
+            && self.shape().is_footprint(self.footprint())
             && extents.iter().enumerate().all(apart)
     }
 
     fn footprint(&self) -> u64 {
         self.extents.iter().map(|extent| extent.length).sum()
-    }
-
-    fn saved_blocks(&self) -> [u8; 3] {
-        let [low, middle, high, ..] = ((footprint(self.identity.size) - self.footprint()) / BLOCK_BYTES).to_le_bytes();
-        [low, middle, high]
     }
 
     pub fn slots_needed(&self) -> usize {
@@ -109,8 +129,7 @@ impl Entry {
                 key,
                 object,
                 size: size as u32,
-                part,
-                saved_blocks: self.saved_blocks(),
+                counts: Counts::new(self, part),
                 extents,
             };
             let mut bytes = [0; SLOT_BYTES];
@@ -129,10 +148,11 @@ impl Entry {
         let entry = Self {
             tenant: first.tenant,
             identity: Identity { key: first.key, object: first.object, size: first.size.into() },
+            blocks: first.counts.run_blocks(),
             generation: first.generation,
             extents: blocks.map(|&(start, count)| Extent { offset: bytes(start), length: bytes(count) }).collect(),
         };
-        (entry.is_valid(data) && entry.saved_blocks() == first.saved_blocks).then_some(entry)
+        (entry.is_valid(data) && Counts::new(&entry, first.counts.part()) == first.counts).then_some(entry)
     }
 }
 
@@ -183,7 +203,7 @@ impl Unread {
     pub fn join_parts(&mut self, superblock: &Superblock, found: &mut impl FnMut(Entry, Box<[u32]>)) -> Vec<u32> {
         let decode = |(&number, bytes)| Some((StoredSlot::decode(superblock.first_id(), bytes)?, number));
         let mut parts = Vec::from_iter(self.parts.iter().filter_map(decode));
-        parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.part, *number));
+        parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.counts.part(), *number));
         for parts in parts.chunk_by(|(a, _), (b, _)| (a.generation, a.object) == (b.generation, b.object)) {
             if let Some(entry) = Entry::join(parts, superblock.geometry().data) {
                 parts.iter().for_each(|(_, number)| _ = self.parts.remove(number));

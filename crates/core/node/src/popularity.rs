@@ -33,11 +33,12 @@ pub(crate) struct Popularity {
 }
 
 impl Popularity {
-    pub fn count_read(&mut self, copy: ExtentGeneration, bytes: u64) {
+    /// A read of some of a run's bytes counts as that part of a read, since another copy would cost them all.
+    pub fn count_read(&mut self, copy: ExtentGeneration, bytes: u64, run_bytes: u64) {
         if self.reads.len() >= MAX_COUNTED {
             self.reads = self.most_read(0.0).into_iter().take(MAX_COUNTED / 2).collect();
         }
-        *self.reads.entry(copy).or_default() += 1.0;
+        *self.reads.entry(copy).or_default() += bytes as f32 / run_bytes as f32;
         self.bytes += bytes;
         if let Some(last_read) = self.copied_in.get_mut(&copy) {
             *last_read = self.beat;
@@ -86,13 +87,13 @@ impl Node {
         for (copy, reads) in self.popularity.most_read(least_reads.into()) {
             let Some(held) = self.copies.get(copy) else { continue };
             // A copy takes a connection and an entry in the masters' log, however small it is.
-            if held.entry.identity.size * (reads.ceil() as u64) < BULK_BYTES {
+            if held.entry.shape().bytes() * (reads.ceil() as u64) < BULK_BYTES {
                 continue;
             }
             named.push((held.entry.tenant, held.entry.identity.key, reads as u16));
             // Another copy will take half of its reads. If none can be made, this lets the next object come up.
             self.popularity.reads.insert(copy, reads / 2.0);
-            bytes += held.entry.identity.size;
+            bytes += held.entry.shape().bytes();
             if bytes >= most_bytes || named.len() == MAX_BATCH {
                 break;
             }

@@ -126,7 +126,7 @@ impl Node {
     /// Reports that an [`Effect::Copy`] was given up before anything was written.
     pub fn give_up_copy(&mut self, order: &CopyOrder) {
         self.session.copying -= 1;
-        let Write { identity, grant } = &order.write;
+        let (identity, grant) = (order.write.blocks.identity(0), &order.write.grant);
         let copy = CopyId { generation: grant.generation, object: identity.object };
         self.send(NodeMessage::CopyNotBegun { tenant: order.tenant, key: identity.key, copy });
     }
@@ -134,7 +134,7 @@ impl Node {
     /// Reports how the write of an [`Effect::Copy`] ended.
     pub fn finish_copy(&mut self, order: &CopyOrder, durable: bool) {
         self.session.copying -= 1;
-        let Write { identity, grant } = &order.write;
+        let (identity, grant) = (order.write.blocks.identity(0), &order.write.grant);
         let copy = CopyId { generation: grant.generation, object: identity.object };
         if durable {
             self.popularity.copied_in(grant.generation);
@@ -271,8 +271,9 @@ impl Node {
             NodeOrder::Release(_) | NodeOrder::Erase { .. } if self.fence_epoch() != self.primary_epoch() => {}
             NodeOrder::Release(copies) => copies.0.into_iter().for_each(|copy| self.release(copy)),
             NodeOrder::Erase { below, purges, spared } => self.erase(below, purges, &spared),
-            NodeOrder::Copy { tenant, identity, sources, grant } => {
-                let order = CopyOrder { tenant, sources, write: Write { identity, grant } };
+            NodeOrder::Copy { ref blocks, .. } if !blocks.is_valid_run() => {}
+            NodeOrder::Copy { tenant, blocks, sources, grant } => {
+                let order = CopyOrder { tenant, sources, write: Write { blocks, grant } };
                 self.session.copying += 1;
                 if self.session.copying > MAX_COPYING {
                     self.give_up_copy(&order);

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, io};
 
 use kvkeep_protocol::{
-    ExtentGeneration, MountGeneration, Principal, TenantId, Time,
+    Blocks, ExtentGeneration, Identity, MountGeneration, Principal, TenantId, Time,
     data::{GrantKey, Read, Refusal, Write},
     mount::{CopyId, Mark, NodeMessage},
     probe::{self, Guard},
@@ -59,7 +59,7 @@ impl Fence {
     }
 
     /// Names the check that a write fails.
-    fn check(&self, tenant: TenantId, Write { identity, grant }: &Write) -> Result<(), &'static str> {
+    fn check(&self, tenant: TenantId, Write { blocks, grant }: &Write) -> Result<(), &'static str> {
         let (other_epoch, other_mount) = (grant.generation.epoch() != self.mark.epoch, grant.mount != self.mount);
         if other_epoch && !probe::broken(Guard::EpochFence) {
             Err("epoch")
@@ -68,7 +68,7 @@ impl Fence {
         } else if other_epoch || other_mount {
             // Only a test gets here. The checks below would hide the guard that it broke.
             Ok(())
-        } else if !self.key.accepts(tenant, identity, grant) {
+        } else if !self.key.accepts(tenant, blocks, grant) {
             Err("seal")
         } else if grant.generation < self.floor && !probe::broken(Guard::ExtentFence) {
             Err("expired")
@@ -90,9 +90,16 @@ fn access_to(held: &Held, writes: bool) -> Access {
     Access { generation: held.entry.generation, serial: held.serial, extents: held.entry.extents.clone(), writes }
 }
 
+/// As far as the index can tell. A longer run's digests are compared as its table is read.
+fn may_hold(entry: &Entry, blocks: &Blocks) -> bool {
+    (blocks.object, blocks.block_size) == (entry.identity.object, entry.identity.size)
+        && blocks.places().end <= entry.blocks
+        && (blocks.first > 0 || blocks.keys[0] == entry.identity.key)
+}
+
 impl Node {
     pub fn begin_write(&mut self, now: Time, principal: &Principal, write: &Write) -> Result<Writer, Refusal> {
-        let Write { identity, grant } = write;
+        let Write { blocks, grant } = write;
         if grant.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
@@ -105,8 +112,17 @@ impl Node {
         if !fence.open {
             return Err(Refusal::NotOpen);
         }
-        let generation = grant.generation;
-        let entry = Entry { tenant, identity: *identity, generation, extents: grant.extents.as_slice().into() };
+        if !blocks.is_valid_run() {
+            return Err(Refusal::Malformed);
+        }
+        let (identity, generation) = (blocks.identity(0), grant.generation);
+        let entry = Entry {
+            tenant,
+            identity,
+            blocks: blocks.shape().blocks,
+            generation,
+            extents: grant.extents.as_slice().into(),
+        };
         if !entry.is_valid(self.superblock.geometry().data) {
             return Err(Refusal::Malformed);
         }
@@ -139,7 +155,7 @@ impl Node {
             return Err(Refusal::Fenced);
         }
         let access = access_to(self.copies.get(generation).expect("just added"), true);
-        Ok(Writer::new(access, *identity))
+        Ok(Writer::new(access, blocks.clone()))
     }
 
     /// Queues a write whose every chunk has been written for the next flush.
@@ -164,7 +180,10 @@ impl Node {
     }
 
     pub fn begin_read(&mut self, principal: &Principal, read: &Read) -> Result<Reader, Refusal> {
-        let Read { identity, generation, .. } = *read;
+        let Read { ref blocks, generation, .. } = *read;
+        if !blocks.is_valid() {
+            return Err(Refusal::Malformed);
+        }
         if read.namespace != self.namespace() {
             return Err(Refusal::UnknownNamespace);
         }
@@ -173,21 +192,24 @@ impl Node {
         }
         let Some(held) = self.copies.get(generation) else {
             if let Principal::Tenant(tenant) = *principal {
-                self.report_lost(tenant, identity.key, CopyId { generation, object: identity.object }, false);
+                self.report_lost(tenant, blocks.keys[0], CopyId { generation, object: blocks.object }, false);
             }
             // A reader takes `Absent` for proof of a miss.
             let may_be_unlisted = self.copies.unread_blocks().next().is_some();
             return Err(if may_be_unlisted { Refusal::DiskFailed } else { Refusal::Absent });
         };
         let allowed = *principal == Principal::Node || *principal == Principal::Tenant(held.entry.tenant);
-        let same = held.entry.identity == identity || probe::broken(Guard::NodeVerifies);
+        let same = may_hold(&held.entry, blocks) || probe::broken(Guard::NodeVerifies);
         if !allowed || !same || held.stage != Stage::Durable {
             return Err(Refusal::Absent);
         }
         if *principal != Principal::Node {
-            self.popularity.count_read(generation, identity.size);
+            self.popularity.count_read(generation, blocks.bytes(), held.entry.shape().bytes());
         }
-        Ok(Reader::new(access_to(held, false), identity))
+        // These are the entry's own, unless a test has broken the guard.
+        let first_block = Identity { size: blocks.block_size, ..held.entry.identity };
+        let count = held.entry.blocks.max(blocks.places().end);
+        Ok(Reader::new(access_to(held, false), first_block, count, Some(blocks.clone())))
     }
 
     /// Permission for one disk I/O. A writer gets `None` while older I/O on its range is in flight, and must ask again
@@ -241,10 +263,18 @@ impl Node {
     }
 
     /// Ends a [`Reader::read`].
-    pub fn finish_read<T>(&mut self, now: Time, pin: Pin, outcome: io::Result<Option<T>>) -> Result<T, Refusal> {
+    pub fn finish_read<T>(
+        &mut self,
+        now: Time,
+        pin: Pin,
+        outcome: io::Result<Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
         let access = self.pins[&pin.number].clone();
         self.unpin(now, pin, outcome.is_ok())?;
-        outcome.ok().flatten().ok_or_else(|| self.failed_checksum(&access))
+        match outcome.unwrap_or(Err(Refusal::DiskFailed)) {
+            Err(Refusal::Corrupt) => Err(self.failed_checksum(&access)),
+            outcome => outcome,
+        }
     }
 
     /// A reader has found its copy damaged. Gives what to tell its peer.

@@ -8,7 +8,7 @@
 //! write   client: Begin ─▶ node, at its turn: Credit ─▶ client: Chunk, in order on one lane ─▶ node, once durable: Ended
 //! ```
 //!
-//! Either end may end a transfer early, and the other ignores whatever more it hears of it.
+//! A transfer moves a range of one run's [`Blocks`]. Either end may end a transfer early, and the other ignores whatever more it hears of it.
 //!
 //! A busy node may answer a read with [`FromNode::Referred`], which names **peers**: workers that have the object in their
 //! local caches. A peer serves it as a node would, over a session of its own.
@@ -20,7 +20,7 @@ use std::hash::Hasher;
 use siphasher::sip128::{Hasher128, SipHasher24};
 
 use crate::{
-    Address, Extent, ExtentGeneration, Few, Identity, MountGeneration, NamespaceId, ObjectId, TenantId, footprint,
+    Address, Blocks, Extent, ExtentGeneration, Few, MountGeneration, NamespaceId, ObjectId, TenantId,
     limits::MAX_OBJECT_BYTES, wire::Wire,
 };
 
@@ -50,10 +50,13 @@ pub enum ToNode {
     Holders(HolderNews),
 }
 
-/// What a client has learnt of the local caches that hold one of the node's objects.
+/// What a client has learnt of the local caches that hold some blocks of one of the node's objects.
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct HolderNews {
     pub object: ObjectId,
+    /// The place in the run of the first of the blocks.
+    pub first: u16,
+    pub count: u16,
     /// Where they are served. The likeliest to keep the object comes first.
     pub holding: Vec<Address>,
     /// Peers that were asked for it in vain.
@@ -61,6 +64,10 @@ pub struct HolderNews {
 }
 
 impl HolderNews {
+    pub fn new(blocks: &Blocks, holding: Vec<Address>, gone: Vec<Address>) -> Self {
+        Self { object: blocks.object, first: blocks.first, count: blocks.count() as u16, holding, gone }
+    }
+
     /// A node keeps these addresses and passes them on, so it takes only a few, and only real ones.
     pub fn is_well_formed(&self) -> bool {
         let is_address = |address: &Address| address.as_str().parse().is_ok_and(|parsed: Address| parsed == *address);
@@ -130,15 +137,13 @@ pub enum DataRequest {
     Read(Read),
     Write(Write),
     /// A read from a peer's local cache.
-    Cached(Identity),
+    Cached(Blocks),
 }
 
 impl DataRequest {
-    pub fn identity(&self) -> &Identity {
+    pub fn blocks(&self) -> &Blocks {
         match self {
-            Self::Read(Read { identity, .. }) | Self::Write(Write { identity, .. }) | Self::Cached(identity) => {
-                identity
-            }
+            Self::Read(Read { blocks, .. }) | Self::Write(Write { blocks, .. }) | Self::Cached(blocks) => blocks,
         }
     }
 
@@ -155,17 +160,24 @@ impl DataRequest {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Read {
     pub namespace: NamespaceId,
-    pub identity: Identity,
+    pub blocks: Blocks,
     pub generation: ExtentGeneration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Write {
-    pub identity: Identity,
+    /// The whole run.
+    pub blocks: Blocks,
     pub grant: Grant,
+}
+
+impl Write {
+    pub fn is_compressed(&self) -> bool {
+        self.grant.footprint() < self.blocks.shape().footprint()
+    }
 }
 
 pub type WriteReply = Result<(), Refusal>;
@@ -194,10 +206,7 @@ pub struct Grant {
 impl Grant {
     pub fn footprint(&self) -> u64 {
         // A node asks before it has checked the seal.
-        self.extents
-            .iter()
-            .fold(0, |sum: u64, extent| sum.saturating_add(extent.length))
-            .min(footprint(MAX_OBJECT_BYTES))
+        self.extents.iter().fold(0, |sum: u64, extent| sum.saturating_add(extent.length)).min(2 * MAX_OBJECT_BYTES)
     }
 }
 
@@ -213,21 +222,23 @@ impl std::fmt::Debug for GrantKey {
 
 impl GrantKey {
     /// SipHash-2-4 of everything in the grant but its address, its priority and the seal itself.
-    pub fn seal(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> [u8; 16] {
-        let Identity { key, object, size } = *identity;
-        let ids = [tenant.0, key.0, object.0, grant.namespace.0];
-        let numbers = [size, grant.mount.0, grant.generation.0, grant.committed, grant.mark_signature];
+    pub fn seal(&self, tenant: TenantId, blocks: &Blocks, grant: &Grant) -> [u8; 16] {
+        let ids = [tenant.0, blocks.object.0, grant.namespace.0];
+        let places = u64::from(blocks.first) << 32 | blocks.count() as u64;
+        let numbers =
+            [blocks.block_size, places, grant.mount.0, grant.generation.0, grant.committed, grant.mark_signature];
         let mut hasher = SipHasher24::new_with_key(&self.0);
         hasher.write(ids.as_flattened());
         hasher.write(numbers.map(u64::to_le_bytes).as_flattened());
+        blocks.keys.iter().for_each(|key| hasher.write(&key.0));
         for extent in &grant.extents {
             hasher.write([extent.offset, extent.length].map(u64::to_le_bytes).as_flattened());
         }
         hasher.finish128().as_bytes()
     }
 
-    pub fn accepts(&self, tenant: TenantId, identity: &Identity, grant: &Grant) -> bool {
-        u128::from_le_bytes(self.seal(tenant, identity, grant)) == u128::from_le_bytes(grant.seal)
+    pub fn accepts(&self, tenant: TenantId, blocks: &Blocks, grant: &Grant) -> bool {
+        u128::from_le_bytes(self.seal(tenant, blocks, grant)) == u128::from_le_bytes(grant.seal)
     }
 }
 
@@ -260,14 +271,15 @@ pub enum Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub struct ChunkHeader {
     pub transfer: TransferId,
+    /// Counted from the first block of the transfer.
     pub index: u32,
     pub length: u32,
-    /// [`Identity::checksum`] of the bytes that follow.
+    /// [`Blocks::checksum`] of the bytes that follow.
     pub checksum: u64,
 }
 
 impl ChunkHeader {
-    pub fn new(transfer: TransferId, identity: &Identity, index: u32, stored: &[u8]) -> Self {
-        Self { transfer, index, length: stored.len() as u32, checksum: identity.checksum(index, stored) }
+    pub fn new(transfer: TransferId, blocks: &Blocks, index: u32, stored: &[u8]) -> Self {
+        Self { transfer, index, length: stored.len() as u32, checksum: blocks.checksum(index, stored) }
     }
 }

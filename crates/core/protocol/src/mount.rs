@@ -13,8 +13,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, ClusterId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest,
-    MountGeneration, NamespaceId, ObjectId, TenantId,
+    Address, Blocks, ClusterId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, InstanceId,
+    KeyDigest, MountGeneration, NamespaceId, ObjectId, TenantId,
     data::{Grant, GrantKey},
     objects::CopyAt,
     problem::Problem,
@@ -120,6 +120,7 @@ pub struct Described {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Wire)]
 pub struct HeldCopy {
     pub tenant: TenantId,
+    /// Of the run's first block.
     pub identity: Identity,
     pub generation: ExtentGeneration,
     pub extents: Vec<Extent>,
@@ -159,7 +160,8 @@ pub enum NodeOrder {
     /// Read this object from one of `sources` and write it here, as a client would.
     Copy {
         tenant: TenantId,
-        identity: Identity,
+        /// The whole run, with its dead blocks.
+        blocks: Blocks,
         sources: Vec<CopyAt>,
         grant: Grant,
     },

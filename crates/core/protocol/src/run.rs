@@ -54,6 +54,11 @@ impl Shape {
         self.chunks_per_block() * u32::from(self.blocks)
     }
 
+    /// How many chunks in a row are sure to fit in so many bytes.
+    pub fn chunks_within(self, bytes: usize) -> u32 {
+        (bytes / CHUNK_BYTES.min(self.block_size as usize)) as u32
+    }
+
     pub fn chunk(self, index: u32) -> ChunkPlace {
         let (block, index) = (index / self.chunks_per_block(), index % self.chunks_per_block());
         let start = index as usize * CHUNK_BYTES;
@@ -132,6 +137,11 @@ impl Blocks {
         self.shape().chunks()
     }
 
+    /// How many of the run's chunks come before these blocks.
+    pub fn first_chunk(&self) -> u32 {
+        u32::from(self.first) * self.shape().chunks_per_block()
+    }
+
     /// Their places in the run.
     pub fn places(&self) -> Range<u16> {
         self.first..self.first + self.count() as u16
@@ -145,6 +155,15 @@ impl Blocks {
     /// Some of these, counted from the first of them.
     pub fn slice(&self, range: Range<usize>) -> Self {
         Self { first: self.first + range.start as u16, keys: self.keys[range].into(), ..*self }
+    }
+
+    /// Takes in `next`, if it follows these in the same run.
+    pub fn extend(&mut self, next: &Self) -> bool {
+        let follows = (next.object, next.block_size, next.first) == (self.object, self.block_size, self.places().end);
+        if follows {
+            self.keys.extend_from_slice(&next.keys);
+        }
+        follows
     }
 
     /// Of a chunk, counted from the first of these blocks.

@@ -6,6 +6,7 @@
 use std::{
     collections::HashMap,
     mem,
+    ops::Range,
     panic::{self, AssertUnwindSafe},
     sync::{Arc, Condvar, Mutex, MutexGuard, atomic::AtomicU32},
     thread,
@@ -13,14 +14,14 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Origin, Outcome, Recompute, Settings, Sign,
+    Call, CallError, CallId, Effect, Failure, Job, Machine, Origin, Outcome, Recompute, Settings, Sign,
     chunks::{Download, Encoding},
 };
 use kvkeep_local_cache::Purge;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
 use kvkeep_node_server::LocalDisks;
 use kvkeep_protocol::{
-    ConnectionId, NamespaceId, TenantId, Time, chunk_count,
+    ConnectionId, NamespaceId, TenantId, Time,
     control::ToMaster,
     data::{DataRequest, Read, Refusal, TransferId},
     key_spaces::KeySpace,
@@ -37,7 +38,7 @@ use crate::{
     buffer::{Buffer, Owner, Spans},
     completion::{Question, Times},
     gate::Gate,
-    local_cache::{Block, Local, Patience},
+    local_cache::{Local, Part, Parts, Patience, Tried},
     planning::{Planning, Progress},
     session::{Event, Session},
     sessions::Sessions,
@@ -83,7 +84,7 @@ struct Pending {
     /// One for each buffer of a put, once it is planned.
     encodings: Vec<Arc<Encoding>>,
     /// The buffers of a load for which the local cache has been tried.
-    blocks: HashMap<usize, Arc<Block>>,
+    parts: Parts,
     /// For each buffer, where it was last read from. The local cache counts only if it did not wait for a fetch.
     origins: Vec<Origin>,
     question: Question,
@@ -106,7 +107,7 @@ struct Deferred {
 struct LocalTry {
     local: Arc<Local>,
     call: CallId,
-    blocks: Vec<Arc<Block>>,
+    parts: Vec<Arc<Part>>,
     patience: Patience,
     is_prefetch: bool,
 }
@@ -207,7 +208,7 @@ impl Driver {
             buffers,
             planning: None,
             encodings: Vec::new(),
-            blocks: HashMap::new(),
+            parts: Parts::default(),
             origins,
             question,
             patience,
@@ -319,16 +320,14 @@ impl Driver {
         }
         deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));
         deferred.local_reads.into_iter().for_each(|(transfer, read)| self.read_locally(transfer, &read));
-        for LocalTry { local, call, blocks, patience, is_prefetch } in deferred.to_try_locally {
+        for LocalTry { local, call, parts, patience, is_prefetch } in deferred.to_try_locally {
             let driver = self.clone();
-            local.load(blocks, patience, is_prefetch, move |buffer, loaded| {
+            local.load(parts, patience, is_prefetch, move |buffers, tried| {
                 let mut state = driver.lock();
-                if let Some(pending) = state.calls.get_mut(&call).filter(|_| loaded)
-                    && pending.blocks.get(&buffer).is_some_and(|block| block.was_held())
-                {
-                    pending.origins[buffer] = Origin::Local;
+                if let Some(pending) = state.calls.get_mut(&call).filter(|_| tried == Tried::Held) {
+                    pending.origins[buffers.clone()].fill(Origin::Local);
                 }
-                state.machine.tried_local_cache(driver.now(), call, buffer, loaded);
+                state.machine.tried_local_cache(driver.now(), call, buffers, tried != Tried::Missing);
                 driver.carry_out(state);
             });
         }
@@ -345,7 +344,7 @@ impl Driver {
         let objects = match (&result, pending.question) {
             (_, Question::Prefix(_)) => None,
             (Ok(Outcome::Identified(objects)), _) => {
-                Some(objects.iter().map(|object| object.as_ref().ok().map(Location::identity)).collect())
+                Some(objects.iter().map(|object| object.as_ref().ok().map(|at| at.identity().into())).collect())
             }
             (Ok(_), _) if pending.planning.is_some() => Some(Vec::new()),
             _ => None,
@@ -390,10 +389,10 @@ impl Driver {
             Progress::Idle => return false,
             Progress::Done(encodings) => encodings,
         };
-        let footprints: Vec<_> = encodings.iter().map(|encoding| encoding.footprint()).collect();
+        let stored: Vec<_> = encodings.iter().map(|encoding| encoding.stored_bytes()).collect();
         let mut state = self.lock();
         state.calls.entry(call).and_modify(|pending| pending.encodings = encodings);
-        state.machine.planned(self.now(), call, &footprints);
+        state.machine.planned(self.now(), call, &stored);
         self.carry_out(state);
         false
     }
@@ -405,7 +404,7 @@ impl Driver {
             Err(refusal) => return self.transferred(transfer.id, Err(Failure::Refused(refusal))),
         };
         let shared = Arc::new((self.clone(), transfer, reading, AtomicU32::new(0)));
-        for _ in 0..self.settings.streams.min(chunk_count(read.identity.size) as usize) {
+        for _ in 0..self.settings.streams.min(read.blocks.chunks() as usize) {
             let shared = shared.clone();
             self.threads.spawn(async move {
                 let (driver, transfer, reading, next) = &*shared;
@@ -485,29 +484,28 @@ impl State {
                 let pending = self.calls.get_mut(&call).expect("the call is not done");
                 #[allow(unsafe_code)]
                 // SAFETY: the memory is valid until the call is done, which stops the planning. That only reads.
-                let open = |(spans, _): &(Arc<Spans>, _)| (unsafe { Gate::open(spans.clone()) }, spans.len() as u64);
+                let open = |(spans, _): &(Arc<Spans>, _)| (unsafe { Gate::open([spans.clone()]) }, spans.len() as u64);
                 let planning = Arc::new(Planning::new(pending.buffers.iter().map(open).collect()));
                 deferred.to_plan.push((call, pending.planning.insert(planning).clone()));
             }
             Effect::TryLocalCache(call, objects) => {
                 let Some(local) = self.local.clone() else { return };
                 let pending = self.calls.get_mut(&call).expect("the call is not done");
-                let blocks = objects.into_iter().map(|(buffer, identity)| {
+                let parts = objects.into_iter().map(|(buffer, blocks)| {
                     #[allow(unsafe_code)]
-                    // SAFETY: the memory is a sink's, and is valid until the call is done. Before that the machine leaves
-                    // the block, which closes the gate. It starts a read only after an answer, which closes it too.
-                    let gate = unsafe { Gate::open(pending.buffers[buffer].0.clone()) };
-                    let block = local.block(buffer, identity, gate, pending.patience);
-                    pending.blocks.insert(buffer, block.clone());
-                    block
+                    // SAFETY: the memory is a sink's, and is valid until the call is done. Before that the machine leaves each
+                    // buffer, which closes the gate for it. It starts a read only after an answer, which does so too.
+                    let gate = unsafe { Gate::open(pending.spans(buffer..buffer + blocks.count())) };
+                    pending.parts.add(buffer, blocks, gate)
                 });
-                let blocks = blocks.collect();
+                let parts = parts.collect();
                 let is_prefetch = pending.question == Question::Prefetched;
-                deferred.to_try_locally.push(LocalTry { local, call, blocks, patience: pending.patience, is_prefetch });
+                deferred.to_try_locally.push(LocalTry { local, call, parts, patience: pending.patience, is_prefetch });
             }
-            Effect::LeaveLocalCache(call, buffer) => {
-                let block = self.calls.get_mut(&call).and_then(|pending| pending.blocks.remove(&buffer));
-                block.inspect(|block| block.leave());
+            Effect::LeaveLocalCache(call, buffers) => {
+                if let Some(pending) = self.calls.get(&call) {
+                    pending.parts.leave(buffers);
+                }
             }
             Effect::PurgeLocalCache(below) => {
                 self.local.iter().for_each(|local| local.purge(Purge { cluster: self.machine.cluster(), below }));
@@ -537,27 +535,31 @@ impl State {
 
     fn start(&mut self, Job { call, buffer, node, begin }: Job, deferred: &mut Deferred) {
         let pending = self.calls.get_mut(&call).expect("the call is not done");
-        let (identity, id) = (*begin.request.identity(), begin.id);
+        let (blocks, id) = (begin.request.blocks(), begin.id);
+        let buffers = buffer..buffer + blocks.count();
         let is_from_peer = matches!(begin.request, DataRequest::Cached(_));
-        pending.origins[buffer] = if is_from_peer { Origin::Peer } else { Origin::Node };
-        let body = match begin.request {
-            DataRequest::Read(_) | DataRequest::Cached(_) => Body::Read(Download::new(identity)),
-            DataRequest::Write(_) => Body::Write(pending.encodings[buffer].clone()),
+        pending.origins[buffers.clone()].fill(if is_from_peer { Origin::Peer } else { Origin::Node });
+        let body = match &begin.request {
+            DataRequest::Read(_) | DataRequest::Cached(_) => Body::Read(Download::new(blocks.clone())),
+            DataRequest::Write(write) => Body::Write {
+                run: blocks.clone(),
+                encodings: pending.encodings[buffers.clone()].into(),
+                is_compressed: write.is_compressed(),
+            },
         };
         #[allow(unsafe_code)]
         // SAFETY: the memory is valid until the call is done, and by then the machine has stopped this transfer or heard
         // of its end, both of which close the gate. It runs one read at a time into a buffer, a `Download` gives each
         // range once, and an `Operation` pairs reads only with sinks.
-        let gate = unsafe { Gate::open(pending.buffers[buffer].0.clone()) };
-        let filler = match body {
-            Body::Read(_) => pending.blocks.get(&buffer).map(|block| block.filler.clone()),
-            Body::Write(_) => self.local.as_ref().map(|local| local.filler_for_save(identity, pending.patience)),
+        let gate = unsafe { Gate::open(pending.spans(buffers.clone())) };
+        let fillers = match (&body, &self.local) {
+            (Body::Write { .. }, Some(local)) => local.fillers_for_save(blocks, pending.patience),
+            _ => pending.parts.fillers(buffers),
         };
-        let transfer =
-            Arc::new(Transfer { id, identity, priority: begin.request.priority(), is_from_peer, gate, body, filler });
+        let transfer = Arc::new(Transfer { id, priority: begin.request.priority(), is_from_peer, gate, body, fillers });
         let session = node.map(|node| self.sessions.to(&node));
         match (&session, &begin.request) {
-            (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), *read)),
+            (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), read.clone())),
             (None, _) => unreachable!("all else goes through a session"),
             (Some(session), _) => {
                 session.begin(transfer.clone(), begin);
@@ -578,6 +580,10 @@ impl State {
 }
 
 impl Pending {
+    fn spans(&self, buffers: Range<usize>) -> impl Iterator<Item = Arc<Spans>> {
+        self.buffers[buffers].iter().map(|(spans, _)| spans.clone())
+    }
+
     fn report(self, call: CallId, result: Result<Outcome, CallError>, origins: Vec<Origin>) {
         // The callback and a shared body's drop are the caller's code, and this thread serves every other call.
         _ = panic::catch_unwind(AssertUnwindSafe(|| {

@@ -1,4 +1,5 @@
-//! The only way to a caller's buffer. Once [`Gate::close`] returns, nothing touches the buffer through that gate again.
+//! The only way to a caller's buffers, one for each block of a range. Once [`Gate::close`] returns, nothing touches them
+//! through that gate again.
 //!
 //! A gate is held for one chunk's pass between memory and staging, and never across I/O, so closing it does not wait for
 //! a peer.
@@ -10,45 +11,59 @@ use std::{
 };
 
 use kvkeep_client_core::Failure;
-use kvkeep_protocol::data::Refusal;
+use kvkeep_protocol::{ChunkPlace, Few, data::Refusal};
 
 use crate::buffer::Spans;
 
-pub(crate) struct Gate(RwLock<Option<Arc<Spans>>>);
+pub(crate) struct Gate(RwLock<Few<Option<Arc<Spans>>>>);
 
 impl Gate {
     /// # Safety
-    /// The buffer's memory must stay valid until the gate is closed. If anything is decoded through it, the memory must
-    /// be writable, no other gate may be open on it, and no range may be given twice.
-    pub unsafe fn open(buffer: Arc<Spans>) -> Self {
-        Self(RwLock::new(Some(buffer)))
+    /// Each buffer's memory must stay valid until the gate is closed for it. If anything is decoded through it, the memory must
+    /// be writable, no other gate may be open on it, and no place may be given twice.
+    pub unsafe fn open(buffers: impl IntoIterator<Item = Arc<Spans>>) -> Self {
+        Self(RwLock::new(buffers.into_iter().map(Some).collect()))
     }
 
     pub fn close(&self) {
-        self.0.write().unwrap().take();
+        self.0.write().unwrap().fill(None);
     }
 
-    pub fn is_open(&self) -> bool {
-        self.0.read().unwrap().is_some()
+    /// Closes it for these blocks, and gives the stretches of them for which it was open.
+    pub fn close_for(&self, blocks: Range<usize>) -> Few<Range<usize>> {
+        let (mut buffers, mut closed) = (self.0.write().unwrap(), Few::<Range<usize>>::new());
+        for block in blocks.filter(|&block| buffers[block].take().is_some()) {
+            match closed.last_mut() {
+                Some(last) if last.end == block => last.end += 1,
+                _ => closed.push(block..block + 1),
+            }
+        }
+        closed
+    }
+
+    pub fn is_open_for_any(&self, blocks: Range<usize>) -> bool {
+        self.0.read().unwrap()[blocks].iter().any(Option::is_some)
     }
 
     /// Fails if the gate is closed, by when nobody waits for the outcome.
-    fn with<T>(&self, action: impl FnOnce(&Spans) -> Result<T, Failure>) -> Result<T, Failure> {
-        self.0.read().unwrap().as_deref().map_or(Err(Failure::Broken), action)
+    fn with<T>(&self, block: usize, action: impl FnOnce(&Spans) -> Result<T, Failure>) -> Result<T, Failure> {
+        self.0.read().unwrap()[block].as_deref().map_or(Err(Failure::Broken), action)
     }
 
-    /// Fills `range` from a chunk as it is stored.
-    pub fn decode(&self, range: Range<usize>, stored: &[u8]) -> Result<(), Failure> {
-        // SAFETY: the gate is open, and stays so while it is locked.
-        self.with(|buffer| unsafe { buffer.decode(range, stored) }.map_err(|_| Failure::Refused(Refusal::Corrupt)))
+    /// Fills a chunk's place from the chunk as it is stored.
+    pub fn decode(&self, place: ChunkPlace, stored: &[u8]) -> Result<(), Failure> {
+        self.with(place.block, |buffer| {
+            // SAFETY: the gate is open, and stays so while it is locked.
+            unsafe { buffer.decode(place.bytes, stored) }.map_err(|_| Failure::Refused(Refusal::Corrupt))
+        })
     }
 
     pub fn read<T>(
         &self,
-        range: Range<usize>,
+        place: ChunkPlace,
         action: impl FnOnce(&[&[u8]]) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         // SAFETY: the gate is open, and stays so while it is locked.
-        self.with(|buffer| action(&unsafe { buffer.slices(range) }))
+        self.with(place.block, |buffer| action(&unsafe { buffer.slices(place.bytes) }))
     }
 }

@@ -6,9 +6,9 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use kvkeep_client_core::chunks::{self, Encoding};
+use kvkeep_client_core::chunks::Encoding;
 use kvkeep_codec::Plan;
-use kvkeep_protocol::chunk_count;
+use kvkeep_protocol::{Shape, chunk_count};
 
 use crate::gate::Gate;
 
@@ -51,15 +51,15 @@ impl Planning {
             return Progress::Idle;
         };
         let (gate, size) = &self.bodies[*body];
-        let planned = gate.read(chunks::range(*size, *index), |chunk| Ok(plan.set(kvkeep_codec::plan_slices(chunk))));
+        let planned =
+            gate.read(Shape::lone(*size).chunk(*index), |chunk| Ok(plan.set(kvkeep_codec::plan_slices(chunk))));
         if planned.is_err() {
             return Progress::Idle;
         } else if self.done.fetch_add(1, Ordering::AcqRel) + 1 < self.chunks.len() {
             return Progress::More;
         }
         let mut plans = self.chunks.iter().filter_map(|(.., plan)| plan.get().copied());
-        let encoding =
-            |&(_, size): &(_, u64)| Encoding::new(size, plans.by_ref().take(chunk_count(size) as usize).collect());
+        let encoding = |&(_, size): &(_, u64)| Encoding::new(plans.by_ref().take(chunk_count(size) as usize).collect());
         Progress::Done(self.bodies.iter().map(encoding).map(Arc::new).collect())
     }
 

@@ -18,7 +18,7 @@ use std::{
 use kvkeep_client_core::{Failure, Sign};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
-    Address, chunk_count,
+    Address,
     data::{Backlog, Begin, FromNode, HolderNews, PING_PADDING, ToNode, TransferId},
     limits::CHUNK_BYTES,
 };
@@ -199,7 +199,7 @@ impl Session {
                 FromNode::Ended(id, reply) => {
                     let mut state = self.state();
                     // Only its chunks can make a read a hit.
-                    let is_write = state.transfers.get(&id).is_some_and(|it| matches!(it.body, Body::Write(_)));
+                    let is_write = state.transfers.get(&id).is_some_and(|it| matches!(it.body, Body::Write { .. }));
                     if (is_write || reply.is_err()) && Self::forget(&mut state, id) {
                         drop(state);
                         on_event(Event::Ended(id, reply.map_err(Failure::Refused)));
@@ -253,7 +253,7 @@ impl Session {
                     continue;
                 }
             }
-            writing = (index + 1 < chunk_count(transfer.identity.size)).then_some((transfer, index + 1));
+            writing = (index + 1 < transfer.blocks().chunks()).then_some((transfer, index + 1));
         }
     }
 }

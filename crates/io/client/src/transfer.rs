@@ -8,11 +8,11 @@ use std::sync::{
 
 use kvkeep_client_core::{
     Failure,
-    chunks::{self, Download, Encoding},
+    chunks::{Download, Encoding},
 };
 use kvkeep_node_server::Reading;
 use kvkeep_protocol::{
-    Identity,
+    Blocks, Few,
     data::{ChunkHeader, Refusal, TransferId},
     limits::BULK_BYTES,
 };
@@ -21,46 +21,63 @@ use crate::{gate::Gate, local_cache::Filler};
 
 pub(crate) struct Transfer {
     pub id: TransferId,
-    pub identity: Identity,
     pub priority: u8,
     pub is_from_peer: bool,
     pub gate: Gate,
     pub body: Body,
-    /// Puts its chunks in the local cache too.
-    pub filler: Option<Arc<Filler>>,
+    /// For each block, what puts its chunks in the local cache too. Empty without a local cache.
+    pub fillers: Vec<Option<Arc<Filler>>>,
 }
 
 pub(crate) enum Body {
     Read(Download),
-    Write(Arc<Encoding>),
+    Write {
+        run: Blocks,
+        /// One for each block.
+        encodings: Few<Arc<Encoding>>,
+        is_compressed: bool,
+    },
 }
 
 impl Transfer {
+    pub fn blocks(&self) -> &Blocks {
+        match &self.body {
+            Body::Read(download) => download.blocks(),
+            Body::Write { run, .. } => run,
+        }
+    }
+
     pub fn is_bulk(&self) -> bool {
-        self.identity.size >= BULK_BYTES
+        self.blocks().bytes() >= BULK_BYTES
     }
 
     /// Verifies a chunk and decodes it into the caller's buffer. Gives the read's outcome, once it has one.
     pub fn deliver(&self, header: &ChunkHeader, stored: &[u8]) -> Option<Result<(), Failure>> {
         let Body::Read(download) = &self.body else { return Some(Err(Failure::Refused(Refusal::Malformed))) };
         let is_whole = download
-            .deliver(header, stored, |range| self.gate.decode(range, stored).inspect(|()| self.keep(header, stored)));
+            .deliver(header, stored, |place| self.gate.decode(place, stored).inspect(|()| self.keep(header, stored)));
         is_whole.map(|is_whole| is_whole.then_some(())).transpose()
     }
 
     /// Puts a chunk at the start of `staging` as it will be stored. Its checksum is of those bytes, which the caller
     /// can't change.
     pub fn encode(&self, index: u32, staging: &mut [u8]) -> Result<ChunkHeader, Failure> {
-        let Body::Write(encoding) = &self.body else { return Err(Failure::Refused(Refusal::Malformed)) };
-        let range = chunks::range(self.identity.size, index);
-        let length = self.gate.read(range, |chunk| encoding.encode(index, chunk, staging))?;
-        let header = ChunkHeader::new(self.id, &self.identity, index, &staging[..length]);
+        let Body::Write { run, encodings, is_compressed } = &self.body else {
+            return Err(Failure::Refused(Refusal::Malformed));
+        };
+        let place = run.shape().chunk(index);
+        let encode = |chunk: &[&[u8]]| encodings[place.block].encode(place.index, *is_compressed, chunk, staging);
+        let length = self.gate.read(place.clone(), encode)?;
+        let header = ChunkHeader::new(self.id, run, index, &staging[..length]);
         self.keep(&header, &staging[..length]);
         Ok(header)
     }
 
     fn keep(&self, header: &ChunkHeader, stored: &[u8]) {
-        self.filler.iter().for_each(|filler| filler.keep(header, stored, self.is_from_peer));
+        let blocks = self.blocks();
+        if let Some(Some(filler)) = self.fillers.get(blocks.shape().chunk(header.index).block) {
+            filler.keep(blocks.first_chunk() + header.index, header.checksum, stored, self.is_from_peer);
+        }
     }
 
     /// Takes chunks from the client's own disk, while `next` names any. Several tasks may share one read.

@@ -27,7 +27,8 @@ fn time_hits(cache: &LocalCache, sharer: u64) -> Vec<Duration> {
     let time_hit = |turn: u64| {
         thread::sleep(PAUSE);
         let began = Instant::now();
-        let hit = cache.get(&object((turn * SHARERS + sharer) * 7919 % OBJECTS)).expect("every object fits");
+        let hit =
+            cache.get(&object((turn * SHARERS + sharer) * 7919 % OBJECTS).into()).pop().expect("every object fits");
         assert_eq!(hit.read(0, &mut staging), Some(BODY));
         began.elapsed()
     };
@@ -39,7 +40,7 @@ fn main() -> io::Result<()> {
     let open = || LocalCache::open(folder.path(), CACHE_BYTES, TenantId::of("bench"));
     let filler = open()?;
     for identity in (0..OBJECTS).map(object) {
-        filler.fill(&identity).expect("there is room").write(0, BODY, identity.checksum(0, BODY));
+        filler.fill(&identity.into())[0].write(0, BODY, identity.checksum(0, BODY));
     }
     drop(filler);
 

@@ -6,7 +6,10 @@
 //! Eviction is a segmented LRU with a memory of evicted names. An object starts on probation, and is protected once it
 //! is used again. Victims come from probation, so a scan passes through without touching what is reused.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ops::RangeInclusive,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -15,7 +18,7 @@ use crate::pages::{self, FreePages, Run};
 /// Evicted names remembered for each object held.
 const GHOSTS_PER_OBJECT: usize = 2;
 
-/// A digest of a tenant and an object's identity.
+/// Says whose blocks an object holds, and which.
 pub type Name = [u8; 16];
 
 /// One opening of the cache, drawn at random.
@@ -128,6 +131,8 @@ pub struct Ledger {
     segments: [Recency<Entry>; 3],
     segment_pages: [u32; 3],
     ghosts: Recency<()>,
+    /// Of every entry.
+    names: BTreeSet<Name>,
 }
 
 type Snapshot = (u32, Vec<(Name, Entry)>, Vec<Name>);
@@ -162,6 +167,10 @@ impl Ledger {
         self.segments.iter().find_map(|segment| Some(&segment.values.get(name)?.1))
     }
 
+    pub fn names_in(&self, range: RangeInclusive<Name>) -> impl Iterator<Item = Name> {
+        self.names.range(range).copied()
+    }
+
     pub fn claims(&self) -> impl Iterator<Item = (Name, Ticket)> {
         self.segments[Segment::Claimed as usize].iter().map(|(name, entry)| (name, entry.ticket))
     }
@@ -183,6 +192,7 @@ impl Ledger {
                         self.evict();
                     }
                     let runs = self.free.take(pages);
+                    self.names.insert(name);
                     self.insert(name, Entry { ticket, runs, segment: Segment::Claimed });
                 }
             }
@@ -259,6 +269,7 @@ impl Ledger {
     fn discard_if(&mut self, name: &Name, test: impl FnOnce(&Entry) -> bool) {
         if let Some(mut entry) = self.remove_if(name, test) {
             self.trim(&mut entry.runs, 0);
+            self.names.remove(name);
         }
     }
 
@@ -296,7 +307,7 @@ impl Ledger {
         let free = FreePages::excluding(pages, entries.iter().flat_map(|(_, entry)| entry.runs.clone()).collect())?;
         let mut ledger = Self { pages, free, ..Self::default() };
         for (name, entry) in entries {
-            if ledger.get(&name).is_some() {
+            if !ledger.names.insert(name) {
                 return None;
             }
             ledger.insert(name, entry);
@@ -353,7 +364,7 @@ mod tests {
             ledger.apply(Event::Resize { pages: 40 });
             for event in events {
                 let mut copy = Ledger::restore(&ledger.snapshot()).unwrap();
-                prop_assert_eq!(&copy.free, &ledger.free);
+                prop_assert_eq!((&copy.free, &copy.names), (&ledger.free, &ledger.names));
                 ledger.apply(event);
                 copy.apply(event);
                 prop_assert_eq!(copy.snapshot(), ledger.snapshot());

@@ -3,6 +3,8 @@
 //! An object's identity names bytes that never change, so nothing here is ever invalidated. The caller must have the
 //! identity from a lookup. Every read is verified, so no race and no damage can cost more than a miss.
 //!
+//! It holds any ranges of a run's blocks, each as one object, and finds them by their [names].
+//!
 //! The folder holds a data file of pages, and a [log] of events from which each sharer derives the same [ledger]. No
 //! call waits for another process, and nothing is read through a mapping, where a file cut short would kill its readers.
 //!
@@ -15,6 +17,7 @@ mod huge_pages;
 #[doc(hidden)]
 pub mod ledger;
 mod log;
+mod names;
 mod object;
 mod pages;
 
@@ -30,13 +33,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_protocol::{ClusterId, ExtentGeneration, Identity, TenantId};
+use kvkeep_protocol::{Blocks, ClusterId, ExtentGeneration, Shape, TenantId};
 use rustix::rand::{GetRandomFlags, getrandom};
 
 use files::{Folder, PurgeNote};
 pub use ledger::Moment;
 use ledger::{Event, Name, Segment, Sharer, Ticket};
 use log::Log;
+use names::Names;
 use object::Place;
 pub use object::{Fill, Hit};
 
@@ -49,6 +53,9 @@ const PULSE_PERIOD: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_millis(50);
 /// How often an idle sharer follows the log, lets go of wiped files, and frees the claims of the dead.
 const IDLE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A claim of several blocks takes at most this part of the cache, so that a small cache still keeps some of a long run.
+const LARGEST_CLAIM_PART: u32 = 8;
 
 /// Names one purge of a tenant. A cluster that is made anew counts its generations again.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -121,95 +128,129 @@ impl LocalCache {
         Ok(cache)
     }
 
-    /// Whether [`Self::get`] would find the object. That does not count as reuse.
-    pub fn holds(&self, identity: &Identity) -> bool {
-        let name = self.name(identity);
-        let segment =
-            self.shared.with(|state| state.log.catch_up().map(|()| Some(state.log.ledger.get(&name)?.segment)));
-        segment.flatten().is_some_and(|segment| segment != Segment::Claimed)
-    }
-
-    /// The object, if the cache holds it. That counts as reuse.
-    pub fn get(&self, identity: &Identity) -> Option<Hit> {
-        let name = self.name(identity);
+    /// For each block, whether [`Self::get`] would find it. That does not count as reuse.
+    pub fn holds(&self, blocks: &Blocks) -> Vec<bool> {
+        let (names, mut held) = (Names::new(self.tenant, blocks), vec![false; blocks.count()]);
         self.shared.with(|state| {
             state.log.catch_up()?;
-            let entry = state.log.ledger.get(&name).filter(|entry| entry.segment != Segment::Claimed);
-            let Some(entry) = entry else { return Ok(None) };
-            let hit = Hit::new(Place::new(&self.shared, &state.log, identity, name, entry));
-            state.log.append(Event::Use { name })?;
-            Ok(Some(hit))
-        })?
+            for (range, part) in names.cut(&state.log.ledger, blocks) {
+                held[range].fill(part.is_some_and(|part| part.entry.segment != Segment::Claimed));
+            }
+            Ok(())
+        });
+        held
     }
 
-    /// Settles who fetches an object that was missing. A hit here does not
-    /// count as reuse: workers that load one prefix together say no more about its future than one would.
+    /// Those of the blocks that the cache holds, in order. That counts as reuse.
+    pub fn get(&self, blocks: &Blocks) -> Vec<Hit> {
+        let names = Names::new(self.tenant, blocks);
+        let hits = self.shared.with(|state| {
+            state.log.catch_up()?;
+            let (mut hits, mut used) = (Vec::new(), Vec::new());
+            for (range, part) in names.cut(&state.log.ledger, blocks) {
+                let Some(part) = part.filter(|part| part.entry.segment != Segment::Claimed) else { continue };
+                hits.push(Hit::new(Place::new(&self.shared, &state.log, blocks.slice(range), &part)));
+                used.push(part.name);
+            }
+            used.into_iter().try_for_each(|name| state.log.append(Event::Use { name }))?;
+            Ok(hits)
+        });
+        hits.unwrap_or_default()
+    }
+
+    /// Settles who fetches the first of some blocks that were missing, and gives how many of them the answer goes for. A hit
+    /// here does not count as reuse: workers that load one prefix together say no more about its future than one would.
     ///
     /// A caller that `can_wait` for room leaves half of it to what has just been filled, which others are about to read.
-    pub fn claim(&self, identity: &Identity, can_wait: bool) -> Claim {
-        self.claim_sparing(identity, can_wait, None)
+    pub fn claim(&self, blocks: &Blocks, can_wait: bool) -> (usize, Claim) {
+        self.claim_sparing(blocks, can_wait, None)
     }
 
     /// [`Self::claim`], but it is refused rather than evict what is protected, or has been filled or used `since`.
-    pub fn claim_sparing(&self, identity: &Identity, can_wait: bool, since: Option<Moment>) -> Claim {
-        let (name, pages) = (self.name(identity), object::most_pages(identity));
+    pub fn claim_sparing(&self, blocks: &Blocks, can_wait: bool, since: Option<Moment>) -> (usize, Claim) {
+        let names = Names::new(self.tenant, blocks);
         let claim = self.shared.with(|state| {
             state.log.catch_up()?;
             state.serial += 1;
             let ticket = Ticket { sharer: state.log.me, serial: state.serial };
-            let is_held = state.check_claim(&name, PATIENCE)? || state.log.ledger.get(&name).is_some();
-            if !is_held && since.is_some_and(|since| !state.log.ledger.has_room_from_before(pages, since)) {
-                return Ok(Claim::Refused);
+            if let Some(name) = names.head(&state.log.ledger, blocks.places()).1.map(|part| part.name) {
+                state.check_claim(&name, PATIENCE)?;
             }
-            if !is_held && state.log.ledger.has_room_for(pages, if can_wait { 2 } else { 1 }) {
+
+            let ledger = &state.log.ledger;
+            let (alike, held) = names.head(ledger, blocks.places());
+            let count = object::blocks_within(blocks.block_size, alike, ledger.pages() / LARGEST_CLAIM_PART).max(1);
+            let pages = object::most_pages(Shape { block_size: blocks.block_size, blocks: count as u16 });
+            if held.is_none() && since.is_some_and(|since| !ledger.has_room_from_before(pages, since)) {
+                return Ok((alike, Claim::Refused));
+            }
+            if held.is_none() && ledger.has_room_for(pages, if can_wait { 2 } else { 1 }) {
+                let name = names.of(blocks.first..blocks.first + count as u16);
                 state.log.append(Event::Claim { name, ticket, pages })?;
             }
 
-            let Some(entry) = state.log.ledger.get(&name) else {
+            let (alike, part) = names.head(&state.log.ledger, blocks.places());
+            let Some(part) = part else {
                 // The room may be held by the dead.
                 let oldest = state.log.ledger.claims().next();
                 oldest.map(|(name, _)| state.check_claim(&name, PATIENCE)).transpose()?;
-                return Ok(if can_wait && pages <= state.log.ledger.pages() {
-                    Claim::NoRoomYet
-                } else {
-                    Claim::Refused
-                });
+                let may_get_room = can_wait && pages <= state.log.ledger.pages();
+                return Ok((alike, if may_get_room { Claim::NoRoomYet } else { Claim::Refused }));
             };
-            let place = || Place::new(&self.shared, &state.log, identity, name, entry);
-            if entry.segment != Segment::Claimed {
-                Ok(Claim::Hit(Hit::new(place())))
-            } else if entry.ticket == ticket {
+            let place = || Place::new(&self.shared, &state.log, blocks.slice(0..alike), &part);
+            let claim = if part.entry.segment != Segment::Claimed {
+                Claim::Hit(Hit::new(place()))
+            } else if part.entry.ticket == ticket {
                 if state.filling.is_empty() {
                     self.shared.changed.notify_one();
                 }
                 state.filling.insert(ticket);
-                Ok(Claim::Fill(Fill::new(place())))
+                Claim::Fill(Fill::new(place()))
             } else {
-                Ok(Claim::Later)
+                Claim::Later
+            };
+            // Another sharer may have claimed a longer range at the same moment.
+            let name = names.of(blocks.first..blocks.first + count as u16);
+            if !matches!(claim, Claim::Fill(_)) && state.log.ledger.get(&name).is_some_and(|it| it.ticket == ticket) {
+                state.log.append(Event::Discard { name, ticket })?;
             }
+            Ok((alike, claim))
         });
-        claim.unwrap_or(Claim::Refused)
+        claim.unwrap_or((blocks.count(), Claim::Refused))
     }
 
-    /// [`Self::claim`], for a caller that already has the object or will fetch it whatever the answer.
-    pub fn fill(&self, identity: &Identity) -> Option<Fill> {
-        if let Claim::Fill(fill) = self.claim(identity, false) { Some(fill) } else { None }
+    /// Claims all of the blocks that it can, for a caller that already has them or will fetch them whatever the answer.
+    pub fn fill(&self, blocks: &Blocks) -> Vec<Fill> {
+        let (mut fills, mut start) = (Vec::new(), 0);
+        while start < blocks.count() {
+            let (count, claim) = self.claim(&blocks.slice(start..blocks.count()), false);
+            fills.extend(if let Claim::Fill(fill) = claim { Some(fill) } else { None });
+            start += count;
+        }
+        fills
     }
 
-    /// How many of these leading objects the cache can hold at once beside what it protects. It counts none as used.
-    pub fn count_that_fit<'a>(&self, objects: impl Iterator<Item = &'a Identity>) -> usize {
-        let objects: Vec<_> = objects.map(|object| (self.name(object), object::most_pages(object))).collect();
+    /// How many of these leading blocks the cache can hold at once beside what it protects. It counts none as used.
+    pub fn count_that_fit<'a>(&self, ranges: impl Iterator<Item = &'a Blocks>) -> usize {
+        let ranges: Vec<_> = ranges.map(|blocks| (Names::new(self.tenant, blocks), blocks)).collect();
         let count = self.shared.with(|state| {
             state.log.catch_up()?;
             let ledger = &state.log.ledger;
-            let needs = objects.iter().map(|(name, most_pages)| match ledger.get(name) {
-                Some(entry) if entry.segment == Segment::Protected => 0,
-                Some(entry) => pages::count(&entry.runs),
-                None => *most_pages,
-            });
-            Ok(needs
-                .scan(ledger.unprotected_pages(), |room, need| room.checked_sub(need).map(|left| *room = left))
-                .count())
+            let (mut room, mut count) = (ledger.unprotected_pages(), 0);
+            for (names, blocks) in &ranges {
+                for (range, part) in names.cut(ledger, blocks) {
+                    let need = match part {
+                        Some(part) if part.entry.segment == Segment::Protected => 0,
+                        Some(part) => pages::count(&part.entry.runs),
+                        None => object::most_pages(Shape { blocks: range.len() as u16, ..blocks.shape() }),
+                    };
+                    if need > room {
+                        return Ok(count + object::blocks_within(blocks.block_size, range.len(), room));
+                    }
+                    (room, count) = (room - need, count + range.len());
+                }
+            }
+            Ok(count)
         });
         count.unwrap_or(0)
     }
@@ -241,11 +282,6 @@ impl LocalCache {
     /// Erases the cache, whatever has been done before.
     pub fn erase(&self) {
         self.shared.with(|state| state.log.erase());
-    }
-
-    fn name(&self, identity: &Identity) -> Name {
-        let digest = blake3::hash(&borsh::to_vec(&(self.tenant, identity)).expect("writing to memory cannot fail"));
-        *digest.as_bytes().first_chunk().expect("a digest has 32 bytes")
     }
 }
 
@@ -308,20 +344,20 @@ impl State {
         full::grow_back(&mut self.log, &mut self.grown)?;
         let claims: Vec<_> = self.log.ledger.claims().collect();
         self.log.heard.retain(|sharer, _| claims.iter().any(|(_, ticket)| ticket.sharer == *sharer));
-        claims.iter().try_for_each(|(name, _)| self.check_claim(name, IDLE_PERIOD).map(drop))
+        claims.iter().try_for_each(|(name, _)| self.check_claim(name, IDLE_PERIOD))
     }
 
-    /// Whether the name has a claim that is being filled. It frees one that is not.
-    fn check_claim(&mut self, &name: &Name, patience: Duration) -> io::Result<bool> {
+    /// Frees the name's claim, if it has one that is not being filled.
+    fn check_claim(&mut self, &name: &Name, patience: Duration) -> io::Result<()> {
         let claim = self.log.ledger.get(&name).filter(|entry| entry.segment == Segment::Claimed);
-        let Some(ticket @ Ticket { sharer, .. }) = claim.map(|entry| entry.ticket) else { return Ok(false) };
+        let Some(ticket @ Ticket { sharer, .. }) = claim.map(|entry| entry.ticket) else { return Ok(()) };
         let event = if sharer == self.log.me {
             // The record that ended it can have been lost to damage.
             (!self.filling.contains(&ticket)).then_some(Event::Discard { name, ticket })
         } else {
             (self.log.silence(sharer) > patience).then_some(Event::Dismiss { sharer })
         };
-        event.map_or(Ok(true), |event| self.log.append(event).map(|()| false))
+        event.map_or(Ok(()), |event| self.log.append(event))
     }
 
     fn still_holds(&mut self, name: &Name, ticket: Ticket) -> io::Result<bool> {

@@ -1,6 +1,7 @@
 //! One object in the data file: a table of its chunks, and then the chunks as they travel, in the order they came.
+//! It holds a range of a run's blocks. The table ends with their digests and a checksum of those, unless its name says as much.
 //!
-//! Its pages may be given to another object at any moment. Each chunk's checksum is bound to the object and the
+//! Its pages may be given to another object at any moment. Each chunk's checksum is bound to its block and its
 //! position, and is checked on a private copy, so that is a miss.
 
 use std::{
@@ -10,13 +11,15 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use kvkeep_protocol::{Identity, chunk_count, limits::CHUNK_BYTES};
+use kvkeep_protocol::{Blocks, KeyDigest, Shape};
+use twox_hash::XxHash3_64;
 
 use crate::{
     Shared,
     files::Data,
-    ledger::{Entry, Event, Name, Ticket},
+    ledger::{Event, Name, Ticket},
     log::Log,
+    names::Part,
     pages::{PAGE_BYTES, Run},
 };
 
@@ -27,17 +30,14 @@ const BLOCK_BYTES: usize = 4096;
 type Row = (u32, u32, u64);
 const ROW_BYTES: usize = 16;
 
-fn row_count(identity: &Identity) -> usize {
-    chunk_count(identity.size) as usize
+const DIGEST_BYTES: usize = size_of::<KeyDigest>();
+
+fn rows_bytes(shape: Shape) -> usize {
+    shape.chunks() as usize * ROW_BYTES
 }
 
-fn table_bytes(identity: &Identity) -> usize {
-    (row_count(identity) * ROW_BYTES).next_multiple_of(BLOCK_BYTES)
-}
-
-/// The size of a chunk's own bytes, which bounds its stored length.
-fn chunk_bytes(identity: &Identity, index: u32) -> usize {
-    identity.size.saturating_sub(u64::from(index) * CHUNK_BYTES as u64).min(CHUNK_BYTES as u64) as usize
+fn table_bytes(shape: Shape) -> usize {
+    rows_bytes(shape) + usize::from(shape.blocks) * DIGEST_BYTES + size_of::<u64>()
 }
 
 fn pages_for(bytes: u64) -> u32 {
@@ -45,26 +45,47 @@ fn pages_for(bytes: u64) -> u32 {
 }
 
 /// The room that an object needs if it does not shrink.
-pub fn most_pages(identity: &Identity) -> u32 {
-    pages_for(identity.size.saturating_add(table_bytes(identity) as u64))
+pub fn most_pages(shape: Shape) -> u32 {
+    let blocks = shape.block_size.next_multiple_of(BLOCK_BYTES as u64) * u64::from(shape.blocks);
+    pages_for(table_bytes(shape).next_multiple_of(BLOCK_BYTES) as u64 + blocks)
 }
 
-/// An entry of the ledger, as it was when it was looked up.
+/// How many blocks, up to `most`, an object of so many pages is sure to hold.
+pub fn blocks_within(block_size: u64, most: usize, pages: u32) -> usize {
+    (1..=most).rfind(|&blocks| most_pages(Shape { block_size, blocks: blocks as u16 }) <= pages).unwrap_or(0)
+}
+
+/// Some blocks in an entry of the ledger, as that was when it was looked up.
 pub(crate) struct Place {
     shared: Arc<Shared>,
     data: Arc<Data>,
     most_bytes: u64,
-    identity: Identity,
+    blocks: Blocks,
+    /// Of all that the entry holds.
+    places: Range<u16>,
     name: Name,
     ticket: Ticket,
     runs: Vec<Run>,
 }
 
 impl Place {
-    pub fn new(shared: &Arc<Shared>, log: &Log, identity: &Identity, name: Name, entry: &Entry) -> Self {
+    pub fn new(shared: &Arc<Shared>, log: &Log, blocks: Blocks, Part { name, places, entry }: &Part) -> Self {
         let (shared, data, runs) = (shared.clone(), log.data.clone(), entry.runs.clone());
         let most_bytes = u64::from(log.ledger.pages()) * PAGE_BYTES;
-        Self { shared, data, most_bytes, identity: *identity, name, ticket: entry.ticket, runs }
+        Self { shared, data, most_bytes, blocks, places: places.clone(), name: *name, ticket: entry.ticket, runs }
+    }
+
+    /// Of the whole entry.
+    fn shape(&self) -> Shape {
+        Shape { block_size: self.blocks.block_size, blocks: self.places.len() as u16 }
+    }
+
+    fn has_digests(&self) -> bool {
+        self.places != (0..1)
+    }
+
+    fn checksum_of(&self, digests: &[u8]) -> [u8; 8] {
+        XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(&self.name), digests).to_le_bytes()
     }
 
     /// Calls `access` for each part of `len` bytes at `offset`, with its range among them and its offset in the file.
@@ -109,44 +130,71 @@ impl Place {
     }
 }
 
-/// An object that the cache holds. Any threads may read its chunks, in any order.
+/// Blocks that the cache holds. Any threads may read their chunks, in any order.
 pub struct Hit {
     place: Place,
-    table: OnceLock<Option<Vec<u8>>>,
+    /// Of those chunks alone.
+    rows: OnceLock<Result<Vec<u8>, Miss>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Miss {
+    /// Or evicted since the lookup.
+    Damaged,
+    /// The object is sound, but its digests are not the reader's.
+    OtherBlocks,
 }
 
 impl Hit {
     pub(crate) fn new(place: Place) -> Self {
-        Self { place, table: OnceLock::new() }
+        Self { place, rows: OnceLock::new() }
     }
 
-    /// A chunk's stored bytes, verified, at the front of `staging`, which has room for a whole chunk.
+    /// Chunks are numbered from the first of these.
+    pub fn blocks(&self) -> &Blocks {
+        &self.place.blocks
+    }
+
+    /// A chunk's stored bytes, verified, at the front of `staging`, which has room for the whole chunk.
     ///
-    /// `None` if the object was damaged or has been evicted since the lookup. The cache then forgets it.
+    /// `None` is a miss. The cache forgets an object that was damaged.
     pub fn read<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<&'a [u8]> {
         self.read_with_checksum(index, staging).map(|(stored, _)| stored)
     }
 
-    /// The same, with its [`Identity::checksum`].
+    /// The same, with its [`Blocks::checksum`].
     pub fn read_with_checksum<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
-        let stored = self.read_verified(index, staging);
-        if stored.is_none() {
+        let rows = self.rows.get_or_init(|| self.read_rows()).as_ref().map_err(|miss| *miss);
+        let stored = rows.and_then(|rows| self.read_verified(rows, index, staging).ok_or(Miss::Damaged));
+        if stored == Err(Miss::Damaged) {
             self.place.discard();
         }
-        stored
+        stored.ok()
     }
 
-    fn read_verified<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
-        let Place { identity, .. } = &self.place;
-        let table = self.table.get_or_init(|| {
-            let mut table = vec![0; row_count(identity) * ROW_BYTES];
-            self.place.read(0, &mut table).ok().map(|()| table)
-        });
-        let row = table.as_ref()?.chunks(ROW_BYTES).nth(index as usize)?;
-        let (offset, len, checksum): Row = borsh::from_slice(row).ok()?;
-        let stored = staging[..chunk_bytes(identity, index)].get_mut(..len as usize)?;
+    fn read_rows(&self) -> Result<Vec<u8>, Miss> {
+        let place @ Place { blocks, .. } = &self.place;
+        let (shape, skipped) = (place.shape(), blocks.first - place.places.start);
+        let mut table = vec![0; if place.has_digests() { table_bytes(shape) } else { rows_bytes(shape) }];
+        place.read(0, &mut table).map_err(|_| Miss::Damaged)?;
+        if let Some((digests, checksum)) = table[rows_bytes(shape)..].split_last_chunk() {
+            let held = digests.as_chunks::<DIGEST_BYTES>().0.iter().skip(skipped.into());
+            if *checksum != place.checksum_of(digests) {
+                return Err(Miss::Damaged);
+            } else if held.zip(&blocks.keys).any(|(held, key)| *held != key.0) {
+                return Err(Miss::OtherBlocks);
+            }
+        }
+        table.drain(..rows_bytes(Shape { blocks: skipped, ..shape }));
+        table.truncate(rows_bytes(blocks.shape()));
+        Ok(table)
+    }
+
+    fn read_verified<'a>(&self, rows: &[u8], index: u32, staging: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
+        let (offset, len, checksum): Row = borsh::from_slice(rows.chunks(ROW_BYTES).nth(index as usize)?).ok()?;
+        let stored = staging[..self.blocks().shape().chunk(index).bytes.len()].get_mut(..len as usize)?;
         self.place.read(offset as usize, stored).ok()?;
-        (identity.checksum(index, stored) == checksum).then_some((stored, checksum))
+        (self.blocks().checksum(index, stored) == checksum).then_some((stored, checksum))
     }
 }
 
@@ -168,13 +216,22 @@ struct Progress {
 
 impl Fill {
     pub(crate) fn new(place: Place) -> Self {
-        let (unwritten, end) = (row_count(&place.identity), table_bytes(&place.identity));
+        let (unwritten, end) =
+            (place.shape().chunks() as usize, table_bytes(place.shape()).next_multiple_of(BLOCK_BYTES));
         Self { place, progress: Mutex::new(Progress { rows: vec![None; unwritten], unwritten, end }) }
     }
 
-    /// Keeps a chunk's stored bytes, and their [`Identity::checksum`]. If that fails, the object is not cached.
+    /// Chunks are numbered from the first of these.
+    pub fn blocks(&self) -> &Blocks {
+        &self.place.blocks
+    }
+
+    /// Keeps a chunk's stored bytes, and their [`Blocks::checksum`]. If that fails, the object is not cached.
     pub fn write(&self, index: u32, stored: &[u8], checksum: u64) {
-        assert!(stored.len() <= chunk_bytes(&self.place.identity, index), "a chunk is never stored longer than it is");
+        assert!(
+            stored.len() <= self.place.shape().chunk(index).bytes.len(),
+            "a chunk is never stored longer than it is"
+        );
         if let Err(error) = self.try_write(index, stored, checksum) {
             self.place.shared.state.lock().unwrap().failed(&error);
             self.release();
@@ -206,7 +263,12 @@ impl Fill {
         progress.unwritten -= 1;
         if progress.unwritten == 0 {
             let rows = progress.rows.iter().flatten().map(borsh::to_vec).collect::<io::Result<Vec<_>>>()?;
-            shared.without_pulse(|| self.place.write(0, &rows.concat()))?;
+            let mut table = rows.concat();
+            if self.place.has_digests() {
+                let digests: Vec<_> = self.blocks().keys.iter().flat_map(|key| key.0).collect();
+                table.extend(digests.iter().chain(&self.place.checksum_of(&digests)));
+            }
+            shared.without_pulse(|| self.place.write(0, &table))?;
             let finish = Event::Finish { name: *name, ticket: *ticket, pages: pages_for(progress.end as u64) };
             shared.with(|state| state.end_claim(*ticket, finish));
         }

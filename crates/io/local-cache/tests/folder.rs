@@ -10,7 +10,7 @@ use std::{
 };
 
 use kvkeep_local_cache::{Claim, Fill, Hit, LocalCache, Purge};
-use kvkeep_protocol::{ClusterId, ExtentGeneration, Identity, KeyDigest, ObjectId, TenantId, limits::CHUNK_BYTES};
+use kvkeep_protocol::{Blocks, ClusterId, ExtentGeneration, KeyDigest, ObjectId, TenantId, limits::CHUNK_BYTES};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 const MIB: u64 = 1 << 20;
@@ -24,50 +24,128 @@ fn open(folder: &Path, bytes: u64) -> LocalCache {
     LocalCache::open(folder, bytes, TenantId::of("acme")).unwrap()
 }
 
-fn object(number: u64, size: u64) -> Identity {
-    Identity { key: KeyDigest([7; 16]), object: ObjectId(u128::from(number).to_le_bytes()), size }
+fn object(number: u64, size: u64) -> Blocks {
+    run(number, size, 1)
+}
+
+fn run(number: u64, block_size: u64, blocks: u128) -> Blocks {
+    let (object, keys) = (ObjectId(u128::from(number).to_le_bytes()), (0..blocks).map(KeyDigest::from).collect());
+    Blocks { object, block_size, first: 0, keys }
 }
 
 /// Each chunk's stored bytes. Odd objects shrink to two thirds.
-fn chunks(identity: &Identity) -> Vec<Vec<u8>> {
-    let mut rng = SmallRng::seed_from_u64(u128::from_le_bytes(identity.object.0) as u64);
-    let chunk = |offset| {
-        let size = CHUNK_BYTES.min(identity.size as usize - offset);
-        let mut stored = vec![0; size - usize::from(identity.object.0[0] % 2) * size / 3];
-        rng.fill(&mut stored[..]);
+fn chunks(blocks: &Blocks) -> Vec<Vec<u8>> {
+    let chunk = |index| {
+        let seed = u128::from_le_bytes(blocks.object.0) as u64 ^ u64::from(blocks.first_chunk() + index) << 32;
+        let size = blocks.shape().chunk(index).bytes.len();
+        let mut stored = vec![0; size - usize::from(blocks.object.0[0] % 2) * size / 3];
+        SmallRng::seed_from_u64(seed).fill(&mut stored[..]);
         stored
     };
-    (0..identity.size as usize).step_by(CHUNK_BYTES).map(chunk).collect()
+    (0..blocks.chunks()).map(chunk).collect()
 }
 
-fn write(fill: &Fill, identity: &Identity) {
-    for (index, stored) in chunks(identity).iter().enumerate().rev() {
-        fill.write(index as u32, stored, identity.checksum(index as u32, stored));
+fn write(fill: &Fill) {
+    for (index, stored) in chunks(fill.blocks()).iter().enumerate().rev() {
+        fill.write(index as u32, stored, fill.blocks().checksum(index as u32, stored));
     }
 }
 
 /// Whether it is whole. Whatever it gives must be right.
-fn read(hit: &Hit, identity: &Identity) -> bool {
+fn read(hit: &Hit, blocks: &Blocks) -> bool {
     let mut staging = vec![0; CHUNK_BYTES];
     (0..)
-        .zip(chunks(identity))
+        .zip(chunks(blocks))
         .all(|(index, stored)| hit.read(index, &mut staging).inspect(|got| assert!(**got == stored)).is_some())
 }
 
-/// Loads an object as a client does, and says whether the cache had it.
-fn load(cache: &LocalCache, identity: &Identity) -> bool {
-    let mut claim = cache.get(identity).map_or_else(|| cache.claim(identity, false), Claim::Hit);
-    loop {
+/// Loads blocks as a client does, and gives how many of them it had to fetch.
+fn fetches(cache: &LocalCache, blocks: &Blocks) -> usize {
+    let (mut rest, mut fetched) = (blocks.clone(), 0);
+    let mut hits = cache.get(blocks).into_iter().peekable();
+    while rest.count() > 0 {
+        let (count, claim) = match hits.next_if(|hit| hit.blocks().first == rest.first) {
+            Some(hit) => (hit.blocks().count(), Claim::Hit(hit)),
+            None => cache.claim(&rest, false),
+        };
         match claim {
-            Claim::Hit(hit) if read(&hit, identity) => return true,
-            Claim::Hit(_) => {}
-            Claim::Fill(fill) => break write(&fill, identity),
-            Claim::Refused => break,
-            Claim::Later | Claim::NoRoomYet => thread::sleep(Duration::from_millis(1)),
+            Claim::Hit(hit) if read(&hit, &rest.slice(0..count)) => {}
+            Claim::Hit(_) => continue,
+            Claim::Fill(fill) => {
+                write(&fill);
+                fetched += count;
+            }
+            Claim::Refused => fetched += count,
+            Claim::Later | Claim::NoRoomYet => {
+                thread::sleep(Duration::from_millis(1));
+                continue;
+            }
         }
-        claim = cache.claim(identity, false);
+        rest = rest.slice(count..rest.count());
     }
-    false
+    fetched
+}
+
+/// Says whether the cache had them all.
+fn load(cache: &LocalCache, blocks: &Blocks) -> bool {
+    fetches(cache, blocks) == 0
+}
+
+#[test]
+fn only_the_blocks_that_no_earlier_range_held_are_fetched() {
+    let folder = tempdir().unwrap();
+    for (number, size) in (0..).zip([1, 5000, 112 << 10, 112 << 10, (256 << 10) + 1]) {
+        let run = run(number, size, 256);
+        let ranges = [0..1, 10..20, 12..15, 5..25, 0..30, 255..256, 250..256, 3..27];
+        let fetched = ranges.map(|range| fetches(&open(folder.path(), 64 * MIB), &run.slice(range)));
+        assert_eq!(fetched, [1, 10, 0, 10, 9, 1, 5, 0]);
+        let held = open(folder.path(), 64 * MIB).holds(&run);
+        assert!((0..256).all(|block| held[block] != (30..250).contains(&block)));
+    }
+}
+
+#[test]
+fn a_wrong_digest_is_a_miss_that_costs_others_nothing() {
+    let folder = tempdir().unwrap();
+    let (cache, run) = (open(folder.path(), 8 * MIB), run(0, 1000, 6));
+    load(&cache, &run);
+    let mut wrong = run.slice(1..4);
+    wrong.keys[2] = run.keys[4];
+    assert_eq!(cache.get(&wrong)[0].read(0, &mut [0; 1000]), None);
+    assert!(load(&cache, &run));
+}
+
+#[test]
+fn damage_to_any_byte_of_a_runs_table_costs_one_fetch() {
+    let run = run(0, 1000, 3);
+    for at in 0..3 * 32 + 8 {
+        let folder = tempdir().unwrap();
+        let cache = open(folder.path(), 8 * MIB);
+        load(&cache, &run);
+        let data = fs::File::options().read(true).write(true).open(folder.path().join("data-v1")).unwrap();
+        let mut byte = [0];
+        data.read_exact_at(&mut byte, at).unwrap();
+        data.write_all_at(&[byte[0] ^ 0x41], at).unwrap();
+        assert_eq!([load(&cache, &run), load(&cache, &run)], [false, true]);
+    }
+}
+
+#[test]
+fn a_sharer_waits_only_for_the_blocks_that_another_is_fetching() {
+    let folder = tempdir().unwrap();
+    let (first, second, run) = (open(folder.path(), 8 * MIB), open(folder.path(), 8 * MIB), run(0, 1000, 10));
+    let _middle = first.fill(&run.slice(3..6));
+    assert!(matches!(second.claim(&run, false), (3, Claim::Fill(_))));
+    assert!(matches!(second.claim(&run.slice(4..10), false), (2, Claim::Later)));
+    assert!(matches!(second.claim(&run.slice(6..10), false), (4, Claim::Fill(_))));
+}
+
+#[test]
+fn a_cache_smaller_than_a_run_keeps_its_head() {
+    let folder = tempdir().unwrap();
+    let (cache, run) = (open(folder.path(), 8 * MIB), run(0, 112 << 10, 146));
+    cache.fill(&run).iter().for_each(write);
+    assert!(load(&cache, &run.slice(0..64)));
 }
 
 /// By lengths or by blocks, whichever is more.
@@ -107,14 +185,14 @@ fn tenants_share_the_room_and_no_object() {
 fn one_claims_and_the_others_wait_until_it_finishes_or_gives_up() {
     let folder = tempdir().unwrap();
     let (first, second, wanted) = (open(folder.path(), 8 * MIB), open(folder.path(), 8 * MIB), object(1, MIB));
-    let given_up = first.fill(&wanted).unwrap();
+    let given_up = first.fill(&wanted).remove(0);
     let stored = &chunks(&wanted)[0];
     (0..4).for_each(|_| given_up.write(0, stored, wanted.checksum(0, stored)));
-    assert!(matches!([&first, &second].map(|cache| cache.claim(&wanted, false)), [Claim::Later, Claim::Later]));
+    assert!(matches!([&first, &second].map(|cache| cache.claim(&wanted, false).1), [Claim::Later, Claim::Later]));
     drop(given_up);
-    let fill = second.fill(&wanted).unwrap();
-    assert!(first.get(&wanted).is_none());
-    write(&fill, &wanted);
+    let fill = second.fill(&wanted).remove(0);
+    assert!(first.get(&wanted).is_empty());
+    write(&fill);
     assert!(load(&first, &wanted));
 }
 
@@ -123,12 +201,12 @@ fn a_silent_sharer_is_relieved_and_then_writes_nothing() {
     let folder = tempdir().unwrap();
     let (first, second) = (open(folder.path(), 2 * MIB), open(folder.path(), 2 * MIB));
     let (wanted, other) = (object(1, MIB), object(2, MIB));
-    let late = first.fill(&wanted).unwrap();
-    assert!(matches!(second.claim(&other, false), Claim::Refused), "claims are not evicted");
+    let late = first.fill(&wanted).remove(0);
+    assert!(matches!(second.claim(&other, false).1, Claim::Refused), "claims are not evicted");
     // Its pulse stops with it.
     drop(first);
     assert!(!load(&second, &wanted) && !load(&second, &other));
-    write(&late, &wanted);
+    write(&late);
     drop(late);
     assert!(load(&second, &other));
 }
@@ -140,8 +218,8 @@ fn what_is_reused_outlasts_a_scan() {
     let hits = |numbers: std::ops::Range<u64>| numbers.filter(|number| load(&cache, &object(2 * number, MIB))).count();
     assert_eq!([hits(0..20), hits(0..20), hits(100..400), hits(0..20)], [0, 20, 0, 20]);
     // A long prefix claims all that it can at once.
-    let claims: Vec<_> = (400..500).filter_map(|number| cache.fill(&object(2 * number, MIB))).collect();
-    assert!(claims.len() > 5 && matches!(cache.claim(&object(1, MIB), true), Claim::NoRoomYet));
+    let claims: Vec<_> = (400..500).flat_map(|number| cache.fill(&object(2 * number, MIB))).collect();
+    assert!(claims.len() > 5 && matches!(cache.claim(&object(1, MIB), true).1, Claim::NoRoomYet));
     drop(claims);
     assert_eq!(hits(0..20), 20);
     // A new working set takes over, although it is too large for the room that the old one leaves.
@@ -168,7 +246,7 @@ fn the_last_to_open_sets_the_size() {
     }
     let _larger = open(folder.path(), 64 * MIB);
     assert!(load(&large, &object(39, MIB)));
-    assert!(matches!(large.claim(&object(0, 64 * MIB), false), Claim::Refused));
+    assert!(matches!(large.claim(&object(0, 64 * MIB), false).1, Claim::Refused));
 }
 
 #[test]
@@ -197,7 +275,7 @@ fn a_turn_of_the_log_makes_no_sharer_write_or_read_a_snapshot() {
     let turn = || {
         let (number, _) = newest_generation(folder);
         while newest_generation(folder).0 == number {
-            assert!(second.holds(&objects[0]) && load(&first, &objects[0]));
+            assert!(second.holds(&objects[0])[0] && load(&first, &objects[0]));
         }
         let (number, holds_snapshot) = newest_generation(folder);
         assert!(!holds_snapshot);
@@ -209,10 +287,10 @@ fn a_turn_of_the_log_makes_no_sharer_write_or_read_a_snapshot() {
     };
     turn();
     turn();
-    assert!(objects.iter().all(|object| open(folder, 8 * MIB).holds(object)));
+    assert!(objects.iter().all(|object| open(folder, 8 * MIB).holds(object)[0]));
     // The second sharer has yet to come to the new generation, and needs no snapshot for that.
     fs::remove_file(turn()).unwrap();
-    assert!(objects.iter().all(|object| second.holds(object)));
+    assert!(objects.iter().all(|object| second.holds(object)[0]));
 }
 
 #[test]
@@ -238,7 +316,7 @@ fn nothing_is_lost_if_the_sharer_that_should_write_a_snapshot_dies() {
         assert!(objects.iter().all(|object| load(&newcomer, object)));
     }
     assert_eq!(newest_generation(folder), (2, true));
-    assert!(objects.iter().all(|object| open(folder, 8 * MIB).holds(object)));
+    assert!(objects.iter().all(|object| open(folder, 8 * MIB).holds(object)[0]));
 }
 
 /// Does one of the things that may happen to the folder.
@@ -258,8 +336,8 @@ fn damage(folder: &Path, rng: &mut SmallRng) -> std::io::Result<()> {
 }
 
 /// One that has yet to come upon damage will drop what follows it in the log, so each takes a look first.
-fn assert_shared(sharers: &[LocalCache], object: &Identity) {
-    assert!(sharers.iter().all(|sharer| !sharer.holds(object)));
+fn assert_shared(sharers: &[LocalCache], object: &Blocks) {
+    assert!(sharers.iter().all(|sharer| !sharer.holds(object)[0]));
     assert!(!load(&sharers[0], object) && sharers.iter().all(|sharer| load(sharer, object)));
 }
 
@@ -317,6 +395,20 @@ fn a_crowd_fetches_each_object_once() {
 }
 
 #[test]
+fn a_crowd_that_loads_overlapping_ranges_of_runs_reads_only_right_bytes_and_mostly_hits() {
+    let folder = tempdir().unwrap();
+    let work = |seed| {
+        let (cache, mut rng) = (open(folder.path(), 16 * MIB), SmallRng::seed_from_u64(seed));
+        let hits = (0..1000).filter(|_| {
+            let (number, first) = (rng.random_range(0..20), rng.random_range(0..40));
+            load(&cache, &run(number, 1 + number * 1999, 40).slice(first..rng.random_range(first..40) + 1))
+        });
+        assert!(hits.count() > 500);
+    };
+    thread::scope(|scope| (0..6).for_each(|seed| _ = scope.spawn(move || work(seed))));
+}
+
+#[test]
 fn a_crowd_stays_within_the_size() {
     let folder = tempdir().unwrap();
     for bytes in [MIB, 5 * MIB] {
@@ -339,14 +431,14 @@ fn a_purge_is_done_once_and_another_clusters_of_the_same_number_too() {
     for purge in purges {
         let cache = open(folder.path(), 4 * MIB);
         load(&cache, &secret);
-        assert!(cache.holds(&secret) && !cache.was_opened_after(purge));
+        assert!(cache.holds(&secret)[0] && !cache.was_opened_after(purge));
         cache.purge(purge);
-        assert!(!cache.holds(&secret));
+        assert!(!cache.holds(&secret)[0]);
     }
     let cache = open(folder.path(), 4 * MIB);
     load(&cache, &secret);
     purges.into_iter().for_each(|purge| cache.purge(purge));
-    assert!(cache.holds(&secret) && purges.iter().all(|purge| cache.was_opened_after(*purge)));
+    assert!(cache.holds(&secret)[0] && purges.iter().all(|purge| cache.was_opened_after(*purge)));
 }
 
 #[test]
@@ -358,11 +450,11 @@ fn prefetches_that_take_turns_evict_what_is_older_and_neither_head() {
     let block = |sharer: usize, index: u64| object(2 * (100 * sharer as u64 + index), 100_000);
     for index in 0..50 {
         for (sharer, cache) in sharers.iter().enumerate() {
-            if let Claim::Fill(fill) = cache.claim_sparing(&block(sharer, index), false, moments[sharer]) {
-                write(&fill, &block(sharer, index));
+            if let Claim::Fill(fill) = cache.claim_sparing(&block(sharer, index), false, moments[sharer]).1 {
+                write(&fill);
             }
         }
     }
-    let heads = [0, 1].map(|sharer| (0..50).take_while(|index| sharers[0].holds(&block(sharer, *index))).count());
+    let heads = [0, 1].map(|sharer| (0..50).take_while(|index| sharers[0].holds(&block(sharer, *index))[0]).count());
     assert_eq!(heads, [15, 15]);
 }

@@ -18,7 +18,8 @@ fn read_golden_as(version: &str, folder: &Path) -> [Option<Vec<u8>>; 2] {
         fs::copy(file.path(), folder.join(file.file_name().to_str().unwrap().replace("v1", version))).unwrap();
     }
     let cache = LocalCache::open(folder, MIN_BYTES, TenantId::of("acme")).unwrap();
-    GOLDEN.map(|(identity, _)| cache.get(&identity)?.read(0, &mut vec![0; CHUNK_BYTES]).map(<[u8]>::to_vec))
+    GOLDEN
+        .map(|(identity, _)| cache.get(&identity.into()).pop()?.read(0, &mut vec![0; CHUNK_BYTES]).map(<[u8]>::to_vec))
 }
 
 #[test]

@@ -45,8 +45,8 @@ use crate::{
     trust::Trust,
 };
 
-/// A request to write 64 extents is under 2 KiB.
-const MAX_FRAME_BYTES: usize = 4096;
+/// A request to write 256 blocks in 64 extents is under 6 KiB.
+const MAX_FRAME_BYTES: usize = 8192;
 /// A shared record is sent once it holds [`BULK_BYTES`], and nothing that long is added to one.
 const MAX_SHARED_BYTES: usize = 2 * BULK_BYTES as usize;
 /// Read beyond what is wanted, so that the next header takes no system call.
@@ -243,7 +243,7 @@ impl LaneReceiver {
         self.input.heard = heard;
     }
 
-    /// Waits as long as it takes for a message to begin. One that is malformed or over 4 KiB is `InvalidData`.
+    /// Waits as long as it takes for a message to begin. One that is malformed or over 8 KiB is `InvalidData`.
     pub async fn next<M: Wire>(&mut self) -> io::Result<M> {
         loop {
             let frame = self.next_frame().await?;

@@ -129,7 +129,7 @@ async fn read_own(
     source: &CopyAt,
     writing: &mut Option<Writing>,
 ) -> Result<(), Failure> {
-    let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
+    let read = Read { namespace: source.namespace, blocks: write.blocks.clone(), generation: source.generation };
     let reading = Reading::begin(shared, &Principal::Node, &read)?;
     for index in 0..reading.chunks() {
         let chunk = reading.chunk(index).await?;
@@ -185,7 +185,7 @@ impl Connection {
     ) -> Result<Result<(), Refusal>, Failure> {
         self.reads += 1;
         let (lane, id) = (&mut self.lane, TransferId(self.reads));
-        let read = Read { namespace: source.namespace, identity: write.identity, generation: source.generation };
+        let read = Read { namespace: source.namespace, blocks: write.blocks.clone(), generation: source.generation };
         // A copy has no deadline: it ends when the source falls silent.
         let (request, time_left_ms) = (DataRequest::Read(read), u32::MAX);
         let begin = Begin { id, call: id.0, bytes_ahead: 0, time_left_ms, may_refer: false, request };

@@ -86,21 +86,33 @@ async fn receive_chunk(session: &Arc<Session>, header: ChunkHeader, lane: &mut L
 /// The chunks that a lane has on their way from each drive. Only the next of each is polled, so a chunk is verified just
 /// before it is sent.
 struct ReadAhead<F: Future> {
-    by_drive: BTreeMap<usize, VecDeque<Pin<Box<F>>>>,
+    by_drive: BTreeMap<usize, OnTheirWay<F>>,
     /// Drives take turns, from the one after this.
     last_drive: usize,
 }
 
+struct OnTheirWay<F> {
+    /// Each with the bytes that it counts for.
+    chunks: VecDeque<(Pin<Box<F>>, usize)>,
+    bytes: usize,
+}
+
 impl<F: Future> ReadAhead<F> {
-    fn len(&self, drive: usize) -> usize {
-        self.by_drive.get(&drive).map_or(0, VecDeque::len)
+    fn bytes(&self, drive: usize) -> usize {
+        self.by_drive.get(&drive).map_or(0, |coming| coming.bytes)
+    }
+
+    fn push(&mut self, drive: usize, bytes: usize, chunk: F) {
+        let coming = self.by_drive.entry(drive).or_insert(OnTheirWay { chunks: VecDeque::new(), bytes: 0 });
+        coming.chunks.push_back((Box::pin(chunk), bytes));
+        coming.bytes += bytes;
     }
 
     fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<F::Output> {
         for drives in [self.last_drive + 1..usize::MAX, 0..self.last_drive + 1] {
-            for (drive, chunks) in self.by_drive.range_mut(drives) {
-                if let Some(Poll::Ready(chunk)) = chunks.front_mut().map(|next| next.poll_unpin(context)) {
-                    chunks.pop_front();
+            for (drive, OnTheirWay { chunks, bytes }) in self.by_drive.range_mut(drives) {
+                if let Some(Poll::Ready(chunk)) = chunks.front_mut().map(|(next, _)| next.poll_unpin(context)) {
+                    *bytes -= chunks.pop_front().map_or(0, |(_, bytes)| bytes);
                     self.last_drive = *drive;
                     return Poll::Ready(chunk);
                 }
@@ -125,13 +137,15 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
         for message in if number == 0 { session.take_unsent() } else { Vec::new() } {
             lane.send_with(&message, if message == FromNode::Pong { PING_PADDING } else { &[] }).await?;
         }
-        while let Some(Claim { drive, transfer, source, span }) = session.claim(number, |drive| ahead.len(drive)) {
+        while let Some(Claim { drive, transfer, source, span, bytes_each }) =
+            session.claim(number, |drive| ahead.bytes(drive))
+        {
             for (index, chunk) in span.clone().zip(source.fetch(span)) {
-                ahead.by_drive.entry(drive).or_default().push_back(Box::pin(async move {
+                ahead.push(drive, bytes_each, async move {
                     let chunk = chunk.await;
                     shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
                     (transfer, index, chunk)
-                }));
+                });
             }
         }
         let (transfer, index, chunk) = match ahead.next().now_or_never() {

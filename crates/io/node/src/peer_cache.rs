@@ -11,7 +11,7 @@ use std::{
 use futures_util::{FutureExt, future::BoxFuture};
 use kvkeep_local_cache::{Hit, LocalCache};
 use kvkeep_net::Threads;
-use kvkeep_protocol::{Identity, Principal, chunk_count, data::Refusal, limits::MAX_OBJECT_BYTES};
+use kvkeep_protocol::{Blocks, Principal, Shape, data::Refusal};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -53,7 +53,7 @@ impl PeerCache {
     }
 }
 
-/// A peer's read of one object, which the cache may turn out not to hold.
+/// A peer's read of some blocks, which the cache may turn out not to hold.
 pub(crate) struct CachedReading {
     shared: Arc<Shared>,
     readers: Handle,
@@ -63,22 +63,23 @@ pub(crate) struct CachedReading {
 /// All that the readers hold, so that one that hangs does not keep the server from stopping.
 struct Object {
     cache: ServedCache,
-    identity: Identity,
-    hit: OnceLock<Option<Hit>>,
+    blocks: Blocks,
+    /// Empty unless they hold every block.
+    hits: OnceLock<Vec<Hit>>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl CachedReading {
     /// Only the worker's own tenant may read. The cache's handle is that tenant's too, so it finds no other's objects.
-    pub fn begin(shared: &Arc<Shared>, peer: &Principal, identity: Identity) -> Result<Arc<Self>, Refusal> {
+    pub fn begin(shared: &Arc<Shared>, peer: &Principal, blocks: &Blocks) -> Result<Arc<Self>, Refusal> {
         let is_own_tenant = matches!(peer, Principal::Tenant(_)) && *peer == shared.endpoint.role().principal();
         let PeerCache { cache, readers, reads } =
             shared.peer_cache.as_ref().filter(|_| is_own_tenant).ok_or(Refusal::Absent)?;
-        if identity.size > MAX_OBJECT_BYTES {
+        if !blocks.is_valid() {
             return Err(Refusal::Malformed);
         }
         let _permit = reads.clone().try_acquire_owned().map_err(|_| Refusal::Overloaded)?;
-        let object = Arc::new(Object { cache: cache.clone(), identity, hit: OnceLock::new(), _permit });
+        let object = Arc::new(Object { cache: cache.clone(), blocks: blocks.clone(), hits: OnceLock::new(), _permit });
         Ok(Arc::new(Self { shared: shared.clone(), readers: readers.handle().clone(), object }))
     }
 
@@ -86,7 +87,7 @@ impl CachedReading {
     pub fn if_absent(&self, then: impl FnOnce() + Send + 'static) {
         let object = self.object.clone();
         self.readers.spawn(async move {
-            if object.hit().is_none() {
+            if object.hits().is_empty() {
                 then();
             }
         });
@@ -94,13 +95,20 @@ impl CachedReading {
 }
 
 impl Object {
-    fn hit(&self) -> Option<&Hit> {
-        self.hit.get_or_init(|| self.cache.0.get()?.get(&self.identity)).as_ref()
+    fn hits(&self) -> &[Hit] {
+        self.hits.get_or_init(|| {
+            let hits = self.cache.0.get().map(|cache| cache.get(&self.blocks));
+            let is_whole =
+                |hits: &Vec<Hit>| self.blocks.count() == hits.iter().map(|hit| hit.blocks().count()).sum::<usize>();
+            hits.filter(is_whole).unwrap_or_default()
+        })
     }
 
     /// An object that is damaged, or has been evicted since its lookup, fails its checksum and is absent.
     fn read(&self, index: u32, mut buffer: Buffer) -> Result<Held, Refusal> {
-        let chunk = self.hit().and_then(|hit| hit.read_with_checksum(index, &mut buffer));
+        let in_run = self.blocks.first_chunk() + index;
+        let hit = self.hits().iter().rfind(|hit| hit.blocks().first_chunk() <= in_run);
+        let chunk = hit.and_then(|hit| hit.read_with_checksum(in_run - hit.blocks().first_chunk(), &mut buffer));
         let (length, checksum) = chunk.map(|(stored, checksum)| (stored.len(), checksum)).ok_or(Refusal::Absent)?;
         metrics::counter!("kvkeep_client_served_bytes_total").increment(length as u64);
         Ok(Held { memory: Memory::Pooled(Arc::new(buffer), 0..length), checksum })
@@ -108,12 +116,12 @@ impl Object {
 }
 
 impl Source for CachedReading {
-    fn chunks(&self) -> u32 {
-        chunk_count(self.object.identity.size)
+    fn shape(&self) -> Shape {
+        self.object.blocks.shape()
     }
 
     fn footprint(&self) -> u64 {
-        self.object.identity.size
+        self.object.blocks.bytes()
     }
 
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
@@ -124,8 +132,10 @@ impl Source for CachedReading {
         self.readers.spawn(async move {
             for (index, outcome) in reads {
                 // Taken only now, so that what waits for a folder that hangs holds no buffer.
-                let buffer =
-                    shared.upgrade().ok_or(Refusal::Absent).and_then(|shared| shared.buffers.take(1, u64::MAX));
+                let buffer = shared
+                    .upgrade()
+                    .ok_or(Refusal::Absent)
+                    .and_then(|shared| shared.buffers.take(1, object.blocks.block_size));
                 _ = outcome.set(buffer.and_then(|buffer| object.read(index, buffer)));
             }
         });

@@ -8,13 +8,13 @@ use std::{ops::Range, sync::Arc};
 use futures_util::{FutureExt, future::BoxFuture};
 use kvkeep_node::{ChunkKey, Direction, Reader, Unverified, Verified};
 use kvkeep_protocol::{
-    Principal, chunk_count,
+    Principal, Shape,
     data::{Read, Refusal},
 };
 use tokio::sync::SetOnce;
 
 use crate::{
-    buffer::{Buffer, Buffers},
+    buffer::{Buffer, Buffers, SPAN},
     ram_cache::{Held, Memory, Pending, RamCache},
     shared::Shared,
     source::{Chunk, Source},
@@ -23,6 +23,8 @@ use crate::{
 
 /// The reads after which a chunk is kept in RAM.
 const READS_TO_KEEP: u8 = 2;
+/// What a tiny chunk counts for in RAM, which covers its entry there.
+const LEAST_CHARGE: u64 = 4096;
 
 /// A read that the node has admitted. It holds no other disk, or one that hung would keep them all locked after a stop.
 pub struct Reading {
@@ -53,11 +55,17 @@ impl Reading {
     pub(crate) fn begin(shared: &Arc<Shared>, peer: &Principal, read: &Read) -> Result<Arc<Self>, Refusal> {
         let volume = shared.volume(read.namespace)?.clone();
         let reader = volume.unless_stalled(Direction::Read, |node, _| node.begin_read(peer, read))?;
-        Ok(Arc::new(Self { buffers: shared.buffers.clone(), cache: shared.cache.clone(), volume, read: *read, reader }))
+        Ok(Arc::new(Self {
+            buffers: shared.buffers.clone(),
+            cache: shared.cache.clone(),
+            volume,
+            read: read.clone(),
+            reader,
+        }))
     }
 
     pub fn chunks(&self) -> u32 {
-        chunk_count(self.read.identity.size)
+        self.read.blocks.chunks()
     }
 
     pub async fn chunk(self: &Arc<Self>, index: u32) -> Result<Chunk, Refusal> {
@@ -69,11 +77,10 @@ impl Reading {
     }
 
     fn look_up(&self, span: Range<u32>) -> Vec<(u32, Origin)> {
-        let Read { namespace, generation, identity } = self.read;
         let cache = &self.cache;
         let mut chunks = cache.chunks.lock().unwrap();
         let mut origin_of = |index| {
-            let key = ChunkKey { namespace, generation, object: identity.object, index };
+            let key = ChunkKey::new(&self.read, index);
             if let Some(found) = chunks.get(&key).filter(|found| !matches!(found.get(), Some(Err(_)))) {
                 cache.hits.increment(1);
                 return Origin::Cache(found);
@@ -83,7 +90,7 @@ impl Reading {
                 return Origin::Drive;
             }
             let outcome = Pending::default();
-            chunks.insert(key, outcome.clone(), self.bytes_per_chunk());
+            chunks.insert(key, outcome.clone(), self.bytes_per_chunk().max(LEAST_CHARGE));
             Origin::DriveForCache(outcome)
         };
         span.map(|index| (index, origin_of(index))).collect()
@@ -120,7 +127,7 @@ impl Reading {
     fn read_span(&self, indexes: Range<u32>) -> Result<Span, Refusal> {
         let volume = &self.volume;
         let first = indexes.start;
-        let mut buffer = self.buffers.take(indexes.len() as u32, self.footprint())?;
+        let mut buffer = self.buffers.take(SPAN, self.reader.buffer_bytes(indexes.len()) as u64)?;
         let pin = volume.pin(self.reader.access())?;
         let outcome = self.reader.read_span(&pin, &volume.file.bodies(), indexes, &mut buffer);
         volume.log_failure(&outcome);
@@ -152,22 +159,31 @@ impl Reading {
     async fn chunk_of_cache(self: Arc<Self>, outcome: Pending) -> Result<Chunk, Refusal> {
         self.volume.wait_for(Direction::Read, Chunk::from(outcome)).await?
     }
+
+    /// The other reader's miss is not this one's: it may have had another of its digests wrong.
+    async fn chunk_of_another(self: Arc<Self>, outcome: Pending, index: u32) -> Result<Chunk, Refusal> {
+        match self.clone().chunk_of_cache(outcome).await {
+            Err(Refusal::Absent) => self.clone().chunk_of_io(self.start_io(&[(index, Origin::Drive)]), index).await,
+            chunk => chunk,
+        }
+    }
 }
 
 impl Source for Reading {
-    fn chunks(&self) -> u32 {
-        self.chunks()
+    fn shape(&self) -> Shape {
+        self.reader.shape()
     }
 
     fn footprint(&self) -> u64 {
-        self.reader.access().footprint()
+        self.reader.stored_bytes()
     }
 
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
         let origins = self.look_up(span);
         let io = self.start_io(&origins);
         let wait = |(index, origin)| match origin {
-            Origin::Cache(outcome) | Origin::DriveForCache(outcome) => self.clone().chunk_of_cache(outcome).boxed(),
+            Origin::Cache(outcome) => self.clone().chunk_of_another(outcome, index).boxed(),
+            Origin::DriveForCache(outcome) => self.clone().chunk_of_cache(outcome).boxed(),
             Origin::Drive => self.clone().chunk_of_io(io.clone(), index).boxed(),
         };
         origins.into_iter().map(wait).collect()

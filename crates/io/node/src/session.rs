@@ -16,7 +16,7 @@ use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
     data::{Backlog, Begin, DataRequest, FromNode, HolderNews, Refusal, TransferId, Write, WriteReply},
-    limits::BULK_BYTES,
+    limits::{BULK_BYTES, CHUNK_BYTES},
 };
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -34,7 +34,7 @@ use crate::{
 /// A peer that leaves this many short messages unread loses its session.
 const MAX_UNSENT: usize = 1 << 18;
 
-/// The chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
+/// The full chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
 fn span_for(read_ahead: u32) -> u32 {
     (read_ahead / 2).clamp(1, SPAN)
 }
@@ -92,6 +92,8 @@ pub(crate) struct Claim {
     pub transfer: TransferId,
     pub source: Arc<dyn Source>,
     pub span: Range<u32>,
+    /// What each counts for in the lane's read-ahead. An I/O counts as whole chunks, however short it is.
+    pub bytes_each: usize,
 }
 
 struct Transfer {
@@ -195,14 +197,14 @@ impl Session {
         else {
             return None;
         };
-        let drive = self.shared.drive(read.namespace).ok()?;
+        let drive = self.shared.drive(read.namespace).ok().filter(|_| read.blocks.is_valid())?;
         let for_others = self.turns.all_unread_bytes().saturating_sub(self.state().unread_bytes);
         let mut holders = self.shared.holders.lock().unwrap();
-        if !holders.is_busy(self.turns.now(), read.identity.size, for_others) {
+        if !holders.is_busy(self.turns.now(), read.blocks.bytes(), for_others) {
             return None;
         }
-        let peers = holders.of(tenant, read.identity.object).to_vec();
-        let backlog = self.turns.backlog(drive, read.identity.size).unwrap_or(Backlog { micros: 0, own_micros: 0 });
+        let peers = holders.of(tenant, read.blocks.object, read.blocks.places());
+        let backlog = self.turns.backlog(drive, read.blocks.bytes()).unwrap_or(Backlog { micros: 0, own_micros: 0 });
         (!peers.is_empty()).then_some(FromNode::Referred(begin.id, backlog, peers))
     }
 
@@ -256,8 +258,8 @@ impl Session {
                 let reading = Reading::begin(&self.shared, &self.peer, read)?;
                 (Direction::Read, reading.footprint(), Stage::WaitingRead(reading))
             }
-            DataRequest::Cached(identity) => {
-                let reading = cached.insert(CachedReading::begin(&self.shared, &self.peer, *identity)?);
+            DataRequest::Cached(blocks) => {
+                let reading = cached.insert(CachedReading::begin(&self.shared, &self.peer, blocks)?);
                 (Direction::Read, reading.footprint(), Stage::WaitingRead(reading.clone()))
             }
             DataRequest::Write(write) => {
@@ -274,7 +276,7 @@ impl Session {
         let Some(Transfer { line: (drive, _), stage, .. }) = state.transfers.get_mut(&id) else { return };
         let drive = *drive;
         let started = match stage {
-            Stage::WaitingRead(source) => Stage::Read { due, unsent: source.chunks() },
+            Stage::WaitingRead(source) => Stage::Read { due, unsent: source.shape().chunks() },
             _ => Stage::Write(None),
         };
         match mem::replace(stage, started) {
@@ -382,25 +384,31 @@ impl Session {
     }
 
     /// The next chunks of the most urgent read, among the drives that this lane may read further ahead on. `ahead` gives
-    /// how many chunks it has on their way from a drive.
+    /// how many bytes it has on their way from a drive.
     pub fn claim(&self, lane: u8, ahead: impl Fn(usize) -> usize) -> Option<Claim> {
         let mut state = self.state();
         if lane >= state.width {
             return None;
         }
         let firsts = state.sending.iter_mut().filter_map(|(drive, reads)| Some((*drive, reads.first_entry()?)));
-        let has_room = |drive, read: &Unclaimed| ahead(drive) as u32 + span_for(read.read_ahead) <= read.read_ahead;
+        let has_room = |drive, read: &Unclaimed| {
+            ahead(drive).div_ceil(CHUNK_BYTES) as u32 + span_for(read.read_ahead) <= read.read_ahead
+        };
         let with_room = firsts.filter(|(drive, first)| has_room(*drive, first.get()));
         let (drive, mut first) = with_room.min_by_key(|(_, first)| *first.key())?;
         let (_, transfer) = *first.key();
         let read = first.get_mut();
         let source = read.source.clone();
-        let span = read.next_chunk..source.chunks().min(read.next_chunk + span_for(read.read_ahead));
+        let shape = source.shape();
+        let at_once = shape.chunks_within(span_for(read.read_ahead) as usize * CHUNK_BYTES);
+        let span = read.next_chunk..shape.chunks().min(read.next_chunk + at_once);
+        let bytes = span.len() * CHUNK_BYTES.min(shape.block_size as usize);
+        let bytes_each = bytes.next_multiple_of(CHUNK_BYTES) / span.len();
         read.next_chunk = span.end;
-        if span.end == source.chunks() {
+        if span.end == shape.chunks() {
             first.remove();
         }
-        Some(Claim { drive, transfer, source, span })
+        Some(Claim { drive, transfer, source, span, bytes_each })
     }
 
     /// Tells a peer with transfers that the node is alive. Gives how long the session has had none.

@@ -6,15 +6,15 @@ use std::{
 };
 
 use futures_util::future::BoxFuture;
-use kvkeep_protocol::data::Refusal;
+use kvkeep_protocol::{Shape, data::Refusal};
 
 use crate::ram_cache::{Held, Memory, Pending};
 
-/// One object that a peer has been allowed to read.
+/// Blocks of one run that a peer has been allowed to read.
 pub(crate) trait Source: Send + Sync {
-    fn chunks(&self) -> u32;
+    fn shape(&self) -> Shape;
 
-    /// Its bytes as they are stored.
+    /// Their bytes as they are stored.
     fn footprint(&self) -> u64;
 
     /// Begins to fetch these chunks together, and gives a way to wait for each. The fetch goes on if nobody waits.

@@ -2,10 +2,10 @@
 
 use std::{collections::VecDeque, io, sync::Arc};
 
-use kvkeep_net::LaneReceiver;
-use kvkeep_node::{BUFFER_BYTES, Direction, Writer};
+use kvkeep_net::{LaneReceiver, Scratch};
+use kvkeep_node::{Direction, Writer};
 use kvkeep_protocol::{
-    Principal, chunk_count,
+    Principal,
     data::{ChunkHeader, Refusal, TransferId, Write, WriteReply},
 };
 use tokio::sync::oneshot;
@@ -17,7 +17,7 @@ use crate::{buffer::Buffer, shared::Shared, source::Chunk, volume::Volume};
 const MAX_QUEUED: usize = 16;
 
 /// A chunk that has been taken off its lane, and not yet checked.
-pub(crate) struct Received(ChunkHeader);
+pub(crate) struct Received(Result<ChunkHeader, Refusal>);
 
 /// A write that the node has admitted. Dropping it unfinished gives it up.
 pub(crate) struct Writing {
@@ -25,7 +25,7 @@ pub(crate) struct Writing {
     volume: Arc<Volume>,
     /// Taken only to finish or give up.
     writer: Option<Writer>,
-    /// How many chunks to gather for each I/O.
+    /// How many full chunks to gather for each I/O.
     span: u32,
     gathered: Option<Gathered>,
     queued: VecDeque<oneshot::Receiver<WriteReply>>,
@@ -43,7 +43,6 @@ impl Writing {
     pub fn begin(shared: &Arc<Shared>, owner: &Principal, write: &Write, span: u32) -> Result<Self, Refusal> {
         let volume = shared.volume(write.grant.namespace)?.clone();
         let writer = volume.unless_stalled(Direction::Write, |node, now| node.begin_write(now, owner, write))?;
-        let span = span.min(chunk_count(write.identity.size));
         Ok(Self { shared: shared.clone(), volume, writer: Some(writer), span, gathered: None, queued: VecDeque::new() })
     }
 
@@ -57,14 +56,17 @@ impl Writing {
 
     /// Reads the chunk that `header` announced, whose length the caller has checked.
     pub async fn receive(&mut self, header: ChunkHeader, lane: &mut LaneReceiver) -> io::Result<Received> {
-        lane.body(self.room(&header).map_err(io::Error::other)?).await?;
-        Ok(Received(header))
+        match self.room(&header) {
+            Ok(room) => lane.body(room).await.map(|()| Received(Ok(header))),
+            // The lane goes on, so even a chunk that is refused is taken off it.
+            Err(refusal) => {
+                lane.body(&mut Scratch::take()[..header.length as usize]).await.map(|()| Received(Err(refusal)))
+            }
+        }
     }
 
     fn room(&mut self, header: &ChunkHeader) -> Result<&mut [u8], Refusal> {
-        let room = self.writer().room(header);
-        // A chunk that is too long for its copy is refused only once it has been taken off the lane.
-        let enough = self.writer().access().footprint().max(room.end as u64);
+        let (room, enough) = (self.writer().room(header), self.writer().access().footprint());
         let Gathered { buffer, length, .. } = match &mut self.gathered {
             Some(gathered) => gathered,
             none => {
@@ -72,10 +74,11 @@ impl Writing {
                 none.insert(Gathered { buffer, length: 0, at: None })
             }
         };
-        Ok(&mut buffer[*length..][room])
+        buffer[*length..].get_mut(room).ok_or(Refusal::Malformed)
     }
 
     pub async fn store(&mut self, Received(header): Received) -> WriteReply {
+        let header = header?;
         self.shared.receiving.pass(header.length as usize).await;
         self.accept(header).await
     }
@@ -94,7 +97,7 @@ impl Writing {
         let (at, length) = self.writer().accept(&header, &mut gathered.buffer[gathered.length..])?;
         let at = *gathered.at.get_or_insert(at);
         gathered.length += length;
-        if !self.is_complete() && gathered.buffer.len() - gathered.length >= BUFFER_BYTES {
+        if !self.is_complete() && gathered.buffer.len() - gathered.length >= self.writer().buffer_bytes() {
             self.gathered = Some(gathered);
             return Ok(());
         }

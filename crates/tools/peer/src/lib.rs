@@ -5,9 +5,8 @@ use std::{io, sync::LazyLock, time::Duration};
 
 use kvkeep_net::{Endpoint, Error, Lane, Threads};
 use kvkeep_protocol::{
-    Address, Identity, TenantId, chunk_count,
+    Address, Blocks, TenantId,
     data::{Begin, ChunkHeader, DataRequest, FromNode, Read, Refusal, ToNode, TransferId, Write, WriteReply},
-    limits::CHUNK_BYTES,
     wire::Wire,
 };
 
@@ -71,8 +70,8 @@ impl Peer {
     }
 
     /// Gives each chunk of the only read under way, or of the oldest, to `check`, with its index.
-    pub fn receive(&mut self, id: TransferId, size: u64, mut check: impl FnMut(u32, Vec<u8>)) -> Result<(), Refusal> {
-        for _ in 0..chunk_count(size) {
+    pub fn receive(&mut self, id: TransferId, chunks: u32, mut check: impl FnMut(u32, Vec<u8>)) -> Result<(), Refusal> {
+        for _ in 0..chunks {
             match self.hear().unwrap() {
                 (FromNode::Chunk(header), chunk) if header.transfer == id => check(header.index, chunk),
                 (FromNode::Ended(ended, Err(refusal)), _) if ended == id => return Err(refusal),
@@ -85,8 +84,8 @@ impl Peer {
 
     /// The object's chunks, as they are stored, end to end.
     pub fn read(&mut self, read: Read) -> Result<Vec<u8>, Refusal> {
-        let (id, mut stored) = (self.begin(DataRequest::Read(read)), Vec::new());
-        self.receive(id, read.identity.size, |_, chunk| stored.extend(chunk)).map(|()| stored)
+        let (chunks, id, mut stored) = (read.blocks.chunks(), self.begin(DataRequest::Read(read)), Vec::new());
+        self.receive(id, chunks, |_, chunk| stored.extend(chunk)).map(|()| stored)
     }
 
     /// Begins a write, and waits for its credit.
@@ -95,9 +94,10 @@ impl Peer {
         self.verdict().map(|()| id)
     }
 
-    pub fn send_chunk(&mut self, id: TransferId, identity: &Identity, index: u32, body: &[u8]) {
-        let chunk = body.chunks(CHUNK_BYTES).nth(index as usize).unwrap();
-        self.send(&ToNode::Chunk(ChunkHeader::new(id, identity, index, chunk)), chunk).unwrap();
+    pub fn send_chunk(&mut self, id: TransferId, blocks: &Blocks, index: u32, body: &[u8]) {
+        let place = blocks.shape().chunk(index);
+        let chunk = &body[place.block * blocks.block_size as usize..][place.bytes];
+        self.send(&ToNode::Chunk(ChunkHeader::new(id, blocks, index, chunk)), chunk).unwrap();
     }
 
     /// Whether the next thing that the node says is other than a refusal.
@@ -107,7 +107,7 @@ impl Peer {
 
     pub fn write(&mut self, write: &Write, body: &[u8]) -> WriteReply {
         let id = self.open_write(write)?;
-        (0..chunk_count(write.identity.size)).for_each(|index| self.send_chunk(id, &write.identity, index, body));
+        (0..write.blocks.chunks()).for_each(|index| self.send_chunk(id, &write.blocks, index, body));
         self.verdict()
     }
 }

@@ -14,7 +14,7 @@ use rand::{Rng, seq::IndexedRandom};
 use crate::{
     Promise,
     oracle::{Moment, Oracle, Value},
-    transfers::{Body, encode},
+    transfers::{encode, plan},
     world::{HostId, World, address},
 };
 
@@ -44,8 +44,6 @@ struct Pending {
     names: Vec<Name>,
     /// A put's sources.
     values: Vec<Rc<Value>>,
-    /// The same, as they are stored.
-    bodies: Vec<Body>,
     /// For each of a get's buffers, the object whose bytes have entered it, and where.
     filled: BTreeMap<usize, (ObjectId, BTreeMap<usize, usize>)>,
     /// The buffers that the local cache may still fill.
@@ -219,7 +217,6 @@ impl World {
                 began_at: self.now,
                 names,
                 values,
-                bodies: Vec::new(),
                 filled: BTreeMap::new(),
                 open_locally: BTreeSet::new(),
             },
@@ -245,23 +242,24 @@ impl World {
                 Effect::Send(connection, message) => self.send_up(connection, message),
                 Effect::Plan(call) => self.plan_put(host, call),
                 Effect::TryLocalCache(call, objects) => {
-                    for (buffer, identity) in objects {
+                    for (buffer, blocks) in objects {
                         let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
-                        pending.expect("it began").open_locally.insert(buffer);
-                        self.try_local_cache(host, (call, buffer), identity);
+                        pending.expect("it began").open_locally.extend(buffer..buffer + blocks.count());
+                        self.try_local_cache(host, (call, buffer), blocks);
                     }
                 }
-                Effect::LeaveLocalCache(call, buffer) => {
+                Effect::LeaveLocalCache(call, buffers) => {
                     let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
-                    pending.expect("it has not ended").open_locally.remove(&buffer);
+                    pending.expect("it has not ended").open_locally.retain(|buffer| !buffers.contains(buffer));
                 }
                 Effect::Start(job) => {
                     let mut body = None;
                     if let DataRequest::Write(write) = &job.begin.request {
                         let pending = &self.clients[&host].calls[&job.call];
-                        self.oracle.putting(write, &pending.values[job.buffer..][..1]);
-                        body = Some(pending.bodies[job.buffer].clone());
-                        self.local_cache.insert(write.identity.object, pending.bodies[job.buffer].clone());
+                        let values = &pending.values[job.buffer..][..write.blocks.count()];
+                        self.oracle.putting(write, values);
+                        let stored = body.insert(encode(write, values.iter().map(|value| &value.bytes[..])));
+                        self.local_cache.insert(write.blocks.object, stored.clone());
                     }
                     self.start_job(host, job, body);
                 }
@@ -276,11 +274,10 @@ impl World {
 
     fn plan_put(&mut self, host: HostId, call: CallId) {
         let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call)).expect("it began");
-        let footprints: Vec<_>;
-        (footprints, pending.bodies) = pending.values.iter().map(|value| encode(&value.bytes)).unzip();
+        let stored = Vec::from_iter(pending.values.iter().map(|value| plan(&value.bytes).stored_bytes()));
         let delay = self.up_to(Duration::from_micros(200));
         self.step(host, delay, move |world| {
-            world.drive_client(host, |machine, now| machine.planned(now, call, &footprints))
+            world.drive_client(host, |machine, now| machine.planned(now, call, &stored))
         });
     }
 

@@ -189,14 +189,13 @@ impl Oracle {
     }
 
     pub fn putting(&mut self, write: &Write, blocks: &[Rc<Value>]) {
-        self.runs.insert(write.identity.object, blocks.into());
+        self.runs.insert(write.blocks.object, blocks.into());
         self.writing(write);
     }
 
-    pub fn writing(&mut self, Write { identity, grant }: &Write) {
+    pub fn writing(&mut self, Write { blocks, grant }: &Write) {
         let moment = self.moment();
-        self.written
-            .insert((grant.namespace, CopyId { generation: grant.generation, object: identity.object }), moment);
+        self.written.insert((grant.namespace, CopyId { generation: grant.generation, object: blocks.object }), moment);
     }
 
     /// Each master's grants on a namespace must rise, across remounts too. Two masters' differ by their epochs.

@@ -5,20 +5,24 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    Address, Identity, Principal,
+    Address, Blocks, Principal,
     data::{Backlog, Begin, ChunkHeader, DataRequest, HolderNews, Refusal, TransferId},
     probe,
 };
 use rand::{Rng, seq::IteratorRandom};
 
-use crate::world::{HostId, World, address, host_at};
+use crate::{
+    transfers::chunks_of,
+    world::{HostId, World, address, host_at},
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Flaw {
     None,
     Evicts,
     Damages,
-    /// Sends another object's chunk, with that object's checksum, as a worker of another cluster would.
+    /// Sends another object's chunk, with that object's checksum, as a worker of another cluster would. Of several
+    /// blocks, it sends the next one's.
     Mistakes,
     Crawls,
 }
@@ -38,7 +42,7 @@ impl World {
         if !(begin.may_refer && self.plan.peers && self.stormy && self.rng.random_ratio(2, 3)) {
             return false;
         }
-        let mut peers = self.server(node).holders.of(tenant, read.identity.object).to_vec();
+        let mut peers = self.server(node).holders.of(tenant, read.blocks.object, read.blocks.places());
         let anyone = self.node_hosts().chain(self.client_hosts()).choose(&mut self.rng).expect("there are hosts");
         if !peers.contains(&address(anyone)) {
             peers.insert(self.rng.random_range(0..=peers.len()), address(anyone));
@@ -49,21 +53,22 @@ impl World {
     }
 
     /// It is a read's turn at a host that may have the object in its local cache.
-    pub fn send_cached(&mut self, id: TransferId, host: HostId, reader: &Principal, identity: Identity) {
+    pub fn send_cached(&mut self, id: TransferId, host: HostId, reader: &Principal, blocks: &Blocks) {
         if self.principal(host) != *reader {
             probe::reached("sim: asked a node or another tenant as a peer");
             return self.answer(id, host, Err(Refusal::Absent));
         }
-        let held = self.local_cache.get(&identity.object).cloned();
+        let held = self.local_cache.get(&blocks.object).cloned();
         let Some(body) = held.filter(|_| self.rng.random_ratio(3, 4)) else {
             return self.answer(id, host, Err(Refusal::Absent));
         };
+        let body = chunks_of(&body, blocks);
         let flaws = [Flaw::Evicts, Flaw::Damages, Flaw::Mistakes, Flaw::Crawls];
         let flaw = flaws.get(self.rng.random_range(0..20)).copied().unwrap_or(Flaw::None);
         let flawed_chunk = self.rng.random_range(0..body.len() as u32);
         for (stored, index) in body.iter().zip(0..) {
             let mut stored = stored.clone();
-            let mut header = ChunkHeader::new(id, &identity, index, &stored);
+            let mut header = ChunkHeader::new(id, blocks, index, &stored);
             let mut delay = self.network_delay() * index;
             match if index == flawed_chunk { flaw } else { Flaw::None } {
                 Flaw::None => {}
@@ -75,10 +80,15 @@ impl World {
                     probe::reached("sim: a peer sent a damaged chunk");
                     *stored.last_mut().expect("no chunk is empty") ^= 1;
                 }
+                Flaw::Mistakes if blocks.count() > 1 => {
+                    let other = (index + blocks.shape().chunks_per_block()) % blocks.chunks();
+                    stored = body[other as usize].clone();
+                    header = ChunkHeader { index, ..ChunkHeader::new(id, blocks, other, &stored) };
+                }
                 Flaw::Mistakes => {
                     probe::reached("sim: a peer sent another object's chunk");
                     self.rng.fill(&mut stored[..]);
-                    let other = Identity { object: self.rng.random::<u128>().into(), ..identity };
+                    let other = Blocks { object: self.rng.random::<u128>().into(), ..blocks.clone() };
                     header = ChunkHeader::new(id, &other, index, &stored);
                 }
                 Flaw::Crawls => {

@@ -9,7 +9,7 @@ use std::{
 
 use kvkeep_node::{BUFFER_BYTES, Cache, ChunkKey, Decision, Direction, DriveQueue, Holders, Reader, Scheduler, Writer};
 use kvkeep_protocol::{
-    Principal, Time, chunk_count,
+    Principal, Time,
     data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
     limits::TRANSFER_TICK,
     probe,
@@ -99,11 +99,11 @@ impl World {
                     }
                     (Err(refusal), _) => return self.answer(id, host, Err(refusal)),
                 };
-                let bytes = reader.access().footprint();
+                let bytes = reader.stored_bytes();
                 (0, bytes, Box::new(move |world| world.send_chunks(id, host, read, Rc::new(reader))))
             }
-            DataRequest::Cached(identity) => {
-                (0, identity.size, Box::new(move |world| world.send_cached(id, host, &principal, identity)))
+            DataRequest::Cached(blocks) => {
+                (0, blocks.bytes(), Box::new(move |world| world.send_cached(id, host, &principal, &blocks)))
             }
             DataRequest::Write(write) => {
                 let (bytes, body) = (write.grant.footprint(), body.expect("a write has a body"));
@@ -200,19 +200,17 @@ impl World {
 
     /// As on several lanes, the chunks go independently and arrive in any order.
     fn send_chunks(&mut self, id: TransferId, host: HostId, read: Read, reader: Rc<Reader>) {
-        for index in 0..chunk_count(read.identity.size) {
-            let (reader, delay) = (reader.clone(), self.network_delay() * index);
-            self.step(host, delay, move |world| world.read_chunk(id, host, read, reader, index));
+        for index in 0..read.blocks.chunks() {
+            let (key, reader, delay) = (ChunkKey::new(&read, index), reader.clone(), self.network_delay() * index);
+            self.step(host, delay, move |world| world.read_chunk(id, host, key, reader, index));
         }
     }
 
-    fn read_chunk(&mut self, id: TransferId, host: HostId, read: Read, reader: Rc<Reader>, index: u32) {
+    fn read_chunk(&mut self, id: TransferId, host: HostId, key: ChunkKey, reader: Rc<Reader>, index: u32) {
         let send = move |world: &mut World, chunk: Rc<(Vec<u8>, u64)>| {
             let header = ChunkHeader { transfer: id, index, length: chunk.0.len() as u32, checksum: chunk.1 };
             world.send_chunk(host, header, chunk.0.clone());
         };
-        let Read { namespace, generation, identity } = read;
-        let key = ChunkKey { namespace, generation, object: identity.object, index };
         if !self.is_served(host, id) {
             return;
         } else if let Some(chunk) = self.server(host).cache.get(&key) {
@@ -220,7 +218,7 @@ impl World {
             return send(self, chunk);
         }
         let keep = self.server(host).cache.missed(&key) >= 4;
-        let bytes = reader.access().footprint() / u64::from(chunk_count(identity.size));
+        let bytes = reader.stored_bytes() / u64::from(reader.shape().chunks());
         self.queue_io(host, Direction::Read, bytes, move |world| {
             let pin = match world.drive_node(host, |node, now| node.pin(now, reader.access())) {
                 Ok(pin) => pin.expect("a reader never waits"),
@@ -289,7 +287,7 @@ impl World {
             }
             let (chunk, mut buffer) =
                 (&writing.body[writing.next as usize], buffer_for(writing.write.grant.footprint()));
-            let header = ChunkHeader::new(id, &writing.write.identity, writing.next, chunk);
+            let header = ChunkHeader::new(id, &writing.write.blocks, writing.next, chunk);
             buffer[writing.writer.room(&header)].copy_from_slice(chunk);
             let (at, length) = writing.writer.accept(&header, &mut buffer).expect("the chunk is intact");
             buffer.truncate(length);

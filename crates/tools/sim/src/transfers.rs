@@ -14,8 +14,8 @@ use kvkeep_client_core::{
 };
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
-    Address, Principal,
-    data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId},
+    Address, Blocks, Principal,
+    data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
     limits::{CHUNK_BYTES, MAX_RESERVATION},
     probe,
 };
@@ -27,19 +27,29 @@ use crate::{
     world::{HostId, Process, World, address, host_at},
 };
 
-/// An object's chunks, as they are stored.
+/// A run's chunks, as they are stored.
 pub type Body = Rc<Vec<Vec<u8>>>;
 
-/// With its footprint.
-pub fn encode(bytes: &[u8]) -> (u64, Body) {
-    let encoding = Encoding::new(bytes.len() as u64, bytes.chunks(CHUNK_BYTES).map(kvkeep_codec::plan).collect());
-    let stored = bytes.chunks(CHUNK_BYTES).zip(0..).map(|(chunk, index)| {
-        let mut stored = vec![0; chunk.len()];
-        let length = encoding.encode(index, &[chunk], &mut stored).expect("nothing changed it");
-        stored.truncate(length);
-        stored
+pub fn plan(block: &[u8]) -> Encoding {
+    Encoding::new(block.chunks(CHUNK_BYTES).map(kvkeep_codec::plan).collect())
+}
+
+pub fn encode<'a>(write: &Write, blocks: impl Iterator<Item = &'a [u8]>) -> Body {
+    let chunks = blocks.flat_map(|block| {
+        let encoding = plan(block);
+        block.chunks(CHUNK_BYTES).zip(0..).map(move |(chunk, index)| {
+            let mut stored = vec![0; chunk.len()];
+            let length = encoding.encode(index, write.is_compressed(), &[chunk], &mut stored);
+            stored.truncate(length.expect("nothing changed it"));
+            stored
+        })
     });
-    (encoding.footprint(), Rc::new(stored.collect()))
+    Rc::new(chunks.collect())
+}
+
+/// The chunks of some of a run's blocks.
+pub fn chunks_of<'a>(body: &'a Body, blocks: &Blocks) -> &'a [Vec<u8>] {
+    &body[blocks.first_chunk() as usize..][..blocks.chunks() as usize]
 }
 
 enum Purpose {
@@ -87,8 +97,8 @@ impl World {
     /// `None` if the node is down, in which case the transfer breaks.
     fn open_transfer(&mut self, from: HostId, node: HostId, purpose: Purpose) -> Option<TransferId> {
         let download = Download::new(match &purpose {
-            Purpose::Job(job) => *job.begin.request.identity(),
-            Purpose::Fetch { order, .. } | Purpose::Store(order) => order.write.identity,
+            Purpose::Job(job) => job.begin.request.blocks().clone(),
+            Purpose::Fetch { order, .. } | Purpose::Store(order) => order.write.blocks.clone(),
         });
         let id = self.transfers.next_id();
         self.transfers.wanted.insert(id, Transfer { from: self.process(from), node, purpose, download });
@@ -204,11 +214,13 @@ impl World {
         };
         tracing::debug!(?id, ?result);
         if let Purpose::Job(job) = &purpose
-            && let (DataRequest::Cached(identity), Ok(())) = (&job.begin.request, result)
+            && let (DataRequest::Cached(blocks), Ok(())) = (&job.begin.request, result)
         {
             // Even a held location must not bring back from a peer what its key no longer holds.
-            let (name, began) = self.clients[&host].wanted(job.call, job.buffer);
-            self.oracle.check_hit(name, began, Some(identity.object));
+            for buffer in job.buffer..job.buffer + blocks.count() {
+                let (name, began) = self.clients[&host].wanted(job.call, buffer);
+                self.oracle.check_hit(name, began, Some(blocks.object));
+            }
         }
         match purpose {
             Purpose::Job(Job { node: Some(address), .. }) if result == Err(Failure::Broken) => {
@@ -240,7 +252,7 @@ impl World {
         let Some(copy) = order.sources.get(source) else {
             return self.drive_node(host, |node, _| node.give_up_copy(&order));
         };
-        let read = Read { namespace: copy.namespace, identity: order.write.identity, generation: copy.generation };
+        let read = Read { namespace: copy.namespace, blocks: order.write.blocks.clone(), generation: copy.generation };
         let (node, request) = (host_at(&copy.address), DataRequest::Read(read));
         if let Some(id) = self.open_transfer(host, node, Purpose::Fetch { order, source, chunks: BTreeMap::new() }) {
             let (time_left_ms, stall) = (MAX_RESERVATION.as_millis() as u32, self.stall());
@@ -266,10 +278,10 @@ impl World {
         let Some(Transfer { from, purpose, download, .. }) = self.transfers.wanted.get_mut(&header.transfer) else {
             return Ok(false);
         };
-        download.deliver(header, &stored, |range| {
+        download.deliver(header, &stored, |place| {
             match purpose {
                 Purpose::Job(job) => {
-                    let mut bytes = vec![0; range.len()];
+                    let mut bytes = vec![0; place.bytes.len()];
                     kvkeep_codec::decode(&stored, &mut bytes).map_err(|_| Failure::Refused(Refusal::Corrupt))?;
                     if stored.len() < bytes.len() {
                         probe::reached("sim: decoded a compressed chunk");
@@ -277,9 +289,9 @@ impl World {
                     let client = self.clients.get_mut(&from.host).expect("it is up");
                     client.fill(
                         &mut self.oracle,
-                        (job.call, job.buffer),
-                        job.begin.request.identity().object,
-                        range.start,
+                        (job.call, job.buffer + place.block),
+                        job.begin.request.blocks().object,
+                        place.bytes.start,
                         &bytes,
                     );
                 }

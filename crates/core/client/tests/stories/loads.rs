@@ -197,20 +197,39 @@ fn cancelling_stops_every_job_and_keeps_what_arrived() {
 #[test]
 fn only_the_objects_own_chunks_are_delivered_and_each_only_once() {
     let wanted = Identity { key: 1.into(), object: 2.into(), size: 4 };
-    let header = |of: Identity, index| ChunkHeader { index: 0, ..ChunkHeader::new(TransferId(1), &of, index, b"body") };
+    let header = |of: Identity, index| ChunkHeader {
+        transfer: TransferId(1),
+        index: 0,
+        length: 4,
+        checksum: of.checksum(index, b"body"),
+    };
     for (other, index) in
         [(Identity { object: 3.into(), ..wanted }, 0), (Identity { key: 3.into(), ..wanted }, 0), (wanted, 1)]
     {
-        let outcome = Download::new(wanted).deliver(&header(other, index), b"body", |_| panic!("delivered"));
+        let outcome = Download::new(wanted.into()).deliver(&header(other, index), b"body", |_| panic!("delivered"));
         assert_eq!(outcome, Err(Failure::Refused(Refusal::Corrupt)));
     }
-    let download = Download::new(wanted);
+    let download = Download::new(wanted.into());
     assert_eq!(download.deliver(&header(wanted, 0), b"body", |_| Ok(())), Ok(true));
     for index in [0, 1, u32::MAX] {
-        let outcome = download
-            .deliver(&ChunkHeader::new(TransferId(1), &wanted, index, b"body"), b"body", |_| panic!("delivered"));
+        let outcome =
+            download.deliver(&ChunkHeader { index, ..header(wanted, index) }, b"body", |_| panic!("delivered"));
         assert_eq!(outcome, Err(Failure::Refused(Refusal::Malformed)));
     }
+}
+
+#[test]
+fn no_block_of_a_run_passes_for_another_and_only_leading_ones_count_as_whole() {
+    let keys = (0..6).map(|key: u128| key.into()).collect();
+    let run = kvkeep_protocol::Blocks { object: 2.into(), block_size: 4, first: 0, keys };
+    let header = |block, index| ChunkHeader { index, ..ChunkHeader::new(TransferId(1), &run, block, b"body") };
+    for (block, index, refusal) in [(0, 0, Refusal::Corrupt), (4, 2, Refusal::Corrupt), (4, 3, Refusal::Malformed)] {
+        let outcome = Download::new(run.slice(1..4)).deliver(&header(block, index), b"body", |_| panic!("delivered"));
+        assert_eq!(outcome, Err(Failure::Refused(refusal)));
+    }
+    let download = Download::new(run.slice(1..4));
+    let deliver = |index| (download.deliver(&header(index + 1, index), b"body", |_| Ok(())), download.whole_blocks());
+    assert_eq!([2, 0, 1].map(deliver), [(Ok(false), 0), (Ok(false), 1), (Ok(true), 3)]);
 }
 
 #[test]

@@ -19,7 +19,7 @@ fn peer(number: u32) -> Address {
 
 fn news(holding: &[u32], gone: &[u32]) -> (Address, HolderNews) {
     let peers = |numbers: &[u32]| numbers.iter().copied().map(peer).collect();
-    (node(1), HolderNews { object: 7.into(), holding: peers(holding), gone: peers(gone) })
+    (node(1), HolderNews { object: 7.into(), first: 0, count: 1, holding: peers(holding), gone: peers(gone) })
 }
 
 /// Begins a get of one object, which node 1 refers to these peers.

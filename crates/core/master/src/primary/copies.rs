@@ -373,7 +373,7 @@ impl Copies {
         let record = cx.catalog.holder(name).expect("it has sources");
         let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
         let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, tenant, &identity, bytes);
-        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
+        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks: identity.into(), sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(room.charge);
         self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });

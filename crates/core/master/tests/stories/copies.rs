@@ -357,7 +357,8 @@ fn drain_slowly(beats: usize, write: Gauge) -> (Stage, ConnectionId, Vec<NodeMes
         stage.pass_ms(200);
     }
     let answer = |(_, order): (_, NodeOrder)| {
-        let NodeOrder::Copy { tenant, identity, grant, .. } = order else { return None };
+        let NodeOrder::Copy { tenant, blocks, grant, .. } = order else { return None };
+        let identity = blocks.identity(0);
         let copy = CopyId { generation: grant.generation, object: identity.object };
         Some(NodeMessage::Copied { tenant, key: identity.key, copy, durable: true })
     };
@@ -846,9 +847,8 @@ fn a_copy_spends_the_write_budget_only_if_it_was_begun() {
                 stage.admin(AdminRequest::Drain { namespace: 0.into(), on: false });
             }
             for (_, order) in std::mem::take(&mut stage.unobeyed) {
-                let NodeOrder::Copy { tenant, identity: Identity { key, object, .. }, grant, .. } = order else {
-                    continue;
-                };
+                let NodeOrder::Copy { tenant, blocks, grant, .. } = order else { continue };
+                let Identity { key, object, .. } = blocks.identity(0);
                 let copy = CopyId { generation: grant.generation, object };
                 let failed = NodeMessage::Copied { tenant, key, copy, durable: false };
                 send(&mut stage, if is_begun { failed } else { NodeMessage::CopyNotBegun { tenant, key, copy } });

@@ -368,11 +368,13 @@ impl Stage {
             NodeOrder::Copy { .. } if node.slow_copies.is_some() => {
                 return node.slow_copies.get_or_insert_default().push(order);
             }
-            NodeOrder::Copy { tenant, identity, grant, .. } if node.refuses_copies => {
+            NodeOrder::Copy { tenant, blocks, grant, .. } if node.refuses_copies => {
+                let identity = blocks.identity(0);
                 let copy = CopyId { generation: grant.generation, object: identity.object };
                 NodeMessage::CopyNotBegun { tenant, key: identity.key, copy }
             }
-            NodeOrder::Copy { tenant, identity, grant, .. } => {
+            NodeOrder::Copy { tenant, blocks, grant, .. } => {
+                let identity = blocks.identity(0);
                 let copy = node.write(tenant, identity, &grant);
                 NodeMessage::Copied { tenant, key: identity.key, copy, durable: true }
             }

@@ -39,8 +39,8 @@ fn an_altered_or_borrowed_grant_is_refused() {
     let changes: [fn(&mut Write); 4] = [
         |write| write.grant.extents[0].offset += 4096,
         |write| write.grant.generation.0 += 1,
-        |write| write.identity.object.0[0] ^= 1,
-        |write| write.identity.size += 1,
+        |write| write.blocks.object.0[0] ^= 1,
+        |write| write.blocks.block_size += 1,
     ];
     for change in changes {
         let mut altered = write.clone();
@@ -68,8 +68,10 @@ fn another_tenant_or_identity_sees_a_miss_and_harms_nothing() {
     let write = rig.put(0, 100);
     let read = read_of(&write);
     assert_eq!(rig.read_as(&Principal::Tenant(2.into()), &read), Err(Refusal::Absent));
-    for identity in [Identity { object: 99.into(), ..read.identity }, Identity { size: 99, ..read.identity }] {
-        assert_eq!(rig.read_as(&OWNER, &Read { identity, ..read }), Err(Refusal::Absent));
+    for identity in
+        [Identity { object: 99.into(), ..read.blocks.identity(0) }, Identity { size: 99, ..read.blocks.identity(0) }]
+    {
+        assert_eq!(rig.read_as(&OWNER, &Read { blocks: identity.into(), ..read }), Err(Refusal::Absent));
     }
     assert_eq!(rig.sent(), []);
     assert_eq!(rig.read_as(&Principal::Node, &read), Ok(body(&write)));
@@ -147,7 +149,7 @@ fn a_corrupt_copy_is_never_sent_and_is_reported_lost() {
     let (hit, spared) = (rig.put(0, 2 * CHUNK), rig.put(200, 100));
     rig.disk.write_at(hit.grant.extents[0].offset + CHUNK + 5, b"rot").unwrap();
     assert_eq!([rig.get(&hit), rig.get(&hit), rig.get(&spared)], [Err(Refusal::Corrupt), Err(Refusal::Absent), Ok(())]);
-    let (mount, key, copy) = (rig.mount, hit.identity.key, copy_id(&hit));
+    let (mount, key, copy) = (rig.mount, hit.blocks.keys[0], copy_id(&hit));
     let lost = |is_corrupt| NodeMessage::Lost { mount, tenant: TENANT, key, copy, is_corrupt };
     assert_eq!(rig.sent(), [lost(true), lost(false)]);
 }
@@ -165,7 +167,7 @@ fn a_chunk_damaged_on_the_wire_is_not_stored() {
     let mut rig = Rig::open(1 << 20);
     let write = rig.grant(0, 100);
     let mut writer = rig.begin(&write).unwrap();
-    let header = data::ChunkHeader::new(data::TransferId(0), &write.identity, 0, &body(&write));
+    let header = data::ChunkHeader::new(data::TransferId(0), &write.blocks, 0, &body(&write));
     assert_eq!(writer.accept(&header, &mut [0; 4096]), Err(Refusal::Corrupt));
     assert_eq!(rig.node.finish_write(writer), Err(Refusal::Malformed));
 }

@@ -314,7 +314,7 @@ fn an_audit_names_what_is_damaged() {
     let found = audit(&rig.disk).unwrap();
     assert_eq!(
         (found.objects, found.damaged_index_slots, found.damaged_objects),
-        (3, 1, vec![writes[1].identity.object])
+        (3, 1, vec![writes[1].blocks.object])
     );
 }
 

@@ -8,6 +8,7 @@ mod meter;
 mod popularity;
 mod restored;
 mod rig;
+mod runs;
 mod schedule;
 mod session;
 mod unreadable;

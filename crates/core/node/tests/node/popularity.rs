@@ -26,7 +26,7 @@ fn most_read(rig: &mut Rig, percent: u8, least_reads: u16) -> Vec<(KeyDigest, u1
 fn the_most_read_come_first_within_the_share_asked_for_and_fade() {
     let mut rig = Rig::open(1 << 20);
     let writes = [0, 1, 2].map(|block| rig.put(block, 4000));
-    let key = |at: usize| writes[at].identity.key;
+    let key = |at: usize| writes[at].blocks.keys[0];
     for (write, reads) in writes.iter().zip([2, 30, 20]) {
         (0..reads).for_each(|_| rig.get(write).unwrap());
     }
@@ -42,7 +42,7 @@ fn a_scan_of_small_objects_names_none() {
     let mut rig = Rig::open(1 << 20);
     let [small, large] = [(0, 4000), (1, 40_000)].map(|(block, size)| rig.put(block, size));
     [&small, &large].into_iter().for_each(|write| rig.get(write).unwrap());
-    assert_eq!(most_read(&mut rig, 50, 0), [(large.identity.key, 1)]);
+    assert_eq!(most_read(&mut rig, 50, 0), [(large.blocks.keys[0], 1)]);
 }
 
 #[test]
@@ -50,8 +50,8 @@ fn a_copy_from_another_node_is_reported_once_when_its_reads_stop() {
     let mut rig = Rig::open(1 << 20);
     rig.put(0, 1000);
     let write = rig.grant(1, 1000);
-    let (identity, grant) = (write.identity, write.grant.clone());
-    rig.order(NodeOrder::Copy { tenant: TENANT, identity, sources: Vec::new(), grant });
+    let (blocks, grant) = (write.blocks.clone(), write.grant.clone());
+    rig.order(NodeOrder::Copy { tenant: TENANT, blocks, sources: Vec::new(), grant });
     let [Effect::Copy(order)] = &rig.node.take_effects()[..] else { panic!() };
     rig.write(&write).unwrap();
     rig.node.finish_copy(order, true);
@@ -62,5 +62,5 @@ fn a_copy_from_another_node_is_reported_once_when_its_reads_stop() {
     assert_eq!(unread_in(&mut rig, 8), []);
     rig.get(&write).unwrap();
     assert_eq!(unread_in(&mut rig, 8), []);
-    assert_eq!(unread_in(&mut rig, 30), [NodeMessage::Unread(vec![(TENANT, identity.key)])]);
+    assert_eq!(unread_in(&mut rig, 30), [NodeMessage::Unread(vec![(TENANT, write.blocks.keys[0])])]);
 }

@@ -229,7 +229,13 @@ fn a_new_id_lasts_from_its_first_fence_and_the_file_keeps_its_mark_and_its_copie
             let answers = order(&mut rig, NodeOrder::Describe { token: 7, copies, verify });
             let [(_, NodeMessage::Described(described))] = &answers[..] else { panic!() };
             assert_eq!((described.token, described.former), (7, former));
-            assert!(described.copies.iter().map(|it| it.identity).eq(expected.iter().map(|&at| writes[at].identity)));
+            assert!(
+                described
+                    .copies
+                    .iter()
+                    .map(|it| it.identity)
+                    .eq(expected.iter().map(|&at| writes[at].blocks.identity(0)))
+            );
         }
         order(&mut rig, NodeOrder::Open { epoch: mark.epoch, mount });
         assert!(rig.read_as(&OWNER, &Read { namespace: *id, ..read_of(&writes[0]) }).is_ok());

@@ -98,16 +98,15 @@ pub fn formatted(size: u64) -> MemoryDisk {
 
 pub fn body(write: &Write) -> Vec<u8> {
     let seed = write.grant.generation.0;
-    (0..write.identity.size).map(|at| ((at + seed * 7919).wrapping_mul(0x9E37_79B9) >> 13) as u8).collect()
+    (0..write.blocks.bytes()).map(|at| ((at + seed * 7919).wrapping_mul(0x9E37_79B9) >> 13) as u8).collect()
 }
 
 pub fn copy_id(write: &Write) -> CopyId {
-    CopyId { generation: write.grant.generation, object: write.identity.object }
+    CopyId { generation: write.grant.generation, object: write.blocks.object }
 }
 
 pub fn read_of(write: &Write) -> Read {
-    let (identity, generation) = (write.identity, write.grant.generation);
-    Read { namespace: NAMESPACE, identity, generation }
+    Read { namespace: NAMESPACE, blocks: write.blocks.clone(), generation: write.grant.generation }
 }
 
 impl Rig {
@@ -235,11 +234,16 @@ impl Rig {
     }
 
     pub fn grant_in(&mut self, blocks: &[(u64, u64)], size: u64) -> Write {
+        self.grant_run(blocks, Shape::lone(size))
+    }
+
+    pub fn grant_run(&mut self, blocks: &[(u64, u64)], shape: Shape) -> Write {
         self.counter += 1;
         let start = self.node.geometry().data.offset;
         let extent = |&(block, count)| Extent { offset: start + block * BLOCK_BYTES, length: count * BLOCK_BYTES };
         let number = u128::from(self.counter);
-        let identity = Identity { key: number.into(), object: number.into(), size };
+        let keys = (0..shape.blocks).map(|block| (u128::from(block) << 64 | number).into()).collect();
+        let run = Blocks { object: number.into(), block_size: shape.block_size, first: 0, keys };
         let mut grant = Grant {
             namespace: NAMESPACE,
             address: "node:1".into(),
@@ -251,8 +255,8 @@ impl Rig {
             seal: [0; 16],
             priority: 0,
         };
-        grant.seal = self.key().seal(TENANT, &identity, &grant);
-        Write { identity, grant }
+        grant.seal = self.key().seal(TENANT, &run, &grant);
+        Write { blocks: run, grant }
     }
 
     pub fn begin(&mut self, write: &Write) -> Result<Writer, Refusal> {
@@ -267,7 +271,7 @@ impl Rig {
 
     pub fn write_stored(&mut self, writer: &mut Writer, write: &Write, index: u32, chunk: &[u8]) -> WriteReply {
         let mut buffer = vec![0xAA; BUFFER_BYTES];
-        let header = ChunkHeader::new(TransferId(0), &write.identity, index, chunk);
+        let header = ChunkHeader::new(TransferId(0), &write.blocks, index, chunk);
         buffer[writer.room(&header)].copy_from_slice(chunk);
         let (at, length) = writer.accept(&header, &mut buffer)?;
         let pin = self.node.pin(self.now, writer.access())?.expect("nothing is in the way");
@@ -277,7 +281,7 @@ impl Rig {
 
     pub fn write_unsynced(&mut self, write: &Write) -> Result<WriteId, Refusal> {
         let mut writer = self.begin(write)?;
-        (0..chunk_count(write.identity.size)).try_for_each(|index| self.write_chunk(&mut writer, write, index))?;
+        (0..write.blocks.chunks()).try_for_each(|index| self.write_chunk(&mut writer, write, index))?;
         self.node.finish_write(writer)
     }
 
@@ -295,9 +299,9 @@ impl Rig {
 
     pub fn read_as(&mut self, principal: &Principal, read: &Read) -> Result<Vec<u8>, Refusal> {
         let reader = self.node.begin_read(principal, read)?;
-        let (mut buffer, mut chunks) = (vec![0; BUFFER_BYTES], Vec::new());
+        let (mut buffer, mut chunks) = (vec![0; reader.buffer_bytes(1)], Vec::new());
         // Last first, since lanes take them in any order.
-        for index in (0..chunk_count(read.identity.size)).rev() {
+        for index in (0..read.blocks.chunks()).rev() {
             let pin = self.node.pin(self.now, reader.access())?.unwrap();
             let outcome = reader.read(&pin, &self.disk, index, &mut buffer);
             chunks.insert(0, buffer[self.node.finish_read(self.now, pin, outcome)?.bytes].to_vec());

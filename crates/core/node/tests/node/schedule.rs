@@ -95,7 +95,7 @@ impl Link {
             peer,
             block,
             timeout_ms,
-            DataRequest::Read(Read { namespace: 0.into(), identity, generation: <_>::default() }),
+            DataRequest::Read(Read { namespace: 0.into(), blocks: identity.into(), generation: <_>::default() }),
         );
     }
 

@@ -151,9 +151,9 @@ fn every_primary_learns_what_became_of_a_hidden_copy_with_no_new_mount() {
     rig.disk.write_at(saved[1].grant.extents[0].offset, b"rot").unwrap();
     assert_eq!(rig.get(&saved[1]), Err(Refusal::Corrupt));
     wait(&mut rig, 2);
-    let (mount, tenant, key, copy) = (rig.mount, TENANT, saved[0].identity.key, copy_id(&saved[0]));
+    let (mount, tenant, key, copy) = (rig.mount, TENANT, saved[0].blocks.keys[0], copy_id(&saved[0]));
     let back = NodeMessage::Tried { mount, tenant, key, copy, is_readable: true };
-    let (key, copy) = (saved[1].identity.key, copy_id(&saved[1]));
+    let (key, copy) = (saved[1].blocks.keys[0], copy_id(&saved[1]));
     let news = [NodeMessage::Lost { mount, tenant, key, copy, is_corrupt: true }, back];
     assert!(rig.sent().ends_with(&news));
     for _ in 0..2 {

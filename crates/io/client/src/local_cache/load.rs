@@ -2,85 +2,64 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::{
         Arc, Mutex, Weak,
-        atomic::{
-            AtomicBool, AtomicU32,
-            Ordering::{AcqRel, Acquire, Release},
-        },
+        atomic::{AtomicBool, AtomicU32, Ordering::AcqRel},
     },
     time::Duration,
 };
 
-use kvkeep_client_core::chunks;
+use kvkeep_client_core::Failure;
 use kvkeep_local_cache::{Claim, Fill, Hit};
 use kvkeep_net::Scratch;
-use kvkeep_protocol::{Identity, chunk_count};
+use kvkeep_protocol::limits::CHUNK_BYTES;
 use tokio::time;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
-    Filler, Patience, Shared,
+    Filler, Part, Patience, Shared,
     room::Need,
     waits::{Pace, Wait},
+    writer::Writer,
 };
-use crate::gate::Gate;
 
-/// How often a load asks about the blocks that others are fetching, and about how many of the first of them.
+/// How often a load asks about the blocks that others are fetching, and about how many of the first ranges of them.
 const POLL_PERIOD: Duration = Duration::from_millis(1);
-const POLLED_BLOCKS: usize = 4;
-/// Chunks that make another thread worth waking.
-const CHUNKS_PER_READER: usize = 4;
+const POLLED_RANGES: usize = 4;
+/// Turns of reading that make another thread worth waking.
+const TURNS_PER_READER: usize = 4;
 
-/// One buffer of a load. The driver owns it, so that its filler is dropped as soon as the call has left it.
-pub(crate) struct Block {
-    pub filler: Arc<Filler>,
-    target: Arc<Target>,
+/// What became of some blocks.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Tried {
+    /// The cache had them from the start.
+    Held,
+    /// They are loaded after another worker's fetch, or a prefetch has no room for them.
+    Settled,
+    /// The caller is to fetch them.
+    Missing,
 }
 
-/// The part of a block that the readers hold.
-struct Target {
-    buffer: usize,
-    identity: Identity,
-    gate: Gate,
-    filler: Weak<Filler>,
+/// Some of a part's blocks.
+type Piece = (Arc<Part>, Range<usize>);
+
+/// A hit that is being read.
+struct Reading {
+    part: Arc<Part>,
+    hit: Hit,
+    once_read: Tried,
     unread_chunks: AtomicU32,
-    /// The cache had it from the start, so no fetch was waited for.
-    was_held: AtomicBool,
     has_failed: AtomicBool,
-    is_answered: AtomicBool,
 }
 
-impl Block {
-    pub(super) fn new(buffer: usize, identity: Identity, gate: Gate, filler: Arc<Filler>) -> Arc<Self> {
-        let target = Target {
-            buffer,
-            identity,
-            gate,
-            filler: Arc::downgrade(&filler),
-            unread_chunks: chunk_count(identity.size).into(),
-            was_held: AtomicBool::new(false),
-            has_failed: AtomicBool::new(false),
-            is_answered: AtomicBool::new(false),
-        };
-        Arc::new(Self { filler, target: Arc::new(target) })
-    }
-
-    pub fn was_held(&self) -> bool {
-        self.target.was_held.load(Acquire)
-    }
-
-    /// After this, the local cache does not touch the buffer.
-    pub fn leave(&self) {
-        self.target.gate.close();
-    }
-}
-
-type OnAnswer = Box<dyn Fn(usize, bool) + Send + Sync>;
+type OnAnswer = Box<dyn Fn(Range<usize>, Tried) + Send + Sync>;
 
 pub(super) struct Load {
     shared: Arc<Shared>,
-    targets: Vec<Arc<Target>>,
+    writer: Writer,
+    parts: Vec<Arc<Part>>,
+    patience: Patience,
     is_prefetch: bool,
     on_answer: OnAnswer,
     reads: Mutex<Reads>,
@@ -90,24 +69,40 @@ pub(super) struct Load {
 
 #[derive(Default)]
 struct Reads {
-    /// In the order of the prefix, so that a deadline leaves its head.
-    chunks: VecDeque<(Arc<Target>, Arc<Hit>, u32)>,
+    /// In the order of the prefix, so that a deadline leaves its head. Each is a full chunk, or short ones that add up to one.
+    turns: VecDeque<(Arc<Reading>, Range<u32>)>,
     readers: usize,
     /// Since the last look at the load's pace.
     begun: usize,
 }
 
 impl Load {
-    pub fn new(shared: Arc<Shared>, blocks: Vec<Arc<Block>>, is_prefetch: bool, on_answer: OnAnswer) -> Arc<Self> {
-        let targets = blocks.iter().map(|block| block.target.clone()).collect();
+    pub fn new(
+        shared: Arc<Shared>,
+        writer: Writer,
+        parts: Vec<Arc<Part>>,
+        patience: Patience,
+        is_prefetch: bool,
+        on_answer: OnAnswer,
+    ) -> Arc<Self> {
         let ended = CancellationToken::new();
         let _end_on_drop = ended.clone().drop_guard();
-        Arc::new(Self { shared, targets, is_prefetch, on_answer, reads: Mutex::default(), ended, _end_on_drop })
+        Arc::new(Self {
+            shared,
+            writer,
+            parts,
+            patience,
+            is_prefetch,
+            on_answer,
+            reads: Mutex::default(),
+            ended,
+            _end_on_drop,
+        })
     }
 
     /// Sends the load to the cluster if the folder hangs, or is too slow to finish it in time.
-    pub fn watch(self: Arc<Self>, patience: Patience) -> impl Future<Output = ()> {
-        let (load, ended) = (Arc::downgrade(&self), self.ended.clone());
+    pub fn watch(self: Arc<Self>) -> impl Future<Output = ()> {
+        let (load, ended, patience) = (Arc::downgrade(&self), self.ended.clone(), self.patience);
         async move {
             let mut queued = 0;
             while time::timeout(patience.longest_wait, ended.cancelled()).await.is_err() {
@@ -120,94 +115,123 @@ impl Load {
         }
     }
 
-    /// Whether the chunks that were `queued` at the last look would not all be read by the deadline, at the pace since.
+    /// Whether the turns that were `queued` at the last look would not all be read by the deadline, at the pace since.
     fn is_too_slow(&self, patience: Patience, queued: &mut usize) -> bool {
         let mut reads = self.reads.lock().unwrap();
         let begun = std::mem::take(&mut reads.begun);
-        let unread = std::mem::replace(queued, reads.chunks.len()).saturating_sub(begun);
+        let unread = std::mem::replace(queued, reads.turns.len()).saturating_sub(begun);
         let periods_left = patience.time_left().div_duration_f64(patience.longest_wait);
         unread as f64 > begun as f64 * periods_left
     }
 
     pub fn give_up(&self) {
-        self.targets.iter().for_each(|target| self.answer(target, self.is_prefetch));
+        let tried = if self.is_prefetch { Tried::Settled } else { Tried::Missing };
+        self.parts.iter().for_each(|part| self.answer(part, 0..part.blocks.count(), tried));
+    }
+
+    /// Begins to read what the cache holds of the first so many blocks, and gives the rest of those.
+    fn read_hits(self: &Arc<Self>, mut most_blocks: usize) -> VecDeque<Piece> {
+        let mut missing = VecDeque::new();
+        for part in &self.parts {
+            let (mut next, wanted) = (0, part.blocks.count().min(most_blocks));
+            most_blocks -= wanted;
+            self.answer(part, wanted..part.blocks.count(), Tried::Settled);
+            if wanted == 0 {
+                continue;
+            }
+            for hit in self.shared.waits.during(|| self.shared.cache().get(&part.blocks.slice(0..wanted))) {
+                let held = part.range_of(hit.blocks());
+                missing.push_back((part.clone(), next..held.start));
+                next = held.end;
+                self.read(part, hit, Tried::Held);
+            }
+            missing.push_back((part.clone(), next..wanted));
+        }
+        missing.retain(|(_, range)| !range.is_empty());
+        missing
     }
 
     /// `turn` counts the wait for a thread, since the threads may all be stuck.
-    pub async fn run(self: Arc<Self>, turn: Wait, patience: Patience) {
+    pub async fn run(self: Arc<Self>, turn: Wait) {
         drop(turn);
         let (cache, waits) = (self.shared.cache(), &self.shared.waits);
-        let (mut wanted, mut began) = (&self.targets[..], None);
+        let (mut most_blocks, mut began) = (usize::MAX, None);
         if self.is_prefetch {
             // Any more would evict the head of the prefix. Others may take room meanwhile, so each claim is checked too.
-            let fitting = waits.during(|| cache.count_that_fit(wanted.iter().map(|target| &target.identity)));
-            wanted.split_off(fitting..).into_iter().flatten().for_each(|target| self.answer(target, true));
+            most_blocks = waits.during(|| cache.count_that_fit(self.parts.iter().map(|part| &part.blocks)));
             began = waits.during(|| cache.moment());
         }
         // Hits come first, which protects them from the room that the other blocks are about to take.
-        let mut missing = VecDeque::new();
-        for target in wanted {
-            match waits.during(|| cache.get(&target.identity)) {
-                Some(hit) => {
-                    target.was_held.store(true, Release);
-                    self.read(target, hit);
-                }
-                None => missing.push_back(target),
-            }
-        }
-        let (mut pace, mut has_time) = (Pace::new(patience), true);
-        let mut most_waiting = missing.len();
-        let mut fetching: Vec<&Arc<Target>> = Vec::new();
+        let mut missing = self.read_hits(most_blocks);
+        let (mut pace, mut has_time) = (Pace::new(self.patience), true);
+        let mut most_waiting = usize::MAX;
+        let mut blocks_left: usize = missing.iter().map(|(_, range)| range.len()).sum();
+        let mut fetching: Vec<(Weak<Filler>, u64)> = Vec::new();
         let ticket = self.shared.room.ticket();
         loop {
             let mut waiting = Vec::new();
             let mut unmet_need = None;
-            fetching.retain(|target| target.filler.strong_count() > 0);
+            fetching.retain(|(filler, _)| filler.strong_count() > 0);
             while waiting.len() < most_waiting
-                && let Some(target) = missing.pop_front()
+                && let Some((part, range)) = missing.pop_front()
             {
-                if !target.gate.is_open() {
+                if !part.gate.is_open_for_any(range.clone()) {
+                    blocks_left -= range.len();
                     continue;
                 }
-                if self.is_prefetch && !writer_can_take(target, &fetching) {
-                    waiting.push(target);
+                // The writer skips blocks when it is behind. That costs a load little, but a prefetch has to keep to its pace.
+                if self.is_prefetch && !self.writer.would_admit_after(fetching.iter().map(|(_, bytes)| bytes).sum()) {
+                    waiting.push((part, range));
                     break;
                 }
                 // A block may wait for room while the load has to wait for its earlier blocks anyway, or room keeps coming.
                 let can_wait =
                     has_time && (!waiting.is_empty() || !fetching.is_empty() || self.shared.room.is_moving());
+                let blocks = part.blocks.slice(range.clone());
                 // The blocks of one load mostly have one size.
-                let bytes_left = (missing.len() as u64 + 1) * target.identity.size;
-                let need = Need { is_prefetch: self.is_prefetch, bytes_left };
-                let claim = waits.during(|| {
-                    let must_yield = can_wait && ticket.is_behind_another(need) && !cache.holds(&target.identity);
-                    if must_yield { Claim::NoRoomYet } else { cache.claim_sparing(&target.identity, can_wait, began) }
+                let need = Need { is_prefetch: self.is_prefetch, bytes_left: blocks_left as u64 * blocks.block_size };
+                let (count, claim) = waits.during(|| {
+                    let must_yield = can_wait && ticket.is_behind_another(need) && !cache.holds(&blocks)[0];
+                    if must_yield {
+                        (range.len(), Claim::NoRoomYet)
+                    } else {
+                        cache.claim_sparing(&blocks, can_wait, began)
+                    }
                 });
+                let head = range.start..range.start + count;
+                if head.end < range.end {
+                    missing.push_front((part.clone(), head.end..range.end));
+                }
                 match claim {
-                    Claim::Hit(hit) => self.read(target, hit),
-                    Claim::Later if has_time => waiting.push(target),
+                    Claim::Hit(hit) => self.read(&part, hit, Tried::Settled),
+                    Claim::Later if has_time => {
+                        waiting.push((part, head));
+                        continue;
+                    }
                     Claim::NoRoomYet => {
                         unmet_need = Some(need);
-                        waiting.push(target);
+                        waiting.push((part, head));
                         break;
                     }
-                    Claim::Refused if self.is_prefetch => self.answer(target, true),
-                    Claim::Later | Claim::Refused => self.fetch(target, None),
+                    Claim::Refused if self.is_prefetch => self.answer(&part, head, Tried::Settled),
+                    Claim::Later | Claim::Refused => self.answer(&part, head, Tried::Missing),
                     Claim::Fill(fill) => {
                         ticket.got_room();
-                        fetching.push(target);
-                        self.fetch(target, Some(fill));
+                        let bytes = fill.blocks().bytes();
+                        fetching.push((self.adopt(&part, fill), bytes));
+                        self.answer(&part, head, Tried::Missing);
                     }
                 }
+                blocks_left -= count;
             }
             if waiting.is_empty() {
                 return;
             }
             ticket.set_need(unmet_need);
-            waiting.into_iter().rev().for_each(|target| missing.push_front(target));
-            most_waiting = POLLED_BLOCKS;
+            waiting.into_iter().rev().for_each(|piece| missing.push_front(piece));
+            most_waiting = POLLED_RANGES;
             // A prefetch has no use for bytes that the cache does not keep.
-            if !self.is_prefetch && pace.is_too_slow(patience.time_left(), missing.len()) {
+            if !self.is_prefetch && pace.is_too_slow(self.patience.time_left(), blocks_left) {
                 metrics::counter!("kvkeep_client_local_stalls_total").increment(1);
                 has_time = false;
             }
@@ -215,44 +239,46 @@ impl Load {
         }
     }
 
-    fn fetch(&self, target: &Target, fill: Option<Fill>) {
-        match (fill, target.filler.upgrade()) {
-            (Some(fill), Some(filler)) if target.gate.is_open() => filler.adopt(fill),
-            (fill, _) => self.shared.waits.during(|| drop(fill)),
-        }
-        self.answer(target, false);
+    /// Has the fetch of these blocks fill the cache.
+    fn adopt(&self, part: &Part, fill: Fill) -> Weak<Filler> {
+        let range = part.range_of(fill.blocks());
+        let filler = self.writer.filler_for_load(fill, self.patience);
+        part.fill_with(range, &filler);
+        Arc::downgrade(&filler)
     }
 
     /// Only a block's first answer counts.
-    fn answer(&self, target: &Target, is_loaded: bool) {
-        if !target.is_answered.swap(true, AcqRel) {
-            target.gate.close();
-            (self.on_answer)(target.buffer, is_loaded);
+    fn answer(&self, part: &Part, blocks: Range<usize>, tried: Tried) {
+        for closed in part.gate.close_for(blocks) {
+            (self.on_answer)(part.buffer + closed.start..part.buffer + closed.end, tried);
         }
     }
 
-    fn read(self: &Arc<Self>, target: &Arc<Target>, hit: Hit) {
+    fn read(self: &Arc<Self>, part: &Arc<Part>, hit: Hit, once_read: Tried) {
         if self.is_prefetch {
-            return self.answer(target, true);
+            return self.answer(part, part.range_of(hit.blocks()), once_read);
         }
-        let hit = Arc::new(hit);
+        let (chunks, per_turn) = (hit.blocks().chunks(), hit.blocks().shape().chunks_within(CHUNK_BYTES));
+        let (unread_chunks, has_failed) = (chunks.into(), false.into());
+        let reading = Arc::new(Reading { part: part.clone(), hit, once_read, unread_chunks, has_failed });
+        let turn = |first| (reading.clone(), first..chunks.min(first + per_turn));
         let mut reads = self.reads.lock().unwrap();
-        reads.chunks.extend((0..chunk_count(target.identity.size)).map(|index| (target.clone(), hit.clone(), index)));
-        while reads.readers < reads.chunks.len().div_ceil(CHUNKS_PER_READER).min(self.shared.most_readers) {
+        reads.turns.extend((0..chunks).step_by(per_turn as usize).map(turn));
+        while reads.readers < reads.turns.len().div_ceil(TURNS_PER_READER).min(self.shared.most_readers) {
             reads.readers += 1;
             let load = self.clone();
             tokio::spawn(async move {
-                while let Some((target, hit, index)) = load.next_chunk() {
-                    load.shared.waits.during(|| load.read_chunk(&target, &hit, index));
+                while let Some((reading, chunks)) = load.next_turn() {
+                    load.shared.waits.during(|| chunks.for_each(|index| load.read_chunk(&reading, index)));
                     tokio::task::yield_now().await;
                 }
             });
         }
     }
 
-    fn next_chunk(&self) -> Option<(Arc<Target>, Arc<Hit>, u32)> {
+    fn next_turn(&self) -> Option<(Arc<Reading>, Range<u32>)> {
         let mut reads = self.reads.lock().unwrap();
-        let next = reads.chunks.pop_front();
+        let next = reads.turns.pop_front();
         match next {
             Some(_) => reads.begun += 1,
             None => reads.readers -= 1,
@@ -260,24 +286,21 @@ impl Load {
         next
     }
 
-    fn read_chunk(&self, target: &Target, hit: &Hit, index: u32) {
-        if !target.gate.is_open() {
-            return;
-        }
-        let range = chunks::range(target.identity.size, index);
-        let mut staging = Scratch::take();
-        let is_loaded = hit.read(index, &mut staging).is_some_and(|stored| target.gate.decode(range, stored).is_ok());
-        if is_loaded && target.unread_chunks.fetch_sub(1, AcqRel) == 1 {
-            self.answer(target, true);
-        } else if !is_loaded && !target.has_failed.swap(true, AcqRel) {
+    fn read_chunk(&self, Reading { part, hit, once_read, unread_chunks, has_failed }: &Reading, index: u32) {
+        let (range, mut place) = (part.range_of(hit.blocks()), hit.blocks().shape().chunk(index));
+        place.block += range.start;
+        // A block for which the gate is closed gets no answer, and does not hold up the others.
+        let is_done = !part.gate.is_open_for_any(place.block..place.block + 1) || {
+            let mut staging = Scratch::take();
+            let decoded = hit.read(index, &mut staging).map(|stored| part.gate.decode(place, stored));
+            matches!(decoded, Some(Ok(()) | Err(Failure::Broken)))
+        };
+        if is_done && unread_chunks.fetch_sub(1, AcqRel) == 1 {
+            self.answer(part, range, *once_read);
+        } else if !is_done && !has_failed.swap(true, AcqRel) {
             // The cache has forgotten a damaged object, so this fetch can mend it.
-            self.fetch(target, self.shared.cache().fill(&target.identity));
+            self.shared.cache().fill(hit.blocks()).into_iter().for_each(|fill| drop(self.adopt(part, fill)));
+            self.answer(part, range, Tried::Missing);
         }
     }
-}
-
-/// The writer skips objects when it is behind. That costs a load little, but a prefetch has to keep to its pace.
-fn writer_can_take(target: &Target, fetching: &[&Arc<Target>]) -> bool {
-    let bytes_under_way = fetching.iter().map(|target| target.identity.size as usize).sum();
-    target.filler.upgrade().is_none_or(|filler| filler.would_be_admitted_after(bytes_under_way))
 }

@@ -4,12 +4,14 @@
 //! the folder: [readers](load) and one [writer]. Every wait for them is timed on the client's other threads.
 
 mod load;
+mod part;
 mod room;
 mod waits;
 mod writer;
 
 use std::{
     io::{self, ErrorKind},
+    ops::Range,
     sync::{Arc, Mutex, OnceLock, mpsc},
     time::Duration,
 };
@@ -17,20 +19,21 @@ use std::{
 use kvkeep_local_cache::{LocalCache, Purge};
 use kvkeep_net::Threads;
 use kvkeep_node_server::ServedCache;
-use kvkeep_protocol::{Identity, TenantId};
+use kvkeep_protocol::{Blocks, TenantId};
 use rustix::io::Errno;
 use tokio::{runtime::Handle, sync::oneshot, time};
 use tokio_util::sync::CancellationToken;
 
-pub(crate) use load::Block;
 use load::Load;
+pub(crate) use load::Tried;
+pub(crate) use part::{Part, Parts};
 use room::RoomQueue;
 pub(crate) use waits::Patience;
 use waits::Waits;
 pub(crate) use writer::Filler;
 use writer::Writer;
 
-use crate::{Config, Error, config, gate::Gate};
+use crate::{Config, Error, config};
 
 /// How often a folder that could not be opened is tried again.
 const REOPEN_PERIOD: Duration = Duration::from_secs(1);
@@ -94,52 +97,49 @@ impl Local {
         ServedCache(self.shared.cache.clone())
     }
 
-    /// A block of a load, with nothing asked about it yet.
-    pub fn block(&self, buffer: usize, identity: Identity, gate: Gate, patience: Patience) -> Arc<Block> {
-        Block::new(buffer, identity, gate, self.writer.filler_for_load(identity, patience))
+    /// One for each block.
+    pub fn fillers_for_save(&self, run: &Blocks, patience: Patience) -> Vec<Option<Arc<Filler>>> {
+        vec![self.writer.filler_for_save(run, patience); run.count()]
     }
 
-    pub fn filler_for_save(&self, identity: Identity, patience: Patience) -> Arc<Filler> {
-        self.writer.filler_for_save(identity, patience)
-    }
-
-    /// Gives `answer` each block's buffer and whether it is loaded, with its gate closed, unless the caller closes that first.
-    /// A prefetch reads nothing here, and every block that is not to be fetched counts as loaded.
+    /// Tells `answer` what became of the parts' buffers, a stretch at a time. Their gate is closed by then, and nothing is said
+    /// of those that the caller has left. A prefetch reads nothing here, and every block that is not to be fetched counts as loaded.
     pub fn load(
         &self,
-        blocks: Vec<Arc<Block>>,
+        parts: Vec<Arc<Part>>,
         patience: Patience,
         is_prefetch: bool,
-        answer: impl Fn(usize, bool) + Send + Sync + 'static,
+        answer: impl Fn(Range<usize>, Tried) + Send + Sync + 'static,
     ) {
-        let load = Load::new(self.shared.clone(), blocks, is_prefetch, Box::new(answer));
+        let load = Load::new(self.shared.clone(), self.writer.clone(), parts, patience, is_prefetch, Box::new(answer));
         if self.shared.is_ready(patience) {
-            self.readers.handle().spawn(load.clone().run(self.shared.waits.begin(), patience));
-            self.timers.spawn(load.watch(patience));
+            self.readers.handle().spawn(load.clone().run(self.shared.waits.begin()));
+            self.timers.spawn(load.watch());
         } else {
             // The answers go to the driver, which is the caller.
             self.timers.spawn(async move { load.give_up() });
         }
     }
 
-    /// Tells `answer` which of the objects the cache holds: now, or once the chunks that have arrived are written.
-    /// If that takes too long, the call is cancelled or the client closes, it holds none.
+    /// Tells `answer` which of the blocks the cache holds: now, or once the chunks that have arrived are written.
+    /// If that takes too long, the call is cancelled or the client closes, it holds none. `None` stands for one block.
     pub fn holds(
         &self,
-        objects: Vec<Option<Identity>>,
+        objects: Vec<Option<Blocks>>,
         after_writes: bool,
         patience: Patience,
         cancelled: CancellationToken,
         answer: impl FnOnce(Vec<bool>) + Send + 'static,
     ) {
-        let mut reply = Reply { held: vec![false; objects.len()], answer: Some(Box::new(answer)) };
+        let count = objects.iter().map(|blocks| blocks.as_ref().map_or(1, Blocks::count)).sum();
+        let mut reply = Reply { held: vec![false; count], answer: Some(Box::new(answer)) };
         if cancelled.is_cancelled() || !self.shared.is_ready(patience) || objects.is_empty() && self.writer.is_idle() {
             return;
         }
         let (sender, held) = oneshot::channel();
         let look = move |cache: &LocalCache| {
-            let holds = |object: &Option<Identity>| object.is_some_and(|object| cache.holds(&object));
-            drop(sender.send(objects.iter().map(holds).collect()));
+            let holds = |blocks: &Option<Blocks>| blocks.as_ref().map_or(vec![false], |blocks| cache.holds(blocks));
+            drop(sender.send(joined(objects).iter().flat_map(holds).collect()));
         };
         if after_writes {
             self.writer.after_backlog(look);
@@ -174,6 +174,12 @@ impl Local {
             _ = written.recv_timeout(self.patience_to_close.longest_wait);
         }
     }
+}
+
+/// Makes one range of neighbours in a run.
+fn joined(mut ranges: Vec<Option<Blocks>>) -> Vec<Option<Blocks>> {
+    ranges.dedup_by(|next, last| last.as_mut().zip(next.as_ref()).is_some_and(|(last, next)| last.extend(next)));
+    ranges
 }
 
 impl Shared {

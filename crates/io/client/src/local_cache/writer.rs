@@ -16,7 +16,7 @@ use std::{
 };
 
 use kvkeep_local_cache::{Fill, LocalCache, Purge};
-use kvkeep_protocol::{Identity, data::ChunkHeader};
+use kvkeep_protocol::Blocks;
 
 use super::{Patience, Shared};
 
@@ -35,12 +35,10 @@ struct FillerId {
 }
 
 enum Order {
-    /// A load has claimed the object.
+    /// A load has claimed the blocks.
     Adopt(FillerId, Fill),
     /// A save claims its room only at its first chunk, as it may wait long for its turn and no one waits for it.
-    Claim(FillerId, Identity),
-    /// Its chunks come from a peer.
-    Borrow(FillerId),
+    Claim(FillerId, Blocks),
     Write(FillerId, Chunk),
     /// Passes the duty on, if the object is not whole.
     End(FillerId),
@@ -50,7 +48,10 @@ enum Order {
 }
 
 struct Chunk {
-    header: ChunkHeader,
+    /// Among all of its run's.
+    index: u32,
+    checksum: u64,
+    is_from_peer: bool,
     stored: Vec<u8>,
     arrived: Instant,
     /// After this, other sharers are better off fetching the object than waiting for it.
@@ -63,36 +64,42 @@ struct Backlog {
     spare: Mutex<Vec<Vec<u8>>>,
 }
 
-/// The thread ends when this and every filler are dropped.
+/// The thread ends when every handle and filler are dropped.
+#[derive(Clone)]
 pub(super) struct Writer {
     shared: Arc<Shared>,
     orders: Sender<Order>,
     backlog: Arc<Backlog>,
-    last_filler: AtomicU64,
+    last_filler: Arc<AtomicU64>,
 }
 
 impl Writer {
     pub fn start(shared: Arc<Shared>) -> io::Result<Self> {
         let (orders, received) = mpsc::channel();
-        let writer = Self { shared: shared.clone(), orders, backlog: Arc::default(), last_filler: AtomicU64::new(0) };
+        let writer = Self { shared: shared.clone(), orders, backlog: Arc::default(), last_filler: Arc::default() };
         let backlog = writer.backlog.clone();
         thread::Builder::new().name("kvkeep-fill".into()).spawn(move || carry_out(&shared, &backlog, received))?;
         Ok(writer)
     }
 
-    /// It keeps nothing until it [adopts](Filler::adopt) a claim.
-    pub fn filler_for_load(&self, identity: Identity, patience: Patience) -> Arc<Filler> {
-        self.filler(identity, patience, Stage::Unused)
+    pub fn filler_for_load(&self, fill: Fill, patience: Patience) -> Arc<Filler> {
+        let filler = self.filler(patience, Stage::Claimed);
+        filler.send(Order::Adopt(filler.id, fill));
+        filler
     }
 
-    pub fn filler_for_save(&self, identity: Identity, patience: Patience) -> Arc<Filler> {
-        self.filler(identity, patience, if self.shared.is_ready(patience) { Stage::Unclaimed } else { Stage::Unused })
+    pub fn filler_for_save(&self, run: &Blocks, patience: Patience) -> Option<Arc<Filler>> {
+        self.shared.is_ready(patience).then(|| self.filler(patience, Stage::Unclaimed(run.clone())))
     }
 
-    fn filler(&self, identity: Identity, patience: Patience, stage: Stage) -> Arc<Filler> {
+    /// Whether new blocks would still be taken if so many more bytes joined the backlog first.
+    pub fn would_admit_after(&self, bytes: u64) -> bool {
+        self.backlog.bytes.load(Relaxed) + (bytes as usize) < ADMITTING_BACKLOG_BYTES
+    }
+
+    fn filler(&self, patience: Patience, stage: Stage) -> Arc<Filler> {
         Arc::new(Filler {
             id: FillerId { number: self.last_filler.fetch_add(1, Relaxed), looked_up: patience.looked_up },
-            identity,
             longest_wait: patience.longest_wait,
             stage: Mutex::new(stage),
             orders: self.orders.clone(),
@@ -114,7 +121,7 @@ impl Writer {
 }
 
 fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
-    let mut fills = HashMap::new();
+    let mut fills = HashMap::<_, Vec<Fill>>::new();
     let mut last_purge: Option<(Purge, Instant)> = None;
     let mut has_written = false;
     for order in orders {
@@ -123,17 +130,14 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
         let is_stale = |id: FillerId| last_purge.is_some_and(|(_, heard_at)| id.looked_up <= heard_at);
         match order {
             Order::Adopt(id, _) | Order::Claim(id, _) if is_stale(id) => {}
-            Order::Adopt(id, fill) => drop(fills.insert(id, fill)),
-            Order::Claim(id, identity) => fills.extend(shared.cache().fill(&identity).map(|fill| (id, fill))),
-            Order::Borrow(id) => fills.get(&id).into_iter().for_each(Fill::mark_borrowed),
-            Order::Write(id, Chunk { header, stored, arrived, longest_wait }) => {
-                if arrived.elapsed() > longest_wait {
+            Order::Adopt(id, fill) => drop(fills.insert(id, vec![fill])),
+            Order::Claim(id, run) => drop(fills.insert(id, shared.cache().fill(&run))),
+            Order::Write(id, chunk) => {
+                if chunk.arrived.elapsed() > chunk.longest_wait {
                     fills.remove(&id);
-                } else if let Some(fill) = fills.get(&id) {
-                    fill.write(header.index, &stored, header.checksum);
-                    has_written = true;
                 }
-                backlog.release(stored);
+                has_written |= fills.get(&id).into_iter().flatten().any(|fill| chunk.write_to(fill));
+                backlog.release(chunk.stored);
             }
             Order::End(id) => drop(fills.remove(&id)),
             // Every client hears of its tenant's last purge as it connects, however old that is.
@@ -150,6 +154,19 @@ fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
             }
             Order::Run(work) => work(shared.cache()),
         }
+    }
+}
+
+impl Chunk {
+    /// False if it is of another block than the fill's.
+    fn write_to(&self, fill: &Fill) -> bool {
+        let index = self.index.checked_sub(fill.blocks().first_chunk());
+        let Some(index) = index.filter(|&index| index < fill.blocks().chunks()) else { return false };
+        if self.is_from_peer && index == 0 {
+            fill.mark_borrowed();
+        }
+        fill.write(index, &self.stored, self.checksum);
+        true
     }
 }
 
@@ -171,64 +188,48 @@ impl Backlog {
     }
 }
 
-/// Passes one object's chunks to the writer, if this client has the duty to cache it. Dropping it passes the duty on.
+/// Passes the chunks of some blocks to the writer, if this client has the duty to cache them. Dropping it passes the duty on.
 pub(crate) struct Filler {
     id: FillerId,
-    identity: Identity,
     longest_wait: Duration,
     stage: Mutex<Stage>,
     orders: Sender<Order>,
     backlog: Arc<Backlog>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
 enum Stage {
     /// The writer holds nothing for it, and its chunks are not kept.
     Unused,
-    Unclaimed,
+    Unclaimed(Blocks),
     /// No chunk has come yet.
     Claimed,
     Writing,
 }
 
 impl Filler {
-    pub(super) fn adopt(&self, fill: Fill) {
-        let mut stage = self.stage.lock().unwrap();
-        *stage = Stage::Claimed;
-        self.send(Order::Adopt(self.id, fill));
-    }
-
-    pub fn keep(&self, header: &ChunkHeader, stored: &[u8], is_from_peer: bool) {
+    /// `index` counts from the start of the run.
+    pub fn keep(&self, index: u32, checksum: u64, stored: &[u8], is_from_peer: bool) {
         if self.takes_chunk() {
-            if is_from_peer && header.index == 0 {
-                self.send(Order::Borrow(self.id));
-            }
-            let stored = self.backlog.hold(stored);
-            let chunk = Chunk { header: *header, stored, arrived: Instant::now(), longest_wait: self.longest_wait };
+            let (stored, longest_wait) = (self.backlog.hold(stored), self.longest_wait);
+            let chunk = Chunk { index, checksum, is_from_peer, stored, arrived: Instant::now(), longest_wait };
             self.send(Order::Write(self.id, chunk));
         }
-    }
-
-    /// Whether its object would still be taken if so many more bytes joined the backlog first.
-    pub(super) fn would_be_admitted_after(&self, bytes: usize) -> bool {
-        self.backlog.bytes.load(Relaxed) + bytes < ADMITTING_BACKLOG_BYTES
     }
 
     fn takes_chunk(&self) -> bool {
         let mut stage = self.stage.lock().unwrap();
         let most_bytes = match *stage {
             Stage::Unused => return false,
-            Stage::Unclaimed | Stage::Claimed => ADMITTING_BACKLOG_BYTES,
+            Stage::Unclaimed(_) | Stage::Claimed => ADMITTING_BACKLOG_BYTES,
             Stage::Writing => MOST_BACKLOG_BYTES,
         };
         if self.backlog.bytes.load(Relaxed) >= most_bytes {
             self.end(&mut stage);
             return false;
         }
-        if *stage == Stage::Unclaimed {
-            self.send(Order::Claim(self.id, self.identity));
+        if let Stage::Unclaimed(run) = std::mem::replace(&mut *stage, Stage::Writing) {
+            self.send(Order::Claim(self.id, run));
         }
-        *stage = Stage::Writing;
         true
     }
 

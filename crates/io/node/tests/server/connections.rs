@@ -76,7 +76,7 @@ fn stopping_ends_transfers_and_unlocks_the_disk() {
     let mut rig = Rig::open(&dir.path().join("disk"));
     let (write, mut idle, mut midway) = (rig.grant(0, 2 * CHUNK), rig.connect(), rig.connect());
     let id = midway.open_write(&write).unwrap();
-    midway.send_chunk(id, &write.identity, 0, &body(&write));
+    midway.send_chunk(id, &write.blocks, 0, &body(&write));
     drop(rig);
     assert!(idle.hear().is_err());
     assert!(midway.hear().is_err());
@@ -88,8 +88,8 @@ fn a_read_that_outlasts_a_stop_keeps_only_its_own_disk_locked() {
     let dir = tempdir().unwrap();
     let (disk, other) = (dir.path().join("disk"), dir.path().join("other"));
     let mut rig = Rig::open_beside(&disk, Some(&other));
-    let Write { identity, grant } = rig.put(0, 100);
-    let read = data::Read { namespace: grant.namespace, identity, generation: grant.generation };
+    let Write { blocks, grant } = rig.put(0, 100);
+    let read = data::Read { namespace: grant.namespace, blocks, generation: grant.generation };
     // As a thread does that hangs in the drive.
     let _held = rig.node.local_disks().read(tenant(), &read).unwrap();
     drop(rig);

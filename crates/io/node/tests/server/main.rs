@@ -3,4 +3,5 @@
 mod connections;
 mod files;
 mod rig;
+mod runs;
 mod transfers;

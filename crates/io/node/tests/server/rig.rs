@@ -50,26 +50,26 @@ pub fn wait_until(mut met: impl FnMut() -> bool) {
 
 pub fn body(write: &Write) -> Vec<u8> {
     let seed = write.grant.generation.0;
-    (0..write.identity.size).map(|at| ((at + seed * 7919).wrapping_mul(0x9E37_79B9) >> 13) as u8).collect()
+    (0..write.blocks.bytes()).map(|at| ((at + seed * 7919).wrapping_mul(0x9E37_79B9) >> 13) as u8).collect()
 }
 
-pub fn sealed(identity: &Identity, grant: Grant) -> Grant {
-    Grant { seal: KEY.seal(tenant(), identity, &grant), ..grant }
+pub fn sealed(blocks: &Blocks, grant: Grant) -> Grant {
+    Grant { seal: KEY.seal(tenant(), blocks, &grant), ..grant }
 }
 
-pub fn ask_for(peer: &mut Peer, Write { identity, grant }: &Write) -> TransferId {
-    peer.begin(DataRequest::Read(Read {
-        namespace: grant.namespace,
-        identity: *identity,
-        generation: grant.generation,
-    }))
+pub fn read_of(Write { blocks, grant }: &Write) -> Read {
+    Read { namespace: grant.namespace, blocks: blocks.clone(), generation: grant.generation }
+}
+
+pub fn ask_for(peer: &mut Peer, write: &Write) -> TransferId {
+    peer.begin(DataRequest::Read(read_of(write)))
 }
 
 /// Checks no checksum, and panics on a wrong byte.
 pub fn receive(peer: &mut Peer, id: TransferId, write: &Write) -> Result<(), Refusal> {
     let body = body(write);
     let mut expected = body.chunks(CHUNK_BYTES);
-    peer.receive(id, write.identity.size, |_, chunk| assert!(Some(&chunk[..]) == expected.next(), "wrong bytes"))
+    peer.receive(id, write.blocks.chunks(), |_, chunk| assert!(Some(&chunk[..]) == expected.next(), "wrong bytes"))
 }
 
 pub fn read(peer: &mut Peer, write: &Write) -> Result<(), Refusal> {
@@ -164,11 +164,16 @@ impl Rig {
 
     /// A grant of two extents that meet inside a chunk and lie in the wrong order, from this offset of the data area.
     pub fn grant(&mut self, offset: u64, size: u64) -> Write {
+        self.grant_run(offset, Shape::lone(size))
+    }
+
+    pub fn grant_run(&mut self, offset: u64, shape: Shape) -> Write {
         self.counter += 1;
-        let (start, whole) = (self.data_offset + offset, footprint(size));
+        let (start, whole) = (self.data_offset + offset, shape.footprint());
         let second = Extent { offset: start, length: whole / 3 / 4096 * 4096 };
         let first = Extent { offset: second.end(), length: whole - second.length };
-        let identity = Identity { key: 1.into(), object: u128::from(self.counter).into(), size };
+        let keys = (1..=u128::from(shape.blocks)).map(KeyDigest::from).collect();
+        let blocks = Blocks { object: u128::from(self.counter).into(), block_size: shape.block_size, first: 0, keys };
         let grant = Grant {
             namespace: self.node.namespaces()[0],
             address: self.node.address().unwrap().clone(),
@@ -180,7 +185,7 @@ impl Rig {
             seal: [0; 16],
             priority: 0,
         };
-        Write { identity, grant: sealed(&identity, grant) }
+        Write { grant: sealed(&blocks, grant), blocks }
     }
 
     pub fn put(&mut self, offset: u64, size: u64) -> Write {

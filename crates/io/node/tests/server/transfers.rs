@@ -58,10 +58,10 @@ fn frozen_peers_hold_no_range_and_harm_no_later_object() {
         let reading = ask_for(&mut reader, &read);
         let (unfinished, mut writer) = (rig.grant(0, 3 * CHUNK), rig.connect());
         let writing = writer.open_write(&unfinished).unwrap();
-        writer.send_chunk(writing, &unfinished.identity, 0, &body(&unfinished));
+        writer.send_chunk(writing, &unfinished.blocks, 0, &body(&unfinished));
 
         let later = rig.put(0, 64 * CHUNK);
-        (1..3).for_each(|index| writer.send_chunk(writing, &unfinished.identity, index, &body(&unfinished)));
+        (1..3).for_each(|index| writer.send_chunk(writing, &unfinished.blocks, index, &body(&unfinished)));
         assert_eq!(writer.verdict(), Err(Refusal::Fenced));
         assert_eq!(receive(&mut reader, reading, &read), Err(Refusal::Absent));
         assert_eq!(rig.get(&later), Ok(()));
@@ -77,7 +77,7 @@ fn a_damaged_body_is_never_sent() {
         let file = File::options().write(true).open(path).unwrap();
         file.write_all_at(b"rot", write.grant.extents[1].offset).unwrap();
         assert_eq!([rig.get(&write), rig.get(&write)], [Err(Refusal::Corrupt), Err(Refusal::Absent)]);
-        assert!(matches!(rig.next_message(), NodeMessage::Lost { copy, .. } if copy.object == write.identity.object));
+        assert!(matches!(rig.next_message(), NodeMessage::Lost { copy, .. } if copy.object == write.blocks.object));
     }
 }
 
@@ -108,7 +108,12 @@ fn a_copy_order_skips_a_source_that_lacks_the_object() {
     let (original, never_written) = (source.put(0, 3 * CHUNK + 1), source.grant(0, 1));
     let copy = target.grant(0, 3 * CHUNK + 1);
     for (sources, saved) in [(vec![at(&never_written)], false), (vec![at(&never_written), at(&original)], true)] {
-        target.order(NodeOrder::Copy { tenant: tenant(), identity: copy.identity, sources, grant: copy.grant.clone() });
+        target.order(NodeOrder::Copy {
+            tenant: tenant(),
+            blocks: copy.blocks.clone(),
+            sources,
+            grant: copy.grant.clone(),
+        });
         match target.next_message() {
             NodeMessage::Copied { durable, .. } => assert!(durable && saved),
             other => assert!(matches!(other, NodeMessage::CopyNotBegun { .. }) && !saved),
@@ -146,7 +151,7 @@ fn copies_share_a_connection_and_replace_it_once_it_is_closed() {
             let sources = vec![CopyAt { namespace, address: address.clone(), generation }];
             let copy = target.grant(offset, CHUNK + 1);
             let grant = copy.grant.clone();
-            target.order(NodeOrder::Copy { tenant: tenant(), identity: copy.identity, sources, grant });
+            target.order(NodeOrder::Copy { tenant: tenant(), blocks: copy.blocks.clone(), sources, grant });
             assert_eq!(matches!(target.next_message(), NodeMessage::Copied { durable: true, .. }), is_there);
             assert!(!is_there || target.get(&copy).is_ok());
         }
@@ -164,13 +169,13 @@ fn a_move_within_the_disk_waits_for_no_copy_from_another_node() {
         let silent = TcpListener::bind("127.0.0.1:0").unwrap();
         let elsewhere = Address::from(silent.local_addr().unwrap().to_string().as_str());
         let original = rig.grant(0, 9 * CHUNK + 1);
-        let moved = Write { identity: original.identity, ..rig.grant(12 * CHUNK, 9 * CHUNK + 1) };
+        let moved = Write { blocks: original.blocks.clone(), ..rig.grant(12 * CHUNK, 9 * CHUNK + 1) };
         assert_eq!(rig.connect().write(&original, &body(&original)), Ok(()));
         let Grant { namespace, generation, ref address, .. } = original.grant;
         let order = |rig: &Rig, write: Write, address: &Address| {
             let sources = vec![CopyAt { namespace, address: address.clone(), generation }];
-            let grant = sealed(&write.identity, write.grant);
-            rig.order(NodeOrder::Copy { tenant: tenant(), identity: write.identity, sources, grant });
+            let grant = sealed(&write.blocks, write.grant);
+            rig.order(NodeOrder::Copy { tenant: tenant(), blocks: write.blocks.clone(), sources, grant });
         };
         for number in 0..STUCK {
             let stuck = rig.grant(24 * CHUNK + number * 4096, 1);

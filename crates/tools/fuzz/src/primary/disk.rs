@@ -66,10 +66,10 @@ impl Disk {
                 released.0.iter().for_each(|copy| _ = self.copies.remove(copy));
                 None
             }
-            NodeOrder::Copy { tenant, identity, grant, .. } => {
+            NodeOrder::Copy { tenant, blocks, grant, .. } => {
                 self.copies.insert(grant.generation);
-                let copy = CopyId { generation: grant.generation, object: identity.object };
-                Some(NodeMessage::Copied { tenant, key: identity.key, copy, durable: true })
+                let copy = CopyId { generation: grant.generation, object: blocks.object };
+                Some(NodeMessage::Copied { tenant, key: blocks.keys[0], copy, durable: true })
             }
             NodeOrder::Refused(MountRefusal::Held { current }) => {
                 self.mount.replaces = Some(current);

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use kvkeep_cluster::{Machine, usage::Cost};
 use kvkeep_net::{Endpoint, Lane, Role, Scratch, Threads};
 use kvkeep_protocol::{
-    TenantId, chunk_count,
+    TenantId,
     data::{Begin, DataRequest, FromNode, Read, ToNode, TransferId},
     limits::SILENT_AFTER,
 };
@@ -94,7 +94,7 @@ fn locate_all(stage: &Stage) -> Result<Vec<Vec<Read>>> {
     let locate = |key: String| {
         let location = client.locate(key)?.context("a block is gone: raise --disk-size")?;
         let copy = &location.copies[0];
-        Ok(Read { namespace: copy.namespace, identity: location.identity(), generation: copy.generation })
+        Ok(Read { namespace: copy.namespace, blocks: location.identity().into(), generation: copy.generation })
     };
     (0..stage.args.prefixes).map(|prefix| stage.keys(prefix.into()).into_iter().map(locate).collect()).collect()
 }
@@ -121,10 +121,10 @@ async fn load(lane: &mut Lane, number: u64, reads: &[Read], timeout: Duration) -
         let begin = Begin {
             id: TransferId(first_id + block),
             call: number,
-            bytes_ahead: block * read.identity.size,
+            bytes_ahead: block * read.blocks.bytes(),
             time_left_ms: timeout.as_millis() as u32,
             may_refer: false,
-            request: DataRequest::Read(*read),
+            request: DataRequest::Read(read.clone()),
         };
         lane.sender.send(&ToNode::Begin(begin)).await?;
     }
@@ -132,7 +132,7 @@ async fn load(lane: &mut Lane, number: u64, reads: &[Read], timeout: Duration) -
 
     let began = Instant::now();
     let mut call = Call::default();
-    let mut chunks_left = Vec::from_iter(reads.iter().map(|read| chunk_count(read.identity.size)));
+    let mut chunks_left = Vec::from_iter(reads.iter().map(|read| read.blocks.chunks()));
     let block_of = |id: TransferId| id.0.checked_sub(first_id).map(|block| block as usize);
     while chunks_left.iter().any(|left| *left > 0) {
         let waiting_since = Instant::now();
@@ -144,12 +144,12 @@ async fn load(lane: &mut Lane, number: u64, reads: &[Read], timeout: Duration) -
                 let chunk = &mut staging[..header.length as usize];
                 lane.receiver.body(chunk).await?;
                 let Some(block) = block_of(header.transfer).filter(|block| chunks_left[*block] > 0) else { continue };
-                if reads[block].identity.checksum(header.index, chunk) != header.checksum {
+                if reads[block].blocks.checksum(header.index, chunk) != header.checksum {
                     return Err(io::Error::other("a chunk came with wrong bytes"));
                 }
                 chunks_left[block] -= 1;
                 if chunks_left[block] == 0 {
-                    call.bytes += reads[block].identity.size;
+                    call.bytes += reads[block].blocks.bytes();
                     lane.sender.send(&ToNode::End(header.transfer)).await?;
                     lane.sender.flush().await?;
                 }

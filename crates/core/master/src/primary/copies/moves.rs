@@ -161,7 +161,7 @@ impl Copies {
         let Some((hold, grant)) = serving.allocate(catalog, tenant, &identity, bytes) else { return false };
         probe::reached("master: moved an object within its disk");
         let sources = vec![serving.locate(record)];
-        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, identity, sources, grant });
+        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks: identity.into(), sources, grant });
         parts.placement.spend(cx.now, home, bytes);
         let room = Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None };
         self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now });
