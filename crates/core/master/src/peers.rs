@@ -6,6 +6,7 @@ use kvkeep_protocol::{Address, Time, admin::Busy, wire::Wire};
 use crate::{Effect, Master, briefing::Briefing, lookups::Uses, role::Role};
 
 #[derive(Clone, Debug, Wire)]
+#[wire(ignore_unknown)]
 pub enum ToPeer {
     Consensus(PeerMessage),
     /// From the primary.

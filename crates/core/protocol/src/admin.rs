@@ -73,6 +73,9 @@ pub enum AdminRequest {
     },
     /// The masters within reach, and the disks that have no other primary, go on as a new, empty cluster.
     StartNewCluster,
+    /// What a request from a later release is read as. It is refused in these words.
+    #[wire(unknown)]
+    Unknown(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]
@@ -86,6 +89,9 @@ pub enum AdminReply {
     Busy(String),
     /// The next bytes of an encoded reply that is too large for one frame. An empty piece ends it.
     Piece(Vec<u8>),
+    /// What a reply from a later release is read as.
+    #[wire(unknown)]
+    Unknown(String),
 }
 
 /// One master's view. Only the primary's is current.

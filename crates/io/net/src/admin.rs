@@ -251,7 +251,10 @@ impl Admin {
                 LinkEvent::Down(closed) if closed == connection => return Err(AdminError::Interrupted),
                 LinkEvent::Message(_, FromMaster::Admin(answers, reply)) if answers == id => match reply {
                     AdminReply::Piece(piece) if piece.is_empty() => {
-                        return frame::decode(&pieces).map_err(|_| AdminError::Interrupted);
+                        return match frame::decode(&pieces).map_err(|_| AdminError::Interrupted)? {
+                            AdminReply::Unknown(why) => Err(AdminError::Unconfirmed(why)),
+                            whole => Ok(whole),
+                        };
                     }
                     AdminReply::Piece(piece) => {
                         pieces.extend(piece);
@@ -260,6 +263,7 @@ impl Admin {
                     AdminReply::NotPrimary if begun => return Err(AdminError::Interrupted),
                     AdminReply::NotPrimary => return Err(AdminError::NoPrimary),
                     AdminReply::Refused(why) => return Err(AdminError::Refused(why)),
+                    AdminReply::Unknown(why) => return Err(AdminError::Unconfirmed(why)),
                     AdminReply::Extents(_) => {
                         page(reply);
                         (begun, deadline) = (true, Instant::now() + timeout);
