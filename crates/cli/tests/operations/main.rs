@@ -9,6 +9,7 @@ mod late_names;
 mod limits;
 mod memory;
 mod monitoring;
+mod next_release;
 mod overgrown;
 mod routine;
 mod settings;

@@ -21,7 +21,8 @@ use siphasher::sip128::{Hasher128, SipHasher24};
 
 use crate::{
     Address, Blocks, Extent, ExtentGeneration, Few, MountGeneration, NamespaceId, ObjectId, TenantId,
-    limits::MAX_OBJECT_BYTES, wire::Wire,
+    limits::MAX_OBJECT_BYTES,
+    wire::{self, Reader, Wire, Writer},
 };
 
 /// The most peers that a node remembers and names for one object.
@@ -32,6 +33,7 @@ pub const MAX_PEERS: usize = 4;
 pub struct TransferId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
+#[wire(ignore_unknown)]
 pub enum ToNode {
     /// The first message of every lane. A peer's lanes that give the same random number are one session.
     Join {
@@ -48,6 +50,36 @@ pub enum ToNode {
     /// Asks for a [`FromNode::Pong`] on the same lane. [`PING_PADDING`] follows the frame.
     Ping,
     Holders(HolderNews),
+}
+
+/// A [`ToNode`] as a node reads it. A transfer that only a later release knows is refused, and the session goes on.
+pub enum Incoming {
+    Known(ToNode),
+    UnknownBegin(TransferId, String),
+}
+
+impl Wire for Incoming {
+    const SHAPE: wire::Shape = ToNode::SHAPE;
+
+    fn write_to(&self, _: &mut Writer) {
+        unreachable!("it is only read")
+    }
+
+    fn read_from(input: &mut Reader) -> wire::Result<Self> {
+        let read = |input: &mut Reader| ToNode::read_from(input).map(Self::Known);
+        match begun(&mut input.clone()) {
+            Some(id) => input.known_or(read, |why| Self::UnknownBegin(id, why)),
+            None => read(input),
+        }
+    }
+}
+
+/// The transfer's id, if this is a [`ToNode::Begin`].
+fn begun(message: &mut Reader) -> Option<TransferId> {
+    const BEGIN: u8 = 2;
+    message.kind().ok()?;
+    message.integer().ok().filter(|tag: &u8| *tag == BEGIN)?;
+    message.array().and_then(|_| TransferId::read_from(message)).ok()
 }
 
 /// What a client has learnt of the local caches that hold some blocks of one of the node's objects.
@@ -76,6 +108,7 @@ impl HolderNews {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
+#[wire(ignore_unknown)]
 pub enum FromNode {
     /// Its bytes follow the frame.
     Chunk(ChunkHeader),
@@ -265,6 +298,9 @@ pub enum Refusal {
     UnknownNamespace,
     #[error("the request is malformed")]
     Malformed,
+    #[wire(unknown)]
+    #[error("the node runs another release, and does not know the request or gave an unknown reason")]
+    Unsupported,
 }
 
 /// Goes before a chunk, which travels as it is stored: compressed if it is shorter than its part of the object.

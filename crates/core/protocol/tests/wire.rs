@@ -103,7 +103,7 @@ fn a_peers_name_for_a_kind_is_shortened_and_made_safe_to_print() {
 fn a_message_that_is_cut_short_or_runs_on_is_malformed() {
     let range = next::Range { length: 1 << 20, hints: vec![("a".into(), Some(-300), false, vec![1])], cipher: 3 };
     let whole = wire::to_vec(&next::Ask::Read(range, 200));
-    for bytes in (0..whole.len()).map(|end| &whole[..end]).chain([&[&whole[..], &[0]].concat()[..]]) {
+    for bytes in (0..whole.len()).map(|end| &whole[..end]).chain([&[&whole[..], &[0]].concat()[..], b"\xa3New\0"]) {
         assert!(matches!(*wire::from_slice::<this::Ask>(bytes).unwrap_err(), Error::Malformed(_)));
         assert!(matches!(*wire::from_slice::<next::Ask>(bytes).unwrap_err(), Error::Malformed(_)));
     }

@@ -15,7 +15,7 @@ use std::{
 use futures_util::FutureExt;
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
-    data::{ChunkHeader, FromNode, PING_PADDING, ToNode},
+    data::{ChunkHeader, FromNode, Incoming, PING_PADDING, ToNode},
     limits::CHUNK_BYTES,
 };
 
@@ -40,7 +40,14 @@ pub(crate) fn malformed(what: &'static str) -> io::Error {
 
 async fn receive(session: &Arc<Session>, lane: &mut LaneReceiver, number: u8) -> io::Result<Infallible> {
     loop {
-        match lane.next().await? {
+        let message = match lane.next().await? {
+            Incoming::Known(message) => message,
+            Incoming::UnknownBegin(id, why) => {
+                session.refuse_unknown(id, &why);
+                continue;
+            }
+        };
+        match message {
             ToNode::Begin(begin) => session.begin(&begin)?,
             ToNode::Chunk(header) if header.length as usize <= CHUNK_BYTES => {
                 receive_chunk(session, header, lane).await?

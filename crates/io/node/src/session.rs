@@ -240,6 +240,11 @@ impl Session {
         Ok(())
     }
 
+    pub fn refuse_unknown(&self, id: TransferId, why: &str) {
+        tracing::debug!("refused a transfer: {why}");
+        self.say(self.state(), FromNode::Ended(id, Err(Refusal::Unsupported)));
+    }
+
     fn say_if_queued(&self, id: TransferId, bytes: u64) {
         let state = self.state();
         if let Some(&Transfer { line: (drive, _), stage: Stage::WaitingRead(_), .. }) = state.transfers.get(&id)
@@ -472,6 +477,7 @@ fn count_refusal(direction: Direction, refusal: Refusal) {
         Refusal::DiskFailed => "disk_failed",
         Refusal::UnknownNamespace => "unknown_namespace",
         Refusal::Malformed => "malformed",
+        Refusal::Unsupported => "unsupported",
     };
     metrics::counter!("kvkeep_node_refusals_total", "of" => of, "reason" => reason).increment(1);
 }

@@ -16,6 +16,7 @@ mod wire;
 
 pub use draw::Draw;
 pub use memory::{Capped, MEMORY_CAP, peak_of};
+pub use messages::encodings;
 pub use mutate::mutate;
 
 pub struct Target {

@@ -98,6 +98,15 @@ pub fn to_vec(message: &impl Wire) -> Vec<u8> {
 
 pub fn from_slice<M: Wire>(bytes: &[u8]) -> Result<M> {
     let mut input = Reader(bytes);
-    let message = M::read_from(&mut input)?;
-    if input.0.is_empty() { Ok(message) } else { Err(Error::malformed("bytes follow its end")) }
+    let message = M::read_from(&mut input);
+    match message.as_ref().map_err(Box::as_ref) {
+        Ok(_) => {}
+        Err(Error::Malformed(_)) => return message,
+        // Noise must not pass for a later release's message.
+        Err(Error::Unknown { .. }) => {
+            input = Reader(bytes);
+            input.skip()?;
+        }
+    }
+    if input.0.is_empty() { message } else { Err(Error::malformed("bytes follow its end")) }
 }

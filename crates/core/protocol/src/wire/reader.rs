@@ -5,6 +5,7 @@ use rmp::{Marker, decode};
 use super::{Error, Result, Wire};
 
 /// The bytes that are left.
+#[derive(Clone)]
 pub struct Reader<'a>(pub(super) &'a [u8]);
 
 const CUT_SHORT: &str = "it is cut short";
@@ -137,7 +138,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Passes over one value. It counts what is nested and does not recurse, and each turn takes at least a byte.
-    fn skip(&mut self) -> Result<()> {
+    pub(super) fn skip(&mut self) -> Result<()> {
         let mut left = 1usize;
         while left > 0 {
             let mut nested = 0;

@@ -48,9 +48,17 @@ fn a_bad_request_ends_only_its_own_connection() {
     let mut rig = Rig::open(&dir.path().join("disk"));
     let (write, mut bystander) = (rig.put(0, 100), rig.connect());
     let too_long = ToNode::Chunk(ChunkHeader { transfer: TransferId(1), index: 0, length: u32::MAX, checksum: 0 });
-    for garbage in
-        [vec![], vec![9], vec![0; 5000], wire::to_vec(&too_long), wire::to_vec(&ToNode::Join { session: 1, lane: 0 })]
-    {
+    for garbage in [
+        vec![],
+        vec![0xc1],
+        // An unknown kind: cut short, running on, and with a required field.
+        vec![0x92, 100],
+        vec![100, 100],
+        b"\x92\x64\x81\xa1x\x01".to_vec(),
+        vec![0; 5000],
+        wire::to_vec(&too_long),
+        wire::to_vec(&ToNode::Join { session: 1, lane: 0 }),
+    ] {
         let mut peer = rig.connect();
         peer.send(&Bytes(garbage), &[]).unwrap();
         assert!(peer.hear().is_err());

@@ -1,0 +1,88 @@
+//! Real servers and clients meet messages that stand in for the next release's.
+
+use kvkeep_net::{Endpoint, Link, Role, Security};
+use kvkeep_protocol::{
+    RequestId, TenantId,
+    admin::{AdminReply, AdminRequest},
+    control::{Announce, FromMaster, ToMaster},
+    data::{Begin, FromNode, Refusal, ToNode},
+    wire::{self, Reader, Shape, Wire, Writer},
+};
+use kvkeep_test_peer::{Peer, block_on};
+
+use crate::support::*;
+
+/// The tag of a kind that no enum has yet.
+const NEW_KIND: u8 = 100;
+
+/// A value that is already encoded.
+struct Raw(Vec<u8>);
+
+impl Wire for Raw {
+    const SHAPE: Shape = Shape::Packed(1);
+
+    fn write_to(&self, out: &mut Writer) {
+        *out = [std::mem::take(out).into_bytes(), self.0.clone()].concat().into();
+    }
+
+    fn read_from(_: &mut Reader) -> wire::Result<Self> {
+        unreachable!("it is only sent")
+    }
+}
+
+/// A message whose last part is `new` in place of `old`.
+fn replace(message: &impl Wire, old: &impl Wire, new: &impl Wire) -> Raw {
+    Raw([wire::to_vec(message).strip_suffix(&wire::to_vec(old)[..]).unwrap(), &wire::to_vec(new)].concat())
+}
+
+fn with_new_field(record: &impl Wire, is_required: bool) -> Raw {
+    let mut bytes = wire::to_vec(record);
+    // The length of a short array is in its first byte.
+    bytes[0] += 1;
+    let mut out = Writer::from(bytes);
+    if is_required {
+        out.required("cipher", &7u8)
+    } else {
+        out.unsigned(7)
+    }
+    Raw(out.into_bytes())
+}
+
+fn link(site: &Site, role: Role) -> (Link, Announce) {
+    let endpoint = Endpoint::new(&Security::new(site.credentials().as_deref()), role).unwrap();
+    let mut link = block_on(endpoint.connect_master(&site.cluster.masters[0].address)).unwrap();
+    let Ok(FromMaster::Announce(announce)) = block_on(link.reader.next()) else { panic!("no announcement") };
+    (link, announce)
+}
+
+fn ask(link: &mut Link, message: &impl Wire) -> FromMaster {
+    assert!(link.sender.send(&(NEW_KIND, 1u8)) && link.sender.send(message));
+    let mut heard = std::iter::repeat_with(|| block_on(link.reader.next()).unwrap());
+    heard.find(|message| matches!(message, FromMaster::Reply(..) | FromMaster::Admin(..))).unwrap()
+}
+
+#[test]
+fn a_master_refuses_a_later_operators_request_by_name() {
+    let site = Site::secured(spec(1, 1));
+    let ((mut link, _), status) = (link(&site, Role::Operator), ToMaster::Admin(RequestId(1), AdminRequest::Status));
+    let answer = ask(&mut link, &replace(&status, &AdminRequest::Status, &String::from("Defragment")));
+    assert!(matches!(&answer, FromMaster::Admin(_, AdminReply::Refused(why)) if why.contains("Defragment")));
+    assert!(matches!(ask(&mut link, &status), FromMaster::Admin(_, AdminReply::Status(_))));
+}
+
+#[test]
+fn a_node_refuses_a_later_kind_of_transfer_and_keeps_the_session() {
+    let site = Site::secured(spec(1, 1));
+    let mut peer = Peer::dial(&site.endpoint("acme"), &site.cluster.nodes[0].address, TenantId::of("acme")).unwrap();
+    let begin = wire::from_slice::<Begin>(&kvkeep_fuzz::encodings::<Begin>(1).next().unwrap()).unwrap();
+    let message = ToNode::Begin(begin.clone());
+    for later in
+        [replace(&message, &begin.request, &NEW_KIND), replace(&message, &begin, &with_new_field(&begin, true))]
+    {
+        peer.send(&(NEW_KIND, 1u8), &[]).and_then(|()| peer.send(&later, &[])).unwrap();
+        assert_eq!(peer.hear().unwrap().0, FromNode::Ended(begin.id, Err(Refusal::Unsupported)));
+    }
+    let absent = FromNode::Ended(begin.id, Err(Refusal::Absent));
+    let Raw(later) = replace(&absent, &Refusal::Absent, &NEW_KIND);
+    assert_eq!(wire::from_slice(&later), Ok(FromNode::Ended(begin.id, Err(Refusal::Unsupported))));
+}
