@@ -12,27 +12,27 @@ use crate::{
 };
 
 /// Longest first, so that the last key not above a length's is the best fit, and the lowest of equals.
-fn key(length: u32, start: u32) -> u64 {
-    !(u64::from(length) << 32 | u64::from(start))
+fn key(length: u64, start: u64) -> u128 {
+    !(u128::from(length) << 64 | u128::from(start))
 }
 
-fn hole_of((key, ()): (u64, ())) -> Run {
-    let (length, start) = ((!key >> 32) as u32, !key as u32);
+fn hole_of((key, ()): (u128, ())) -> Run {
+    let (length, start) = ((!key >> 64) as u64, !key as u64);
     Run { start, end: start + length }
 }
 
 #[derive(Clone, Debug)]
 pub struct ByLength {
-    listed: Tree<u64, ()>,
-    longest: u32,
-    floor: u32,
+    listed: Tree<u128, ()>,
+    longest: u64,
+    floor: u64,
     /// Holds from `swept` on. It equals `floor` unless a sweep is under way.
-    old_floor: u32,
-    swept: u32,
+    old_floor: u64,
+    swept: u64,
 }
 
 impl ByLength {
-    pub fn of(holes: &[Run], floor: u32) -> Self {
+    pub fn of(holes: &[Run], floor: u64) -> Self {
         let listed = holes.iter().filter(|hole| hole.length() >= floor);
         let mut keys: Vec<_> = listed.map(|hole| key(hole.length(), hole.start)).collect();
         keys.sort_unstable();
@@ -41,7 +41,7 @@ impl ByLength {
     }
 
     /// Zero if no hole is listed.
-    pub fn longest(&self) -> u32 {
+    pub fn longest(&self) -> u64 {
         self.longest
     }
 
@@ -50,7 +50,7 @@ impl ByLength {
     }
 
     /// The hole that [`Self::remove_fit`] would give, if any is long enough.
-    pub fn best_fit(&self, length: u32) -> Option<Run> {
+    pub fn best_fit(&self, length: u64) -> Option<Run> {
         self.listed.last_up_to(key(length, 0)).map(hole_of)
     }
 
@@ -81,7 +81,7 @@ impl ByLength {
     }
 
     /// Removes the shortest hole that is this long, or else the longest. There must be a hole.
-    pub fn remove_fit(&mut self, length: u32) -> Run {
+    pub fn remove_fit(&mut self, length: u64) -> Run {
         self.remove_up_to(key(length, 0).max(self.listed.first_key()))
     }
 
@@ -95,7 +95,7 @@ impl ByLength {
         assert_eq!(self.remove_up_to(key(hole.length(), hole.start)), hole);
     }
 
-    fn remove_up_to(&mut self, key: u64) -> Run {
+    fn remove_up_to(&mut self, key: u128) -> Run {
         let removed = self.listed.edit(key, |mut leaf, rank| {
             let removed = leaf.page.keys[rank - 1];
             leaf.remove(rank - 1);
@@ -107,7 +107,7 @@ impl ByLength {
 
     /// Starts a sweep toward `ideal` if the floor is wrong by a factor of two, or takes one on by `steps` holes.
     #[inline]
-    pub fn follow(&mut self, ideal: u32, holes: &Runs, steps: impl FnOnce() -> u32) {
+    pub fn follow(&mut self, ideal: u64, holes: &Runs, steps: impl FnOnce() -> u64) {
         if self.floor != self.old_floor {
             self.sweep(holes, steps());
         } else if ideal.max(self.floor) / 2 >= ideal.min(self.floor) {
@@ -116,7 +116,7 @@ impl ByLength {
     }
 
     #[cold]
-    fn sweep(&mut self, holes: &Runs, steps: u32) {
+    fn sweep(&mut self, holes: &Runs, steps: u64) {
         let mut holes = holes.iter_from(self.swept);
         for _ in 0..steps {
             let Some(hole) = holes.next() else { return self.old_floor = self.floor };

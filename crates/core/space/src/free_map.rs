@@ -15,13 +15,13 @@ use crate::{
 };
 
 /// Up to this many, no hole is a sliver.
-const FEW_HOLES: u32 = 1024;
+const FEW_HOLES: u64 = 1024;
 /// Bounds on the holes that one call sweeps, at about 50 ns each.
-const SWEEP_STEPS: (u32, u32) = (8, 1024);
+const SWEEP_STEPS: (u64, u64) = (8, 1024);
 
 /// The length below which a hole is a sliver. It is far under the mean, so that slivers hold at most half of the free
 /// space. It rises gradually with their count, so that a disk near [`FEW_HOLES`] is not swept over and over.
-fn sliver_floor(hole_blocks: u32, hole_count: u32) -> u32 {
+fn sliver_floor(hole_blocks: u64, hole_count: u64) -> u64 {
     (hole_blocks / hole_count.max(1) / 4).min(hole_count.saturating_sub(FEW_HOLES)).max(1)
 }
 
@@ -81,8 +81,8 @@ pub struct FreeMap {
     bounds: Run,
     holes: Runs,
     by_length: ByLength,
-    hole_count: u32,
-    hole_blocks: u32,
+    hole_count: u64,
+    hole_blocks: u64,
 }
 
 impl FreeMap {
@@ -102,8 +102,8 @@ impl FreeMap {
         Ok(Self {
             bounds: Run::of(bounds),
             holes: Runs::of_sorted(&holes),
-            by_length: ByLength::of(&holes, sliver_floor(hole_blocks, holes.len() as u32)),
-            hole_count: holes.len() as u32,
+            by_length: ByLength::of(&holes, sliver_floor(hole_blocks, holes.len() as u64)),
+            hole_count: holes.len() as u64,
             hole_blocks,
         })
     }
@@ -115,7 +115,7 @@ impl FreeMap {
 
     #[inline]
     pub fn free_bytes(&self) -> u64 {
-        u64::from(self.hole_blocks) * BLOCK_BYTES
+        self.hole_blocks * BLOCK_BYTES
     }
 
     /// Each hole that reaches into the extent, and the part of it that lies there.
@@ -127,7 +127,7 @@ impl FreeMap {
     }
 
     pub fn free_bytes_within(&self, extent: Extent) -> u64 {
-        self.holes_within(extent).map(|(_, part)| u64::from(part.length()) * BLOCK_BYTES).sum()
+        self.holes_within(extent).map(|(_, part)| part.length() * BLOCK_BYTES).sum()
     }
 
     /// Takes all that is free within the extent, which is not empty.
@@ -140,7 +140,7 @@ impl FreeMap {
             self.hole_blocks -= part.length();
             for rest in [Run { end: part.start, ..hole }, Run { start: part.end, ..hole }] {
                 self.by_length.add(rest);
-                self.hole_count += u32::from(rest.length() > 0);
+                self.hole_count += u64::from(rest.length() > 0);
             }
         }
         holes.into_iter().map(|(_, part)| part.extent()).collect()
@@ -151,20 +151,20 @@ impl FreeMap {
     pub fn can_take(&self, bytes: u64, max_extents: usize) -> bool {
         let wanted = bytes.div_ceil(BLOCK_BYTES);
         let longest = self.by_length.longest();
-        wanted > 0 && max_extents > 0 && (wanted <= longest.into() || self.can_gather(wanted, max_extents))
+        wanted > 0 && max_extents > 0 && (wanted <= longest || self.can_gather(wanted, max_extents))
     }
 
     /// The most bytes that [`take`](Self::take) could give.
     pub fn most_to_take(&self, max_extents: usize) -> u64 {
         let holes = self.by_length.longest_first().take(max_extents.min(MAX_EXTENTS));
-        holes.map(|hole| u64::from(hole.length()) * BLOCK_BYTES).sum()
+        holes.map(|hole| hole.length() * BLOCK_BYTES).sum()
     }
 
     fn can_gather(&self, wanted: u64, max_extents: usize) -> bool {
         let mut found = 0;
-        wanted <= self.hole_blocks.into()
+        wanted <= self.hole_blocks
             && self.by_length.longest_first().take(max_extents.min(MAX_EXTENTS)).any(|hole| {
-                found += u64::from(hole.length());
+                found += hole.length();
                 found >= wanted
             })
     }
@@ -178,7 +178,7 @@ impl FreeMap {
         if !self.can_take(bytes, max_extents) {
             return None;
         }
-        let (blocks, mut extents) = (bytes.div_ceil(BLOCK_BYTES) as u32, Few::new());
+        let (blocks, mut extents) = (bytes.div_ceil(BLOCK_BYTES), Few::new());
         let mut wanted = blocks;
         while wanted > 0 {
             let taken = self.carve(wanted);
@@ -191,21 +191,21 @@ impl FreeMap {
     }
 
     /// Keeps the floor in step with the holes, of which `taken` blocks have just gone.
-    fn follow(&mut self, taken: u32) {
+    fn follow(&mut self, taken: u64) {
         let floor = sliver_floor(self.hole_blocks, self.hole_count);
         // Fast enough to cross the disk before a quarter of the free space goes.
-        let (holes, blocks) = (u64::from(self.hole_count), u64::from(self.hole_blocks) / 4 + 1);
-        let steps = || (holes * u64::from(taken) / blocks).clamp(SWEEP_STEPS.0.into(), SWEEP_STEPS.1.into()) as u32;
+        let (holes, blocks) = (self.hole_count, self.hole_blocks / 4 + 1);
+        let steps = || (holes * taken / blocks).clamp(SWEEP_STEPS.0, SWEEP_STEPS.1);
         self.by_length.follow(floor, &self.holes, steps);
     }
 
     /// Takes this much from the hole that fits best, or else all of the longest.
-    fn carve(&mut self, length: u32) -> Run {
+    fn carve(&mut self, length: u64) -> Run {
         let mut rest = self.by_length.remove_fit(length);
         let taken = rest.cut(length.min(rest.length()));
         self.holes.subtract(taken);
         self.by_length.add(rest);
-        self.hole_count -= u32::from(rest.length() == 0);
+        self.hole_count -= u64::from(rest.length() == 0);
         self.hole_blocks -= taken.length();
         taken
     }
@@ -221,14 +221,14 @@ impl FreeMap {
         self.by_length.remove(Run { start: hole.start, end: freed.start });
         self.by_length.remove(Run { start: freed.end, end: hole.end });
         self.by_length.add(hole);
-        self.hole_count = self.hole_count + 1 - u32::from(hole.start < freed.start) - u32::from(freed.end < hole.end);
+        self.hole_count = self.hole_count + 1 - u64::from(hole.start < freed.start) - u64::from(freed.end < hole.end);
         self.hole_blocks += freed.length();
         self.follow(0);
     }
 
     /// Reads ahead for taking these numbers of bytes, so that their cache misses overlap.
     pub fn prefetch_takes(takes: &[(&Self, u64)]) {
-        let blocks = |bytes: u64| bytes.div_ceil(BLOCK_BYTES) as u32;
+        let blocks = |bytes: u64| bytes.div_ceil(BLOCK_BYTES);
         ByLength::prefetch(takes.iter().map(|&(map, bytes)| (&map.by_length, Run { start: 0, end: blocks(bytes) })));
         let fit = |&(map, bytes): &(&Self, u64)| {
             let mut rest = map.by_length.best_fit(blocks(bytes))?;

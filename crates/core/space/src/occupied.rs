@@ -16,7 +16,7 @@ pub struct Occupied {
     /// Empty while `shared` has the runs.
     own: Runs,
     shared: Option<Arc<Runs>>,
-    blocks: u32,
+    blocks: u64,
 }
 
 impl Occupied {
@@ -54,11 +54,11 @@ impl Occupied {
     }
 
     pub fn bytes(&self) -> u64 {
-        u64::from(self.blocks) * BLOCK_BYTES
+        self.blocks * BLOCK_BYTES
     }
 
     pub fn lies_within(&self, bounds: Extent) -> bool {
-        let outermost = [self.runs().iter_from(0).next(), self.runs().last_before(u32::MAX)];
+        let outermost = [self.runs().iter_from(0).next(), self.runs().last_before(u64::MAX)];
         outermost.into_iter().flatten().all(|run| run.extent().fits(bounds))
     }
 
@@ -95,8 +95,8 @@ impl Occupied {
     pub fn picture(&self, bounds: Extent, slices: u64) -> Vec<u8> {
         const SAMPLE_RUNS: usize = 4;
         let Run { start: first, end } = Run::of(bounds);
-        let edge = |slice: u64| first + (u64::from(end - first) * slice / slices) as u32;
-        let percent = |from: u32, mut to: u32| {
+        let edge = |slice: u64| first + (end - first) * slice / slices;
+        let percent = |from: u64, mut to: u64| {
             let mut used = self.runs().last_before(from).map_or(0, |run| run.end.min(to).saturating_sub(from));
             for (seen, Run { start, end }) in self.runs().iter_from(from).enumerate() {
                 if seen == SAMPLE_RUNS || start >= to {
@@ -105,7 +105,7 @@ impl Occupied {
                 }
                 used += end.min(to) - start;
             }
-            (u64::from(used) * 100).div_ceil((to - from).max(1).into()) as u8
+            (used * 100).div_ceil((to - from).max(1)) as u8
         };
         (0..slices).map(|slice| percent(edge(slice), edge(slice + 1))).collect()
     }

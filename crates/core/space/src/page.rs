@@ -10,11 +10,11 @@ pub trait Key: Copy + Ord {
     const MAX: Self;
 }
 
-impl Key for u32 {
+impl Key for u64 {
     const MAX: Self = Self::MAX;
 }
 
-impl Key for u64 {
+impl Key for u128 {
     const MAX: Self = Self::MAX;
 }
 

@@ -9,26 +9,25 @@ use crate::tree::Tree;
 /// The blocks from `start` up to, but without, `end`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Run {
-    pub start: u32,
-    pub end: u32,
+    pub start: u64,
+    pub end: u64,
 }
 
 impl Run {
-    /// The extent must fit a valid disk, whose block numbers fit 32 bits.
     pub fn of(extent: Extent) -> Self {
-        Self { start: (extent.offset / BLOCK_BYTES) as u32, end: (extent.end() / BLOCK_BYTES) as u32 }
+        Self { start: extent.offset / BLOCK_BYTES, end: extent.end() / BLOCK_BYTES }
     }
 
-    pub fn length(self) -> u32 {
+    pub fn length(self) -> u64 {
         self.end - self.start
     }
 
     pub fn extent(self) -> Extent {
-        Extent { offset: u64::from(self.start) * BLOCK_BYTES, length: u64::from(self.length()) * BLOCK_BYTES }
+        Extent { offset: self.start * BLOCK_BYTES, length: self.length() * BLOCK_BYTES }
     }
 
     /// Takes off the first `length` blocks.
-    pub fn cut(&mut self, length: u32) -> Self {
+    pub fn cut(&mut self, length: u64) -> Self {
         self.start += length;
         Self { start: self.start - length, end: self.start }
     }
@@ -36,7 +35,7 @@ impl Run {
 
 /// Each run's end, by its start.
 #[derive(Clone, Debug, Default)]
-pub struct Runs(Tree<u32, u32>);
+pub struct Runs(Tree<u64, u64>);
 
 impl Runs {
     pub fn of_sorted(runs: &[Run]) -> Self {
@@ -44,7 +43,7 @@ impl Runs {
     }
 
     /// The runs that start at this block or later.
-    pub fn iter_from(&self, block: u32) -> impl Iterator<Item = Run> {
+    pub fn iter_from(&self, block: u64) -> impl Iterator<Item = Run> {
         self.0.iter_from(block).map(|(start, end)| Run { start, end })
     }
 
@@ -56,7 +55,7 @@ impl Runs {
 
     /// The last run that starts before this block.
     #[inline]
-    pub fn last_before(&self, block: u32) -> Option<Run> {
+    pub fn last_before(&self, block: u64) -> Option<Run> {
         self.0.last_up_to(block.checked_sub(1)?).map(|(start, end)| Run { start, end })
     }
 
@@ -120,7 +119,7 @@ impl Runs {
     }
 
     /// Removes whatever part of `range` is in the set, and gives how many blocks that was.
-    pub fn subtract(&mut self, range: Run) -> u32 {
+    pub fn subtract(&mut self, range: Run) -> u64 {
         let mut removed = 0;
         let mut more = range.start < range.end;
         while more {
@@ -154,9 +153,9 @@ mod tests {
 
     #[test]
     fn agrees_with_a_bitmap_over_many_leaves() {
-        const BLOCKS: u32 = 150_000;
-        // At the very end of the largest disk, where a run's end is also the padding of a page.
-        const FIRST: u32 = u32::MAX - BLOCKS;
+        const BLOCKS: u64 = 150_000;
+        // At the very end of the numbers, where a run's end is also the padding of a page.
+        const FIRST: u64 = u64::MAX - BLOCKS;
         let rng = &mut SmallRng::seed_from_u64(1);
         let (mut runs, mut bitmap) = (Runs::default(), vec![false; BLOCKS as usize]);
         for (add_share, longest) in [(0.6, 3), (1.0, 2), (1.0, 1), (0.5, 4), (0.9, 200), (0.0, 9)] {
@@ -170,14 +169,14 @@ mod tests {
                 } else if bitmap[bits.clone()].contains(&true) {
                     assert_eq!(runs.add(range), None);
                 } else {
-                    let before = bitmap[..bits.start].iter().rev().take_while(|&&set| set).count() as u32;
-                    let after = bitmap[bits.end..].iter().take_while(|&&set| set).count() as u32;
+                    let before = bitmap[..bits.start].iter().rev().take_while(|&&set| set).count() as u64;
+                    let after = bitmap[bits.end..].iter().take_while(|&&set| set).count() as u64;
                     assert_eq!(runs.add(range), Some(Run { start: range.start - before, end: range.end + after }));
                     bitmap[bits].fill(true);
                 }
             }
-            let mut rest = Run { start: FIRST, end: u32::MAX };
-            let stretches = bitmap.chunk_by(|a, b| a == b).map(|same| (same[0], rest.cut(same.len() as u32)));
+            let mut rest = Run { start: FIRST, end: u64::MAX };
+            let stretches = bitmap.chunk_by(|a, b| a == b).map(|same| (same[0], rest.cut(same.len() as u64)));
             assert!(runs.iter_from(0).eq(stretches.filter_map(|(set, run)| set.then_some(run))));
             assert!(runs.iter_from(0).eq(runs.to_vec()));
         }

@@ -235,7 +235,7 @@ mod tests {
     use super::*;
 
     /// Checks the invariant, and gives the depth.
-    fn depth(tree: &Tree<u32, u32>) -> usize {
+    fn depth(tree: &Tree<u64, u64>) -> usize {
         let (len, keys, below) = match tree {
             Tree::Empty => return 0,
             Tree::Leaf(len, page) => (usize::from(*len), page.keys, 0),
@@ -246,15 +246,15 @@ mod tests {
                 (children.len(), page.keys, below)
             }
         };
-        assert!((1..WIDTH).contains(&len) && keys.is_sorted() && keys[len] == u32::MAX);
+        assert!((1..WIDTH).contains(&len) && keys.is_sorted() && keys[len] == u64::MAX);
         below + 1
     }
 
     #[test]
     fn agrees_with_a_btree_as_it_grows_and_empties() {
-        const KEYS: u32 = 60_000;
+        const KEYS: u64 = 60_000;
         for built in [0, 1, 27, 26 * 26 + 1, 20_000] {
-            let rng = &mut SmallRng::seed_from_u64(built.into());
+            let rng = &mut SmallRng::seed_from_u64(built);
             let mut model: BTreeMap<_, _> = (0..built).map(|key| (3 * key, key)).collect();
             let mut tree = Tree::of_sorted(model.clone().into_iter());
             let mut deepest = 0;
@@ -270,7 +270,7 @@ mod tests {
                     model.insert(key, step);
                     tree.edit(key, |mut leaf, rank| leaf.insert(rank, key, step));
                 }
-                let key = [key, rng.random_range(0..KEYS), u32::MAX][step as usize % 3];
+                let key = [key, rng.random_range(0..KEYS), u64::MAX][step as usize % 3];
                 let copied = |(&key, &value)| (key, value);
                 assert_eq!(tree.last_up_to(key), model.range(..=key).next_back().map(copied));
                 assert!(tree.iter_from(key).take(2).eq(model.range(key..).take(2).map(copied)));
