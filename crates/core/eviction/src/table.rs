@@ -18,7 +18,8 @@ use crate::{Queue, Slot, history::History, size::Size};
 
 const NO_SLOT: u32 = FORKED - 1;
 /// A queue lies on one disk.
-const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2();
+const POSITION_BITS: u32 = Geometry::MOST_EXTENTS.ilog2() + 1;
+/// The mask of a position. It is also that of an entry which is in no list, so that a state needs only one bit more.
 const POSITION: u32 = (1 << POSITION_BITS) - 1;
 const QUEUE_SHIFT: u32 = History::BITS;
 /// An entry has room for the numbers of the queues below this, about two million. The table keeps any other's apart.
@@ -33,6 +34,14 @@ pub enum State {
     /// Chosen, with its eviction not yet applied.
     Victim,
     Vacant,
+}
+
+impl State {
+    /// With the position that it has if it is in a list.
+    fn pack(self, position: u32) -> u32 {
+        (self as u32 & 1) << STATE_SHIFT
+            | if matches!(self, Self::Live | Self::Expendable) { position } else { POSITION }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,7 +67,7 @@ impl Entry {
 
     pub fn live(queue: Queue, size: Size, history: History, used: u32) -> Self {
         let queue_and_history = queue.0.min(FAR_QUEUE) << QUEUE_SHIFT | history.pack();
-        let state_size_position = (State::Live as u32) << STATE_SHIFT | size.pack() << POSITION_BITS;
+        let state_size_position = State::Live.pack(0) | size.pack() << POSITION_BITS;
         Self { used, queue_and_history, state_size_position, ..Self::VACANT }
     }
 
@@ -67,8 +76,9 @@ impl Entry {
     }
 
     pub fn state(self) -> State {
-        [State::Live, State::Expendable, State::Victim, State::Vacant]
-            [(self.state_size_position >> STATE_SHIFT) as usize]
+        let is_unlisted = self.state_size_position & POSITION == POSITION;
+        let states = [[State::Live, State::Expendable], [State::Victim, State::Vacant]][usize::from(is_unlisted)];
+        states[(self.state_size_position >> STATE_SHIFT) as usize]
     }
 
     pub fn size(self) -> Size {
@@ -264,7 +274,8 @@ impl Table {
     pub fn set_state(&mut self, slot: Slot, state: State) {
         let old = self.get(slot);
         let state = if state == State::Expendable && old.history().pinned { State::Live } else { state };
-        let state_size_position = (state as u32) << STATE_SHIFT | old.state_size_position & ((1 << STATE_SHIFT) - 1);
+        let position = if old.list().is_some() { old.position() as u32 } else { 0 };
+        let state_size_position = state.pack(position) | old.size().pack() << POSITION_BITS;
         self.replace(slot, Entry { state_size_position, ..old });
     }
 
