@@ -23,17 +23,16 @@ pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
         recent.damaged_through = recent.damaged_through.max(recent.newest());
     }
     let flushed = entries.iter().filter(|&&entry| recent.may_include(entry));
-    let later = recent::joined(flushed.map(|&entry| [entry; 2]).chain(recent.before_damage()));
-    let mut later = Vec::from_iter(later.into_iter().flat_map(|[first, last]| first.0..=last.0).map(ExtentGeneration));
-    let left_out = later.drain(..later.len().saturating_sub(REPORT_PAGE)).next_back();
+    let mut later = recent::joined(flushed.map(|&entry| [entry; 2]).chain(recent.before_damage()));
+    let left_out = later.drain(..later.len().saturating_sub(REPORT_PAGE / 2)).next_back();
     // Before version 5 there is no watermark, and evictions have left more gaps than a message holds.
-    if let (Some(last), ExtentGeneration(0), false) = (left_out, whole_through, is_damaged) {
+    if let (Some([_, last]), ExtentGeneration(0), false) = (left_out, whole_through, is_damaged) {
         whole_through = last;
     }
     // This is stored only with a fence, once the file has been judged. Any entry may then be adopted.
     recent.unlisted_through = superblock.newest;
     recent.add(entries);
-    Newest { whole_through: Some(whole_through), later: Generations(later), mount: None }
+    Newest { whole_through: Some(whole_through), later: Generations(later.concat()), mount: None }
 }
 
 /// A [`Describe`](kvkeep_protocol::mount::NodeOrder::Describe) whose copies must first be read through. That takes no pins, since

@@ -228,9 +228,9 @@ pub struct Mount {
 /// The newest writes that a file has been given. Writes end out of order, so the highest generation alone would not tell.
 #[derive(Clone, Debug, Default, PartialEq, Wire)]
 pub struct Newest {
-    /// It was given every copy that was saved up to here. `None` if it has served since it was opened, or damage hides its age.
+    /// It was given every copy that was saved up to here. `None` if it has served since it was opened.
     pub whole_through: Option<ExtentGeneration>,
-    /// The copies that it holds above that, in rising order.
+    /// The first and the last of each stretch of consecutive writes that it was given above that, in rising order.
     pub later: Generations,
     /// The last mount whose fence it stored, or zero. It may lack the copies that a later one adopted.
     pub mount: Option<MountGeneration>,
@@ -243,7 +243,7 @@ impl Newest {
 
     /// A file is behind if this is false for a live record.
     pub fn includes(&self, generation: ExtentGeneration) -> bool {
-        self.is_whole_through(generation) || self.later.0.binary_search(&generation).is_ok()
+        self.is_whole_through(generation) || self.later.0.binary_search(&generation).err().is_none_or(|at| at % 2 == 1)
     }
 }
 

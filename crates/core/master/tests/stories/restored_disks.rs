@@ -134,7 +134,7 @@ fn a_copy_from_the_midst_of_a_slow_put_is_behind_though_it_has_the_highest_gener
     let mut backup = back_up(&mut stage, 0);
     backup.1.copies.remove(1);
     backup.1.mount.newest =
-        Newest { whole_through: Some(first), later: Generations(vec![last]), ..backup.1.mount.newest };
+        Newest { whole_through: Some(first), later: Generations(vec![last, last]), ..backup.1.mount.newest };
     let (restored, original) = swap(&mut stage, 0, backup);
     assert_eq!((stage.hits(0..3), stage.find(1)), (2, Found::Hidden));
     assert_eq!((swap(&mut stage, restored, original).0, stage.hits(0..3)), (0, 3));

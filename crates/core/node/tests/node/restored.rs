@@ -133,7 +133,7 @@ fn behind_a_slow_put(count: u64, skipped: usize) -> (Rig, [Write; 3]) {
 #[test]
 fn no_number_of_later_puts_makes_a_copy_look_as_new_as_a_slow_put() {
     let (rig, writes) = behind_a_slow_put(34_000, 0);
-    assert!(!given(rig.disk.image(), &writes)[0]);
+    assert_eq!(given(rig.disk.image(), &writes), [false, true, true]);
     let (rig, writes) = behind_a_slow_put(17_000, 1);
     assert!(!given(rig.disk.image(), &writes)[0]);
 }
