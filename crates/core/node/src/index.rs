@@ -50,8 +50,25 @@ struct StoredSlot {
     object: ObjectId,
     size: u32,
     counts: Counts,
-    /// First block and block count. A count of zero ends the list.
-    extents: [(u32, u32); SLOT_EXTENTS],
+    /// An empty one ends the list.
+    extents: [StoredExtent; SLOT_EXTENTS],
+}
+
+/// Bits 0 to 31 are the low bits of its first block, 32 to 55 its count of blocks, and the rest the first block's high bits.
+/// Before version 6 those are zeros.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct StoredExtent(u64);
+
+impl StoredExtent {
+    fn of(extent: &Extent) -> Self {
+        let (first, count) = (extent.offset / BLOCK_BYTES, extent.length / BLOCK_BYTES);
+        Self(u64::from(first as u32) | count << 32 | (first >> 32) << 56)
+    }
+
+    fn extent(self) -> Extent {
+        let (first, count) = (u64::from(self.0 as u32) | (self.0 >> 56) << 32, (self.0 >> 32) % (1 << 24));
+        Extent { offset: first * BLOCK_BYTES, length: count * BLOCK_BYTES }
+    }
 }
 
 /// Bits 0 to 3 say which part of its entry the slot is, and 8 to 26 how many disk blocks compression saved. The run's blocks
@@ -118,10 +135,7 @@ impl Entry {
 
     pub fn encode(&self, namespace: NamespaceId) -> impl Iterator<Item = SlotBytes> {
         self.extents.chunks(SLOT_EXTENTS).zip(0..).map(move |(listed, part)| {
-            let mut extents = [(0, 0); SLOT_EXTENTS];
-            for (blocks, extent) in extents.iter_mut().zip(listed) {
-                *blocks = ((extent.offset / BLOCK_BYTES) as u32, (extent.length / BLOCK_BYTES) as u32);
-            }
+            let extents = std::array::from_fn(|at| listed.get(at).map(StoredExtent::of).unwrap_or_default());
             let Identity { key, object, size } = self.identity;
             let slot = StoredSlot {
                 generation: self.generation,
@@ -143,14 +157,14 @@ impl Entry {
     /// Joins the slots of one copy, in order. `None` if one is missing, or the result is not valid.
     fn join(parts: &[(StoredSlot, u32)], data: Extent) -> Option<Self> {
         let first = &parts[0].0;
-        let blocks = parts.iter().flat_map(|(slot, _)| slot.extents.iter().take_while(|(_, count)| *count > 0));
-        let bytes = |blocks: u32| u64::from(blocks) * BLOCK_BYTES;
+        let listed =
+            |slot: &StoredSlot| slot.extents.into_iter().map(StoredExtent::extent).take_while(|it| it.length > 0);
         let entry = Self {
             tenant: first.tenant,
             identity: Identity { key: first.key, object: first.object, size: first.size.into() },
             blocks: first.counts.run_blocks(),
             generation: first.generation,
-            extents: blocks.map(|&(start, count)| Extent { offset: bytes(start), length: bytes(count) }).collect(),
+            extents: parts.iter().flat_map(|(slot, _)| listed(slot)).collect(),
         };
         (entry.is_valid(data) && Counts::new(&entry, first.counts.part()) == first.counts).then_some(entry)
     }

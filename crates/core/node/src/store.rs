@@ -172,6 +172,15 @@ impl Node {
         Ok(WriteId(serial))
     }
 
+    /// A whole write but for its body, for a benchmark that fills a sparse file. A read would find the copy corrupt.
+    #[doc(hidden)]
+    pub fn write_no_body(&mut self, now: Time, tenant: TenantId, write: &Write) -> Result<(), Refusal> {
+        let Writer { access, .. } = self.begin_write(now, &Principal::Tenant(tenant), write)?;
+        self.copies.mark_written(access.generation);
+        self.flusher.waiting.push(access);
+        Ok(())
+    }
+
     /// Gives up a write. Its generation stays used.
     pub fn abort_write(&mut self, writer: Writer) {
         if self.held(&writer.access).is_some() {
