@@ -47,8 +47,8 @@ pub fn audit(disk: &impl Disk) -> Result<Audit, OpenError> {
 }
 
 pub(crate) fn is_intact(disk: &impl Disk, entry: &Entry, buffer: &mut [u8]) -> bool {
-    let pin = Pin::new(0, entry.extents.clone());
-    let access = Access { generation: entry.generation, serial: 0, extents: entry.extents.clone(), writes: false };
+    let pin = Pin::new(0, entry.extents[..].into());
+    let access = Access { generation: entry.generation, serial: 0, extents: entry.extents[..].into(), writes: false };
     let reader = Reader::new(access, entry.identity, entry.blocks, None);
     let (chunks, at_once) = (entry.shape().chunks(), entry.shape().chunks_within(CHUNK_BYTES));
     (0..chunks).step_by(at_once as usize).all(|first| {

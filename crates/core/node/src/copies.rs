@@ -3,16 +3,28 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    iter,
     ops::Range,
 };
 
-use kvkeep_protocol::{Extent, ExtentGeneration, Generations, NamespaceId, mount::HeldCopy, probe};
-use rustc_hash::FxHashMap;
+use kvkeep_protocol::{
+    Extent, ExtentGeneration, Few, NamespaceId,
+    limits::BLOCK_BYTES,
+    mount::HeldCopy,
+    probe,
+    tasks::{RunAll, map_all, run_in_turn},
+};
+use twox_hash::XxHash3_64;
 
 use crate::{
     Disk,
-    index::{self, BLOCK_SLOTS, CLEARED, Entry, FreeSlots, SlotBytes, Unread},
-    ranges::Ranges,
+    index::{
+        self, BLOCK_SLOTS, CLEARED, Entry, SlotBytes, Unread,
+        free_slots::FreeSlots,
+        rows::Rows,
+        scan::{Scan, scan},
+        sorted::SortedSlots,
+    },
     superblock::{SLOT_BYTES, Superblock},
 };
 
@@ -27,22 +39,21 @@ pub(crate) enum Stage {
 pub(crate) struct Held {
     pub entry: Entry,
     pub stage: Stage,
-    /// Tells this copy from any other that this process has held. Zero if it was found on the disk.
+    /// Tells this copy from any other of its generation, which masters that lost history may have granted again. It is the
+    /// write's number until the copy is durable, and then a hash of its object and place.
     pub serial: u64,
-    slots: Box<[u32]>,
 }
-
-const NOBODY: ExtentGeneration = ExtentGeneration(0);
 
 pub(crate) struct Copies {
     first_id: NamespaceId,
-    /// Boxed, since a table is up to half empty, and is moved whole under the node's lock when it grows.
-    held: FxHashMap<ExtentGeneration, Box<Held>>,
-    owners: Ranges,
-    not_durable: BTreeSet<ExtentGeneration>,
+    rows: Rows,
+    by_generation: SortedSlots<12>,
+    /// By the first block of each extent. An array covers 128 MiB.
+    by_block: SortedSlots<15>,
+    count: usize,
+    /// With their stages and serials.
+    not_durable: BTreeMap<ExtentGeneration, (Stage, u64)>,
     free: FreeSlots,
-    /// For each slot that has been used, the copy that has it, or [`NOBODY`].
-    slot_owners: Vec<ExtentGeneration>,
     /// Slots whose contents the next flush must write.
     dirty: BTreeMap<u32, SlotBytes>,
     unread: Unread,
@@ -54,39 +65,86 @@ pub(crate) struct Copies {
 
 impl Copies {
     pub fn load(disk: &impl Disk, superblock: &Superblock) -> Self {
-        let mut found = Vec::new();
-        let keep = |entry, slots| found.push(Box::new(Held { entry, stage: Stage::Durable, serial: 0, slots }));
-        let scan = index::scan(disk, superblock, keep);
-        found.sort_unstable_by_key(|copy| (Reverse(copy.entry.generation), copy.entry.identity.object));
-        let mut held = FxHashMap::with_capacity_and_hasher(found.len(), Default::default());
-        let (mut owners, mut slot_owners) = (Ranges::default(), vec![NOBODY; scan.used_slots as usize]);
-        let mut dirty: BTreeMap<_, _> = scan.damaged.iter().chain(&scan.skipped).map(|slot| (*slot, CLEARED)).collect();
-        for copy in found {
-            let Held { entry, slots, .. } = &*copy;
-            if held.contains_key(&entry.generation) || owners.overlapping(&entry.extents).next().is_some() {
-                probe::reached("node: an overwritten entry outlived a crash");
-                dirty.extend(slots.iter().map(|slot| (*slot, CLEARED)));
-                continue;
-            }
-            entry.extents.iter().for_each(|extent| owners.set(*extent, entry.generation));
-            slots.iter().for_each(|slot| slot_owners[*slot as usize] = entry.generation);
-            held.insert(entry.generation, copy);
-        }
-        let taken = held.values().flat_map(|held| held.slots.iter().copied()).chain(scan.unread.slots());
-        let free = FreeSlots::excluding(superblock.slots, scan.used_slots, taken);
-        let (first_id, unread, not_durable) = (superblock.first_id(), scan.unread, BTreeSet::new());
-        let damaged_at_start = scan.damaged.len() + unread.slots().count();
-        Self {
-            first_id,
-            held,
-            owners,
-            not_durable,
+        let scanned = scan(superblock, |tasks| tasks.into_iter().map(|task| task.run(disk)).collect());
+        Self::of(scanned, superblock, run_in_turn)
+    }
+
+    pub fn load_on(run_all: RunAll, disk: &(impl Disk + Sync), superblock: &Superblock) -> Self {
+        Self::of(scan(superblock, |tasks| map_all(run_all, tasks, |task| task.run(disk))), superblock, run_all)
+    }
+
+    fn of((rows, scan): (Rows, Scan), superblock: &Superblock, run_all: RunAll) -> Self {
+        let generation_of = |slot| rows.first_extent(slot).map(|_| rows.generation(slot).0);
+        let by_generation = SortedSlots::build(run_all, scan.used_slots, generation_of, iter::empty());
+        let block_of = |slot| rows.first_extent(slot).map(|extent| extent.start());
+        let by_block = SortedSlots::build(run_all, scan.used_slots, block_of, rows.further_extents());
+
+        let mut free = FreeSlots::above(scan.used_slots, superblock.slots);
+        let kept = BTreeSet::from_iter(scan.unread.slots().chain(rows.further_slots()));
+        let vacant = (0..scan.used_slots).filter(|slot| rows.first_extent(*slot).is_none() && !kept.contains(slot));
+        vacant.for_each(|slot| free.give_back(slot));
+        let mut copies = Self {
+            first_id: superblock.first_id(),
+            rows,
+            by_generation,
+            by_block,
+            count: scan.entries,
+            not_durable: BTreeMap::new(),
             free,
-            slot_owners,
-            dirty,
-            unread,
-            damaged_at_start,
+            dirty: scan.damaged.iter().chain(&scan.skipped).map(|slot| (*slot, CLEARED)).collect(),
+            damaged_at_start: scan.damaged.len() + scan.unread.slots().count(),
             torn_at_start: scan.torn,
+            unread: scan.unread,
+        };
+        copies.drop_overwritten(run_all);
+        copies
+    }
+
+    /// Takes out the few entries that share a range or a generation, and puts back the latest first.
+    fn drop_overwritten(&mut self, run_all: RunAll) {
+        let mut rivals = self.by_block.overlapping(run_all, |start, slot| self.rows.extent_at(start, slot).blocks());
+        rivals.extend(self.by_generation.overlapping(run_all, |_, _| 1));
+        let mut rivals = Vec::from_iter(BTreeSet::from_iter(rivals).into_iter().map(|slot| self.take_out(slot)));
+        rivals.sort_by_key(|(entry, _)| (Reverse(entry.generation), entry.identity.object));
+        for (entry, slots) in rivals {
+            if !self.rivals(&entry).is_empty() || !self.insert(&entry, &slots) {
+                probe::reached("node: an overwritten entry outlived a crash");
+                self.clear(slots);
+            }
+        }
+    }
+
+    /// The copies that have this one's generation, or any of its ranges.
+    fn rivals(&self, entry: &Entry) -> Vec<ExtentGeneration> {
+        let mut rivals = self.overlapping(&entry.extents);
+        rivals.extend(self.slot_of(entry.generation).map(|_| entry.generation));
+        rivals
+    }
+
+    #[must_use]
+    fn insert(&mut self, entry: &Entry, slots: &[u32]) -> bool {
+        let Some(tenant) = self.rows.tenants.number(entry.tenant) else { return false };
+        self.rows.set(entry, tenant, slots);
+        self.by_generation.insert(entry.generation.0, slots[0]);
+        entry.extents.iter().for_each(|extent| self.by_block.insert(extent.offset / BLOCK_BYTES, slots[0]));
+        self.count += 1;
+        true
+    }
+
+    /// Undoes [`Self::insert`].
+    fn take_out(&mut self, slot: u32) -> (Entry, Few<u32>) {
+        let (entry, slots) = (self.rows.entry(slot), self.rows.slots(slot));
+        slots.iter().for_each(|&slot| self.rows.clear(slot));
+        self.by_generation.remove(entry.generation.0, slot);
+        entry.extents.iter().for_each(|extent| self.by_block.remove(extent.offset / BLOCK_BYTES, slot));
+        self.count -= 1;
+        (entry, slots)
+    }
+
+    fn clear(&mut self, slots: impl IntoIterator<Item = u32>) {
+        for slot in slots {
+            self.free.give_back(slot);
+            self.dirty.insert(slot, CLEARED);
         }
     }
 
@@ -99,61 +157,77 @@ impl Copies {
     pub fn adopt(&mut self, superblock: &Superblock, first: u32, block: &[u8]) -> Vec<ExtentGeneration> {
         self.unread.blocks.remove(&first);
         let (mut found, mut unused, mut gained) = (Vec::new(), Vec::new(), Vec::new());
-        let mut keep = |entry, slots| found.push(Box::new(Held { entry, stage: Stage::Durable, serial: 0, slots }));
+        let mut keep = |entry, slots: &[u32]| found.push((entry, slots.to_vec()));
         for (bytes, number) in block.as_chunks().0.iter().zip(first..) {
-            if !self.unread.decode(superblock, (bytes, number), &mut keep) {
+            if !self.unread.decode(superblock.slot_bounds(), (bytes, number), &mut keep) {
                 unused.push(number);
             }
         }
-        unused.extend(self.unread.join_parts(superblock, &mut keep));
-        for copy in found {
-            let Held { entry, slots, .. } = &*copy;
-            let mut rivals = self.overlapping(&entry.extents);
-            rivals.extend(self.get(entry.generation).map(|_| entry.generation));
-            if rivals.iter().any(|&rival| rival >= entry.generation) {
-                unused.extend(slots);
-                continue;
+        unused.extend(self.unread.join_parts(superblock.slot_bounds(), &mut keep));
+        for (entry, slots) in found {
+            let rivals = self.rivals(&entry);
+            if rivals.iter().all(|&rival| rival < entry.generation) {
+                rivals.into_iter().for_each(|rival| _ = self.remove(rival));
+                if self.insert(&entry, &slots) {
+                    gained.push(entry.generation);
+                    continue;
+                }
             }
-            rivals.into_iter().for_each(|rival| _ = self.remove(rival));
-            entry.extents.iter().for_each(|extent| self.owners.set(*extent, entry.generation));
-            slots.iter().for_each(|slot| self.slot_owners[*slot as usize] = entry.generation);
-            gained.push(entry.generation);
-            self.held.insert(entry.generation, copy);
+            unused.extend(slots);
         }
-        for slot in unused {
-            self.free.give_back(slot);
-            self.dirty.insert(slot, CLEARED);
-        }
+        self.clear(unused);
         gained
     }
 
-    pub fn get(&self, generation: ExtentGeneration) -> Option<&Held> {
-        self.held.get(&generation).map(Box::as_ref)
+    fn slot_of(&self, generation: ExtentGeneration) -> Option<u32> {
+        let (next, slot) = self.by_generation.starting_from(generation.0).next()?;
+        (next == generation.0).then_some(slot)
+    }
+
+    fn held(&self, entry: Entry) -> Held {
+        let (stage, serial) = self.not_durable.get(&entry.generation).copied().unwrap_or_else(|| {
+            let hash = XxHash3_64::oneshot_with_seed(entry.extents[0].offset, &entry.identity.object.0);
+            // No write's number is that high.
+            (Stage::Durable, hash | 1 << 63)
+        });
+        Held { entry, stage, serial }
+    }
+
+    pub fn get(&self, generation: ExtentGeneration) -> Option<Held> {
+        Some(self.held(self.rows.entry(self.slot_of(generation)?)))
     }
 
     pub fn describe(&self, generation: ExtentGeneration) -> Option<HeldCopy> {
         let Entry { tenant, identity, extents, .. } =
-            &self.get(generation).filter(|it| it.stage == Stage::Durable)?.entry;
-        Some(HeldCopy { tenant: *tenant, identity: *identity, generation, extents: extents.to_vec() })
+            self.get(generation).filter(|it| it.stage == Stage::Durable)?.entry;
+        Some(HeldCopy { tenant, identity, generation, extents: extents.to_vec() })
     }
 
     pub fn durable_count(&self) -> usize {
-        self.held.len() - self.not_durable.len()
+        self.count - self.not_durable.len()
     }
 
     pub fn not_durable(&self) -> Vec<ExtentGeneration> {
-        self.not_durable.iter().copied().collect()
+        self.not_durable.keys().copied().collect()
+    }
+
+    /// The extents that overlap this one, last first, with their entries' slots.
+    fn touching(&self, extent: Extent) -> impl Iterator<Item = (Extent, u32)> {
+        let before = self.by_block.before(extent.end().div_ceil(BLOCK_BYTES));
+        let before = before.map(|(start, slot)| (self.rows.extent_at(start, slot).extent(), slot));
+        before.take_while(move |(other, _)| other.end() > extent.offset)
     }
 
     pub fn overlapping(&self, extents: &[Extent]) -> Vec<ExtentGeneration> {
-        self.owners.overlapping(extents).collect()
+        extents.iter().flat_map(|extent| self.touching(*extent)).map(|(_, slot)| self.rows.generation(slot)).collect()
     }
 
     /// The first extent that ends after this offset, and its copy.
-    pub fn next_from(&self, offset: u64) -> Option<(Extent, &Entry)> {
-        let covering = self.owners.overlapping(&[Extent { offset, length: 1 }]).next();
-        let entry = &self.held[&covering.or_else(|| Some(self.owners.starting_from(offset).next()?.1))?].entry;
-        Some((*entry.extents.iter().filter(|extent| extent.end() > offset).min()?, entry))
+    pub fn next_from(&self, offset: u64) -> Option<(Extent, Entry)> {
+        let after = self.by_block.starting_from(offset / BLOCK_BYTES);
+        let after = after.map(|(start, slot)| (self.rows.extent_at(start, slot).extent(), slot));
+        let (extent, slot) = self.touching(Extent { offset, length: 1 }).chain(after).next()?;
+        Some((extent, self.rows.entry(slot)))
     }
 
     pub fn used_slots(&self) -> u32 {
@@ -166,78 +240,71 @@ impl Copies {
         unread.map_or(self.used_slots(), |&first| first.max(known))
     }
 
+    fn durable_in(&self, slots: Range<u32>) -> impl Iterator<Item = Entry> {
+        let entries = slots.filter_map(|slot| self.rows.first_extent(slot).map(|_| self.rows.entry(slot)));
+        entries.filter(|entry| !self.not_durable.contains_key(&entry.generation))
+    }
+
     /// Durable copies in the order of their first extents, from this offset on.
-    pub fn durable_from(&self, offset: u64) -> impl Iterator<Item = &Entry> {
-        self.owners.starting_from(offset).filter_map(|(offset, generation)| {
-            let Held { entry, stage, .. } = &*self.held[&generation];
-            (*stage == Stage::Durable && entry.extents[0].offset == offset).then_some(entry)
+    pub fn durable_from(&self, offset: u64) -> impl Iterator<Item = Entry> {
+        self.by_block.starting_from(offset.div_ceil(BLOCK_BYTES)).filter_map(|(start, slot)| {
+            self.durable_in(slot..slot + 1).find(|entry| entry.extents[0].offset == start * BLOCK_BYTES)
         })
     }
 
     /// Up to `most` durable copies, spread evenly over the index.
-    pub fn sample(&self, most: usize) -> impl Iterator<Item = &Entry> {
-        let durable = |generation: &ExtentGeneration| self.get(*generation).filter(|held| held.stage == Stage::Durable);
-        let stretches = self.slot_owners.chunks(self.slot_owners.len().div_ceil(most).max(1));
-        stretches.filter_map(move |owners| Some(&owners.iter().filter(|it| **it != NOBODY).find_map(durable)?.entry))
+    pub fn sample(&self, most: usize) -> impl Iterator<Item = Entry> {
+        let (used, stride) = (self.used_slots(), self.used_slots().div_ceil(most as u32).max(1));
+        (0..used)
+            .step_by(stride as usize)
+            .filter_map(move |first| self.durable_in(first..used.min(first + stride)).next())
     }
 
-    pub fn newest(&self) -> ExtentGeneration {
-        self.held.keys().copied().max().unwrap_or_default()
-    }
-
-    /// In rising order.
-    pub fn above(&self, generation: ExtentGeneration) -> Vec<ExtentGeneration> {
-        let mut later = Vec::from_iter(self.held.keys().copied().filter(|&copy| copy > generation));
-        later.sort_unstable();
-        later
-    }
-
-    /// Up to `most` durable copies from this offset on, and where the next begins if there are more.
-    pub fn report_page(&self, from: u64, most: usize) -> (Generations, Option<u64>) {
-        let mut durable = self.durable_from(from);
-        let mut page: Vec<_> = durable.by_ref().take(most).map(|entry| entry.generation).collect();
-        page.sort_unstable();
-        (Generations(page), durable.next().map(|entry| entry.extents[0].offset))
+    /// Those of the durable copies, in rising order.
+    pub fn generations_from(&self, first: ExtentGeneration) -> impl Iterator<Item = ExtentGeneration> {
+        let all = self.by_generation.starting_from(first.0).map(|(generation, _)| ExtentGeneration(generation));
+        all.filter(|generation| !self.not_durable.contains_key(generation))
     }
 
     /// Adds a copy that overlaps none, unless the index is full.
     #[must_use]
     pub fn begin(&mut self, entry: Entry, serial: u64) -> bool {
-        assert!(self.owners.overlapping(&entry.extents).next().is_none(), "admitted a write over a live copy");
+        assert!(self.rivals(&entry).is_empty(), "admitted a write over a live copy, or one generation twice");
+        let used = self.free.used();
         let Some(slots) = self.free.take(entry.slots_needed()) else { return false };
-        entry.extents.iter().for_each(|extent| self.owners.set(*extent, entry.generation));
         // A new slot is written with the next flush, whether or not its copy is, so that the used ones have no gap.
-        self.dirty.extend((self.slot_owners.len() as u32..self.free.used()).map(|slot| (slot, CLEARED)));
-        self.slot_owners.resize(self.free.used() as usize, NOBODY);
-        slots.iter().for_each(|slot| self.slot_owners[*slot as usize] = entry.generation);
-        self.not_durable.insert(entry.generation);
-        let replaced =
-            self.held.insert(entry.generation, Box::new(Held { entry, stage: Stage::Writing, serial, slots }));
-        assert!(replaced.is_none(), "admitted one generation twice");
+        self.dirty.extend((used..self.free.used()).map(|slot| (slot, CLEARED)));
+        if !self.insert(&entry, &slots) {
+            slots.iter().for_each(|&slot| self.rows.clear(slot));
+            self.clear(slots);
+            return false;
+        }
+        self.not_durable.insert(entry.generation, (Stage::Writing, serial));
         true
     }
 
+    /// Each slot of this copy, with its contents.
+    fn encoded(&self, generation: ExtentGeneration) -> Few<(u32, SlotBytes)> {
+        let encode =
+            |slot| self.rows.slots(slot).into_iter().zip(self.rows.entry(slot).encode(self.first_id)).collect();
+        self.slot_of(generation).map_or_else(Few::new, encode)
+    }
+
     pub fn mark_written(&mut self, generation: ExtentGeneration) {
-        let held = self.held.get_mut(&generation).expect("the caller found it");
-        held.stage = Stage::Written;
-        self.dirty.extend(held.slots.iter().copied().zip(held.entry.encode(self.first_id)));
+        self.not_durable.get_mut(&generation).expect("the caller found it").0 = Stage::Written;
+        self.dirty.extend(self.encoded(generation));
     }
 
     pub fn mark_durable(&mut self, generation: ExtentGeneration) {
-        self.held.get_mut(&generation).expect("the caller found it").stage = Stage::Durable;
         self.not_durable.remove(&generation);
     }
 
     pub fn remove(&mut self, generation: ExtentGeneration) -> Option<Held> {
-        let held = self.held.remove(&generation)?;
+        let (entry, slots) = self.take_out(self.slot_of(generation)?);
+        self.clear(slots);
+        let held = self.held(entry);
         self.not_durable.remove(&generation);
-        held.entry.extents.iter().for_each(|extent| self.owners.remove(*extent));
-        for slot in &held.slots {
-            self.free.give_back(*slot);
-            self.slot_owners[*slot as usize] = NOBODY;
-            self.dirty.insert(*slot, CLEARED);
-        }
-        Some(*held)
+        Some(held)
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -256,11 +323,15 @@ impl Copies {
     fn contents(&self, slot: u32) -> SlotBytes {
         if let Some(part) = self.unread.parts.get(&slot) {
             return *part;
+        } else if slot >= self.used_slots() {
+            return [0; SLOT_BYTES];
         }
-        let Some(owner) = self.slot_owners.get(slot as usize) else { return [0; SLOT_BYTES] };
-        let written = self.get(*owner).filter(|held| held.stage != Stage::Writing);
-        let mut parts = written.into_iter().flat_map(|held| held.slots.iter().zip(held.entry.encode(self.first_id)));
-        parts.find(|(part, _)| **part == slot).map_or(CLEARED, |(_, bytes)| bytes)
+        let owner = self.rows.generation(slot);
+        let is_written = self.not_durable.get(&owner).is_none_or(|(stage, _)| *stage != Stage::Writing);
+        self.encoded(owner)
+            .into_iter()
+            .find(|(part, _)| is_written && *part == slot)
+            .map_or(CLEARED, |(_, bytes)| bytes)
     }
 
     /// The writes that bring the disk's index up to date, with neighbouring slots joined.

@@ -4,23 +4,24 @@
 //! can outlive a crash. That is harmless: a higher generation on the same range displaces it, and a report never
 //! creates a record.
 
+pub(crate) mod free_slots;
+pub(crate) mod rows;
+pub(crate) mod scan;
+pub(crate) mod sorted;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Extent, ExtentGeneration, Identity, KeyDigest, NamespaceId, ObjectId, Shape, TenantId,
+    Extent, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId, Shape, TenantId,
     limits::{BLOCK_BYTES, MAX_EXTENTS},
 };
 use twox_hash::XxHash3_64;
 
-use crate::{
-    Disk, salvage,
-    superblock::{SEGMENT_SLOTS, SLOT_BYTES, Superblock},
-};
+use crate::superblock::{SLOT_BYTES, Superblock};
 
 const SLOT_EXTENTS: usize = 7;
 const CHECKED_BYTES: usize = SLOT_BYTES - 8;
@@ -39,7 +40,7 @@ pub(crate) struct Entry {
     pub identity: Identity,
     pub blocks: u16,
     pub generation: ExtentGeneration,
-    pub extents: Arc<[Extent]>,
+    pub extents: Few<Extent>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -170,18 +171,17 @@ impl Entry {
     }
 }
 
-/// What a disk's index holds, beside its entries.
-#[derive(Default)]
-pub(crate) struct Scan {
-    /// Slots that hold neither a whole entry's part nor nothing.
-    pub damaged: Vec<u32>,
-    /// How many of those may be no damage: zeros, or parts of entries, as a flush leaves that is cut short.
-    pub torn: usize,
-    /// Slots that are zeros, below one that is not. A crash leaves some, as did any stop before version 3.
-    pub skipped: Vec<u32>,
-    /// No slot from here on has been written.
-    pub used_slots: u32,
-    pub unread: Unread,
+/// What a disk's slots are checked against.
+#[derive(Clone, Copy)]
+pub(crate) struct SlotBounds {
+    first_id: NamespaceId,
+    data: Extent,
+}
+
+impl Superblock {
+    pub fn slot_bounds(&self) -> SlotBounds {
+        SlotBounds { first_id: self.first_id(), data: self.geometry().data }
+    }
 }
 
 /// The slots that must be left as they are, since they may hold entries that can't be read yet.
@@ -199,105 +199,36 @@ impl Unread {
     }
 
     /// Gives a slot's entry to `found`, or keeps it as a part of one. Returns false if it is neither.
+    #[inline]
     pub fn decode(
         &mut self,
-        superblock: &Superblock,
+        SlotBounds { first_id, data }: SlotBounds,
         (bytes, number): (&SlotBytes, u32),
-        found: &mut impl FnMut(Entry, Box<[u32]>),
+        found: &mut impl FnMut(Entry, &[u32]),
     ) -> bool {
-        let Some(slot) = StoredSlot::decode(superblock.first_id(), bytes) else { return false };
-        match Entry::join(&[(slot, number)], superblock.geometry().data) {
-            Some(entry) => found(entry, [number].into()),
+        let Some(slot) = StoredSlot::decode(first_id, bytes) else { return false };
+        match Entry::join(&[(slot, number)], data) {
+            Some(entry) => found(entry, &[number]),
             None => _ = self.parts.insert(number, *bytes),
         }
         true
     }
 
     /// Gives `found` the entries whose parts are all here. Once no block is left to read, returns the other parts' slots.
-    pub fn join_parts(&mut self, superblock: &Superblock, found: &mut impl FnMut(Entry, Box<[u32]>)) -> Vec<u32> {
-        let decode = |(&number, bytes)| Some((StoredSlot::decode(superblock.first_id(), bytes)?, number));
+    pub fn join_parts(
+        &mut self,
+        SlotBounds { first_id, data }: SlotBounds,
+        found: &mut impl FnMut(Entry, &[u32]),
+    ) -> Vec<u32> {
+        let decode = |(&number, bytes)| Some((StoredSlot::decode(first_id, bytes)?, number));
         let mut parts = Vec::from_iter(self.parts.iter().filter_map(decode));
         parts.sort_unstable_by_key(|(slot, number)| (slot.generation, slot.object, slot.counts.part(), *number));
         for parts in parts.chunk_by(|(a, _), (b, _)| (a.generation, a.object) == (b.generation, b.object)) {
-            if let Some(entry) = Entry::join(parts, superblock.geometry().data) {
+            if let Some(entry) = Entry::join(parts, data) {
                 parts.iter().for_each(|(_, number)| _ = self.parts.remove(number));
-                found(entry, parts.iter().map(|(_, number)| *number).collect());
+                found(entry, &Vec::from_iter(parts.iter().map(|(_, number)| *number)));
             }
         }
         if self.blocks.is_empty() { mem::take(&mut self.parts).into_keys().collect() } else { Vec::new() }
-    }
-}
-
-/// Gives each whole entry to `found`, with its slots. Only the few that take several slots are gathered here first:
-/// touching new memory can cost a start more than all the rest.
-pub(crate) fn scan(disk: &impl Disk, superblock: &Superblock, mut found: impl FnMut(Entry, Box<[u32]>)) -> Scan {
-    let (mut scan, index_offset) = (Scan::default(), superblock.index_offset());
-    let mut buffer = vec![0; SEGMENT_SLOTS.min(superblock.slots) as usize * SLOT_BYTES];
-    for first in (0..superblock.slots).step_by(SEGMENT_SLOTS as usize) {
-        let segment = &mut buffer[..SEGMENT_SLOTS.min(superblock.slots - first) as usize * SLOT_BYTES];
-        let unread =
-            salvage::read(disk, index_offset + slot_offset(first), segment).err().map_or(Vec::new(), |it| it.0);
-        scan.unread.blocks.extend(unread.iter().map(|offset| ((offset - index_offset) / SLOT_BYTES as u64) as u32));
-        let mut is_untouched = true;
-        for (bytes, number) in segment.as_chunks().0.iter().zip(first..) {
-            if *bytes == [0; SLOT_BYTES] && number >= superblock.written_slots {
-                continue;
-            }
-            scan.skipped.extend(scan.used_slots..number);
-            scan.used_slots = number + 1;
-            if scan.unread.blocks.contains(&(number - number % BLOCK_SLOTS)) {
-                continue;
-            }
-            is_untouched = false;
-            if *bytes != CLEARED && !scan.unread.decode(superblock, (bytes, number), &mut found) {
-                scan.damaged.push(number);
-                scan.torn += usize::from(*bytes == [0; SLOT_BYTES] && number >= superblock.recent.synced_slots);
-            }
-        }
-        // Slots are taken lowest first, so an untouched segment is the end, even if the superblock is behind.
-        if is_untouched && first + SEGMENT_SLOTS >= superblock.used_slots {
-            break;
-        }
-    }
-    let lone_parts = scan.unread.join_parts(superblock, &mut found);
-    scan.torn += lone_parts.len();
-    scan.damaged.extend(lone_parts);
-    scan
-}
-
-/// Hands out slots, lowest first, so that a start reads only the front of a large index.
-pub(crate) struct FreeSlots {
-    total: u32,
-    used: u32,
-    /// The free slots below `used`.
-    holes: BTreeSet<u32>,
-}
-
-impl FreeSlots {
-    pub fn excluding(total: u32, used: u32, taken: impl Iterator<Item = u32>) -> Self {
-        let mut free = vec![true; used as usize];
-        taken.for_each(|slot| free[slot as usize] = false);
-        Self { total, used, holes: (0..used).filter(|slot| free[*slot as usize]).collect() }
-    }
-
-    pub fn used(&self) -> u32 {
-        self.used
-    }
-
-    pub fn take(&mut self, count: usize) -> Option<Box<[u32]>> {
-        if self.holes.len() + ((self.total - self.used) as usize) < count {
-            return None;
-        }
-        let next = |_| {
-            self.holes.pop_first().unwrap_or_else(|| {
-                self.used += 1;
-                self.used - 1
-            })
-        };
-        Some((0..count).map(next).collect())
-    }
-
-    pub fn give_back(&mut self, slot: u32) {
-        assert!(self.holes.insert(slot), "index slot {slot} was freed twice");
     }
 }

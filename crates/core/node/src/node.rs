@@ -8,6 +8,7 @@ use kvkeep_protocol::{
     data::{Write, WriteReply},
     mount::{Health, Load, MountRefusal},
     objects::CopyAt,
+    tasks::RunAll,
 };
 
 use crate::{
@@ -91,7 +92,16 @@ impl Node {
     /// Reads the superblock and the index, and no bodies. Writes nothing.
     pub fn open(disk: &impl Disk, config: Config) -> Result<Self, OpenError> {
         let superblock = Superblock::read(disk)?;
-        let copies = Copies::load(disk, &superblock);
+        Ok(Self::new(Copies::load(disk, &superblock), superblock, config))
+    }
+
+    /// The same, on as many threads as `run_all` has.
+    pub fn open_on(run_all: RunAll, disk: &(impl Disk + Sync), config: Config) -> Result<Self, OpenError> {
+        let superblock = Superblock::read(disk)?;
+        Ok(Self::new(Copies::load_on(run_all, disk, &superblock), superblock, config))
+    }
+
+    fn new(copies: Copies, superblock: Superblock, config: Config) -> Self {
         if copies.damaged_at_start > 0 {
             kvkeep_protocol::probe::reached("node: damaged index slots");
             metrics::counter!("kvkeep_node_damaged_index_slots_total").increment(copies.damaged_at_start as u64);
@@ -99,7 +109,7 @@ impl Node {
         }
         let mut updated = superblock.clone();
         let newest = restored::newest(&mut updated, &copies);
-        Ok(Self {
+        Self {
             session: Session::new(config.instance, superblock.mount, newest),
             flusher: Flusher::new(superblock.clone()),
             trials: Trials::of_index(superblock.index_offset(), copies.unread_blocks()),
@@ -115,7 +125,7 @@ impl Node {
             stopped: None,
             effects: Vec::new(),
             last_serial: 0,
-        })
+        }
     }
 
     pub fn take_effects(&mut self) -> Vec<Effect> {
@@ -152,6 +162,11 @@ impl Node {
     /// Of two copies of a disk, the one that was in use last has the greater.
     pub fn recency(&self) -> (ExtentGeneration, u64) {
         (self.superblock.newest, self.superblock.sequence)
+    }
+
+    /// What a report that listed every copy would say.
+    pub fn durable_copies(&self) -> impl Iterator<Item = ExtentGeneration> {
+        self.copies.generations_from(ExtentGeneration(0))
     }
 
     pub fn holds(&self, copy: ExtentGeneration) -> bool {

@@ -15,11 +15,6 @@ impl Ranges {
         self.by_offset.len()
     }
 
-    /// Each range's start and generation, in offset order.
-    pub fn starting_from(&self, offset: u64) -> impl Iterator<Item = (u64, ExtentGeneration)> {
-        self.by_offset.range(offset..).map(|(offset, (_, generation))| (*offset, *generation))
-    }
-
     fn touching(&self, extent: Extent) -> impl Iterator<Item = (&u64, &(u64, ExtentGeneration))> {
         self.by_offset.range(..extent.end()).rev().take_while(move |(_, (end, _))| *end > extent.offset)
     }
@@ -42,11 +37,6 @@ impl Ranges {
             }
         }
         self.by_offset.insert(extent.offset, (extent.end(), generation));
-    }
-
-    /// Undoes a `set` that nothing has overlapped since.
-    pub fn remove(&mut self, extent: Extent) {
-        self.by_offset.remove(&extent.offset);
     }
 
     pub fn forget_below(&mut self, floor: ExtentGeneration) {

@@ -16,8 +16,8 @@ use crate::{BUFFER_BYTES, Disk, Node, audit::is_intact, copies::Copies, index::E
 /// nothing, and a backup that kept its id would cost the original its later objects.
 pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
     let (mut whole_through, recent) = (superblock.whole_through, &mut superblock.recent);
-    let entries = copies.above(whole_through);
-    superblock.newest = superblock.newest.max(copies.newest());
+    let entries = Vec::from_iter(copies.generations_from(whole_through).filter(|&entry| entry > whole_through));
+    superblock.newest = copies.generations_from(superblock.newest).last().unwrap_or(superblock.newest);
     let is_damaged = copies.damaged_at_start > copies.torn_at_start;
     if is_damaged {
         recent.damaged_through = recent.damaged_through.max(recent.newest());

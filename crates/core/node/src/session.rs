@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    ClusterId, ConnectionId, Epoch, InstanceId, MountGeneration, Time,
+    ClusterId, ConnectionId, Epoch, ExtentGeneration, InstanceId, MountGeneration, Time,
     admin::Problem,
     control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     data::{GrantKey, Refusal, Write},
-    limits::{HEARTBEAT, REPORT_PAGE},
-    mount::{CopyId, Disk, Mark, Mount, MountRefusal, Newest, NodeMessage, NodeOrder},
+    limits::HEARTBEAT,
+    mount::{CopyId, Disk, Mark, Mount, MountRefusal, Newest, NodeMessage, NodeOrder, report},
     probe,
 };
 
@@ -240,8 +240,13 @@ impl Node {
         match order {
             NodeOrder::Describe { token, copies, verify } => self.describe(token, copies, verify),
             NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
-            NodeOrder::SendReport { mount, from, page } => {
-                self.report(mount, from, (page as usize).clamp(1, REPORT_PAGE))
+            NodeOrder::SendReport { mount, from, page } => self.report(mount, from, page),
+            NodeOrder::ListRanges { token, ranges } => {
+                match report::listing(token, &ranges, |first| self.copies.generations_from(first)) {
+                    Some(listed) => self.send(listed),
+                    // The report then starts over.
+                    None => self.mount(now),
+                }
             }
             NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {
@@ -335,14 +340,17 @@ impl Node {
         }
     }
 
-    fn report(&mut self, mount: MountGeneration, from: u64, page: usize) {
+    fn report(&mut self, mount: MountGeneration, from: u64, page: u32) {
         if self.fence.as_ref().is_some_and(|fence| fence.mount == mount) {
             if from == 0 {
                 self.session.owes_report = false;
                 self.trials.reported();
                 self.say_if_index_is_unread();
             }
-            let (copies, next) = self.copies.report_page(from, page);
+            let mut rest = self.copies.generations_from(ExtentGeneration(from));
+            let page = (page as usize).clamp(1, kvkeep_protocol::limits::REPORT_PAGE);
+            let copies = kvkeep_protocol::Generations(rest.by_ref().take(page).collect());
+            let next = { rest }.next().map(|next| next.0);
             self.send(NodeMessage::Report { mount, from, copies, next });
         }
     }

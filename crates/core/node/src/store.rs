@@ -87,7 +87,7 @@ fn fenced(by: &'static str) -> Refusal {
 }
 
 fn access_to(held: &Held, writes: bool) -> Access {
-    Access { generation: held.entry.generation, serial: held.serial, extents: held.entry.extents.clone(), writes }
+    Access { generation: held.entry.generation, serial: held.serial, extents: held.entry.extents[..].into(), writes }
 }
 
 /// As far as the index can tell. A longer run's digests are compared as its table is read.
@@ -154,7 +154,7 @@ impl Node {
             self.owe_report();
             return Err(Refusal::Fenced);
         }
-        let access = access_to(self.copies.get(generation).expect("just added"), true);
+        let access = access_to(&self.copies.get(generation).expect("just added"), true);
         Ok(Writer::new(access, blocks.clone()))
     }
 
@@ -218,7 +218,7 @@ impl Node {
         // These are the entry's own, unless a test has broken the guard.
         let first_block = Identity { size: blocks.block_size, ..held.entry.identity };
         let count = held.entry.blocks.max(blocks.places().end);
-        Ok(Reader::new(access_to(held, false), first_block, count, Some(blocks.clone())))
+        Ok(Reader::new(access_to(&held, false), first_block, count, Some(blocks.clone())))
     }
 
     /// Permission for one disk I/O. A writer gets `None` while older I/O on its range is in flight, and must ask again
@@ -331,7 +331,7 @@ impl Node {
         }
     }
 
-    pub(crate) fn held(&self, access: &Access) -> Option<&Held> {
+    pub(crate) fn held(&self, access: &Access) -> Option<Held> {
         self.copies.get(access.generation).filter(|held| held.serial == access.serial)
     }
 

@@ -9,6 +9,8 @@
 //! heartbeats from its `Mount` on. It obeys only the connection that it last sent `Mount` on, and keeps serving
 //! while there is no primary. The primary listens only to the connection that the current instance last mounted on.
 
+pub mod report;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +35,7 @@ pub enum NodeMessage {
         epoch: Epoch,
         mount: MountGeneration,
     },
-    /// The durable copies that begin in one stretch of the disk.
+    /// A page of a report that lists the durable copies.
     Report {
         mount: MountGeneration,
         /// As it was asked for. A page of a report that has since started over must not pass for another.
@@ -104,6 +106,17 @@ pub enum NodeMessage {
     Described(Described),
     /// In place of `Erased`, if ranges were spared for index entries that can't be read. They may hold purged bytes.
     ErasedInPart(ExtentGeneration),
+    /// In place of `Report`. The first range begins at the generation `from`, and the next page after the last range.
+    Digests {
+        mount: MountGeneration,
+        from: u64,
+        ranges: Vec<report::RangeDigest>,
+    },
+    /// Answers a [`NodeOrder::ListRanges`].
+    Listed {
+        token: u64,
+        copies: Generations,
+    },
 }
 
 /// Answers a [`NodeOrder::Describe`].
@@ -138,7 +151,7 @@ pub enum NodeOrder {
     /// Send a page of the report. The primary asks for each, so no report can flood a link.
     SendReport {
         mount: MountGeneration,
-        /// The lowest offset in the page. No copy is added while the primary waits for a report.
+        /// The lowest generation in the page. No copy is added while the primary waits for a report.
         from: u64,
         /// The most copies in the page.
         page: u32,
@@ -199,6 +212,11 @@ pub enum NodeOrder {
         copies: Generations,
         /// Read each through first.
         verify: bool,
+    },
+    /// List the durable copies from the first to the last generation of each range. Their digests are not the records'.
+    ListRanges {
+        token: u64,
+        ranges: Vec<(ExtentGeneration, ExtentGeneration)>,
     },
 }
 

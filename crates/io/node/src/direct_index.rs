@@ -1,4 +1,4 @@
-//! Writes the index and the superblocks with direct I/O.
+//! Reads and writes the index and the superblocks with direct I/O.
 //!
 //! A write through the page cache takes the file's lock for itself. It would wait for every body write in flight, and
 //! every read would wait behind it. Direct I/O shares that lock, but moves only whole blocks, so each is read, changed
@@ -72,6 +72,11 @@ impl Disk for DirectIndex<'_> {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if (offset | buffer.len() as u64 | buffer.as_ptr().addr() as u64).is_multiple_of(BLOCK_BYTES) {
+            return self.direct.read_at(offset, buffer);
+        } else if (offset + buffer.len() as u64).next_multiple_of(BLOCK_BYTES) > self.size()? {
+            return self.buffered.read_at(offset, buffer);
+        }
         let mut blocks = Blocks::around(offset, offset + buffer.len() as u64);
         self.direct.read_at(blocks.start, blocks.all())?;
         buffer.copy_from_slice(blocks.part(offset, buffer.len()));
@@ -89,6 +94,10 @@ impl Disk for DirectIndex<'_> {
 
     fn sync(&self) -> io::Result<()> {
         self.buffered.sync()
+    }
+
+    fn pause(&self) {
+        self.buffered.pause();
     }
 
     fn allocate(&self, size: u64) -> io::Result<()> {

@@ -4,7 +4,7 @@ use std::{
     cmp::Reverse,
     collections::BTreeSet,
     io,
-    sync::{Arc, Weak, mpsc},
+    sync::{Arc, Mutex, Weak, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -14,6 +14,7 @@ use kvkeep_node::Disk;
 use kvkeep_protocol::{
     ClusterId, InstanceId, TenantId,
     control::{Announce, FromMaster},
+    tasks::Task,
 };
 
 use crate::{
@@ -29,6 +30,9 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(3);
 
 const RETRY_LOCKED_AFTER: Duration = Duration::from_secs(1);
+
+/// A drive needs several reads in flight, however few the cores are. Beyond the second, the drive sets the pace.
+const LOADING_THREADS: (usize, usize) = (4, 16);
 
 /// A disk's place, and what came of it.
 pub(crate) type Opened = (usize, Result<Arc<Volume>, DiskProblem>);
@@ -98,10 +102,23 @@ fn open(config: &Config, disk: &DiskConfig, queue: Arc<DiskThreads>, copies: Cop
         write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
         only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
     };
-    let node = kvkeep_node::Node::open(&file.metadata(), logic)?;
+    let node = kvkeep_node::Node::open_on(run_all, &file.index(), logic)?;
     let (namespace, objects, took) = (node.namespace(), node.objects(), began.elapsed());
     tracing::info!(path = %disk.path.display(), %namespace, objects, ?took, "read the disk's index");
     Ok(Volume::new(disk.path.clone(), file, node, queue, copies))
+}
+
+/// Its threads end with it, so a worker that lends a disk is left with no pool.
+fn run_all(tasks: &mut [Task]) {
+    let cores = || thread::available_parallelism().map_or(1, usize::from).clamp(LOADING_THREADS.0, LOADING_THREADS.1);
+    let helpers = if tasks.len() > 1 { tasks.len().min(cores()) - 1 } else { 0 };
+    let tasks = Mutex::new(tasks.iter_mut());
+    let work = || std::iter::from_fn(|| tasks.lock().unwrap().next()).for_each(|task| task());
+    thread::scope(|scope| {
+        // If one can't be started, the others do its share.
+        (0..helpers).for_each(|_| _ = thread::Builder::new().name("kvkeep-load".into()).spawn_scoped(scope, work));
+        work();
+    });
 }
 
 /// The cluster that the masters belong to, if that is settled soon.

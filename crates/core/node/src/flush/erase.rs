@@ -152,7 +152,7 @@ impl Node {
                 passed_over.push(up_to(end));
                 up_to(end)
             } else if let Some((extent, entry)) = self.copies.next_from(at).filter(|(extent, _)| extent.offset <= at) {
-                if is_purged(&walk.purges, entry) {
+                if is_purged(&walk.purges, &entry) {
                     self.release(entry.generation);
                     up_to(at)
                 } else {
