@@ -217,7 +217,8 @@ fn a_backup_from_before_the_upgrade_brings_back_no_value_whose_removal_was_confi
 
 #[test]
 fn stored_pins_outlast_a_flood() {
-    for version in VERSIONS {
+    // From version 8 on a pin is stored with its end, which for a fixture is long past.
+    for version in VERSIONS.into_iter().filter(|&version| version < "version-8") {
         let site = open_stored(version);
         let client = site.client("rival");
         for key in 0..100 {

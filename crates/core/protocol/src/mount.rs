@@ -28,6 +28,7 @@ pub const COPIES_PER_DESCRIBE: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Wire)]
 #[allow(clippy::large_enum_variant, reason = "nodes send few messages")]
+#[wire(ignore_unknown)]
 pub enum NodeMessage {
     Mount(Mount),
     /// The fence is durable, and no write admitted before it can land another byte.
@@ -140,6 +141,7 @@ pub struct HeldCopy {
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]
+#[wire(ignore_unknown)]
 pub enum NodeOrder {
     /// Refuse it if the epoch is below the one persisted. If epoch and mount are those that the node already holds,
     /// just answer. Otherwise stop serving, persist the mark, stop or drain all writers, and then answer.

@@ -141,7 +141,14 @@ fn pinning(seed: u64) -> Plan {
 
 #[test]
 fn with_half_of_the_puts_pinned_no_pin_is_evicted_or_passes_its_bound() {
-    let reports: Vec<_> = (0..100).into_par_iter().map(|seed| run(pinning(seed), &[])).collect();
+    // Few seeds fill the bound, so more are run until one has.
+    let mut reports = Vec::new();
+    for first in (0..1000).step_by(100) {
+        reports.par_extend((first..first + 100).into_par_iter().map(|seed| run(pinning(seed), &[])));
+        if reports.iter().any(|report| report.reached.contains_key("oracle: a pin was ended")) {
+            break;
+        }
+    }
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --pins --replay {seed}");
     }
