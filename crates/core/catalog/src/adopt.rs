@@ -7,10 +7,15 @@ use kvkeep_protocol::{Extent, ExtentGeneration, mount::HeldCopy};
 use crate::{Absence, Catalog, Cause, Change, Name, NamespaceNumber, Record, Slot, command::well_formed};
 
 impl Catalog {
+    pub fn name_of_held(&self, held: &HeldCopy) -> Name {
+        self.name_of_object(Name { tenant: held.tenant, key: held.identity.key }, held.identity.object)
+    }
+
     /// Whether the disk's file holds a key's present object in this copy, which would be as good as its records.
     pub fn may_adopt(&self, home: NamespaceNumber, held: &HeldCopy) -> bool {
-        let (name, mounted) = (Name { tenant: held.tenant, key: held.identity.key }, &self.namespace(home).mounted);
-        let Some(record) = self.live_holder(name).filter(|record| record.identity() == held.identity) else {
+        let (name, mounted) = (self.name_of_held(held), &self.namespace(home).mounted);
+        let is_held = |record: &&Record| self.blocks_of(record).identity(0) == held.identity;
+        let Some(record) = self.live_holder(name).filter(is_held) else {
             return false;
         };
         let footprint = held.extents.iter().map(|extent| extent.length).fold(0, u64::saturating_add);
@@ -20,7 +25,7 @@ impl Catalog {
                 && self.calls_since(slot).all(|call| call.is_about(held.generation))
                 && !self.old_release_refused_adoption(slot, held.generation, mounted.owner)
         };
-        well_formed(held.identity.size, &held.extents)
+        well_formed(record.shape(), &held.extents)
             && lie_apart_within(&held.extents, mounted.disk.geometry.data)
             && mounted.owner.is_none_or(|owner| owner == held.tenant)
             && held.generation.epoch() <= self.epoch()
@@ -30,7 +35,7 @@ impl Catalog {
     }
 
     pub(crate) fn adopt(&mut self, home: NamespaceNumber, held: &HeldCopy, changes: &mut Vec<Change>) {
-        let name = Name { tenant: held.tenant, key: held.identity.key };
+        let name = self.name_of_held(held);
         // Only in the data of 6b3d1a5 does any record give way.
         let gives_way = |&slot: &Slot| self.namespace_of(slot) == home || self.record(slot).has_no_room();
         let earlier = Vec::from_iter(self.copies(name).filter(gives_way));

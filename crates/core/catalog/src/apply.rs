@@ -1,6 +1,6 @@
 //! The state machine. It checks each command again, and trusts nothing that the primary checked.
 
-use kvkeep_protocol::{Extent, Few, MountGeneration, NamespaceId, ObjectId};
+use kvkeep_protocol::{Extent, Few, KeyDigest, MountGeneration, NamespaceId, ObjectId};
 
 use crate::{
     Catalog, Cause, Command, Mounted, Name, Namespace, NamespaceNumber, Pinned, PolicyHint, Record, Slot, Taken,
@@ -26,6 +26,11 @@ pub enum Change {
         hint: Option<PolicyHint>,
     },
     Removed(Removal),
+    /// A block is dead, and its run stays.
+    BlockEnded {
+        name: Name,
+        object: ObjectId,
+    },
     /// The pin on this key's object has begun, been renewed or ended.
     Pin(Name),
     /// A copy of this key has become absent, or is back.
@@ -64,9 +69,17 @@ pub struct Removal {
     pub cause: Cause,
     /// A copy of the same object that stays.
     pub heir: Option<Slot>,
+    /// The live blocks of a run of several, if this was its last record.
+    run_blocks: Vec<KeyDigest>,
 }
 
 impl Removal {
+    /// The keys whose values have ended with it.
+    pub fn blocks(&self) -> &[KeyDigest] {
+        let is_lone = self.record.blocks() == 1 && self.heir.is_none();
+        if is_lone { std::slice::from_ref(&self.record.key) } else { &self.run_blocks }
+    }
+
     /// Whether an object that should have several copies has lost this one for good, and still has another.
     pub fn bereaves(&self) -> bool {
         let is_for_good = matches!(self.cause, Cause::Lost(_) | Cause::Corrupt | Cause::Forgotten);
@@ -82,6 +95,7 @@ impl Removal {
 impl Usage {
     pub(crate) fn add(&mut self, more: &Self) {
         self.records += more.records;
+        self.blocks += more.blocks;
         self.bytes += more.bytes;
         self.uncompressed += more.uncompressed;
         self.extents += more.extents;
@@ -92,6 +106,7 @@ impl Usage {
 
     pub(crate) fn count(&mut self, record: &Record, step: fn(u64, u64) -> u64) {
         self.records = step(self.records, 1);
+        self.blocks = step(self.blocks, record.blocks());
         self.bytes = step(self.bytes, record.footprint());
         self.uncompressed = step(self.uncompressed, record.size());
         self.extents = step(self.extents, record.extent_count());
@@ -152,10 +167,12 @@ impl Catalog {
 
     /// Stores and counts a record. The caller indexes it and marks its range.
     fn store(&mut self, home: NamespaceNumber, record: Record, extents: &[Extent]) -> Slot {
+        let dead_blocks = self.dead_blocks(&record);
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("the number was just looked up");
         let slot = self.pages.insert(&mut namespace.list, home, record, extents);
         let record = self.pages.record(slot);
         namespace.usage.count(record, |sum, more| sum + more);
+        namespace.usage.dead_blocks += dead_blocks;
         namespace.given_up_bytes = 0;
         namespace.newest = namespace.newest.max(record.generation);
         self.doubts.stored(namespace.mounted.id, record.generation);
@@ -168,6 +185,7 @@ impl Catalog {
         let (record, home) = (*self.record(slot), self.namespace_of(slot));
         let extents: Few<_> = self.extents(slot).collect();
         self.index.remove(self.hash(record.tenant, record.key), slot);
+        let dead_blocks = self.dead_blocks(&record);
         let namespace = self.namespaces[home.0 as usize].as_mut().expect("a record's namespace exists");
         self.pages.remove(&mut namespace.list, slot);
         self.absences.set(namespace.mounted.id, record.generation, None);
@@ -176,6 +194,7 @@ impl Catalog {
         }
         extents.iter().for_each(|&extent| namespace.occupied.subtract(extent));
         namespace.usage.count(&record, |sum, less| sum - less);
+        namespace.usage.dead_blocks -= dead_blocks;
         if cause == Cause::Evicted || namespace.mounted.is_dormant() {
             namespace.given_up_bytes = namespace.given_up_bytes.saturating_add(record.footprint());
         }
@@ -185,14 +204,19 @@ impl Catalog {
         if let Some(old) = &mut self.doubts.old {
             old.removed(name, &namespace.mounted, record.generation, heir.is_none(), self.position);
         }
-        if heir.is_none() {
-            self.doubts.emptied(name, self.position);
-        }
+        let ends_run = record.blocks() > 1 && self.copies_in(record.tenant, record.key).next().is_none();
+        let run_blocks = if ends_run { self.runs.remove(record.tenant, record.key) } else { Vec::new() };
+        self.relink_pins(name.tenant, &run_blocks);
         if self.has_extra_copies(&record) {
             self.count_extra(&record);
         }
-        self.evicted = self.evicted.saturating_add((cause == Cause::Evicted).into());
-        let removal = Removal { slot, namespace: home, record, extents, cause, heir };
+        self.evicted = self.evicted.saturating_add(if cause == Cause::Evicted {
+            record.blocks().saturating_sub(dead_blocks)
+        } else {
+            0
+        });
+        let removal = Removal { slot, namespace: home, record, extents, cause, heir, run_blocks };
+        self.doubts.emptied(name.tenant, removal.blocks(), self.position);
         if removal.may_flag_others() {
             let others = Vec::from_iter(self.copies_in(record.tenant, record.key));
             if removal.bereaves() {

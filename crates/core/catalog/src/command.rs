@@ -5,14 +5,13 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt};
 use kvkeep_protocol::{
-    Extent, ExtentGeneration, Few, Identity, KeyDigest, MountGeneration, NamespaceId, ObjectId, TenantId, few,
-    is_footprint,
-    limits::{MAX_EXTENTS, MAX_OBJECT_BYTES},
-    mount::CopyId,
+    Extent, ExtentGeneration, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, MountGeneration, NamespaceId, ObjectId, Shape,
+    TenantId, few, limits::MAX_EXTENTS, mount::CopyId,
 };
 
 use crate::{
     ClockCommand, DiskCommand, LegacyCommand, ObjectCommand, PinCommand, TenantCommand, TermCommand, WitnessCommand,
+    run_name,
 };
 
 /// The version of log entries and of the snapshot's contents. Releases have written 1, 2, 3, 7 and 8, and that of 7 marks
@@ -83,16 +82,51 @@ pub struct ClockLeads {
     pub uptime_ms: Option<(u128, i64)>,
 }
 
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Save {
     pub tenant: TenantId,
+    /// Of its first block.
     pub identity: Identity,
-    /// The hidden or expired object that this one may replace.
-    pub replaces: Option<ObjectId>,
-    #[borsh(serialize_with = "few::write", deserialize_with = "few::read")]
+    /// Of all its blocks, or none if it has only one.
+    pub run_keys: Vec<KeyDigest>,
+    /// The hidden or expired objects whose blocks this one may replace.
+    pub replaces: Few<ObjectId>,
     pub places: Few<Allocation>,
     pub hint: PolicyHint,
     pub terms: StorageOptions,
+}
+
+impl BorshSerialize for Save {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (self.tenant, self.identity).serialize(out)?;
+        match self.run_keys.split_first() {
+            None => self.replaces.first().serialize(out)?,
+            Some((_, later)) => (Self::SEVERAL_BLOCKS, &self.replaces[..], later).serialize(out)?,
+        }
+        (&self.places[..], self.hint, self.terms).serialize(out)
+    }
+}
+
+impl BorshDeserialize for Save {
+    fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
+        let (tenant, identity): (_, Identity) = BorshDeserialize::deserialize_reader(input)?;
+        let impossible = || io::Error::new(io::ErrorKind::InvalidData, "the log holds an impossible save");
+        let (mut replaces, mut run_keys) = (Few::new(), Vec::new());
+        match u8::deserialize_reader(input)? {
+            0 => {}
+            1 => replaces.push(ObjectId::deserialize_reader(input)?),
+            Self::SEVERAL_BLOCKS => {
+                replaces = few::read(input)?;
+                let later =
+                    Some(u32::deserialize_reader(input)? as usize).filter(|it| (1..MAX_RUN_BLOCKS).contains(it));
+                run_keys = vec![identity.key; 1 + later.ok_or_else(impossible)?];
+                run_keys[1..].iter_mut().try_for_each(|key| input.read_exact(&mut key.0))?;
+            }
+            _ => return Err(impossible()),
+        }
+        let (places, (hint, terms)) = (few::read(input)?, BorshDeserialize::deserialize_reader(input)?);
+        Ok(Self { tenant, identity, run_keys, replaces, places, hint, terms })
+    }
 }
 
 /// What the eviction policy should know of a new object. The catalog only passes it on.
@@ -166,7 +200,10 @@ impl Command {
     /// Calls `visit` with each key that this command saves, hides or removes by name.
     pub fn names(&self, mut visit: impl FnMut(Name)) {
         match self {
-            Command::Object(ObjectCommand::Save(save)) => visit(Name { tenant: save.tenant, key: save.identity.key }),
+            Command::Object(ObjectCommand::Save(save)) => {
+                save.keys().iter().for_each(|&key| visit(Name { tenant: save.tenant, key }));
+                save.run_keys.first().into_iter().for_each(|_| visit(save.name()));
+            }
             Command::Object(ObjectCommand::Remove { name, .. })
             | Command::Legacy(LegacyCommand::YieldRoom { copy: CopyName { name, .. }, .. }) => visit(*name),
             Command::Object(ObjectCommand::Drop { copies, .. })
@@ -182,6 +219,7 @@ impl Command {
         match self {
             Command::Object(ObjectCommand::Drop { copies, .. })
             | Command::Disk(DiskCommand::SetAbsence { copies, .. }) => copies.len().max(1),
+            Command::Object(ObjectCommand::Save(save)) => save.keys().len(),
             Command::Pin(PinCommand::Used { chain, .. }) => chain.len().max(1),
             _ => 1,
         }
@@ -206,6 +244,22 @@ impl Command {
 impl Save {
     /// Where [`ObjectCommand::Save`] stands among the variants.
     const VARIANT: u8 = 6;
+    /// Stands where a run of one says whether it replaces an object.
+    const SEVERAL_BLOCKS: u8 = 2;
+
+    pub fn keys(&self) -> &[KeyDigest] {
+        if self.run_keys.is_empty() { std::slice::from_ref(&self.identity.key) } else { &self.run_keys }
+    }
+
+    pub fn shape(&self) -> Shape {
+        Shape { block_size: self.identity.size, blocks: self.keys().len() as u16 }
+    }
+
+    /// What its records will be kept under.
+    pub fn name(&self) -> Name {
+        let key = if self.run_keys.is_empty() { self.identity.key } else { run_name(self.identity.object) };
+        Name { tenant: self.tenant, key }
+    }
 
     /// Bytes of disk for each copy.
     pub fn footprint(&self) -> u64 {
@@ -219,8 +273,8 @@ impl Save {
 }
 
 /// Whether the extents are one copy's worth, in a form that a record can hold.
-pub(crate) fn well_formed(size: u64, extents: &[Extent]) -> bool {
-    (1..=MAX_OBJECT_BYTES).contains(&size) && extents.len() <= MAX_EXTENTS && is_footprint(size, total_length(extents))
+pub(crate) fn well_formed(shape: Shape, extents: &[Extent]) -> bool {
+    shape.is_valid() && extents.len() <= MAX_EXTENTS && shape.is_footprint(total_length(extents))
 }
 
 pub(crate) fn total_length(extents: &[Extent]) -> u64 {

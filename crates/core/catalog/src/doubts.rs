@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Epoch, ExtentGeneration, NamespaceId, TenantId,
+    Epoch, ExtentGeneration, KeyDigest, NamespaceId, TenantId,
     probe::{self, Guard},
 };
 
@@ -165,10 +165,10 @@ impl Doubts {
         self.old.iter_mut().for_each(|old| old.vacate(disk));
     }
 
-    /// The key has lost its last copy. Any earlier log names no witnesses if this one has none, and so serves nothing unasked.
-    pub(crate) fn emptied(&mut self, name: Name, position: u64) {
+    /// The keys have lost their values. Any earlier log names no witnesses if this one has none, and so serves nothing unasked.
+    pub(crate) fn emptied(&mut self, tenant: TenantId, keys: &[KeyDigest], position: u64) {
         if self.seats.is_some() || self.old.as_ref().is_some_and(OldDoubts::has_seats) {
-            self.unwitnessed.emptied(name, position);
+            self.unwitnessed.emptied(tenant, keys, position);
         }
     }
 
@@ -177,8 +177,9 @@ impl Doubts {
         self.calls.iter_mut().filter(|call| call.is_about(granted)).for_each(|call| _ = call.holders.insert(disk));
     }
 
-    pub(crate) fn saved(&mut self, name: Name) {
-        self.unwitnessed.saved(name);
+    /// The object of this name has these blocks.
+    pub(crate) fn saved(&mut self, name: Name, keys: &[KeyDigest]) {
+        self.unwitnessed.saved(name, keys);
         self.old.iter_mut().for_each(|old| old.saved(name));
     }
 

@@ -46,7 +46,9 @@ impl Catalog {
             FrozenSoFar { is_owed: vec![true; self.pages.len()], pages: vec![Vec::new(); self.namespaces.len()] };
         assert!(self.pages.for_image.replace(so_far).is_none(), "began two images at once");
         let numbers = self.namespaces().map(|(number, _)| number).collect();
-        Box::new(PartialImage { image: self.image_without_records(), numbers, done: 0 })
+        let mut image = self.image_without_records();
+        image.runs = self.runs.freeze();
+        Box::new(PartialImage { image, numbers, done: 0 })
     }
 
     /// Freezes whole namespaces until it has passed `most_pages`. Gives the image back as the error if more are left.

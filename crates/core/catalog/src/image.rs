@@ -2,6 +2,7 @@
 //!
 //! A snapshot's contents are a version byte, the other fields of [`Image`] in order,
 //! and for each namespace its [`Mounted`] and then its records in [sections](crate::section), ended by a count of zero.
+//! Since version 9 an empty list follows, and the runs' [tables](crate::tables).
 //! Nothing derived is stored: not the index, and not what is free.
 
 use std::{
@@ -27,6 +28,7 @@ use crate::{
     pins::Shards,
     run_in_turn,
     section::{self, SECTION_PAGES},
+    tables::TablePages,
 };
 
 /// One namespace's records at one moment.
@@ -99,6 +101,7 @@ pub struct Image {
     former_tenants: FormerTenants,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
+    pub(crate) runs: TablePages,
 }
 
 /// What a snapshot holds of a namespace, in order.
@@ -146,7 +149,8 @@ impl Image {
             let (written, next) = join(run_all, write, || map_all(run_all, next, encode));
             written?;
             if next.is_empty() {
-                return Ok(());
+                0u32.serialize(out)?;
+                return self.runs.write(out);
             }
             encoded = next;
         }
@@ -183,7 +187,7 @@ impl Image {
 impl Catalog {
     /// All at once. A master uses [`Self::begin_image`].
     pub fn image(&self) -> Image {
-        let mut image = self.image_without_records();
+        let mut image = Image { runs: self.runs.freeze(), ..self.image_without_records() };
         for (frozen, (_, namespace)) in image.namespaces.iter_mut().zip(self.namespaces()) {
             frozen.pages = self.pages.freeze(&namespace.list);
         }
@@ -221,6 +225,7 @@ impl Catalog {
             former_tenants: self.former_tenants.clone(),
             pins: self.pins.shards.clone(),
             namespaces,
+            runs: TablePages::default(),
         }
     }
 }

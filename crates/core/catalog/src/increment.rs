@@ -7,6 +7,7 @@
 //! far the policy's clock has moved, and a count of disks. Each disk then has its id, the generations of the records
 //! that left it, from version 4 to 7 those of the records that were pinned, since version 5 those that became
 //! [bereft](Record::is_bereft), since version 6 those that ceased to be, and [sections](crate::section) of the records that came, ended by a count of zero.
+//! Since version 9 the names of the runs that ended follow, and the [tables](crate::tables) of those that came or changed.
 //!
 //! Invariant: a disk never has two records of one generation, so a generation says which record has left. It may come back
 //! if it is adopted, so an increment's removals bear only on the records from before it.
@@ -24,6 +25,7 @@ use crate::{
     Catalog, Change, Image, Mounted, Name, NamespaceNumber, Paged, Record, Slot,
     load::Preamble,
     rows::PAGE_RECORDS,
+    runs::{RunChanges, StoredRuns},
     section::{self, SECTION_PAGES, Section},
 };
 
@@ -38,6 +40,7 @@ pub struct Recorder {
     pins: BTreeSet<Name>,
     /// Whether each is bereft now, of those for which that may have changed.
     bereft: BTreeMap<NamespaceId, BTreeMap<ExtentGeneration, bool>>,
+    runs: RunChanges,
 }
 
 struct Added {
@@ -64,12 +67,14 @@ impl Recorder {
             removed: Paged::default(),
             pins: BTreeSet::new(),
             bereft: BTreeMap::new(),
+            runs: RunChanges::default(),
         }
     }
 
     /// Call before the next command is applied.
     #[inline]
     pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
+        self.runs.observe(catalog, change);
         let id = |number: NamespaceNumber| self.ids[number.0 as usize];
         match *change {
             Change::Inserted { slot, .. } => self.added.push(Added {
@@ -141,7 +146,7 @@ impl Increment {
             }
             0u32.serialize(out)?;
         }
-        Ok(())
+        self.changes.runs.write(out)
     }
 }
 
@@ -151,6 +156,7 @@ pub struct StoredIncrement {
     pub(crate) mounts: Vec<Mounted>,
     pub(crate) ticks: u32,
     pub(crate) disks: Vec<DiskChanges>,
+    pub(crate) runs: StoredRuns,
 }
 
 pub(crate) struct DiskChanges {
@@ -178,6 +184,7 @@ impl StoredIncrement {
             }
             disks.push(DiskChanges { id, removed, pinned, bereft, not_bereft, added });
         }
-        Ok(Self { preamble, mounts, ticks, disks })
+        let runs = crate::legacy::read_if(preamble.version >= 9, input)?;
+        Ok(Self { preamble, mounts, ticks, disks, runs })
     }
 }

@@ -27,8 +27,11 @@ mod pins;
 mod prefetch;
 mod record;
 mod rows;
+mod runs;
 mod section;
 mod signing;
+mod stretches;
+mod tables;
 mod taken;
 mod unapplied;
 mod unwitnessed;
@@ -61,7 +64,10 @@ pub use panel::{Panel, Seats};
 pub use pins::{Pin, Pinned, Pins};
 pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
+pub use runs::{has_repeats, run_name};
 pub use signing::MarkKey;
+pub use stretches::Stretch;
+pub use tables::Table;
 pub use taken::Taken;
 pub use unapplied::Unapplied;
 pub use unwitnessed::Unwitnessed;
@@ -76,6 +82,7 @@ use crate::{
     legacy::OldPins,
     paged::Paged,
     pages::{PageList, Pages},
+    runs::Runs,
 };
 
 /// Tenants that the log knows at one time. Records name theirs in 16 bits.
@@ -136,6 +143,9 @@ impl Mounted {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     pub records: u64,
+    /// With the dead ones.
+    pub blocks: u64,
+    pub dead_blocks: u64,
     /// Of disk.
     pub bytes: u64,
     /// The sizes that the writers gave.
@@ -204,6 +214,7 @@ pub struct Catalog {
     /// Namespaces that may have a page to spare.
     sparse: BTreeSet<NamespaceNumber>,
     index: Index,
+    runs: Runs,
     /// Secret, so that no client can aim its keys at one part of the index.
     hash_seed: u64,
     records: u64,
@@ -235,6 +246,7 @@ impl Catalog {
             pages: Pages::default(),
             sparse: BTreeSet::new(),
             index: Index::new(),
+            runs: Runs::new(hash_seed),
             hash_seed,
             records: 0,
             objects: 0,
@@ -314,7 +326,7 @@ impl Catalog {
         self.objects
     }
 
-    /// How many copies have ever been evicted. Snapshots before version 3 did not keep the count.
+    /// How many copies of blocks have ever been evicted. Snapshots before version 3 did not keep the count.
     pub fn evicted(&self) -> u64 {
         self.evicted
     }
@@ -379,22 +391,33 @@ impl Catalog {
         Name { tenant: self.tenant(record.tenant).id, key: record.key }
     }
 
-    /// The key's copies, in no particular order, hidden and expired ones included.
+    /// The copies of the object that has this block or this name, in no particular order, hidden and expired ones included.
     #[inline]
     pub fn copies(&self, name: Name) -> impl Iterator<Item = Slot> {
-        self.copies_of(self.tenant_number(name.tenant), name.key)
+        let tenant = self.tenant_number(name.tenant);
+        self.copies_of_block(tenant.unwrap_or(TenantNumber(0)), name.key).filter(move |_| tenant.is_some())
     }
 
+    #[inline]
+    pub fn copies_of_block(&self, tenant: TenantNumber, key: KeyDigest) -> impl Iterator<Item = Slot> {
+        let hash = self.hash(tenant, key);
+        match self.runs.find(hash, tenant, key) {
+            Some((run, _)) => self.records_under(self.hash(tenant, run.name), tenant, run.name),
+            None => self.records_under(hash, tenant, key),
+        }
+    }
+
+    /// The records that have this [key](Record::key).
     #[inline]
     pub fn copies_in(&self, tenant: TenantNumber, key: KeyDigest) -> impl Iterator<Item = Slot> {
-        self.copies_of(Some(tenant), key)
+        self.records_under(self.hash(tenant, key), tenant, key)
     }
 
     #[inline]
-    fn copies_of(&self, tenant: Option<TenantNumber>, key: KeyDigest) -> impl Iterator<Item = Slot> {
-        self.index.candidates(self.hash(tenant.unwrap_or(TenantNumber(0)), key)).filter(move |&slot| {
+    fn records_under(&self, hash: u64, tenant: TenantNumber, key: KeyDigest) -> impl Iterator<Item = Slot> {
+        self.index.candidates(hash).filter(move |&slot| {
             let record = self.record(slot);
-            record.key == key && Some(record.tenant) == tenant
+            record.key == key && record.tenant == tenant
         })
     }
 

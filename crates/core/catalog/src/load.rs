@@ -220,22 +220,24 @@ impl Catalog {
         run_all: RunAll,
     ) -> io::Result<(Self, Ranks)> {
         let mut preamble = Preamble::read(input)?;
+        let version = preamble.version;
         let sections = Sections {
-            input,
-            version: preamble.version,
+            input: &mut *input,
+            version,
             namespaces_left: preamble.header.namespaces,
             has_namespaces: !increments.is_empty(),
             current: None,
         };
         // All but the records comes from the last increment.
         let mut mounts = Vec::new();
-        let mut changes = Vec::new();
+        let (mut changes, mut runs) = (Vec::new(), Vec::new());
         let mut pins = vec![mem::take(&mut preamble.pins)];
         for increment in increments {
             preamble = increment.preamble;
             pins.push(mem::take(&mut preamble.pins));
             mounts = increment.mounts;
             changes.push((increment.ticks, increment.disks));
+            runs.push(increment.runs);
         }
         let has_old_pins = preamble.version < 8;
         let (given_up, adopted_in) = (mem::take(&mut preamble.given_up), mem::take(&mut preamble.adopted_in));
@@ -268,6 +270,8 @@ impl Catalog {
             return Err(invalid("fewer records than objects"));
         }
         catalog.derive_all(run_all);
+        runs.insert(0, legacy::read_if(version >= 9, input)?);
+        catalog.load_runs(runs, run_all);
         catalog.count_all_extra(run_all);
         catalog.load_pins(pins);
         for (tenant, key, is_held) in mem::take(&mut ranks.old_pins) {
@@ -413,9 +417,9 @@ impl Decoder {
                 if !self.is_possible(&row) {
                     return Err(invalid("an impossible record"));
                 }
-                let Row { tenant, identity, generation, terms, rank, extents } = row;
+                let Row { tenant, key, object, shape, generation, terms, rank, extents } = row;
                 if removed.and_then(|removed| removed.get(&generation)).is_none_or(|&removed_in| removed_in <= layer) {
-                    let record = Record::new(TenantNumber(tenant), identity, generation, terms)
+                    let record = Record::new(TenantNumber(tenant), (key, object), shape, generation, terms)
                         .with_adopted(terms.copies & ADOPTED != 0);
                     let is_bereft =
                         bereft.and_then(|it| it.get(&generation)).copied().unwrap_or(terms.copies & BEREFT != 0);
@@ -426,7 +430,7 @@ impl Decoder {
                     if self.has_old_pins {
                         let is_later = pinned.is_some_and(|pinned| pinned.contains(&generation));
                         let is_held = is_later.then_some(true).or(old_pin(terms.pinned, rank));
-                        old_pins.extend(is_held.map(|is_held| (tenant, identity.key, is_held)));
+                        old_pins.extend(is_held.map(|is_held| (tenant, key, is_held)));
                     }
                 }
                 Ok(())
@@ -440,7 +444,7 @@ impl Decoder {
     fn is_possible(&self, row: &Row) -> bool {
         let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
         usize::from(row.tenant) < self.tenants
-            && (well_formed(row.identity.size, &row.extents) || row.extents.is_empty())
+            && (well_formed(row.shape, &row.extents) || row.extents.is_empty() && row.shape.blocks == 1)
             && row.extents.iter().all(addressable)
     }
 }

@@ -34,27 +34,30 @@ impl Slot {
     }
 }
 
-/// An extent in blocks.
+/// An extent in blocks of disk: its first in 40 bits, and its length in 24.
 #[derive(Clone, Copy, Debug)]
-struct Blocks(u32, u32);
+struct PackedExtent(u64);
 
-impl Blocks {
+impl PackedExtent {
+    const LENGTH_BITS: u32 = 24;
+
     fn of(extent: &Extent) -> Self {
-        Self((extent.offset / BLOCK_BYTES) as u32, (extent.length / BLOCK_BYTES) as u32)
+        Self(((extent.offset / BLOCK_BYTES) << Self::LENGTH_BITS) | (extent.length / BLOCK_BYTES))
     }
 
     fn extent(&self) -> Extent {
-        Extent { offset: u64::from(self.0) * BLOCK_BYTES, length: u64::from(self.1) * BLOCK_BYTES }
+        let (first, length) = (self.0 >> Self::LENGTH_BITS, self.0 % (1 << Self::LENGTH_BITS));
+        Extent { offset: first * BLOCK_BYTES, length: length * BLOCK_BYTES }
     }
 }
 
 /// The extents of a page's records that have several.
-type Spill = Option<Arc<Vec<Blocks>>>;
+type Spill = Option<Arc<Vec<PackedExtent>>>;
 
 /// The extents of a live record, in the order of the body. `spill` is looked at only if they are several.
 #[inline]
 fn extents<'a>(record: &Record, spill: impl FnOnce() -> &'a Spill) -> impl Iterator<Item = Extent> + Clone {
-    let only = Extent { offset: u64::from(record.at) * BLOCK_BYTES, length: record.footprint() };
+    let only = Extent { offset: record.at() * BLOCK_BYTES, length: record.footprint() };
     let spilled = (record.extent_count > 1).then(spill).and_then(|spill| Some(&spill.as_ref()?[record.spilled()]));
     (0..usize::from(record.extent_count)).map(move |at| spilled.map_or(only, |spilled| spilled[at].extent()))
 }
@@ -93,7 +96,7 @@ impl FrozenPage {
 #[derive(Default)]
 pub(crate) struct PageFiller {
     records: Vec<Record>,
-    spill: Vec<Blocks>,
+    spill: Vec<PackedExtent>,
     filled: Vec<FilledPage>,
 }
 
@@ -110,10 +113,10 @@ impl PageFiller {
         record.extent_count = extents.len() as u8;
         record.footprint = total_length(extents) as u32;
         if let [only] = extents {
-            record.at = Blocks::of(only).0;
+            record.set_at(only.offset / BLOCK_BYTES);
         } else {
-            record.at = self.spill.len() as u32;
-            self.spill.extend(extents.iter().map(Blocks::of));
+            record.set_at(self.spill.len() as u64);
+            self.spill.extend(extents.iter().map(PackedExtent::of));
         }
         self.records.push(record);
         if self.records.len() == PAGE_RECORDS {
@@ -228,7 +231,7 @@ impl Pages {
         self.before_change(page);
         record.extent_count = extents.len() as u8;
         record.footprint = total_length(extents) as u32;
-        record.at = if let [only] = extents { Blocks::of(only).0 } else { self.spill(page, extents) };
+        record.set_at(if let [only] = extents { only.offset / BLOCK_BYTES } else { self.spill(page, extents) });
         self.pages[page].rows.set(row, record);
         self.live[page].flip(row);
         list.vacancies -= 1;
@@ -236,7 +239,7 @@ impl Pages {
     }
 
     /// Returns where they begin.
-    fn spill(&mut self, page: usize, extents: &[Extent]) -> u32 {
+    fn spill(&mut self, page: usize, extents: &[Extent]) -> u64 {
         let spill = Arc::make_mut(self.spills[page].get_or_insert_default());
         let (rows, live) = (&mut self.pages[page].rows, &self.live[page]);
         if spill.len() + extents.len() > spill.capacity() {
@@ -246,9 +249,9 @@ impl Pages {
                 for row in (0..PAGE_RECORDS).filter(|&row| live.has(row)) {
                     let mut record = *rows.get(row);
                     if record.extent_count > 1 {
-                        let at = packed.len() as u32;
+                        let at = packed.len() as u64;
                         packed.extend_from_slice(&spill[record.spilled()]);
-                        record.at = at;
+                        record.set_at(at);
                         rows.set(row, record);
                     }
                 }
@@ -258,8 +261,8 @@ impl Pages {
             spill.shrink_to(room);
             spill.reserve_exact(room - spill.len());
         }
-        spill.extend(extents.iter().map(Blocks::of));
-        (spill.len() - extents.len()) as u32
+        spill.extend(extents.iter().map(PackedExtent::of));
+        (spill.len() - extents.len()) as u64
     }
 
     fn vacancy(&mut self, list: &mut PageList, namespace: NamespaceNumber) -> (usize, usize) {
@@ -396,7 +399,7 @@ impl Pages {
 mod tests {
     use std::collections::{BTreeMap, VecDeque};
 
-    use kvkeep_protocol::{ExtentGeneration, Identity};
+    use kvkeep_protocol::{ExtentGeneration, Shape};
 
     use super::*;
     use crate::{StorageOptions, TenantNumber};
@@ -418,11 +421,11 @@ mod tests {
         let mut views = VecDeque::new();
         for number in 0..10 * HELD {
             let extents: Vec<_> = (0..1 + number % 3)
-                .map(|at| Extent { offset: (number + at) * BLOCK_BYTES, length: BLOCK_BYTES })
+                .map(|at| Extent { offset: ((number << 20) + at) * BLOCK_BYTES, length: BLOCK_BYTES })
                 .collect();
-            let identity = Identity { key: 0.into(), object: 0.into(), size: extents.len() as u64 * BLOCK_BYTES - 8 };
+            let shape = Shape::lone(extents.len() as u64 * BLOCK_BYTES - 8);
             let terms = StorageOptions { expires_unix_s: 0, copies: 1, pinned: false };
-            let record = Record::new(TenantNumber(0), identity, ExtentGeneration(number), terms);
+            let record = Record::new(TenantNumber(0), Default::default(), shape, ExtentGeneration(number), terms);
             let slot = pages.insert(&mut list, NamespaceNumber(0), record, &extents);
             assert!(model.insert(slot, (number, extents)).is_none());
             if number >= HELD {

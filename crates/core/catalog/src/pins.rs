@@ -1,5 +1,6 @@
 //! Which objects are pinned, until when, and which block each follows. Every copy of a pinned object has the flag in its
-//! record, and the rest is kept here, since few records have it.
+//! record, and the rest is kept here, since few records have it. A run is pinned whole, and a pin that follows any of its live
+//! blocks follows it.
 //!
 //! Invariant: a pin ends only with its object, or when no pinned block follows it. So a head's pin never ends before its
 //! tail's. No pin follows itself, however far back one looks, so each of them can end.
@@ -94,6 +95,8 @@ pub struct Pins {
     pub(crate) shards: Shards,
     /// How many pinned blocks follow each key, which need not be stored.
     followers: HashMap<Name, u32, FixedState>,
+    /// Those of these keys that are live in a run of several, each with its name and the followers that it has from the key.
+    in_runs: HashMap<Name, (KeyDigest, u32), FixedState>,
     tenants: BTreeMap<TenantId, TenantPins>,
     all: Pinned,
 }
@@ -109,7 +112,8 @@ impl Pins {
     pub(crate) fn new(hash_seed: u64) -> Self {
         let hasher = FixedState::with_seed(hash_seed);
         let shards = Shards((0..=u8::MAX).map(|_| Arc::new(HashMap::with_hasher(hasher.clone()))).collect());
-        Self { shards, followers: HashMap::with_hasher(hasher), tenants: BTreeMap::new(), all: Pinned::default() }
+        let (followers, in_runs) = (HashMap::with_hasher(hasher.clone()), HashMap::with_hasher(hasher));
+        Self { shards, followers, in_runs, tenants: BTreeMap::new(), all: Pinned::default() }
     }
 
     pub fn get(&self, name: Name) -> Option<&Pin> {
@@ -135,16 +139,39 @@ impl Pins {
         self.tenants.get(&tenant).into_iter().flat_map(|it| it.tails.iter().copied())
     }
 
-    /// This key and those before it, as far back as their pins tell.
+    /// This object and those before it, as far back as their pins tell.
     pub fn leading_to(&self, name: Name) -> impl Iterator<Item = Name> {
         // A snapshot is not searched for rings.
         let most = self.all.records as usize + 1;
-        iter::successors(Some(name), |&name| Some(Name { key: self.get(name)?.follows?, ..name })).take(most)
+        iter::successors(Some(name), |&name| {
+            let block = Name { key: self.get(name)?.follows?, ..name };
+            Some(self.in_runs.get(&block).map_or(block, |&(key, _)| Name { key, ..name }))
+        })
+        .take(most)
     }
 
-    /// Whether this would close no ring.
-    pub fn may_follow(&self, name: Name, key: KeyDigest) -> bool {
-        key != name.key && (self.followers(name) == 0 || self.leading_to(Name { key, ..name }).all(|it| it != name))
+    /// Has the pins that follow this block count for the run that it is now live in.
+    fn relink(&mut self, block: Name, run: Option<KeyDigest>) {
+        let new = run.map(|run| (run, self.followers(block))).filter(|&(_, count)| count > 0);
+        let old = if let Some(new) = new { self.in_runs.insert(block, new) } else { self.in_runs.remove(&block) };
+        for (link, step) in [(old, u32::saturating_sub as fn(_, _) -> _), (new, u32::saturating_add)] {
+            if let Some((run, count)) = link.map(|(key, count)| (Name { key, ..block }, count)) {
+                self.set_followers(run, step(self.followers(run), count));
+                self.review_tail(run);
+            }
+        }
+    }
+
+    fn set_followers(&mut self, name: Name, count: u32) {
+        _ = if count == 0 { self.followers.remove(&name) } else { self.followers.insert(name, count) };
+    }
+
+    fn review_tail(&mut self, name: Name) {
+        if let Some(&Pin { end_unix_s, .. }) = self.get(name) {
+            let is_tail = self.followers(name) == 0;
+            let (tails, entry) = (&mut self.tenants.entry(name.tenant).or_default().tails, (end_unix_s, name.key));
+            _ = if is_tail { tails.insert(entry) } else { tails.remove(&entry) };
+        }
     }
 
     fn set(&mut self, name: Name, new: Option<Pin>) {
@@ -155,13 +182,7 @@ impl Pins {
         old.into_iter().for_each(|pin| self.count(name, pin, |sum, less| sum - less));
         new.into_iter().for_each(|pin| self.count(name, pin, |sum, more| sum + more));
         let parents = [old, new].map(|pin| Some(Name { key: pin?.follows?, ..name }));
-        for name in parents.into_iter().flatten().chain([name]) {
-            if let Some(&Pin { end_unix_s, .. }) = self.get(name) {
-                let is_tail = self.followers(name) == 0;
-                let (tails, entry) = (&mut self.tenants.entry(name.tenant).or_default().tails, (end_unix_s, name.key));
-                _ = if is_tail { tails.insert(entry) } else { tails.remove(&entry) };
-            }
-        }
+        parents.into_iter().flatten().chain([name]).for_each(|name| self.review_tail(name));
         if self.held_by(name.tenant).records == 0 {
             self.tenants.remove(&name.tenant);
         }
@@ -171,10 +192,7 @@ impl Pins {
         self.tenants.entry(name.tenant).or_default().held.count(pin.holds(), step);
         self.all.count(pin.holds(), step);
         if let Some(parent) = pin.follows.map(|key| Name { key, ..name }) {
-            match step(self.followers(parent).into(), 1) {
-                0 => self.followers.remove(&parent),
-                count => self.followers.insert(parent, count as u32),
-            };
+            self.set_followers(parent, step(self.followers(parent).into(), 1) as u32);
         }
     }
 }
@@ -194,16 +212,36 @@ impl Catalog {
         self.pins.held_by(self.tenant(tenant).id)
     }
 
+    /// Whether a pin on this object would close no ring by following that block.
+    pub fn may_follow(&self, name: Name, key: KeyDigest) -> bool {
+        let before = self.object_name(Name { key, ..name });
+        before != name && (self.pins.followers(name) == 0 || self.pins.leading_to(before).all(|it| it != name))
+    }
+
+    /// Call when these blocks have begun or ended in a run of several, or have gained or lost followers.
+    pub(crate) fn relink_pins(&mut self, tenant: TenantId, keys: &[KeyDigest]) {
+        if keys.is_empty() || self.pins.followers.is_empty() {
+            return;
+        }
+        for block in keys.iter().map(|&key| Name { tenant, key }) {
+            if self.pins.followers(block) > 0 || self.pins.in_runs.contains_key(&block) {
+                self.pins.relink(block, Some(self.object_name(block).key).filter(|&run| run != block.key));
+            }
+        }
+    }
+
     /// Pins the object of this record. One that is pinned keeps the later end, and the block that it follows.
     pub(crate) fn pin(&mut self, name: Name, record: Record, follows: Option<KeyDigest>, end_unix_s: u32) {
         let new = Pin { end_unix_s, follows: None, footprint: record.footprint, copies: record.copies_asked() as u8 };
         let old = self.pins.get(name).copied().unwrap_or(new);
-        let follows = old.follows.or_else(|| follows.filter(|&key| self.pins.may_follow(name, key)));
+        let follows = old.follows.or_else(|| follows.filter(|&key| self.may_follow(name, key)));
         self.set_pin(name, Some(Pin { end_unix_s: end_unix_s.max(old.end_unix_s), follows, ..old }));
     }
 
     pub(crate) fn set_pin(&mut self, name: Name, pin: Option<Pin>) {
+        let follows = pin.or(self.pins.get(name).copied()).and_then(|pin| pin.follows);
         self.pins.set(name, pin);
+        self.relink_pins(name.tenant, follows.as_slice());
         self.flag_copies(name, pin.is_some());
     }
 
@@ -234,6 +272,7 @@ impl Catalog {
         let shards = self.pins.shards.clone();
         for (&name, &pin) in shards.iter() {
             self.pins.count(name, pin, |sum, more| sum + more);
+            self.relink_pins(name.tenant, pin.follows.as_slice());
             self.flag_copies(name, true);
         }
         for (&name, pin) in shards.iter().filter(|(name, _)| !self.pins.followers.contains_key(name)) {

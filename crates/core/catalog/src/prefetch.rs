@@ -3,7 +3,7 @@
 //! In a large catalog nearly every step from a key to its record misses the CPU's cache. Taken one key at a time each
 //! miss waits for the last, at some 300 ns. Taken one step at a time for many keys they overlap, at some 15 ns.
 
-use kvkeep_protocol::{Extent, prefetch_whole};
+use kvkeep_protocol::{Extent, KeyDigest, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
@@ -50,6 +50,12 @@ impl Catalog {
             hashes.push(self.hash(tenant.unwrap_or(TenantNumber(0)), name.key));
         }
         self.index.prefetch(&hashes);
+        let lone = self.find_records(&keys, &hashes);
+        if self.packed_blocks() == 0 { lone } else { self.add_packed(lone, &keys, &hashes) }
+    }
+
+    /// The records that are kept under these very keys.
+    fn find_records(&self, keys: &[(Option<TenantNumber>, KeyDigest)], hashes: &[u64]) -> Held {
         let (mut slots, mut bounds) = (SmallVec::with_capacity(keys.len()), SmallVec::from_elem(0, keys.len() + 1));
         for (&hash, end) in hashes.iter().zip(&mut bounds[1..]) {
             slots.extend(self.index.candidates(hash));
@@ -73,6 +79,25 @@ impl Catalog {
         Held { slots, bounds }
     }
 
+    /// Looks in the runs for the keys that have no record of their own.
+    fn add_packed(&self, lone: Held, keys: &[(Option<TenantNumber>, KeyDigest)], hashes: &[u64]) -> Held {
+        let unfound = (0..keys.len()).filter(|&at| lone.copies(at).is_empty());
+        let unfound: SmallVec<[_; 64]> = unfound.map(|at| hashes[at]).collect();
+        self.runs.prefetch(&unfound);
+        if !self.runs.prefetch_tables(&unfound) {
+            return lone;
+        }
+        let mut held = Held { slots: SmallVec::new(), bounds: SmallVec::from_elem(0, 1) };
+        for (at, &(tenant, key)) in keys.iter().enumerate() {
+            match (lone.copies(at), tenant) {
+                ([], Some(tenant)) => held.slots.extend(self.copies_of_block(tenant, key)),
+                (own, _) => held.slots.extend_from_slice(own),
+            }
+            held.bounds.push(held.slots.len());
+        }
+        held
+    }
+
     #[inline]
     pub fn prefetch_records(&self, slots: impl Iterator<Item = Slot> + Clone) {
         slots.clone().for_each(|slot| self.pages.prefetch_page(slot));
@@ -84,6 +109,7 @@ impl Catalog {
         let hashes: SmallVec<[_; 64]> =
             names.filter_map(|name| Some(self.hash(self.tenant_number(name.tenant)?, name.key))).collect();
         self.index.prefetch(&hashes);
+        self.runs.prefetch(&hashes);
     }
 
     #[inline]
@@ -108,7 +134,10 @@ impl Catalog {
             }
         }
         self.index.prefetch(removed);
+        self.runs.prefetch(removed);
         self.index.prefetch(saved);
+        self.runs.prefetch(saved);
+        self.runs.prefetch_tables(removed);
         slots.clear();
         removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));
         arriving.iter().for_each(|&(home, _)| self.prefetch_namespace(home));

@@ -1,6 +1,6 @@
 //! A record: one copy of one object, in 64 bytes.
 
-use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, mount::CopyId, prefetch_whole};
+use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, Shape, mount::CopyId, prefetch_whole};
 
 use crate::StorageOptions;
 
@@ -19,17 +19,20 @@ pub struct TenantNumber(pub u16);
 #[derive(Clone, Copy, Debug)]
 #[repr(C)]
 pub struct Record {
+    /// Of its one block, or else the [name of its run](crate::run_name).
     pub key: KeyDigest,
     pub object: ObjectId,
     pub generation: ExtentGeneration,
-    size: u32,
+    block_size: u32,
     pub(crate) footprint: u32,
-    /// With one extent, its first block: the length is the footprint. With more, an index into the page's `spill`.
-    pub(crate) at: u32,
+    /// The lower bits of [`Self::at`].
+    at_low: u32,
     expires_unix_s: u32,
     pub tenant: TenantNumber,
     pub(crate) extent_count: u8,
     copies_and_flags: u8,
+    blocks: u16,
+    at_high: u8,
 }
 
 const _: () = assert!(size_of::<Record>() == 64);
@@ -43,17 +46,20 @@ const COPIES: u8 = ADOPTED - 1;
 impl Record {
     pub(crate) fn new(
         tenant: TenantNumber,
-        identity: Identity,
+        (key, object): (KeyDigest, ObjectId),
+        shape: Shape,
         generation: ExtentGeneration,
         terms: StorageOptions,
     ) -> Self {
         Self {
-            key: identity.key,
-            object: identity.object,
+            key,
+            object,
             generation,
-            size: identity.size as u32,
+            block_size: shape.block_size as u32,
+            blocks: shape.blocks,
             footprint: 0,
-            at: 0,
+            at_low: 0,
+            at_high: 0,
             expires_unix_s: terms.expires_unix_s,
             tenant,
             extent_count: 0,
@@ -61,8 +67,28 @@ impl Record {
         }
     }
 
+    /// Of all its blocks.
     pub fn size(&self) -> u64 {
-        self.size.into()
+        self.shape().bytes()
+    }
+
+    pub fn shape(&self) -> Shape {
+        Shape { block_size: self.block_size.into(), blocks: self.blocks }
+    }
+
+    /// With the dead ones.
+    pub fn blocks(&self) -> u64 {
+        self.blocks.into()
+    }
+
+    /// With one extent, its first block of disk, in 40 bits: the length is the footprint. With more, an index into the page's `spill`.
+    #[inline]
+    pub(crate) fn at(&self) -> u64 {
+        u64::from(self.at_high) << 32 | u64::from(self.at_low)
+    }
+
+    pub(crate) fn set_at(&mut self, at: u64) {
+        (self.at_high, self.at_low) = ((at >> 32) as u8, at as u32);
     }
 
     /// Bytes of disk.
@@ -79,6 +105,7 @@ impl Record {
         self.extent_count.into()
     }
 
+    /// Of a run of one.
     pub fn identity(&self) -> Identity {
         Identity { key: self.key, object: self.object, size: self.size() }
     }
@@ -153,6 +180,7 @@ impl Record {
     }
 
     pub(crate) fn spilled(&self) -> std::ops::Range<usize> {
-        if self.extent_count > 1 { self.at as usize..self.at as usize + usize::from(self.extent_count) } else { 0..0 }
+        let at = self.at() as usize;
+        if self.extent_count > 1 { at..at + usize::from(self.extent_count) } else { 0..0 }
     }
 }

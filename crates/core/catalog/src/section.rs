@@ -7,7 +7,7 @@
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{Extent, ExtentGeneration, Few, Identity, few, limits::BLOCK_BYTES};
+use kvkeep_protocol::{Extent, ExtentGeneration, Few, KeyDigest, ObjectId, Shape, few, limits::BLOCK_BYTES};
 
 use crate::{Record, Slot, StorageOptions, legacy, pages::FrozenPage};
 
@@ -17,24 +17,32 @@ pub(crate) const SECTION_PAGES: usize = 64;
 // The flags, in the order of the fields that they add.
 /// The tenant's number in 16 bits, and the [`StorageOptions`].
 const NEW_TERMS: u8 = 1;
+/// A block's size in 32 bits. If [`SEVERAL_BLOCKS`] is set there, their count follows in 16.
 const NEW_SIZE: u8 = 1 << 1;
 const NEW_RANK: u8 = 1 << 2;
 /// The generation's upper 32 bits.
 const NEW_EPOCH: u8 = 1 << 3;
 /// The generation's lower 32 bits. Otherwise they are one more than before.
 const NEW_COUNTER: u8 = 1 << 4;
-/// A count in 8 bits, and each extent's first block and length in 32. Otherwise there is one, and it is short.
+/// A count in 8 bits, and for each extent the lower 32 bits of its first block, its length in 24, and the first block's upper 8.
+/// Otherwise there is one, and it is short and begins in the first 16 TiB.
 const LISTED_EXTENTS: u8 = 1 << 5;
 /// The one extent's first block. Otherwise it begins where the last such extent ended.
 const NEW_START: u8 = 1 << 6;
 /// The one extent's length in blocks, in 16 bits.
 const NEW_LENGTH: u8 = 1 << 7;
 
+const SEVERAL_BLOCKS: u32 = 1 << 31;
+const LENGTH_BITS: u32 = 24;
+
 /// One record. Before version 3 it was stored just like this.
 #[derive(BorshDeserialize)]
 pub(crate) struct Row {
     pub tenant: u16,
-    pub identity: Identity,
+    pub key: KeyDigest,
+    pub object: ObjectId,
+    #[borsh(deserialize_with = "legacy::read_lone_shape")]
+    pub shape: Shape,
     pub generation: ExtentGeneration,
     pub terms: StorageOptions,
     pub rank: u32,
@@ -46,7 +54,7 @@ pub(crate) struct Row {
 #[derive(Default)]
 struct Previous {
     owner_and_terms: (u16, StorageOptions),
-    size: u32,
+    size_and_blocks: (u32, u16),
     rank: u32,
     epoch: u32,
     next_counter: u32,
@@ -77,8 +85,13 @@ fn blocks(bytes: u64) -> u32 {
     (bytes / BLOCK_BYTES) as u32
 }
 
+fn listed(extent: Extent) -> (u32, u32) {
+    (blocks(extent.offset), blocks(extent.offset >> 32) << LENGTH_BITS | blocks(extent.length))
+}
+
 fn extent(start: u32, length: u32) -> Extent {
-    Extent { offset: u64::from(start) * BLOCK_BYTES, length: u64::from(length) * BLOCK_BYTES }
+    let start = u64::from(length >> LENGTH_BITS) << 32 | u64::from(start);
+    Extent { offset: start * BLOCK_BYTES, length: u64::from(length % (1 << LENGTH_BITS)) * BLOCK_BYTES }
 }
 
 /// Gives nothing if the pages hold no record, since a count of zero ends a namespace.
@@ -105,12 +118,18 @@ pub(crate) fn encode<'a>(
         let mut row = Encoder { out: &mut out, flags: 0 };
         row.put((0u8, record.key, record.object));
         row.put_if_new(NEW_TERMS, &mut previous.owner_and_terms, (record.tenant.0, record.stored_terms()));
-        row.put_if_new(NEW_SIZE, &mut previous.size, record.size() as u32);
+        let (size, count) = (record.shape().block_size as u32, record.shape().blocks);
+        if std::mem::replace(&mut previous.size_and_blocks, (size, count)) != (size, count) {
+            row.flags |= NEW_SIZE;
+            if count == 1 { row.put(size) } else { row.put((size | SEVERAL_BLOCKS, count)) }
+        }
         row.put_if_new(NEW_RANK, &mut previous.rank, rank);
         row.put_if_new(NEW_EPOCH, &mut previous.epoch, (record.generation.0 >> 32) as u32);
         row.put_if_new(NEW_COUNTER, &mut previous.next_counter, record.generation.0 as u32);
         previous.next_counter = previous.next_counter.wrapping_add(1);
-        if let (1, Ok(length)) = (record.extent_count(), u16::try_from(blocks(record.footprint()))) {
+        if let (1, Ok(length)) = (record.extent_count(), u16::try_from(blocks(record.footprint())))
+            && record.at() <= u32::MAX.into()
+        {
             let only = extents.next().expect("it has one extent");
             row.put_if_new(NEW_START, &mut previous.next_start, blocks(only.offset));
             row.put_if_new(NEW_LENGTH, &mut previous.length, length);
@@ -118,7 +137,7 @@ pub(crate) fn encode<'a>(
         } else {
             row.flags |= LISTED_EXTENTS;
             row.put(record.extent_count() as u8);
-            extents.for_each(|extent| row.put((blocks(extent.offset), blocks(extent.length))));
+            extents.for_each(|extent| row.put(listed(extent)));
         }
         let flags = row.flags;
         out[flags_at] = flags;
@@ -185,7 +204,12 @@ fn take_if<T: BorshDeserialize + Copy>(input: &mut &[u8], flag: u8, previous: &m
 fn decode_row(input: &mut &[u8], previous: &mut Previous) -> io::Result<Row> {
     let (flags, key, object): (u8, _, _) = BorshDeserialize::deserialize(input)?;
     let (tenant, terms) = take_if(input, flags & NEW_TERMS, &mut previous.owner_and_terms)?;
-    let size = take_if(input, flags & NEW_SIZE, &mut previous.size)?.into();
+    if flags & NEW_SIZE != 0 {
+        let size = u32::deserialize(input)?;
+        let count = if size & SEVERAL_BLOCKS == 0 { 1 } else { u16::deserialize(input)? };
+        previous.size_and_blocks = (size & !SEVERAL_BLOCKS, count);
+    }
+    let shape = Shape { block_size: previous.size_and_blocks.0.into(), blocks: previous.size_and_blocks.1 };
     let rank = take_if(input, flags & NEW_RANK, &mut previous.rank)?;
     let epoch = take_if(input, flags & NEW_EPOCH, &mut previous.epoch)?;
     let counter = take_if(input, flags & NEW_COUNTER, &mut previous.next_counter)?;
@@ -202,5 +226,5 @@ fn decode_row(input: &mut &[u8], previous: &mut Previous) -> io::Result<Row> {
         }
     }
     let generation = ExtentGeneration(u64::from(epoch) << 32 | u64::from(counter));
-    Ok(Row { tenant, identity: Identity { key, object, size }, generation, terms, rank, extents })
+    Ok(Row { tenant, key, object, shape, generation, terms, rank, extents })
 }

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_protocol::{
-    NamespaceId, ObjectId, TenantId,
+    KeyDigest, NamespaceId, ObjectId, TenantId,
     objects::{CopyAt, Found, Stored},
 };
 use rustc_hash::FxHashSet;
 
 use crate::{
     Allocation, Catalog, Cause, ClockCommand, Command, DiskCommand, LegacyCommand, Name, ObjectCommand, Slot,
-    TenantCommand, TermCommand, WitnessCommand,
+    TenantCommand, TermCommand, WitnessCommand, run_name,
 };
 
 /// What may become of the copies of an object.
@@ -25,6 +25,8 @@ enum Shift {
 pub struct Unapplied {
     /// Not hashed, since clients choose the keys.
     names: BTreeSet<Name>,
+    /// Those of them that may end while the rest of their run stays.
+    ended: BTreeSet<Name>,
     /// The keys whose copies may change, while their object stays.
     shifts: BTreeMap<Name, Vec<Shift>>,
     purged: FxHashSet<TenantId>,
@@ -63,8 +65,16 @@ impl Unapplied {
                 command.names(|name| self.shift(name, Shift::Dropped(namespace)))
             }
             Command::Disk(DiskCommand::Adopt { ref copy, .. }) => {
-                _ = self.names.insert(Name { tenant: copy.tenant, key: copy.identity.key })
+                let keys = [copy.identity.key, run_name(copy.identity.object)];
+                self.names.extend(keys.map(|key| Name { tenant: copy.tenant, key }));
             }
+            Command::Object(ObjectCommand::Save(ref save)) if save.replaces.is_empty() => {
+                command.names(|name| _ = self.names.insert(name))
+            }
+            Command::Object(ObjectCommand::Save(_) | ObjectCommand::Remove { .. }) => command.names(|name| {
+                self.names.insert(name);
+                self.ended.insert(name);
+            }),
             _ => command.names(|name| _ = self.names.insert(name)),
         }
     }
@@ -106,6 +116,11 @@ impl Unapplied {
             return Found::Later;
         }
         Found::Hit(Stored { has_hidden_copies: true, ..stored })
+    }
+
+    /// Whether any of these blocks may end, whatever becomes of its run.
+    pub fn ends_any(&self, tenant: TenantId, keys: &[KeyDigest]) -> bool {
+        !self.ended.is_empty() && keys.iter().any(|&key| self.ended.contains(&Name { tenant, key }))
     }
 
     /// Whether this disk goes into quarantine with a new mount, or is forgotten.

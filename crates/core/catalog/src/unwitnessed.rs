@@ -28,7 +28,7 @@ struct Backlog {
     emptied: BTreeMap<KeyDigest, u64>,
     /// For the keys that `emptied` had no room for.
     unlisted: Option<u64>,
-    /// Those that have been saved again.
+    /// The names of the objects that hold any of them again.
     withheld: BTreeMap<KeyDigest, u64>,
 }
 
@@ -40,8 +40,12 @@ impl Unwitnessed {
 
     /// The position that a new value of this key would wait for.
     pub fn awaited_by(&self, name: Name) -> Option<u64> {
-        let backlog = self.tenants.get(&name.tenant)?;
-        backlog.emptied.get(&name.key).copied().max(backlog.unlisted)
+        self.awaited_by_any(name.tenant, &[name.key])
+    }
+
+    pub fn awaited_by_any(&self, tenant: TenantId, keys: &[KeyDigest]) -> Option<u64> {
+        let backlog = self.tenants.get(&tenant)?;
+        keys.iter().filter_map(|key| backlog.emptied.get(key).copied()).max().max(backlog.unlisted)
     }
 
     pub fn withholds(&self, name: Name) -> bool {
@@ -52,18 +56,23 @@ impl Unwitnessed {
         self.withheld == 0
     }
 
-    pub(crate) fn emptied(&mut self, name: Name, position: u64) {
-        let backlog = self.tenants.entry(name.tenant).or_default();
+    pub(crate) fn emptied(&mut self, tenant: TenantId, keys: &[KeyDigest], position: u64) {
+        if keys.is_empty() {
+            return;
+        }
+        let backlog = self.tenants.entry(tenant).or_default();
         backlog.latest = position;
-        if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
-            self.emptied += u64::from(backlog.emptied.insert(name.key, position).is_none());
-        } else {
-            backlog.unlisted = Some(position);
+        for &key in keys {
+            if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
+                self.emptied += u64::from(backlog.emptied.insert(key, position).is_none());
+            } else {
+                backlog.unlisted = Some(position);
+            }
         }
     }
 
-    pub(crate) fn saved(&mut self, name: Name) {
-        if let Some(position) = self.awaited_by(name) {
+    pub(crate) fn saved(&mut self, name: Name, keys: &[KeyDigest]) {
+        if let Some(position) = self.awaited_by_any(name.tenant, keys) {
             let backlog = self.tenants.get_mut(&name.tenant).expect("it awaits a position");
             self.withheld += u64::from(backlog.withheld.insert(name.key, position).is_none());
         }
@@ -72,11 +81,11 @@ impl Unwitnessed {
     /// Lists the keys that `other` lists for the tenant, as if they had been emptied at this position. Only old logs do this.
     pub(crate) fn copy_from(&mut self, other: &Self, tenant: TenantId, position: u64) {
         let Some(theirs) = other.tenants.get(&tenant) else { return };
-        theirs.emptied.keys().for_each(|&key| self.emptied(Name { tenant, key }, position));
+        theirs.emptied.keys().for_each(|&key| self.emptied(tenant, &[key], position));
         let ours = self.tenants.entry(tenant).or_default();
         ours.latest = position;
         ours.unlisted = theirs.unlisted.map(|_| position).or(ours.unlisted);
-        theirs.withheld.keys().for_each(|&key| self.saved(Name { tenant, key }));
+        theirs.withheld.keys().for_each(|&key| self.saved(Name { tenant, key }, &[key]));
     }
 
     pub(crate) fn witnessed(&mut self, position: u64) {
@@ -105,8 +114,8 @@ mod tests {
     fn a_tenant_with_no_witness_leaves_the_others_room() {
         let name = |tenant: u128, key: u64| Name { tenant: tenant.into(), key: u128::from(key).into() };
         let mut unwitnessed = Unwitnessed::default();
-        (0..MAX_EMPTIED).for_each(|key| unwitnessed.emptied(name(0, key), 1));
-        unwitnessed.emptied(name(1, 0), 2);
+        (0..MAX_EMPTIED).for_each(|key| unwitnessed.emptied(0.into(), &[name(0, key).key], 1));
+        unwitnessed.emptied(1.into(), &[0.into()], 2);
         let awaited = [name(0, MAX_EMPTIED), name(1, 0), name(1, 1)].map(|name| unwitnessed.awaited_by(name));
         assert_eq!(awaited, [Some(1), Some(2), None]);
     }

@@ -28,7 +28,8 @@ fn save(key: u128, blocks: &[u64]) -> Save {
     Save {
         tenant: TenantId::of("acme"),
         identity: Identity { key: key.into(), object: (key + 1000).into(), size: blocks.len() as u64 * 4096 - 8 },
-        replaces: None,
+        run_keys: Vec::new(),
+        replaces: Default::default(),
         places: vec![Allocation { namespace: 1.into(), mount: MountGeneration(1), generation, extents }].into(),
         hint: PolicyHint::default(),
         terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },

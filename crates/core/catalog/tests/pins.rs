@@ -36,7 +36,8 @@ fn save(key: u128, serial: u64, pinned: bool) -> Command {
     Command::Object(ObjectCommand::Save(Save {
         tenant: name(key).tenant,
         identity: Identity { key: key.into(), object: key.into(), size: 100 },
-        replaces: None,
+        run_keys: Vec::new(),
+        replaces: Default::default(),
         places: vec![Allocation { namespace: 1.into(), mount: MountGeneration(1), generation, extents }].into(),
         hint: PolicyHint::default(),
         terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned },

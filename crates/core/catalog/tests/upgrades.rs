@@ -25,7 +25,8 @@ fn replayed(owner: Option<TenantId>, commands: &[LegacyCommand]) -> Catalog {
     let save = Save {
         tenant: ACME.unwrap(),
         identity: Identity { key: 0.into(), object: 0.into(), size: 1 },
-        replaces: None,
+        run_keys: Vec::new(),
+        replaces: Default::default(),
         places: vec![Allocation { namespace, mount, generation, extents }].into(),
         hint: PolicyHint::default(),
         terms: StorageOptions { copies: 1, ..StorageOptions::default() },
@@ -137,7 +138,7 @@ fn a_replay_refuses_a_put_over_a_key_whose_disk_had_stored_no_mark() {
     let put = Command::Object(ObjectCommand::Save(Save {
         tenant: ACME.unwrap(),
         identity: Identity { key: 0.into(), object: 1.into(), size: 1 },
-        replaces: Some(0.into()),
+        run_keys: Vec::new(), replaces: [0.into()].into(),
         places: vec![place(2, 2)].into(),
         hint: PolicyHint::default(),
         terms: StorageOptions { copies: 1, ..StorageOptions::default() },

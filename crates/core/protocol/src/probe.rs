@@ -89,6 +89,12 @@ pub enum Guard {
     ClusterName,
     /// Broken: a mark that the log lacks is believed whatever its signature.
     SignedMarks,
+    /// Broken: a run is granted if its first block is not stored, whatever its others are.
+    OneRunAtReserve,
+    /// Broken: the log takes a run on the same terms.
+    OneRunAtApply,
+    /// Broken: a block that ends stays live for as long as its run.
+    DeadBlocks,
 }
 
 #[cfg(not(feature = "probes"))]

@@ -2,13 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Identity, NamespaceId, ObjectId, TenantId,
-    probe::{self},
+    NamespaceId, ObjectId, Shape, TenantId,
+    probe::{self, Guard},
 };
 
 use crate::{
     Absence, Allocation, Catalog, Cause, Change, CopyName, Name, Namespace, NamespaceNumber, Record, Save, Slot,
-    Verdict, adopt::lie_apart_within, command::well_formed,
+    Verdict, adopt::lie_apart_within, command::well_formed, has_repeats,
 };
 
 /// New tags are from 64 to 79.
@@ -23,6 +23,7 @@ pub enum ObjectCommand {
         object: ObjectId,
         place: Allocation,
     } = 7,
+    /// Ends one block. Its run goes with the last.
     Remove {
         name: Name,
         object: ObjectId,
@@ -49,7 +50,7 @@ impl Catalog {
         match *command {
             ObjectCommand::Save(ref save) => {
                 let name = Name { tenant: save.tenant, key: save.identity.key };
-                let accepted = self.save(name, save, changes).is_some();
+                let accepted = self.save(save, changes).is_some();
                 changes.push(Change::Stored(Verdict { name, object: save.identity.object, accepted }));
             }
             ObjectCommand::AddCopy { name, object, ref place }
@@ -58,7 +59,7 @@ impl Catalog {
                 let accepted = self.add_copy(name, object, place, is_move, changes).is_some();
                 changes.push(Change::Stored(Verdict { name, object, accepted }));
             }
-            ObjectCommand::Remove { name, object } => self.remove_object(name, object, changes),
+            ObjectCommand::Remove { name, object } => self.end_block(name, object, changes),
             ObjectCommand::Drop { namespace, cause, ref copies } => {
                 let mount = if let Cause::Lost(mount) = cause { Some(mount) } else { None };
                 if let Some((number, _)) = self.mounted_mut(namespace, mount) {
@@ -71,7 +72,7 @@ impl Catalog {
     }
 
     /// The namespace, if this grant is of the present epoch and mount, and its range is vacant.
-    fn admit(&self, tenant: TenantId, identity: Identity, place: &Allocation) -> Option<NamespaceNumber> {
+    fn admit(&self, tenant: TenantId, shape: Shape, place: &Allocation) -> Option<NamespaceNumber> {
         let number = self.namespace_number(place.namespace)?;
         let Namespace { mounted, occupied, .. } = self.namespace(number);
         let is_purged = place.generation < self.purged_below(tenant);
@@ -83,33 +84,59 @@ impl Catalog {
             probe::reached("catalog: refused a stale grant");
             return None;
         }
-        let sound = well_formed(identity.size, &place.extents)
+        let sound = well_formed(shape, &place.extents)
             && lie_apart_within(&place.extents, mounted.disk.geometry.data)
             && !place.extents.iter().any(|&extent| occupied.overlaps(extent));
         (sound && mounted.owner.is_none_or(|owner| owner == tenant)).then_some(number)
     }
 
-    fn save(&mut self, name: Name, save: &Save, changes: &mut Vec<Change>) -> Option<()> {
-        let held = self.holder(name).map(|record| record.object);
-        if save.places.is_empty() || held.is_some() && held != save.replaces || self.old_release_refused_put(name) {
+    /// The blocks that a save would end, each with its object, or `None` if it may not.
+    fn replaced_by(&self, save: &Save) -> Option<Vec<(Name, ObjectId)>> {
+        let (mut replaced, is_run) = (Vec::new(), save.keys().len() > 1);
+        if is_run
+            && (has_repeats(save.keys())
+                || save.keys().contains(&save.name().key)
+                || self.holder(save.name()).is_some())
+        {
+            return None;
+        }
+        let Some(tenant) = self.tenant_number(save.tenant) else { return Some(replaced) };
+        let checked = if probe::broken(Guard::OneRunAtApply) { &save.keys()[..1] } else { save.keys() };
+        for &key in checked {
+            if let Some(slot) = self.copies_of_block(tenant, key).next() {
+                let object = Some(self.record(slot).object).filter(|held| save.replaces.contains(held))?;
+                replaced.push((Name { tenant: save.tenant, key }, object));
+            }
+        }
+        Some(replaced)
+    }
+
+    fn save(&mut self, save: &Save, changes: &mut Vec<Change>) -> Option<()> {
+        let (name, replaced) = (save.name(), self.replaced_by(save)?);
+        if save.places.is_empty() || self.old_release_refused_put(name) {
             return None;
         }
         for (at, place) in save.places.iter().enumerate() {
             let is_second = save.places[..at].iter().any(|earlier| earlier.namespace == place.namespace);
-            self.admit(save.tenant, save.identity, place)
+            self.admit(save.tenant, save.shape(), place)
                 .filter(|_| !is_second && place.footprint() == save.footprint())?;
         }
         let tenant = self.enrol(save.tenant)?;
-        if let Some(replaced) = held {
+        for (block, object) in replaced {
             probe::reached("catalog: a put replaced a hidden object");
-            self.remove_object(name, replaced, changes);
+            self.end_block(block, object, changes);
         }
         self.objects += 1;
-        self.doubts.saved(name);
+        self.doubts.saved(name, save.keys());
+        if save.keys().len() > 1 {
+            self.runs.insert(tenant, name.key, save.keys());
+            self.relink_pins(save.tenant, save.keys());
+        }
         for place in &save.places {
             let home = self.namespace_number(place.namespace).expect("it was admitted");
-            let slot =
-                self.occupy(home, Record::new(tenant, save.identity, place.generation, save.terms), &place.extents);
+            let record =
+                Record::new(tenant, (name.key, save.identity.object), save.shape(), place.generation, save.terms);
+            let slot = self.occupy(home, record, &place.extents);
             changes.push(Change::Inserted { slot, hint: Some(save.hint) });
         }
         if save.terms.pinned {
@@ -131,7 +158,7 @@ impl Catalog {
         if self.copies(name).any(|slot| self.is_in_doubt(slot) || self.old_release_refused_copy(slot)) {
             return None;
         }
-        let home = self.admit(name.tenant, record.identity(), place)?;
+        let home = self.admit(name.tenant, record.shape(), place)?;
         // A disk holds one copy of an object. The new one may take the place of one that can't be read, or is being
         // moved. In a log of 6b3d1a5, a lacking one stays beside it unless it has no room.
         let is_here = |&slot: &Slot| self.namespace_of(slot) == home && self.absence(slot) != Some(Absence::Lacking);
@@ -151,8 +178,20 @@ impl Catalog {
         Some(())
     }
 
-    fn remove_object(&mut self, name: Name, object: ObjectId, changes: &mut Vec<Change>) {
+    fn end_block(&mut self, name: Name, object: ObjectId, changes: &mut Vec<Change>) {
         let slots: Vec<_> = self.copies(name).filter(|&slot| self.record(slot).object == object).collect();
+        if let Some(record) = slots.first().map(|&slot| *self.record(slot)).filter(|record| record.key != name.key)
+            && self.table(&record).is_some_and(|table| table.live_blocks() > 1)
+        {
+            probe::reached("catalog: a block of a run ended alone");
+            if !probe::broken(Guard::DeadBlocks) {
+                self.runs.mark_dead(record.tenant, record.key, name.key);
+                self.count_dead(record.tenant, record.key, 1);
+            }
+            self.doubts.emptied(name.tenant, &[name.key], self.position);
+            self.relink_pins(name.tenant, &[name.key]);
+            return changes.push(Change::BlockEnded { name, object });
+        }
         self.objects -= u64::from(!slots.is_empty());
         for slot in slots {
             self.remove(slot, Cause::Removed, None, changes);

@@ -29,6 +29,7 @@ impl Catalog {
         match *command {
             PinCommand::Used { .. } => {}
             PinCommand::Pin { name, object, follows, end_unix_s } => {
+                let name = self.name_of_object(name, object);
                 if let Some(&record) = self.holder(name).filter(|record| record.object == object) {
                     self.pin(name, record, follows, end_unix_s);
                     changes.push(Change::Pin(name));

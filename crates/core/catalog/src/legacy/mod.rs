@@ -10,5 +10,5 @@ mod witnesses;
 pub use commands::LegacyCommand;
 pub(crate) use pins::{OldPins, old_pin};
 pub(crate) use replay::OldDoubts;
-pub(crate) use snapshots::{PACKED_SECTIONS, read_if, read_plain_section, read_preamble};
+pub(crate) use snapshots::{PACKED_SECTIONS, read_if, read_lone_shape, read_plain_section, read_preamble};
 pub use witnesses::{OutcomeV7, PanelV7};

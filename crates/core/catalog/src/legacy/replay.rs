@@ -29,7 +29,7 @@ impl OldDoubts {
     }
 
     pub(crate) fn saved(&mut self, name: Name) {
-        self.early_ended.saved(name);
+        self.early_ended.saved(name, &[name.key]);
     }
 
     pub(crate) fn removed(&mut self, name: Name, disk: &Mounted, granted: ExtentGeneration, is_last: bool, at: u64) {
@@ -38,7 +38,7 @@ impl OldDoubts {
             self.unaware_ended.insert((name, disk.id));
         }
         if is_last && self.is_early(disk.owner, granted) {
-            self.early_ended.emptied(name, at);
+            self.early_ended.emptied(name.tenant, &[name.key], at);
         }
     }
 

@@ -3,6 +3,7 @@
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
+use kvkeep_protocol::Shape;
 
 use super::witnesses::read_doubts;
 use crate::{
@@ -55,6 +56,10 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
 /// Reads what follows the count of rows.
 pub(crate) fn read_plain_section(input: &mut impl Read, rows: u32) -> io::Result<Section> {
     (0..rows).map(|_| Row::deserialize_reader(input)).collect::<io::Result<_>>().map(Section::Plain)
+}
+
+pub(crate) fn read_lone_shape(input: &mut impl Read) -> io::Result<Shape> {
+    u64::deserialize_reader(input).map(Shape::lone)
 }
 
 impl ClockLeads {

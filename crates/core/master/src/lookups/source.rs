@@ -203,7 +203,8 @@ mod tests {
         applied.push(Command::Object(ObjectCommand::Save(Save {
             tenant: name.tenant,
             identity: Identity { key: name.key, object, size: 100 },
-            replaces: None,
+            run_keys: Vec::new(),
+            replaces: Default::default(),
             places: vec![from.clone()].into(),
             hint: PolicyHint { rank: 0, parent: None },
             terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },

@@ -187,7 +187,7 @@ impl Pins {
             return Outcome::InLog;
         }
         if let Some((record, pin)) = stored.zip(catalog.pins().get(name)).filter(|_| self.is_pinned(catalog, name)) {
-            let is_linked = pin.follows.is_some() || follows.is_none_or(|key| !catalog.pins().may_follow(name, key));
+            let is_linked = pin.follows.is_some() || follows.is_none_or(|key| !catalog.may_follow(name, key));
             if is_linked && pin.end_unix_s >= cx.unix_s.saturating_add(LIFETIME_S + READ_PERIOD_S) {
                 return Outcome::Pinned;
             }

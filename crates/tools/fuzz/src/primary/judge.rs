@@ -172,7 +172,7 @@ impl Judge {
         let catalog = &self.catalog;
         let holder = catalog.holder(Name { tenant: save.tenant, key: save.identity.key });
         let purged_below = catalog.tenant_number(save.tenant).map(|tenant| catalog.tenant(tenant).purged_below);
-        holder.is_none_or(|record| Some(record.object) == save.replaces)
+        holder.is_none_or(|record| save.replaces.contains(&record.object))
             && save.places.iter().all(|place| {
                 let disk = catalog.namespace_number(place.namespace).map(|disk| &catalog.namespace(disk).mounted);
                 disk.is_some_and(|disk| disk.mount == place.mount && disk.is_confirmed())

@@ -329,7 +329,8 @@ mod tests {
         let save = Save {
             tenant: 0.into(),
             identity: Identity { key: 0.into(), object: 0.into(), size: 1 },
-            replaces: None,
+            run_keys: Vec::new(),
+            replaces: Default::default(),
             places: vec![Allocation { namespace, mount: first, generation: GENERATION, extents }].into(),
             hint: PolicyHint::default(),
             terms: StorageOptions { expires_unix_s: 0, copies: 1, pinned: false },

@@ -303,7 +303,15 @@ impl Granting<'_> {
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: false };
         let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
-        let save = Save { tenant: name.tenant, identity, replaces: block.replaces, places: Few::new(), hint, terms };
+        let save = Save {
+            tenant: name.tenant,
+            identity,
+            run_keys: Vec::new(),
+            replaces: block.replaces.into_iter().collect(),
+            places: Few::new(),
+            hint,
+            terms,
+        };
         self.reservations.insert(Reservation {
             save,
             holds,
