@@ -39,6 +39,7 @@ fn shape(nodes: usize, objects: u64) -> Shape {
     Shape {
         records: RECORDS,
         ballast: 0,
+        ballast_run: 1,
         masters: 3,
         nodes,
         disks_per_node: 1,

@@ -190,7 +190,7 @@ fn a_prefix_goes_on_from_a_block_that_is_reserved_on_a_disk_since_forgotten() {
         let identity = |depth: u16| rival.identity(&depth.to_string(), 1);
         let block = |depth: u16| {
             let link = Link { parent: depth.checked_sub(1).map(|before| identity(before).key), depth, is_last: false };
-            Wanted { identity: identity(depth), footprint: footprint(SIZE as u64), link: Some(link) }
+            Wanted { keys: Vec::new(), identity: identity(depth), footprint: footprint(SIZE as u64), link: Some(link) }
         };
         let request =
             Reserve { objects: depths.map(block).collect(), ..reservation(identity(0), Duration::from_secs(60)) };

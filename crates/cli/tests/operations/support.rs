@@ -156,7 +156,7 @@ impl RawTenant {
 
 pub fn reservation(identity: Identity, hold: Duration) -> Reserve {
     let (objects, hold_ms) = (
-        vec![Wanted { identity, footprint: kvkeep_protocol::footprint(identity.size.min(1 << 40)), link: None }],
+        vec![Wanted::lone(identity, kvkeep_protocol::footprint(identity.size.min(1 << 40)), None)],
         hold.as_millis() as u32,
     );
     Reserve::new(objects, hold_ms)

@@ -444,7 +444,7 @@ impl Decoder {
     fn is_possible(&self, row: &Row) -> bool {
         let addressable = |extent: &Extent| extent.fits(Extent { offset: 0, length: MAX_DISK_BYTES });
         usize::from(row.tenant) < self.tenants
-            && (well_formed(row.shape, &row.extents) || row.extents.is_empty() && row.shape.blocks == 1)
+            && (well_formed(row.shape, &row.extents) || row.extents.is_empty() && row.shape.is_valid())
             && row.extents.iter().all(addressable)
     }
 }

@@ -1,6 +1,6 @@
 //! A record: one copy of one object, in 64 bytes.
 
-use kvkeep_protocol::{ExtentGeneration, Identity, KeyDigest, ObjectId, Shape, mount::CopyId, prefetch_whole};
+use kvkeep_protocol::{ExtentGeneration, KeyDigest, ObjectId, Shape, mount::CopyId, prefetch_whole};
 
 use crate::StorageOptions;
 
@@ -103,11 +103,6 @@ impl Record {
 
     pub fn extent_count(&self) -> u64 {
         self.extent_count.into()
-    }
-
-    /// Of a run of one.
-    pub fn identity(&self) -> Identity {
-        Identity { key: self.key, object: self.object, size: self.size() }
     }
 
     pub fn copy_id(&self) -> CopyId {

@@ -29,7 +29,8 @@ type Hashes = SmallVec<[u64; 64]>;
 
 /// What the records of this object are kept under, if it has several blocks.
 pub fn run_name(object: ObjectId) -> KeyDigest {
-    KeyDigest(object.0)
+    // Inverted, so that a caller which counts up both its keys and its ids has no clash.
+    KeyDigest(object.0.map(|byte| !byte))
 }
 
 #[derive(Debug)]

@@ -527,7 +527,7 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
         let [before, after] = [&catalog, &loaded].map(|catalog| catalog.copies(name).next().unwrap());
         let fields = |catalog: &Catalog, slot| {
             let record = catalog.record(slot);
-            (record.identity(), record.generation, record.terms(), Vec::from_iter(catalog.extents(slot)))
+            (catalog.blocks_of(record), record.generation, record.terms(), Vec::from_iter(catalog.extents(slot)))
         };
         assert_eq!((fields(&loaded, after), ranks.of(after)), (fields(&catalog, before), rank(before)));
     }

@@ -233,15 +233,16 @@ proptest! {
 #[test]
 fn a_run_is_refused_if_it_repeats_a_key_or_its_name_is_taken() {
     let mut world = World::new();
-    let mut blocks_after = |keys: &[u128], object: u128| {
+    let mut blocks_after = |keys: &[u128], run: u128| {
         let mut save = world.save(&Vec::from_iter(keys.iter().map(|&key| name(false, key))), 1);
-        save.identity.object = object.into();
+        save.identity.object = (!run).into();
+        assert_eq!(save.name(), name(false, run));
         world.apply(Command::Object(ObjectCommand::Save(save)));
         world.catalog.blocks()
     };
     assert_eq!(blocks_after(&[1, 2], 100), 2);
-    for (keys, object) in [([3, 4, 3], 101), ([3, 4, 5], 100), ([3, 4, 5], 2), ([3, 4, 5], 4), ([3, 4, 100], 101)] {
-        assert_eq!(blocks_after(&keys, object), 2);
+    for (keys, run) in [([3, 4, 3], 101), ([3, 4, 5], 100), ([3, 4, 5], 2), ([3, 4, 5], 4), ([3, 4, 100], 101)] {
+        assert_eq!(blocks_after(&keys, run), 2);
     }
     assert_eq!(blocks_after(&[3, 4, 5], 101), 5);
 }

@@ -42,7 +42,14 @@ fn copy_at(namespace: NamespaceId, generation: ExtentGeneration) -> CopyAt {
 
 fn hit(copies: &[(u128, u8)], has_hidden_copies: bool) -> Found {
     let copy = |&(disk, number): &(u128, u8)| copy_at(disk.into(), generation(number));
-    Found::Hit(Stored { object: 1.into(), size: 1, copies: copies.iter().map(copy).collect(), has_hidden_copies })
+    Found::Hit(Stored {
+        object: 1.into(),
+        size: 1,
+        first: 0,
+        count: 1,
+        copies: copies.iter().map(copy).collect(),
+        has_hidden_copies,
+    })
 }
 
 /// What a standby says if it has found that, and holds an entry for each command.

@@ -138,7 +138,8 @@ fn a_replay_refuses_a_put_over_a_key_whose_disk_had_stored_no_mark() {
     let put = Command::Object(ObjectCommand::Save(Save {
         tenant: ACME.unwrap(),
         identity: Identity { key: 0.into(), object: 1.into(), size: 1 },
-        run_keys: Vec::new(), replaces: [0.into()].into(),
+        run_keys: Vec::new(),
+        replaces: [0.into()].into(),
         places: vec![place(2, 2)].into(),
         hint: PolicyHint::default(),
         terms: StorageOptions { copies: 1, ..StorageOptions::default() },

@@ -210,7 +210,7 @@ impl Load {
     }
 
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
-        let (slot, Stored { object, size, copies, has_hidden_copies }) = (&mut self.slots[index], stored);
+        let (slot, Stored { object, size, copies, has_hidden_copies, .. }) = (&mut self.slots[index], stored);
         slot.has_hidden_copies = has_hidden_copies;
         match &slot.location {
             Some(location) if (location.object, location.size) != (object, size) => {

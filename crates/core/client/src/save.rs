@@ -97,7 +97,7 @@ impl Save {
                 is_last: depth + 1 == keys.len(),
             });
             let identity = Identity { key: keys[depth], object: ObjectId::default(), size };
-            let (wanted, bytes_ahead) = (Wanted { identity, footprint: 0, link }, bytes);
+            let (wanted, bytes_ahead) = (Wanted::lone(identity, 0, link), bytes);
             bytes += size;
             Block {
                 wanted,
@@ -227,7 +227,7 @@ impl Save {
         let earlier_tries = indexes.iter().filter_map(|index| self.blocks[*index].granted);
         let depth = (self.pinned_prefix.len() + indexes[indexes.len() - 1]).saturating_sub(self.blocks.len());
         let reserve = Reserve {
-            objects: indexes.iter().map(|index| self.blocks[*index].wanted).collect(),
+            objects: indexes.iter().map(|index| self.blocks[*index].wanted.clone()).collect(),
             copies: self.options.copies,
             own_disk: cx.own_disk,
             avoid: self.avoid.clone(),
@@ -268,7 +268,7 @@ impl Save {
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy => self.settle(index, Status::Busy),
                 Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index),
-                Reserved::Later | Reserved::Declined => {
+                Reserved::Later | Reserved::Declined | Reserved::Recut { .. } => {
                     self.unwritten.remove(&index);
                     self.retry(self.asked_at, index, Cause::NotReady);
                 }
@@ -330,7 +330,7 @@ impl Save {
 
     fn outcome(&self, cx: &mut Context) -> Outcome {
         if let Some(first) = self.shed_from {
-            let blocks = self.blocks[first..].iter().map(|block| block.wanted);
+            let blocks = self.blocks[first..].iter().map(|block| block.wanted.clone());
             cx.masters.tell(Request::Unsaved(blocks.take(MAX_BATCH).collect()), &mut cx.effects);
         }
         let answers: Vec<_> = self.blocks.iter().filter_map(|block| block.answer).collect();

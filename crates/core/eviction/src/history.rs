@@ -3,6 +3,7 @@
 //! Invariant: every bit pattern is a valid history, so no log or snapshot can hold a bad one.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::Few;
 
 use crate::age::MAX_AGE;
 
@@ -75,6 +76,24 @@ impl Rank {
     /// The same block, this many ticks later.
     pub fn older_by(self, ticks: u32) -> Self {
         Self::new(self.history(), self.age().saturating_add(ticks).min(crate::age::MAX_AGE))
+    }
+
+    /// From a rank for each block of some runs, which have these `lengths`, to one for each run. A run is worth what its first
+    /// block is.
+    pub fn of_runs(mut ranks: Few<Self>, lengths: impl Iterator<Item = usize>) -> Few<Self> {
+        let (mut runs, mut first) = (0, 0);
+        for length in lengths {
+            let tip = ranks[first..first + length].iter().any(|rank| rank.history().tip);
+            ranks[runs] = Self::new(History { tip, ..ranks[first].history() }, 0);
+            (runs, first) = (runs + 1, first + length);
+        }
+        ranks.truncate(runs);
+        ranks
+    }
+
+    /// Whether it has been asked for only once.
+    pub fn is_fresh(self) -> bool {
+        self.history().fresh
     }
 
     pub fn is_pinned(self) -> bool {

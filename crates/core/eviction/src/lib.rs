@@ -3,6 +3,8 @@
 //! Blocks fall into classes by their history. For each class and age the policy learns how often a block is read
 //! again, and evicts the block that promises the fewest hits for the time that it would have to be kept.
 //!
+//! A run of several blocks is one block here. It goes by its first key, and is remembered by its [`ghost_key`].
+//!
 //! The primary calls [`Policy::assess`] once for each save, and logs each block's [`Rank`] with its commit. Every
 //! master then calls [`Policy::insert`], [`Policy::evicted`] and [`Policy::remove`] as it applies the log, and
 //! [`Policy::touch_chain`] for reads. The primary asks [`Policy::victims`] what to evict.
@@ -70,7 +72,17 @@ pub struct Used {
 
 impl Used {
     pub fn of(catalog: &Catalog, slot: Slot) -> Self {
-        let record = catalog.record(slot);
-        Self { key: record.key, slot, size: record.size() as u32, is_pinned: record.is_pinned() }
+        Self::led_by(catalog.end_keys(catalog.record(slot)).0, catalog, slot)
     }
+
+    /// For a caller that knows the key of its first live block.
+    pub fn led_by(key: KeyDigest, catalog: &Catalog, slot: Slot) -> Self {
+        let record = catalog.record(slot);
+        Self { key, slot, size: record.size() as u32, is_pinned: record.is_pinned() }
+    }
+}
+
+/// The deepest block of a run that a prompt which returns to it is sure to include. The last may be a partial one.
+pub fn ghost_key(run: &[KeyDigest]) -> KeyDigest {
+    run[run.len().saturating_sub(2)]
 }

@@ -270,9 +270,14 @@ impl Policy {
     fn offer(&mut self, hint: &Hint) {
         self.advance();
         self.model.saw_offer(hint.rank.history());
-        if !hint.rank.history().fresh
-            && let Some(ghost) = self.ghosts.take(&hint.key)
-        {
+        if !hint.rank.is_fresh() {
+            self.returned(&hint.key);
+        }
+    }
+
+    /// A block that may have a ghost has been offered again. Call this for the later blocks of a run that is not fresh.
+    pub fn returned(&mut self, key: &KeyDigest) {
+        if let Some(ghost) = self.ghosts.take(key) {
             self.model.saw_reuse(ghost.history, self.age(ghost.used), weight(ghost.history, GHOST_WEIGHT));
         }
     }

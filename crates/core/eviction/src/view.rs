@@ -28,6 +28,11 @@ impl View {
         assess(&self.entries, &self.ghosts, save)
     }
 
+    /// Whether this block has a ghost.
+    pub fn remembers(&self, key: &KeyDigest) -> bool {
+        self.ghosts.find(key).is_some()
+    }
+
     /// Reads ahead for [`Self::assess`].
     #[inline]
     pub fn prefetch(&self, key: &KeyDigest) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kvkeep_catalog::{Allocation, Catalog, Name, Namespace as Logged, NamespaceNumber, Record};
 use kvkeep_protocol::{
-    Address, Extent, ExtentGeneration, Identity, MountGeneration, NamespaceId, TenantId,
+    Address, Blocks, Extent, ExtentGeneration, MountGeneration, NamespaceId,
     data::{Grant, GrantKey},
     limits::MAX_EXTENTS,
     objects::CopyAt,
@@ -89,21 +89,16 @@ impl Serving {
         self.free.can_take(bytes, self.extent_limit(logged))
     }
 
-    /// Takes ranges for one copy of an object, and seals the permission to write them, at the highest priority.
-    pub fn allocate(
-        &mut self,
-        catalog: &Catalog,
-        tenant: TenantId,
-        identity: &Identity,
-        bytes: u64,
-    ) -> Option<(Hold, Grant)> {
+    /// Takes ranges for one copy of an object, and seals the permission to write them, at the highest priority. Any room
+    /// that was set aside for it went by this `name`.
+    pub fn allocate(&mut self, catalog: &Catalog, name: Name, blocks: &Blocks, bytes: u64) -> Option<(Hold, Grant)> {
         let logged = catalog.namespace(self.number);
         let leaves_out_records = self.free_bytes() + logged.usage.bytes <= logged.mounted.disk.geometry.data.length;
         assert!(
             leaves_out_records || probe::broken(Guard::RebuildFromRecords) || probe::broken(Guard::FreeAfterCommit),
             "a free map holds the ranges of records"
         );
-        let (name, limit) = (Name { tenant, key: identity.key }, self.extent_limit(logged));
+        let limit = self.extent_limit(logged);
         let extents = match self.aside.take_if(|aside| aside.can_take(name, bytes, limit)) {
             Some(aside) => aside.take(bytes, &mut self.free),
             None => self.free.take(bytes, limit)?,
@@ -126,8 +121,8 @@ impl Serving {
             seal: [0; 16],
             priority: u8::MAX,
         };
-        grant.seal = self.key.seal(tenant, &(*identity).into(), &grant);
-        Some((Hold { home: self.number, place, object: identity.object }, grant))
+        grant.seal = self.key.seal(name.tenant, blocks, &grant);
+        Some((Hold { home: self.number, place, object: blocks.object }, grant))
     }
 
     /// Keeps these windows for the put of this key, until it is granted them or [`Self::end_aside`] is called.

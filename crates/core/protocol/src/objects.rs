@@ -3,7 +3,7 @@
 //! A master never holds a request back for a namespace. It says "later", and the client asks again within its deadline.
 
 use crate::{
-    Address, ExtentGeneration, Few, Identity, KeyDigest, NamespaceId, ObjectId,
+    Address, Blocks, ExtentGeneration, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, NamespaceId, ObjectId, Shape,
     data::Grant,
     key_spaces::{KeySpace, Matches},
     outcomes::Outcomes,
@@ -21,7 +21,7 @@ pub enum Request {
     Commit(Vec<Written>),
     /// Frees whatever is reserved under these object ids, granted yet or not. Not answered.
     Abort(Vec<(KeyDigest, ObjectId)>),
-    /// Removes the key only if it holds `object`, so a resend can't remove a later put. With `None`, only asks what
+    /// Removes the key, and no other block of its run, only if it holds `object`, so a resend can't remove a later put. With `None`, only asks what
     /// it holds. Answered by [`Reply::Removed`].
     Remove { key: KeyDigest, object: Option<ObjectId> },
     /// Nodes refused reads of these copies, or could not finish them in time. A hint for `status`. Not answered.
@@ -43,14 +43,15 @@ pub enum Request {
 impl Request {
     /// How many keys it names.
     pub fn batch_len(&self) -> usize {
+        let count_keys = |runs: &[Wanted]| runs.iter().map(|run| run.keys().len()).sum::<usize>();
         match self {
             Self::Lookup(lookup) => lookup.keys.len(),
-            Self::Reserve(reserve) => reserve.objects.len().max(reserve.given_up.len()),
+            Self::Reserve(reserve) => count_keys(&reserve.objects).max(reserve.given_up.len()),
             Self::Commit(objects) => objects.len(),
             Self::Abort(objects) => objects.len(),
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
-            Self::Unsaved(blocks) => blocks.len(),
+            Self::Unsaved(runs) => count_keys(runs),
             Self::Remove { .. } | Self::Report(_) | Self::Reached(..) | Self::KeySpace(..) => 1,
         }
     }
@@ -58,8 +59,8 @@ impl Request {
 
 #[derive(Clone, Debug, PartialEq, Wire)]
 pub enum Reply {
-    /// One for each key, or up to and including the first that is not a hit when the lookup is a `prefix`. That one
-    /// may be [`Found::EXPECTED`].
+    /// In order, each for as many [keys](Found::keys) as it says. When the lookup is a `prefix`, they end with the first that is
+    /// not a hit. That one may be [`Found::EXPECTED`].
     Found(Vec<Found>),
     Reserved(Vec<Reserved>),
     Committed(Vec<Committed>),
@@ -122,16 +123,31 @@ impl Found {
     /// Ends a prefix at a key that is a miss now, but has a put under way.
     /// A client may ask again shortly, or read no further than the miss.
     pub const EXPECTED: [Self; 2] = [Self::Miss, Self::Later];
+
+    /// How many consecutive keys of the lookup it answers.
+    pub fn keys(&self) -> usize {
+        if let Self::Hit(stored) = self { stored.count.into() } else { 1 }
+    }
+
+    /// Each answer, once for each of its keys.
+    pub fn for_each_key(answers: &[Self]) -> impl Iterator<Item = &Self> {
+        answers.iter().flat_map(|found| std::iter::repeat_n(found, found.keys()))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
 pub struct Stored {
     pub object: ObjectId,
+    /// Of each block.
     pub size: u64,
     /// Never empty.
     pub copies: Vec<CopyAt>,
     /// It has further copies that can't be read now, so the loss of these would not make it a miss.
     pub has_hidden_copies: bool,
+    /// The position of the key's block in its run.
+    pub first: u16,
+    /// So many of the lookup's keys, from this one on, are consecutive blocks of the run. At least one.
+    pub count: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]
@@ -164,6 +180,11 @@ pub struct Reserve {
 }
 
 impl Reserve {
+    /// Of every block of every object, in order.
+    pub fn keys(&self) -> impl Iterator<Item = KeyDigest> {
+        self.objects.iter().flat_map(Wanted::keys).copied()
+    }
+
     /// A first try at one copy of each object, on any disk, with no time to live and no pin.
     pub fn new(objects: Vec<Wanted>, hold_ms: u32) -> Self {
         let (avoid, given_up) = (Vec::new(), Vec::new());
@@ -171,13 +192,52 @@ impl Reserve {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Wire)]
+/// A run: one block, or several of one size.
+#[derive(Clone, Debug, PartialEq, Wire)]
 pub struct Wanted {
+    /// Of its first block. Commits and aborts name the run by this key.
     pub identity: Identity,
-    /// Bytes of disk for each copy. See [`is_footprint`](crate::is_footprint).
+    /// Bytes of disk for each copy. See [`Shape::is_footprint`].
     pub footprint: u64,
-    /// Where this block stands in a prefix, if it is part of one.
+    /// Where it stands in a prefix, if it is part of one.
     pub link: Option<Link>,
+    /// Of all its blocks, or none if it has only one.
+    pub keys: Vec<KeyDigest>,
+}
+
+impl Wanted {
+    pub fn new(run: &Blocks, footprint: u64, link: Option<Link>) -> Self {
+        let keys = if run.count() > 1 { run.keys.to_vec() } else { Vec::new() };
+        Self { identity: run.identity(0), footprint, link, keys }
+    }
+
+    /// A run of one block.
+    pub fn lone(identity: Identity, footprint: u64, link: Option<Link>) -> Self {
+        Self { identity, footprint, link, keys: Vec::new() }
+    }
+
+    /// Check this of any that another process has sent, before all else.
+    pub fn is_valid(&self) -> bool {
+        let is_run = (2..=MAX_RUN_BLOCKS).contains(&self.keys.len()) && self.keys[0] == self.identity.key;
+        (self.keys.is_empty() || is_run) && self.shape().is_valid()
+    }
+
+    /// Never empty.
+    pub fn keys(&self) -> &[KeyDigest] {
+        if self.keys.is_empty() { std::slice::from_ref(&self.identity.key) } else { &self.keys }
+    }
+
+    pub fn last_key(&self) -> KeyDigest {
+        self.keys.last().copied().unwrap_or(self.identity.key)
+    }
+
+    pub fn shape(&self) -> Shape {
+        Shape { block_size: self.identity.size, blocks: self.keys().len() as u16 }
+    }
+
+    pub fn blocks(&self) -> Blocks {
+        Blocks { object: self.identity.object, block_size: self.identity.size, first: 0, keys: self.keys().into() }
+    }
 }
 
 /// An object whose copies are all durable. It names the grant of its first copy, because a resent reserve may have
@@ -200,7 +260,9 @@ impl Written {
 pub struct Link {
     /// `None` for the head.
     pub parent: Option<KeyDigest>,
+    /// How many blocks come before the run.
     pub depth: u16,
+    /// The run ends its prefix.
     pub is_last: bool,
 }
 
@@ -219,6 +281,21 @@ pub enum Reserved {
     Refused(NoRoom),
     /// Too many witnesses are out of service to confirm that the key's last value is gone.
     Unwitnessed,
+    /// The other answers speak for all of a run's blocks. This one grants nothing. Cut the run wherever the state changes, and
+    /// into at `most` so many blocks, and ask again at once. No later run of its chain is granted either, so they may be joined.
+    Recut {
+        blocks: Vec<BlockState>,
+        most: u16,
+    },
+}
+
+/// All but the first mean what they do in [`Reserved`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub enum BlockState {
+    Free,
+    Exists,
+    Busy,
+    Later,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]

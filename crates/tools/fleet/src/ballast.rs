@@ -14,11 +14,11 @@ use anyhow::Result;
 use kvkeep_cluster::Cluster;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Role};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Extent, ExtentGeneration, Generations, Geometry, Identity, InstanceId, KeyDigest, NamespaceId,
+    Blocks, ConnectionId, Epoch, Extent, ExtentGeneration, Generations, Geometry, InstanceId, KeyDigest, NamespaceId,
     RequestId,
     control::{FromMaster, PrimaryFinder, ToMaster},
     footprint,
-    limits::{BLOCK_BYTES, HEARTBEAT},
+    limits::{BLOCK_BYTES, HEARTBEAT, MAX_BATCH},
     mount::{self, Described, Health, Mount, NodeMessage, NodeOrder},
     objects::{Committed, Found, Link, Lookup, Reply, Request, Reserve, Reserved, Wanted, Written},
 };
@@ -33,14 +33,19 @@ const HOSTS: usize = 20;
 const PREFIXES_IN_FLIGHT: usize = 256;
 /// A prefix's blocks are half of this size, this size, or half as large again.
 const MEAN_BYTES: u64 = 4 << 20;
-/// A host looks up this many of its latest keys, which is far more than a CPU's cache holds the records of.
-const RECENT_KEYS: usize = 1 << 17;
+/// A host looks up the keys of this many of its latest records, which is far more than a CPU's cache holds.
+const RECENT_RECORDS: usize = 1 << 17;
 /// A host offers no more lone puts while it has this many under way. All hosts then have about as many keys under way
 /// as they do in prefixes.
 const LONE_IN_FLIGHT: usize = 384;
 /// A host writes its lone requests this often, as a standby relays its clients'. With a system call for each request,
 /// the hosts would fill the machine before the masters did.
 const LONE_WRITE_PERIOD: Duration = Duration::from_millis(1);
+
+/// An agent's prompt at the median.
+const CONVERSATION_BLOCKS: u16 = 1100;
+/// From each host to each master.
+const LOOKUPS_IN_FLIGHT: usize = 4;
 
 pub struct Ballast {
     hosts: Vec<(Arc<Mutex<Host>>, MasterLinks)>,
@@ -56,8 +61,15 @@ struct Host {
     /// To each master that has announced itself.
     connections: BTreeSet<ConnectionId>,
     /// Each prefix under way, with its disk.
-    saves: HashMap<RequestId, (usize, Vec<Identity>)>,
+    saves: HashMap<RequestId, (usize, Vec<Wanted>)>,
+    /// The blocks of each record. If they are several, each save is one run.
+    run_blocks: usize,
+    /// Where the conversations that such saves add to have got to.
+    conversations: VecDeque<Link>,
+    /// Whether each answer to a lookup is followed by another.
+    is_looking_up: bool,
     begun: u64,
+    /// Records.
     saved: u64,
     /// The latest keys saved, for lookups.
     recent: VecDeque<KeyDigest>,
@@ -76,12 +88,12 @@ struct Disk {
 
 impl Ballast {
     /// Mounts disks that `records` will just fill.
-    pub fn mount(cluster: &Cluster, records: u64) -> Result<Self> {
+    pub fn mount(cluster: &Cluster, records: u64, run_blocks: usize) -> Result<Self> {
         let count = records.div_ceil(RECORDS_PER_DISK) as usize;
         let each = records.div_ceil(count.max(1) as u64);
         let start = |host: usize| {
             let disks = (host..count).step_by(HOSTS).map(|number| Disk::new(number, each)).collect::<Result<_>>()?;
-            let host = Arc::new(Mutex::new(Host { disks, ..Host::default() }));
+            let host = Arc::new(Mutex::new(Host { disks, run_blocks, ..Host::default() }));
             let (endpoint, hearer) = (Endpoint::new(&cluster.security(), Role::Tenant(TENANT.into()))?, host.clone());
             let hear = move |links: &LinkSender, event| hearer.lock().hear(links, event);
             let links = MasterLinks::start(endpoint, &cluster.addresses(), hear)?;
@@ -97,7 +109,10 @@ impl Ballast {
         for (host, links) in &self.hosts {
             let host = &mut *host.lock();
             let share = (records / self.disks as u64).saturating_mul(host.disks.len() as u64);
-            host.wanted = (PREFIXES_IN_FLIGHT.div_ceil(self.hosts.len()), host.saved.saturating_add(share));
+            host.wanted = (
+                (PREFIXES_IN_FLIGHT * PREFIX / host.runs_per_save()).div_ceil(self.hosts.len()),
+                host.saved.saturating_add(share),
+            );
             host.save_more(links.sender());
         }
     }
@@ -122,6 +137,17 @@ impl Ballast {
             });
         }
         running
+    }
+
+    /// Starts or stops looking up long prompts at every master, as fast as they are answered.
+    pub fn look_up(&self, is_on: bool) {
+        for (host, links) in &self.hosts {
+            let host = &mut *host.lock();
+            host.is_looking_up = is_on;
+            for &master in &host.connections {
+                (0..LOOKUPS_IN_FLIGHT).for_each(|_| host.look_up(links.sender(), master));
+            }
+        }
     }
 
     pub fn hits(&self) -> u64 {
@@ -186,8 +212,10 @@ impl Host {
                 answer.into_iter().for_each(|answer| self.send(links, ToMaster::Node(id, answer)));
             }
             LinkEvent::Message(_, FromMaster::Reply(_, Reply::Queued)) => {}
-            LinkEvent::Message(_, FromMaster::Reply(_, Reply::Found(found))) => {
-                self.hits += u64::from(matches!(found[..], [Found::Hit(_)]));
+            LinkEvent::Message(from, FromMaster::Reply(_, Reply::Found(found))) => {
+                self.hits +=
+                    found.iter().filter(|it| matches!(it, Found::Hit(_))).map(Found::keys).sum::<usize>() as u64;
+                self.look_up(links, from);
             }
             LinkEvent::Message(_, FromMaster::Reply(request, reply)) => self.answered(links, request, reply),
             _ => {}
@@ -199,15 +227,29 @@ impl Host {
         }
     }
 
+    fn look_up(&self, links: &LinkSender, master: ConnectionId) {
+        if self.is_looking_up {
+            let first = rand::random_range(0..=self.recent.len().saturating_sub(MAX_BATCH));
+            let keys = Vec::from_iter(self.recent.range(first..).take(MAX_BATCH).copied());
+            let lookup = Lookup { asked: keys.len() as u32, ..Lookup::of(keys) };
+            links.send(master, &ToMaster::Request(RequestId(0), Request::Lookup(lookup)));
+        }
+    }
+
+    fn runs_per_save(&self) -> usize {
+        if self.run_blocks > 1 { 1 } else { PREFIX }
+    }
+
     fn save_more(&mut self, links: &LinkSender) {
-        while self.saves.len() < self.wanted.0 && self.saved + ((self.saves.len() * PREFIX) as u64) < self.wanted.1 {
-            self.save(links, PREFIX);
+        let runs = self.runs_per_save();
+        while self.saves.len() < self.wanted.0 && self.saved + ((self.saves.len() * runs) as u64) < self.wanted.1 {
+            self.save(links, runs, self.run_blocks);
         }
     }
 
     /// Gives all that is to be written now.
     fn offer_lone(&mut self, links: &LinkSender, puts: u64, lookups: u64) -> Vec<(ConnectionId, ToMaster)> {
-        (self.saves.len()..LONE_IN_FLIGHT).take(puts as usize).for_each(|_| self.save(links, 1));
+        (self.saves.len()..LONE_IN_FLIGHT).take(puts as usize).for_each(|_| self.save(links, 1, 1));
         let mut messages = self.unwritten.replace(Vec::new()).unwrap_or_default();
         // Like a client's, its lookups go to a standby if there is one.
         let primary = self.primary.map(|(connection, _)| connection);
@@ -224,18 +266,22 @@ impl Host {
         messages
     }
 
-    fn save(&mut self, links: &LinkSender, blocks: usize) {
+    fn save(&mut self, links: &LinkSender, runs: usize, blocks: usize) {
         self.begun += 1;
         let (request, disk) = (RequestId(self.begun), self.begun as usize % self.disks.len());
-        let (size, mut parent) = (MEAN_BYTES / 2 * rand::random_range(1..=3), None);
-        let block = |depth: usize| {
-            let key = KeyDigest::from(rand::random::<u128>());
-            let link = Link { parent: parent.replace(key), depth: depth as u16, is_last: depth + 1 == blocks };
-            let identity = Identity { key, object: rand::random::<u128>().into(), size };
-            Wanted { identity, footprint: footprint(size), link: Some(link).filter(|_| blocks > 1) }
+        let block_size = MEAN_BYTES / 2 * rand::random_range(1..=3) / blocks as u64;
+        let mut next =
+            self.conversations.pop_front_if(|_| blocks > 1).unwrap_or(Link { parent: None, depth: 0, is_last: true });
+        let run = |at: usize| {
+            let keys = (0..blocks).map(|_| KeyDigest::from(rand::random::<u128>())).collect();
+            let run = Blocks { object: rand::random::<u128>().into(), block_size, first: 0, keys };
+            let link = (runs * blocks > 1).then_some(Link { is_last: at + 1 == runs, ..next });
+            let wanted = Wanted::new(&run, run.shape().footprint(), link);
+            next = link_after(&wanted);
+            wanted
         };
-        let objects: Vec<_> = (0..blocks).map(block).collect();
-        self.saves.insert(request, (disk, objects.iter().map(|wanted| wanted.identity).collect()));
+        let objects: Vec<_> = (0..runs).map(run).collect();
+        self.saves.insert(request, (disk, objects.clone()));
         let (own_disk, avoid) = (Some(self.disks[disk].id), Vec::new());
         let reserve = Reserve { own_disk, avoid, ..Reserve::new(objects, 5000) };
         self.ask(links, request, Request::Reserve(reserve));
@@ -246,10 +292,10 @@ impl Host {
         let Some((disk, blocks)) = self.saves.remove(&request) else { return };
         match reply {
             Reply::Reserved(answers) => {
-                let write = |(&block, answer): (&Identity, _)| {
+                let write = |(run, answer): (&Wanted, _)| {
                     let Reserved::Granted(grants) = answer else { return None };
                     self.disks[disk].copies.insert(grants[0].generation);
-                    Some(Written::new(block, &grants[0]))
+                    Some(Written::new(run.identity, &grants[0]))
                 };
                 let written: Vec<_> = blocks.iter().zip(answers).filter_map(write).collect();
                 if !written.is_empty() {
@@ -259,13 +305,20 @@ impl Host {
             }
             Reply::Committed(verdicts) => {
                 self.saved += verdicts.iter().filter(|&&verdict| verdict == Committed::Saved).count() as u64;
-                self.recent.extend(blocks.iter().map(|block| block.key));
-                self.recent.drain(..self.recent.len().saturating_sub(RECENT_KEYS));
+                self.recent.extend(blocks.iter().flat_map(Wanted::keys));
+                let goes_on = |next: &Link| blocks[0].keys().len() > 1 && next.depth < CONVERSATION_BLOCKS;
+                self.conversations.extend(Some(link_after(&blocks[0])).filter(goes_on));
+                self.recent.drain(..self.recent.len().saturating_sub(RECENT_RECORDS * self.run_blocks));
                 self.save_more(links);
             }
             _ => {}
         }
     }
+}
+
+fn link_after(run: &Wanted) -> Link {
+    let depth = run.link.map_or(0, |link| link.depth) + run.shape().blocks;
+    Link { parent: Some(run.last_key()), depth, is_last: true }
 }
 
 impl Disk {

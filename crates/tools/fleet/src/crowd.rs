@@ -125,6 +125,7 @@ fn start(args: &CrowdArgs) -> Result<Fleet> {
     let mut fleet = Fleet::start(Shape {
         records: args.records,
         ballast: 0,
+        ballast_run: 1,
         masters: 3,
         nodes: args.nodes,
         disks_per_node: 2,

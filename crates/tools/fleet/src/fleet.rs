@@ -37,6 +37,8 @@ pub struct Shape {
     /// The masters' record limit, unless there is ballast.
     pub records: u64,
     pub ballast: u64,
+    /// The blocks of each of those records.
+    pub ballast_run: u16,
     pub masters: usize,
     pub nodes: usize,
     pub disks_per_node: usize,
@@ -110,7 +112,7 @@ impl Fleet {
         Ok(Self {
             worker: Worker::new(vec![cluster.client_config(TENANT); shape.clients], Ledger::default())?,
             lenders: None,
-            ballast: Ballast::mount(&cluster, shape.ballast)?,
+            ballast: Ballast::mount(&cluster, shape.ballast, shape.ballast_run.into())?,
             findings: Findings::default(),
             admin: cluster.admin()?,
             evicted: 0,

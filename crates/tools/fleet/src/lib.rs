@@ -45,6 +45,9 @@ pub struct Args {
     /// and 40 here. There is then no record limit, and it is for space that each put evicts.
     #[arg(long, default_value_t = 0, value_name = "RECORDS", value_parser = clap::value_parser!(u64).range(..=500_000_000))]
     ballast: u64,
+    /// Make each record of ballast a run of this many blocks, and each save one such run.
+    #[arg(long, default_value_t = 1, value_name = "BLOCKS", value_parser = clap::value_parser!(u16).range(1..=256))]
+    ballast_run: u16,
     /// Before the cold phase, put ballast until a snapshot is due, so that the start replays the most log that it can.
     #[arg(long, requires = "ballast")]
     longest_log: bool,
@@ -130,6 +133,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
     let shape = Shape {
         records,
         ballast: args.ballast,
+        ballast_run: args.ballast_run,
         masters,
         nodes,
         disks_per_node: disks,

@@ -101,6 +101,7 @@ impl<'a> Run<'a> {
             Phase::Ballast if self.args.ballast == 0 => Ok(self.report.say("  skipped: there is no ballast")?),
             Phase::Ballast => {
                 self.ballast_puts()?;
+                self.ballast_lookups()?;
                 self.lone_ballast(false)?;
                 self.lone_ballast(true)
             }
@@ -302,7 +303,16 @@ impl<'a> Run<'a> {
         self.fleet.ballast.save(0);
         self.fleet.wait("the last puts", |fleet| Ok(fleet.ballast.is_idle()))?;
         self.report.measured("ballast_evicted_keys_per_s", rates.0)?;
-        Ok(self.report.measured("ballast_put_keys_per_s", rates.1)?)
+        Ok(self.report.measured("ballast_put_keys_per_s", rates.1 * f64::from(self.args.ballast_run))?)
+    }
+
+    fn ballast_lookups(&mut self) -> Result<()> {
+        let (began, hits) = (Instant::now(), self.fleet.ballast.hits());
+        self.fleet.ballast.look_up(true);
+        self.timed("ballast_lookups_", &[self.traffic(1.0)[2]])?;
+        self.fleet.ballast.look_up(false);
+        let rate = (self.fleet.ballast.hits() - hits) as f64 / began.elapsed().as_secs_f64();
+        Ok(self.report.measured("ballast_hit_keys_per_s", rate)?)
     }
 
     /// The peak's puts at one key a request, which real clients can't offer from one machine. Those look up the peak's

@@ -41,7 +41,7 @@ impl Draw {
         let usual = self.of(&[footprint(size), footprint(size), BLOCK_BYTES]);
         let (parent, depth) = (self.0.random_bool(0.8).then(|| self.id(40)), self.number() as u16);
         let link = self.0.random_bool(0.7).then(|| Link { parent, depth, is_last: self.0.random() });
-        Wanted { identity, footprint: self.or(usual), link }
+        Wanted::lone(identity, self.or(usual), link)
     }
 
     pub fn reserve(&mut self, disks: &[NamespaceId]) -> Reserve {

@@ -6,7 +6,7 @@
 
 use std::{
     io::{self, Write},
-    mem,
+    iter, mem,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -17,14 +17,15 @@ use std::{
 };
 
 use kvkeep_consensus::{File, Folder, LogStore, SnapshotStore};
+use kvkeep_eviction::Slot;
 use kvkeep_master::{Config, Effect, Master, PolicyTurn, PolicyTurnDone, SnapshotWritten};
 use kvkeep_protocol::{
-    ConnectionId, Extent, Geometry, Identity, KeyDigest, NamespaceId, Principal, RequestId, TenantId, Time,
+    Blocks, ConnectionId, Extent, Geometry, KeyDigest, NamespaceId, Principal, RequestId, TenantId, Time,
     control::{FromMaster, ToMaster},
     footprint,
-    limits::HEARTBEAT,
+    limits::{HEARTBEAT, MAX_BATCH},
     mount::{Disk, Health, Mount, NodeMessage, NodeOrder},
-    objects::{Link, Reply, Request, Reserve, Reserved, Wanted, Written},
+    objects::{Found, Link, Lookup, Reply, Request, Reserve, Reserved, Wanted, Written},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -35,18 +36,25 @@ const CLIENT: ConnectionId = ConnectionId(1);
 const NODES: ConnectionId = ConnectionId(2);
 /// A millisecond of puts at 400,000 a second.
 const BATCH: usize = 384;
-/// Blocks of one size compress to between 60% and 80% of it.
-const BLOCK_BYTES: u64 = 16 << 20;
+/// And of blocks at 2 million.
+const BATCH_BLOCKS: usize = 2000;
+const TIMED_LOOKUPS: usize = 2000;
+/// Objects of one size compress to between 60% and 80% of it.
+const OBJECT_BYTES: u64 = 16 << 20;
 const MOST_TIMED_PUTS: u64 = 3_000_000;
 
 #[derive(Serialize)]
 pub struct Row {
+    /// The runs of each save, and the blocks of each run.
     chain: usize,
+    blocks: usize,
     put_ns: f64,
     policy_ns: f64,
     /// To the log and to snapshots, for each put.
     written_bytes: f64,
     slowest_batch_ms: f64,
+    /// For each block that is hit, in lookups of whole runs.
+    lookup_ns: f64,
     records: u64,
     /// Of the disks' bytes.
     fill: f64,
@@ -157,26 +165,28 @@ fn cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is never negative")
 }
 
-pub fn measure(records: u32, seed: u64) -> anyhow::Result<Vec<Row>> {
+pub fn measure(records: u32, blocks: usize, seed: u64) -> anyhow::Result<Vec<Row>> {
     let row = |chain| {
         let mut bench = Bench::new(records.into(), seed)?;
         // A whole turnover after the fill, so that the disks have aged.
-        bench.run(2 * u64::from(records), chain)?;
+        bench.run(2 * u64::from(records), chain, blocks)?;
         let (busy, policy_busy, granted) = (bench.busy, bench.policy.busy, bench.granted);
         let written = bench.folder.0.load(Relaxed);
-        let slowest = bench.run(MOST_TIMED_PUTS.min(records.into()), chain)?;
+        let slowest = bench.run(MOST_TIMED_PUTS.min(records.into()), chain, blocks)?;
         let status = bench.master.status();
         Ok(Row {
             chain,
+            blocks,
             put_ns: (bench.busy - busy).as_nanos() as f64 / (bench.granted - granted) as f64,
             policy_ns: (bench.policy.busy - policy_busy).as_nanos() as f64 / (bench.granted - granted) as f64,
             written_bytes: (bench.folder.0.load(Relaxed) - written) as f64 / (bench.granted - granted) as f64,
             slowest_batch_ms: slowest.as_secs_f64() * 1e3,
-            records: status.objects,
+            lookup_ns: bench.lookup_ns(),
+            records: bench.master.catalog().records(),
             fill: crate::share(status.used, status.namespaces.iter().map(|disk| disk.capacity).sum()),
         })
     };
-    [32, 1].into_iter().map(row).collect()
+    [32, 1].into_iter().filter(|&chain| chain == 1 || blocks == 1).map(row).collect()
 }
 
 impl Bench {
@@ -206,7 +216,7 @@ impl Bench {
         while bench.master.announced().leads.is_none() {
             bench.step()?;
         }
-        let length = footprint(records / DISKS as u64 * BLOCK_BYTES * 70 / 96);
+        let length = footprint(records / DISKS as u64 * OBJECT_BYTES * 70 / 96);
         for id in 0..DISKS {
             let geometry = Geometry { data: Extent { offset: 0, length }, max_extents: Geometry::MOST_EXTENTS };
             let disk = Disk {
@@ -234,12 +244,12 @@ impl Bench {
     }
 
     /// Gives the slowest batch.
-    fn run(&mut self, puts: u64, chain: usize) -> io::Result<Duration> {
+    fn run(&mut self, puts: u64, chain: usize, blocks: usize) -> io::Result<Duration> {
         let (until, mut slowest) = (self.granted + puts, Duration::ZERO);
         while self.granted < until {
             self.asked.clear();
             mem::take(&mut self.waiting).into_iter().for_each(|objects| self.reserve(objects));
-            (self.asked.len()..BATCH / chain).for_each(|_| self.save(chain));
+            (self.asked.len()..BATCH.min(BATCH_BLOCKS / blocks) / chain).for_each(|_| self.save(chain, blocks));
             let before = self.busy;
             self.step()?;
             slowest = slowest.max(self.busy - before);
@@ -247,17 +257,46 @@ impl Bench {
         Ok(slowest)
     }
 
-    fn save(&mut self, chain: usize) {
+    fn save(&mut self, chain: usize, blocks: usize) {
         let (rng, mut parent) = (&mut self.rng, None);
-        let block = |depth: usize| {
-            let identity =
-                Identity { key: KeyDigest(rng.random()), object: rng.random::<u128>().into(), size: BLOCK_BYTES };
-            let link = Link { parent: parent.replace(identity.key), depth: depth as u16, is_last: depth + 1 == chain };
-            let footprint = footprint(rng.random_range(BLOCK_BYTES * 6 / 10..BLOCK_BYTES * 8 / 10));
-            Wanted { identity, footprint, link: Some(link).filter(|_| chain > 1) }
+        let run = |at: usize| {
+            let keys = (0..blocks).map(|_| KeyDigest::from(rng.random::<u128>())).collect();
+            let run = Blocks {
+                object: rng.random::<u128>().into(),
+                block_size: OBJECT_BYTES / blocks as u64,
+                first: 0,
+                keys,
+            };
+            let link = Link {
+                parent: parent.replace(run.keys[blocks - 1]),
+                depth: (at * blocks) as u16,
+                is_last: at + 1 == chain,
+            };
+            let footprint = footprint(rng.random_range(OBJECT_BYTES * 6 / 10..OBJECT_BYTES * 8 / 10));
+            Wanted::new(&run, footprint, Some(link).filter(|_| chain * blocks > 1))
         };
-        let objects = (0..chain).map(block).collect();
+        let objects = (0..chain).map(run).collect();
         self.reserve(objects);
+    }
+
+    fn lookup_ns(&mut self) -> f64 {
+        let (catalog, rng) = (self.master.catalog(), &mut self.rng);
+        let slots = iter::repeat_with(|| Slot(rng.random_range(0..catalog.slot_limit())));
+        let keys =
+            slots.filter(|&slot| catalog.is_occupied(slot)).flat_map(|slot| catalog.keys_of(catalog.record(slot)));
+        // The later ones only push the records of the first out of the CPU's cache.
+        let keys = Vec::from_iter(keys.take(8 * TIMED_LOOKUPS * MAX_BATCH));
+        drop(catalog);
+        let (lookups, began) = (self.master.lookups(), cpu_time());
+        let hits = |keys: &[KeyDigest]| {
+            let lookup = Lookup { prefix: true, asked: keys.len() as u32, ..Lookup::of(keys.to_vec()) };
+            let Some(Reply::Found(found)) = lookups.answer(TenantId::default(), &lookup, Duration::ZERO, 0) else {
+                return 0;
+            };
+            found.iter().filter(|found| matches!(found, Found::Hit(_))).map(Found::keys).sum()
+        };
+        let hits: usize = keys.chunks(MAX_BATCH).take(TIMED_LOOKUPS).map(hits).sum();
+        (cpu_time() - began).as_nanos() as f64 / hits as f64
     }
 
     fn reserve(&mut self, objects: Vec<Wanted>) {
@@ -326,10 +365,10 @@ impl Bench {
 
     fn commit(&mut self, id: RequestId, answers: Vec<Reserved>) {
         let (mut written, mut waiting) = (Vec::new(), Vec::new());
-        for (&wanted, answer) in self.asked[id.0 as usize].iter().zip(answers) {
+        for (wanted, answer) in self.asked[id.0 as usize].iter().zip(answers) {
             match answer {
                 Reserved::Granted(grants) => written.push(Written::new(wanted.identity, &grants[0])),
-                Reserved::Later => waiting.push(wanted),
+                Reserved::Later => waiting.push(wanted.clone()),
                 _ => {}
             }
         }
@@ -340,11 +379,11 @@ impl Bench {
 }
 
 pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
-    writeln!(out, "chain  ns a put  policy, ns  bytes a put  slowest batch, ms    records    fill")?;
-    rows.iter().try_for_each(|Row { chain, put_ns, policy_ns, written_bytes, slowest_batch_ms, records, fill }| {
+    writeln!(out, "chain  blocks  ns a put  policy, ns  bytes a put  slowest batch, ms  ns a hit    records    fill")?;
+    rows.iter().try_for_each(|Row { chain, blocks, lookup_ns, put_ns, policy_ns, written_bytes, slowest_batch_ms, records, fill }| {
         writeln!(
             out,
-            "{chain:>5} {put_ns:>9.0} {policy_ns:>11.0} {written_bytes:>12.0} {slowest_batch_ms:>18.1} {records:>10} {:>6.1}%",
+            "{chain:>5} {blocks:>7} {put_ns:>9.0} {policy_ns:>11.0} {written_bytes:>12.0} {slowest_batch_ms:>18.1} {lookup_ns:>9.1} {records:>10} {:>6.1}%",
             100.0 * fill
         )
     })
@@ -354,6 +393,6 @@ pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
 mod tests {
     #[test]
     fn every_timed_put_finds_the_disks_full() {
-        assert!(super::measure(100_000, 1).unwrap().iter().all(|row| row.fill > 0.94));
+        assert!(super::measure(100_000, 1, 1).unwrap().iter().all(|row| row.fill > 0.94));
     }
 }

@@ -46,6 +46,8 @@ pub fn hit(object: u128, size: u64, nodes: &[u128]) -> Found {
     let copy =
         |number: &u128| CopyAt { namespace: (*number).into(), address: node(*number), generation: <_>::default() };
     Found::Hit(Stored {
+        first: 0,
+        count: 1,
         object: object.into(),
         size,
         copies: nodes.iter().map(copy).collect(),

@@ -2,13 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use kvkeep_catalog::{Catalog, Command, Name, Slot, Unapplied};
+use kvkeep_catalog::{Catalog, Command, Name, Slot, Stretch, Unapplied};
 use kvkeep_consensus::{Bytes, Consensus};
 use kvkeep_eviction::Used;
 use kvkeep_namespace::Directory;
 use kvkeep_protocol::{
-    KeyDigest, TenantId,
-    objects::{Found, Lookup},
+    TenantId,
+    objects::{Found, Lookup, Stored},
     probe::{self, Guard},
 };
 
@@ -77,33 +77,37 @@ impl Source {
             Self::Standby(standby) => &standby.briefed.saving,
             Self::Abstaining => return None,
         };
-        let name = |key: &KeyDigest| Name { tenant, key: *key };
-        let held = catalog.find_all(lookup.keys.iter().map(name));
-        let mut answers = Vec::with_capacity(lookup.keys.len());
-        for (at, key) in lookup.keys.iter().enumerate() {
-            let copies = held.copies(at);
-            let found = self.find(catalog, name(key), copies, unix_s);
-            let is_hit = matches!(found, Found::Hit(_));
-            if is_hit && !lookup.probe {
-                used.extend(copies.iter().map(|&slot| Used::of(catalog, slot)));
+        let mut answers = Vec::new();
+        catalog.find_stretches(tenant, &lookup.keys, |stretch| {
+            let name = Name { tenant, key: stretch.keys[0] };
+            match self.find(catalog, name, &stretch, unix_s) {
+                Found::Hit(stored) => {
+                    let copies = stretch.copies.iter().filter(|_| !lookup.probe);
+                    used.extend(copies.map(|&slot| Used::led_by(stretch.lead, catalog, slot)));
+                    answers.push(Found::Hit(Stored {
+                        first: stretch.first as u16,
+                        count: stretch.keys.len() as u16,
+                        ..stored
+                    }));
+                    return true;
+                }
+                Found::Miss if lookup.prefix && !lookup.probe && saving.has(name) => answers.extend(Found::EXPECTED),
+                found => answers.extend(std::iter::repeat_n(found, if lookup.prefix { 1 } else { stretch.keys.len() })),
             }
-            let ends_prefix = lookup.prefix && !is_hit;
-            if ends_prefix && found == Found::Miss && !lookup.probe && saving.has(name(key)) {
-                answers.extend(Found::EXPECTED);
-            } else {
-                answers.push(found);
-            }
-            if ends_prefix {
-                break;
-            }
-        }
+            !lookup.prefix
+        });
         Some(answers)
     }
 
-    fn find(&self, catalog: &Catalog, name: Name, copies: &[Slot], unix_s: u32) -> Found {
+    fn find(&self, catalog: &Catalog, name: Name, &Stretch { keys, copies, .. }: &Stretch, unix_s: u32) -> Found {
         let found = match self {
             Self::Primary { directory, .. } => directory.look_up(catalog, copies),
-            Self::Standby(standby) => standby.find(catalog, name, copies),
+            Self::Standby(standby) if standby.may_have(|entry| entry.ends_any(name.tenant, keys)) => Found::Later,
+            Self::Standby(standby) => standby.find(
+                catalog,
+                copies.first().map_or(name, |&slot| Name { key: catalog.record(slot).key, ..name }),
+                copies,
+            ),
             Self::Abstaining => Found::Later,
         };
         // Only the log's clock makes a miss, which no master can then take back. It stands still without a primary.

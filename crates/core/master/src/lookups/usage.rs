@@ -61,11 +61,11 @@ impl Usage {
         if lookup.prefix {
             // The block that ends a prefix is the cause of every miss behind it.
             let leading = found.iter().take_while(|found| matches!(found, Found::Hit(_))).count();
-            let hits = leading.min(asked);
+            let hits = found[..leading].iter().map(Found::keys).sum::<usize>().min(asked);
             found.first().into_iter().for_each(|head| self.count_blocks(lookup, head, hits));
             found.get(leading).into_iter().for_each(|cause| self.count_blocks(lookup, cause, asked - hits));
         } else {
-            found.iter().take(asked).for_each(|found| self.count_blocks(lookup, found, 1));
+            Found::for_each_key(found).take(asked).for_each(|found| self.count_blocks(lookup, found, 1));
         }
         match (lookup.probe, lookup.prefix) {
             (true, _) => {}

@@ -59,7 +59,7 @@ pub(crate) struct MissTracker {
     sample: Sample,
     now: Time,
     is_primary: bool,
-    /// Lacks what came from a snapshot.
+    /// A run's first block stands for it here. Lacks what came from a snapshot.
     stored: FxHashMap<Fingerprint, LastUse>,
     /// How each key last went. It is not cleared by a save, and is only asked about a key that was absent.
     fates: FxHashMap<Fingerprint, Fate>,
@@ -84,7 +84,7 @@ impl MissTracker {
     }
 
     fn thin_out(&mut self, catalog: &Catalog) {
-        let sample = Sample::for_cache_of(catalog.objects());
+        let sample = Sample::for_cache_of(catalog.blocks());
         if sample > self.sample {
             self.sample = sample;
             self.stored.retain(|_, last_use| sample.pick(&last_use.key).is_some());
@@ -94,20 +94,31 @@ impl MissTracker {
     #[inline]
     pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
         match change {
-            &Change::Inserted { slot, hint: Some(_) } => self.saved(catalog.record(slot).key),
-            Change::Removed(removal) if removal.heir.is_none() => {
-                if let Some(key) = self.sample.pick(&removal.record.key) {
-                    self.lost_last_copy(catalog, key, removal);
+            &Change::Inserted { slot, hint: Some(_) } => {
+                catalog.keys_of(catalog.record(slot)).enumerate().for_each(|(at, key)| self.saved(key, at == 0));
+            }
+            Change::Removed(removal) => {
+                let sample = self.sample;
+                removal
+                    .blocks()
+                    .iter()
+                    .filter_map(|key| sample.pick(key))
+                    .for_each(|key| self.lost_last_copy(catalog, key, removal));
+            }
+            Change::BlockEnded { name, .. } => {
+                if let Some(key) = self.sample.pick(&name.key) {
+                    self.stored.remove(&key);
+                    self.remember(key, Fate::Removed);
                 }
             }
             _ => {}
         }
     }
 
-    fn saved(&mut self, key: KeyDigest) {
+    fn saved(&mut self, key: KeyDigest, leads_run: bool) {
         let Some(fingerprint) = self.sample.pick(&key) else { return };
         self.spared.0.pop(&fingerprint);
-        if self.stored.len() < MAX_STORED {
+        if leads_run && self.stored.len() < MAX_STORED {
             self.stored.insert(fingerprint, LastUse { key, time: self.now });
         }
     }
@@ -133,7 +144,7 @@ impl MissTracker {
         }
         self.remember(key, Fate::EvictedLately);
         self.spared.0.put(key, ());
-        let room = (catalog.objects() / self.sample.weight()).min(MAX_STORED as u64) as usize;
+        let room = (catalog.blocks() / self.sample.weight()).min(MAX_STORED as u64) as usize;
         while self.spared.0.len() > room
             && let Some((oldest, ())) = self.spared.0.pop_lru()
         {
@@ -142,6 +153,7 @@ impl MissTracker {
         if let Some(last_use) = last_use.filter(|_| self.is_primary) {
             let unread_ms = (self.now - last_use.time).as_millis() as u64;
             self.count(Some(catalog.tenant(removal.record.tenant).id), |counts, weight| {
+                let weight = weight * removal.blocks().len() as u64;
                 counts.evictions += weight;
                 counts.unread_ms = counts.unread_ms.saturating_add(weight * unread_ms);
             });

@@ -59,11 +59,14 @@ impl Missed {
     pub fn by_lookup(catalog: &Catalog, tenant: TenantId, lookup: &Lookup, found: &[Found]) -> Vec<Self> {
         let is_hit = |found: &Found| matches!(found, Found::Hit(_));
         let Some(gap) = found.iter().position(|found| !is_hit(found)) else { return Vec::new() };
-        let sample = Sample::for_cache_of(catalog.objects());
-        let asked = lookup.keys.iter().enumerate().take(lookup.asked as usize).skip(gap);
+        let sample = Sample::for_cache_of(catalog.blocks());
+        // The block that ends a prefix is the cause of every miss behind it.
+        let (hits, told) =
+            (found[..gap].iter().map(Found::keys).sum(), if lookup.prefix { &[] } else { &found[gap..] });
+        let answers = Found::for_each_key(told).chain(std::iter::repeat(&found[gap]));
+        let asked = lookup.keys.iter().take(lookup.asked as usize).skip(hits).zip(answers);
         let mut missed = Vec::new();
-        for (at, &key) in asked.filter(|(_, key)| sample.pick(key).is_some()) {
-            let answer = &found[if lookup.prefix { gap } else { at }];
+        for (&key, answer) in asked.filter(|(key, _)| sample.pick(key).is_some()) {
             let state = match answer {
                 Found::Hit(_) => continue,
                 _ if catalog.live_holder(Name { tenant, key }).is_none() => State::Absent,

@@ -15,7 +15,7 @@ use std::{
 };
 
 use kvkeep_catalog::{
-    Absence, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot, Verdict,
+    Absence, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot, Verdict, run_name,
 };
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
@@ -371,9 +371,9 @@ impl Copies {
     fn order(&mut self, cx: &mut Context, parts: &mut Parts, name: Name, sources: Vec<CopyAt>, room: Admitted) -> bool {
         let Some(link) = parts.namespaces[room.home].link else { return false };
         let record = cx.catalog.holder(name).expect("it has sources");
-        let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
-        let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, tenant, &identity, bytes);
-        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks: identity.into(), sources, grant });
+        let (tenant, blocks, bytes) = (name.tenant, cx.catalog.blocks_of(record), record.footprint());
+        let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, name, &blocks, bytes);
+        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(room.charge);
         self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
@@ -390,6 +390,9 @@ impl Copies {
         copy: CopyId,
         outcome: CopyOutcome,
     ) {
+        let name = Some(Name { key: run_name(copy.object), ..name })
+            .filter(|run| self.ordered.get(run).is_some_and(|it| it.hold.copy_id() == copy))
+            .unwrap_or(name);
         let Entry::Occupied(entry) = self.ordered.entry(name) else { return };
         if entry.get().hold.home(cx.catalog) != Some(home) || entry.get().hold.copy_id() != copy {
             return;

@@ -1,4 +1,4 @@
-//! Pins. An object is pinned exactly when the log says so, with its chain.
+//! Pins. An object is pinned exactly when the log says so, with its chain. A run is pinned whole.
 //!
 //! A save with `pin` pins its blocks and those that lead to them, head first, while they fit the [`bounds`]. The rest is saved
 //! unpinned. Each pin has an end, which reads move on. The log also says when a pin [ends](ending).
@@ -16,7 +16,7 @@ use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Slot};
 use kvkeep_eviction::Used;
 use kvkeep_protocol::{
     KeyDigest, ObjectId, TenantId, Time,
-    objects::{Reserve, Reserved, Wanted},
+    objects::{BlockState, Reserve, Reserved, Wanted},
     probe::{self, Guard},
 };
 use rustc_hash::FxHashSet;
@@ -71,6 +71,42 @@ struct Block {
     waiting: Option<(u64, u8)>,
 }
 
+/// Blocks of a request that are pinned together: a run that is new, or else one block.
+struct Part<'a> {
+    /// Which of its chain's runs it is in, and where.
+    run: usize,
+    position: usize,
+    keys: &'a [KeyDigest],
+    follows: Option<KeyDigest>,
+    exists: bool,
+    /// Its footprint, if it will be asked for again.
+    awaited_bytes: Option<u64>,
+}
+
+impl<'a> Part<'a> {
+    fn add_all(run: usize, wanted: &'a Wanted, answer: &Reserved, parts: &mut Vec<Self>) {
+        let is_new = matches!(answer, Reserved::Granted(_) | Reserved::Later);
+        let (all, mut follows) = (wanted.keys(), wanted.link.and_then(|link| link.parent));
+        for (position, keys) in all.chunks(if is_new { all.len() } else { 1 }).enumerate() {
+            let (exists, is_awaited) = match answer {
+                Reserved::Recut { blocks, .. } => (
+                    blocks[position] == BlockState::Exists,
+                    matches!(blocks[position], BlockState::Free | BlockState::Later),
+                ),
+                _ => (*answer == Reserved::Exists, *answer == Reserved::Later),
+            };
+            let awaited_bytes = is_awaited.then(|| (wanted.footprint * keys.len() as u64).div_ceil(all.len() as u64));
+            parts.push(Self { run, position, keys, follows: follows.replace(keys[0]), exists, awaited_bytes });
+        }
+    }
+}
+
+/// What the pin of this block goes by: the put that has it, or else its run.
+fn pin_name(catalog: &Catalog, reservations: &Reservations, block: Name) -> Name {
+    let stored = || catalog.live_holder(block).map_or(block, |record| Name { key: record.key, ..block });
+    reservations.get(block).map_or_else(stored, |put| put.name())
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Outcome {
     Pinned,
@@ -103,7 +139,7 @@ impl Pins {
         request: &Reserve,
         mut answers: &mut [Reserved],
     ) {
-        let (pins, name) = (cx.catalog.pins(), |wanted: &Wanted| Name { tenant, key: wanted.identity.key });
+        let (catalog, pins, name) = (cx.catalog, cx.catalog.pins(), |key| Name { tenant, key });
         if !request.pin && pins.held_by(tenant).records == 0 {
             return;
         }
@@ -113,28 +149,44 @@ impl Pins {
         let leading = in_order(tenant, own_disk, request.leading.iter().copied().take_while(is_ahead));
         let mut is_in_log = self.cover(cx, &bounds, reservations, leading).contains(&Outcome::InLog);
         let follows = |wanted: &Wanted| wanted.link?.parent;
-        for chain in request.objects.chunk_by(|a, b| follows(b) == Some(a.identity.key)) {
-            let answers = answers.split_off_mut(..chain.len()).expect("each key has its answer");
+        for chain in request.objects.chunk_by(|a, b| follows(b) == Some(a.last_key())) {
+            let answers = answers.split_off_mut(..chain.len()).expect("each run has its answer");
+            let mut parts = Vec::new();
+            (0..chain.len()).for_each(|run| Part::add_all(run, &chain[run], &answers[run], &mut parts));
             // Any save renews the pins that it meets, and pins a lost block that a pinned one follows.
-            let is_due = |(wanted, answer): (&Wanted, &Reserved)| {
+            let is_due = |part: &Part| {
                 request.pin
-                    || pins.followers(name(wanted)) > 0
-                    || *answer == Reserved::Exists && pins.get(name(wanted)).is_some()
+                    || part.keys.iter().any(|&key| pins.followers(name(key)) > 0)
+                    || part.exists && pins.get(catalog.object_name(name(part.keys[0]))).is_some()
             };
-            let Some(last) = chain.iter().zip(&*answers).rposition(is_due) else { continue };
-            let blocks = chain[..=last].iter().zip(&*answers).map(|(wanted, answer)| {
-                let waiting = (*answer == Reserved::Later).then_some((wanted.footprint, request.copies));
-                Block { name: name(wanted), follows: follows(wanted), own_disk, waiting }
+            let Some(last) = parts.iter().rposition(is_due) else { continue };
+            let blocks = parts[..=last].iter().map(|part| {
+                let waiting = part.awaited_bytes.map(|bytes| (bytes, request.copies));
+                Block { name: name(part.keys[0]), follows: part.follows, own_disk, waiting }
             });
             let outcomes = self.cover(cx, &bounds, reservations, blocks);
-            for (answer, outcome) in answers.iter_mut().zip(outcomes).filter(|_| request.pin) {
+            for (part, outcome) in parts.iter().zip(outcomes).filter(|_| request.pin) {
                 is_in_log |= outcome == Outcome::InLog;
-                if is_in_log && *answer == Reserved::Exists {
-                    *answer = Reserved::Later;
+                let answer = &mut answers[part.run];
+                match answer {
+                    _ if !(is_in_log && part.exists) => {}
+                    Reserved::Recut { blocks, .. } => blocks[part.position] = BlockState::Later,
+                    _ => *answer = Reserved::Later,
                 }
-                let is_stored = matches!(answer, Reserved::Exists | Reserved::Granted(_));
-                cx.out.totals.pins_refused += u64::from(is_stored && outcome == Outcome::Unpinned);
+                if outcome == Outcome::Unpinned && (part.exists && !is_in_log || matches!(answer, Reserved::Granted(_)))
+                {
+                    cx.out.totals.pins_refused += part.keys.len() as u64;
+                }
             }
+        }
+    }
+
+    /// A run that was promised a pin under the name of its first block has been stored under its own.
+    pub fn saved(&mut self, first_block: Name, run: Name) {
+        if first_block != run
+            && let Some(promise) = self.release(first_block)
+        {
+            self.promise(run, promise);
         }
     }
 
@@ -158,12 +210,18 @@ impl Pins {
     ) -> Vec<Outcome> {
         let mut blocks = blocks.peekable();
         let before = blocks.peek().and_then(|first| Some(Name { key: first.follows?, ..first.name }));
-        let mut is_cut = before.is_some_and(|name| {
+        let mut is_cut = before.map(|name| pin_name(cx.catalog, reservations, name)).is_some_and(|name| {
             let is_there = cx.catalog.live_holder(name).is_some() || reservations.get(name).is_some();
             is_there && !self.is_pinned(cx.catalog, name) && !self.promises.contains_key(&name)
         });
-        let each = |block @ Block { name, .. }| {
-            let outcome = self.cover_one(cx, bounds, reservations, block, is_cut);
+        let mut last = None;
+        let each = |block: Block| {
+            let name = pin_name(cx.catalog, reservations, block.name);
+            let outcome = match last {
+                Some((same, outcome)) if same == name => outcome,
+                _ => self.cover_one(cx, bounds, reservations, Block { name, ..block }, is_cut),
+            };
+            last = Some((name, outcome));
             if outcome == Outcome::Promised {
                 reservations.pin(name);
             }
@@ -218,7 +276,9 @@ impl Pins {
         let charges = charges.with_own_disk(own_disk);
         // A promise holds, since the blocks after it may have been pinned on the strength of it.
         let total = |charges: &Charges| charges.0.get(&Bound::Records).copied().unwrap_or_default();
-        let was_promised = self.release(name).is_some_and(|it| total(&charges).less(total(&it.charges)) == Room::NONE);
+        let keys = put.map_or(std::slice::from_ref(&name.key), |put| put.save.keys());
+        let promised = keys.iter().filter_map(|&key| self.release(Name { key, ..name })).map(|it| total(&it.charges));
+        let was_promised = promised.reduce(Room::plus).is_some_and(|room| total(&charges).less(room) == Room::NONE);
         let fits = |(&bound, &room): (&Bound, &Room)| {
             bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
         };
@@ -293,8 +353,12 @@ impl Pins {
         let awaited = self.promises.iter().filter_map(|(&name, promise)| Some((name, promise.awaited_until?)));
         for (name, until) in Vec::from_iter(awaited.filter(|&(name, _)| reservations.get(name).is_none())) {
             // Its save may have been in the log before it was promised a pin, or another's save may have come first.
-            if cx.catalog.live_holder(name).is_some() {
-                let block = Block { name, follows: self.promises[&name].follows, own_disk: None, waiting: None };
+            if cx.catalog.live_holder(name).is_some() && self.promises.contains_key(&name) {
+                let (follows, run) = (self.promises[&name].follows, cx.catalog.object_name(name));
+                if run != name {
+                    self.release(name);
+                }
+                let block = Block { name: run, follows, own_disk: None, waiting: None };
                 self.cover_one(cx, &Bounds::lazy(cx), reservations, block, false);
             }
             if until <= cx.now && self.promises.get(&name).is_some_and(|it| it.awaited_until.is_some()) {

@@ -15,7 +15,7 @@ use std::mem;
 use kvkeep_catalog::{
     Catalog, Cause, Change, Command, Move, Name, PinCommand, PolicyHint, Ranks, RunAll, Slot, TenantNumber,
 };
-use kvkeep_eviction::{End, Hint, Rank, Used, View};
+use kvkeep_eviction::{End, Hint, Rank, Used, View, ghost_key};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
 
 use self::notes::{NewCopy, Note, Notes};
@@ -162,7 +162,7 @@ impl Ranking {
             Change::Pin(name) => self.follow_pin(catalog, name),
             // By now each of its copies has adopted one of its child's.
             Change::Stored(ref verdict) if verdict.accepted && !self.early.is_empty() => {
-                self.early.remove(&verdict.name.key);
+                self.early.remove(&self.newest.map_or(verdict.name.key, |(_, last_block, _)| last_block));
             }
             Change::Removed(ref removal) => {
                 // One that has taken this one's place on its disk has its past too, unless the same command dropped both.
@@ -174,12 +174,12 @@ impl Ranking {
                 }
                 self.newest = None;
                 let was_evicted = removal.cause == Cause::Evicted;
-                self.note(Note::Removed {
-                    slot: removal.slot,
-                    key: removal.record.key,
-                    heir: removal.heir,
-                    was_evicted,
-                });
+                let key = match removal.blocks() {
+                    [] => removal.record.key,
+                    blocks if was_evicted => ghost_key(blocks),
+                    blocks => blocks[0],
+                };
+                self.note(Note::Removed { slot: removal.slot, key, heir: removal.heir, was_evicted });
             }
             _ => {}
         }
@@ -197,7 +197,8 @@ impl Ranking {
     /// The first copies of a chain's blocks are linked to each other, and so are the second.
     fn saved(&mut self, catalog: &Catalog, slot: Slot, PolicyHint { rank, parent: follows }: PolicyHint) {
         let record = catalog.record(slot);
-        let copies = |key| catalog.copies_in(record.tenant, key);
+        let copies = |key| catalog.copies_of_block(record.tenant, key);
+        let (first, last) = catalog.end_keys(record);
         let is_replicated = record.terms().copies > 1;
         let nth = is_replicated.then(|| copies(record.key).position(|copy| copy == slot)).flatten().unwrap_or(0);
         let parent = follows.and_then(|parent| match self.newest {
@@ -206,10 +207,14 @@ impl Ranking {
         });
         let copy = NewCopy::of(catalog, slot);
         let rank = Rank(rank).with_pin(record.is_pinned());
-        self.note(Note::Saved { copy, hint: Hint { key: record.key, rank, parent }, is_first: nth == 0 });
-        self.newest = Some((record.tenant, record.key, slot));
+        self.note(Note::Saved { copy, hint: Hint { key: first, rank, parent }, is_first: nth == 0 });
+        if nth == 0 && first != last && !rank.is_fresh() {
+            let returned = catalog.keys_of(record).skip(1).filter(|key| self.view.remembers(key));
+            self.notes.all.extend(returned.map(Note::Returned));
+        }
+        self.newest = Some((record.tenant, last, slot));
         if !self.early.is_empty()
-            && let Some(child) = self.early.get(&record.key).and_then(|&child| copies(child).nth(nth))
+            && let Some(child) = self.early.get(&last).and_then(|&child| copies(child).nth(nth))
         {
             self.note(Note::Adopted { parent: slot, child });
         }
@@ -257,10 +262,10 @@ impl Ranking {
         }
     }
 
-    /// A block was offered and is not stored.
-    pub fn declined(&mut self, key: KeyDigest, rank: Rank) {
-        self.misses.declined(&key);
-        self.note(Note::Declined(Hint { key, rank, parent: None }));
+    /// A run was offered and is not stored.
+    pub fn declined(&mut self, keys: &[KeyDigest], rank: Rank) {
+        keys.iter().for_each(|key| self.misses.declined(key));
+        self.note(Note::Declined(Hint { key: ghost_key(keys), rank, parent: None }));
     }
 
     /// Eviction passes over the chain that ends here, until the deadline or [`Self::grown`].

@@ -28,6 +28,8 @@ pub(super) enum Note {
         hint: Hint,
         is_first: bool,
     },
+    /// A later block of the run just saved has a ghost.
+    Returned(KeyDigest),
     /// A copy that was made later, from `original`.
     Copied {
         copy: NewCopy,

@@ -111,6 +111,7 @@ impl Ranker {
                     self.just_saved.insert(copy.slot);
                 }
             }
+            Note::Returned(ref key) => self.policy.returned(key),
             Note::Copied { copy, original } => {
                 let rank = original.map(|original| self.policy.rank(original));
                 let queue = self.queues.of(copy.home, copy.tenant);

@@ -69,6 +69,7 @@ impl Crowd {
     /// A request for a whole chain, to change and then pass to [`Self::reserve`].
     pub fn chain(&mut self, chain: u64, length: usize, size: u64) -> Reserve {
         let block = |depth: usize| Wanted {
+            keys: Vec::new(),
             identity: Identity { key: key(chain, depth), object: u128::from(self.stage.fresh()).into(), size },
             footprint: footprint(size),
             link: Some(Link {
@@ -193,7 +194,10 @@ impl Crowd {
             let on_disk = self.stage.nodes[&namespace.mounted.id].copies.iter();
             let on_disk: BTreeMap<_, _> = on_disk.map(|copy| (copy.generation, copy.object)).collect();
             for (_, record) in frozen.records() {
-                assert_eq!(self.saved.get(&record.key), Some(&record.identity()));
+                assert_eq!(
+                    self.saved.get(&record.key),
+                    Some(&Identity { key: record.key, object: record.object, size: record.size() })
+                );
                 assert_eq!(on_disk.get(&record.generation), Some(&record.object));
             }
             let mut extents: Vec<_> = frozen.extents().map(|(_, extent)| extent).collect();

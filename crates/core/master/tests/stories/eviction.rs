@@ -45,7 +45,7 @@ impl Saving {
 
     fn reserve(&mut self, stage: &mut Stage) {
         self.waiting.sort_unstable();
-        let objects = self.waiting.iter().take(1024).map(|&depth| self.blocks[depth].objects[0]).collect();
+        let objects = self.waiting.iter().take(1024).map(|&depth| self.blocks[depth].objects[0].clone()).collect();
         let before = self.waiting.iter().take(1024).max().filter(|_| self.blocks[0].pin).map_or(0, |&depth| depth);
         let leading = self.blocks[..before].iter().map(|block| block.objects[0].identity.key).collect();
         let request = Request::Reserve(Reserve { objects, leading, ..self.blocks[0].clone() });
@@ -124,7 +124,7 @@ fn a_chain_that_the_nodes_had_no_time_for_ranks_better_when_it_returns() {
             let key = head + u128::from(depth);
             let link =
                 Link { parent: (depth > 0).then(|| digest(key - 1).into()), depth, is_last: depth + 1 == length };
-            Wanted { link: Some(link), ..stage.wanted(digest(key), 1).objects[0] }
+            Wanted { link: Some(link), ..stage.wanted(digest(key), 1).objects.remove(0) }
         };
         Vec::from_iter((0..length).map(block))
     };
@@ -194,7 +194,7 @@ fn offer_chain(stage: &mut Stage, client: ConnectionId, length: u16) -> Reserved
     let key = |depth: u16| KeyDigest::of(tenant(), format!("{number}/{depth}").as_bytes());
     let mut reserve = stage.wanted(0, 1);
     let block = |depth: u16| {
-        let mut block = stage.wanted(u128::from_be_bytes(key(depth).0), 1).objects[0];
+        let mut block = stage.wanted(u128::from_be_bytes(key(depth).0), 1).objects[0].clone();
         block.link = Some(Link { parent: depth.checked_sub(1).map(key), depth, is_last: depth + 1 == length });
         block
     };
@@ -510,7 +510,7 @@ fn a_chain_may_take_just_nine_tenths_of_the_disks_and_is_not_declined_while_ther
         let mut stage = Stage::with_nodes(0);
         (0u128..).zip(disks).for_each(|(node, blocks)| stage.add_disk(node.into(), blocks * 4096, 1000));
         let blocks = Saving::new(&mut stage, 0, length).blocks;
-        let objects = blocks.iter().map(|block| block.objects[0]).collect();
+        let objects = blocks.iter().map(|block| block.objects[0].clone()).collect();
         let request = Request::Reserve(Reserve { objects, ..blocks[0].clone() });
         let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
         let granted = answers.iter().filter(|answer| matches!(answer, Reserved::Granted(_))).count();

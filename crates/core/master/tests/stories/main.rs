@@ -15,6 +15,7 @@ mod puts;
 mod queue;
 mod relief;
 mod restored_disks;
+mod runs;
 mod scale;
 mod seats;
 mod shares;

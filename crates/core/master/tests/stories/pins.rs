@@ -112,7 +112,7 @@ fn stored_blocks_behind_a_missing_one_are_pinned_too() {
     let mut request = pinned(&mut stage, 0);
     request.objects = Vec::from_iter((0..10).map(|key| {
         let link = Link { parent: (key > 0).then(|| (key - 1).into()), depth: key as u16, is_last: key == 9 };
-        Wanted { link: Some(link), ..stage.wanted(key, SMALL).objects[0] }
+        Wanted { link: Some(link), ..stage.wanted(key, SMALL).objects.remove(0) }
     }));
     stage.reserve(CLIENT, &request);
     flood(&mut stage, 2000);

@@ -30,7 +30,8 @@ fn save(stage: &mut Stage, chain: u128, shared: u16, depths: std::ops::Range<u16
     };
     let (mut waiting, mut nodes): (Vec<_>, _) = (depths.clone().map(&mut block).collect(), BTreeMap::new());
     while let Some(first) = waiting.first() {
-        let request = Reserve { objects: waiting.iter().map(|block| block.objects[0]).collect(), ..first.clone() };
+        let request =
+            Reserve { objects: waiting.iter().map(|block| block.objects[0].clone()).collect(), ..first.clone() };
         let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, Request::Reserve(request)) else { panic!() };
         for (block, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {
             let Reserved::Granted(grants) = answer else {

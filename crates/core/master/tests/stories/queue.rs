@@ -25,7 +25,7 @@ fn chain(stage: &mut Stage, keys: &[u128], from: usize) -> Reserve {
     let block = |depth: usize| {
         let parent = depth.checked_sub(1).map(|it| keys[it].into());
         let link = Some(Link { parent, depth: depth as u16, is_last: depth + 1 == keys.len() });
-        Wanted { link, ..stage.wanted(keys[depth], SMALL).objects[0] }
+        Wanted { link, ..stage.wanted(keys[depth], SMALL).objects.remove(0) }
     };
     Reserve::new((from..keys.len()).map(block).collect(), 5000)
 }

@@ -276,7 +276,7 @@ fn a_burst_of_puts_on_a_full_disk_takes_little_of_any_one_flush() {
         growing.extend(reserve.objects.iter().map(|wanted| wanted.identity.key));
     }
     for _ in 0..120 {
-        let objects = (0..100).map(|_| chain(&mut crowd, 1).objects[0]).collect();
+        let objects = (0..100).map(|_| chain(&mut crowd, 1).objects[0].clone()).collect();
         crowd.reserve(0, Reserve::new(objects, 1000));
         commit(&mut crowd);
     }

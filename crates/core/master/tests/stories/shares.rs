@@ -235,7 +235,7 @@ fn expired_objects_are_swept_as_soon_among_many_records_as_among_few() {
     let next_sweep_ms = |requests: u128| {
         let mut stage = one_disk(1 << 20, 1 << 20, |_| {});
         for request in 0..requests {
-            let objects = (0..1000).map(|key| stage.wanted(1000 * request + key, SMALL).objects[0]).collect();
+            let objects = (0..1000).map(|key| stage.wanted(1000 * request + key, SMALL).objects[0].clone()).collect();
             let reserve = Reserve { ttl_s: 3600, ..Reserve::new(objects, 1000) };
             let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, Request::Reserve(reserve.clone())) else {
                 panic!()

@@ -454,7 +454,7 @@ impl Stage {
 
     pub fn wanted(&mut self, key: u128, size: u64) -> Reserve {
         let identity = Identity { key: key.into(), object: u128::from(self.fresh()).into(), size };
-        let objects = vec![Wanted { identity, footprint: footprint(size), link: None }];
+        let objects = vec![Wanted::lone(identity, footprint(size), None)];
         Reserve::new(objects, 1000)
     }
 

@@ -29,7 +29,7 @@ fn full_in_each_way() -> [Stage; 4] {
 
 /// Asks five times for room for each of these keys, and commits none. Gives the last answers.
 fn burst(stage: &mut Stage, keys: std::ops::Range<u128>, size: u64, copies: u8) -> Vec<Reserved> {
-    let objects = keys.map(|key| stage.wanted(key, size).objects[0]).collect();
+    let objects = keys.map(|key| stage.wanted(key, size).objects[0].clone()).collect();
     let request = Request::Reserve(Reserve { copies, ..Reserve::new(objects, 1000) });
     (0..4).for_each(|_| _ = stage.try_ask(CLIENT, request.clone()));
     let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
@@ -168,7 +168,7 @@ fn a_frozen_writer_holds_up_other_puts_for_seconds_and_costs_little() {
             stage.save(CLIENT, &large);
             for round in 4..7 {
                 let objects =
-                    (round * 1000..round * 1000 + 100).map(|key| stage.wanted(key, SMALL).objects[0]).collect();
+                    (round * 1000..round * 1000 + 100).map(|key| stage.wanted(key, SMALL).objects[0].clone()).collect();
                 let stalling = Request::Reserve(Reserve::new(objects, 600_000));
                 (0..3).for_each(|_| _ = stage.try_ask(CLIENT, stalling.clone()));
                 stage.pass_ms(11_000);
@@ -194,7 +194,7 @@ fn small_puts_at_a_quota_do_not_wait_behind_large_ones() {
 #[test]
 fn a_frozen_writer_holds_up_no_put_at_the_record_limit_and_costs_no_object() {
     let [.., mut stage] = full_in_each_way();
-    let frozen = (2000..2100).map(|key| stage.wanted(key, SMALL).objects[0]).collect();
+    let frozen = (2000..2100).map(|key| stage.wanted(key, SMALL).objects[0].clone()).collect();
     let frozen = Reserve::new(frozen, 600_000);
     let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, Request::Reserve(frozen.clone())) else { panic!() };
     stage.pass_ms(11_000);
@@ -206,7 +206,7 @@ fn a_frozen_writer_holds_up_no_put_at_the_record_limit_and_costs_no_object() {
 
     // It was only slow. Some of its writes count, so that it comes to an end.
     let mut saved = 0;
-    for (&wanted, answer) in frozen.objects.iter().zip(answers) {
+    for (wanted, answer) in frozen.objects.iter().cloned().zip(answers) {
         let Reserved::Granted(grants) = answer else { continue };
         saved += u64::from(stage.commit(CLIENT, &Reserve::new(vec![wanted], 0), &grants) == Some(Committed::Saved));
     }
@@ -298,7 +298,7 @@ fn a_writer_that_froze_while_there_was_room_holds_up_no_put_once_there_is_none()
     at_quota.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(ROOM * 4096) });
     for mut stage in [one_disk(ROOM, 1 << 16), one_disk(1 << 16, ROOM), at_quota] {
         let stall = |stage: &mut Stage, first: u128| {
-            let objects = (first..first + 100).map(|key| stage.wanted(key, SMALL).objects[0]).collect();
+            let objects = (first..first + 100).map(|key| stage.wanted(key, SMALL).objects[0].clone()).collect();
             let stalling = Request::Reserve(Reserve::new(objects, 600_000));
             (0..3).for_each(|_| _ = stage.try_ask(CLIENT, stalling.clone()));
             stage.pass_ms(11_000);

@@ -9,7 +9,7 @@ use kvkeep_catalog::{
     Catalog, Cause, Change, Command, DiskCommand, Name, ObjectCommand, Removal, Save, TenantCommand, WitnessCommand,
 };
 use kvkeep_protocol::{
-    NamespaceId, ObjectId, Principal, TenantId, Time,
+    KeyDigest, NamespaceId, ObjectId, Principal, TenantId, Time,
     admin::AdminRequest,
     control::{FromMaster, ToMaster},
     data::Grant,
@@ -39,7 +39,10 @@ pub struct Judge {
     with_quota: BTreeSet<TenantId>,
     unwanted: BTreeSet<NamespaceId>,
     dormant_since: BTreeMap<NamespaceId, Time>,
-    saved: BTreeSet<(TenantId, ObjectId)>,
+    /// With the keys of its blocks.
+    saved: BTreeMap<(TenantId, ObjectId), Vec<KeyDigest>>,
+    /// Each key's object, going only by the saves that the log took and the ends that it told of.
+    values: BTreeMap<Name, ObjectId>,
 }
 
 /// How often each thing happened, to show that a run gets somewhere.
@@ -61,7 +64,8 @@ impl Judge {
             with_quota: BTreeSet::new(),
             unwanted: BTreeSet::new(),
             dormant_since: BTreeMap::new(),
-            saved: BTreeSet::new(),
+            saved: BTreeMap::new(),
+            values: BTreeMap::new(),
         }
     }
 
@@ -132,7 +136,13 @@ impl Judge {
             self.catalog.apply(index, &command, &mut changes);
             for change in &changes {
                 match change {
-                    Change::Stored(verdict) => assert!(verdict.accepted || !must_accept, "an overlap: {command:?}"),
+                    Change::Stored(verdict) if verdict.accepted => self.stored(&command),
+                    Change::Stored(_) => assert!(!must_accept, "an overlap: {command:?}"),
+                    &Change::BlockEnded { name, object } => {
+                        assert!(self.may_end(name, object, &command), "{name:?} ended without cause: {command:?}");
+                        assert_eq!(self.values.remove(&name), Some(object));
+                        self.count("a block's end within its run");
+                    }
                     Change::Removed(removal) => self.removed(removal, &command),
                     _ => {}
                 }
@@ -140,11 +150,40 @@ impl Judge {
         }
     }
 
+    fn stored(&mut self, command: &Command) {
+        let Command::Object(ObjectCommand::Save(save)) = command else { return };
+        self.saved.insert((save.tenant, save.identity.object), save.keys().to_vec());
+        for name in save.keys().iter().map(|&key| Name { tenant: save.tenant, key }) {
+            assert_eq!(self.values.insert(name, save.identity.object), None, "{name:?} has two values");
+        }
+        save.run_keys.first().into_iter().for_each(|_| self.count("a run of several blocks"));
+    }
+
+    fn may_end(&self, name: Name, object: ObjectId, command: &Command) -> bool {
+        let replaces = |save: &Save| save.tenant == name.tenant && save.keys().contains(&name.key);
+        matches!(command, Command::Object(ObjectCommand::Save(save)) if replaces(save))
+            || self.removes.contains(&(name, object))
+    }
+
+    /// A sole master answers a lookup at once, from all that it has applied.
+    pub fn looked_up(&mut self, tenant: TenantId, mut keys: &[KeyDigest], answers: &[Found]) {
+        for found in answers {
+            let (asked, Found::Hit(stored)) = (keys.split_off(..found.keys()), found) else { continue };
+            let asked = asked.expect("a hit is for keys that were asked for");
+            assert!(
+                asked.iter().all(|&key| self.values.get(&Name { tenant, key }) == Some(&stored.object)),
+                "{found:?}"
+            );
+            // A liar may use an object id twice.
+            assert!(tenant == LIAR || self.saved[&(tenant, stored.object)][stored.first.into()..].starts_with(asked));
+            asked.get(1).into_iter().for_each(|_| self.count("a hit on several blocks"));
+        }
+    }
+
     fn before(&mut self, command: &Command) {
         match *command {
             Command::Object(ObjectCommand::Save(ref save)) => {
                 self.commits_due.remove(&save.identity.object);
-                self.saved.insert((save.tenant, save.identity.object));
                 self.count(if save.tenant == LIAR { "a liar's save" } else { "an honest save" });
             }
             Command::Disk(DiskCommand::Mount { namespace, .. }) => _ = self.fenced.remove(&namespace),
@@ -170,9 +209,11 @@ impl Judge {
     /// Whether only an overlap could make the log refuse it.
     fn is_current(&self, save: &Save) -> bool {
         let catalog = &self.catalog;
-        let holder = catalog.holder(Name { tenant: save.tenant, key: save.identity.key });
+        let mut holders = save.keys().iter().filter_map(|&key| catalog.holder(Name { tenant: save.tenant, key }));
+        let is_name_taken = catalog.holder(save.name()).is_some() || save.keys().contains(&save.name().key);
         let purged_below = catalog.tenant_number(save.tenant).map(|tenant| catalog.tenant(tenant).purged_below);
-        holder.is_none_or(|record| save.replaces.contains(&record.object))
+        holders.all(|record| save.replaces.contains(&record.object))
+            && (save.run_keys.is_empty() || !is_name_taken)
             && save.places.iter().all(|place| {
                 let disk = catalog.namespace_number(place.namespace).map(|disk| &catalog.namespace(disk).mounted);
                 disk.is_some_and(|disk| disk.mount == place.mount && disk.is_confirmed())
@@ -188,9 +229,8 @@ impl Judge {
         let is_tampered = disk.is_some_and(|disk| self.tampered.contains(&disk.id));
         let is_justified = match cause {
             Cause::Removed => {
-                let is_replaced =
-                    matches!(command, Command::Object(ObjectCommand::Save(save)) if save.tenant == name.tenant);
-                is_replaced || self.catalog.is_dead(record) || self.removes.contains(&(name, record.object))
+                let may_end = |&key: &KeyDigest| self.may_end(Name { key, ..name }, record.object, command);
+                self.catalog.is_dead(record) || may_end(&name.key) || removal.blocks().iter().all(may_end)
             }
             Cause::Evicted => {
                 // The eviction of one copy takes the others, and one of those may be on a lent disk.
@@ -207,6 +247,9 @@ impl Judge {
             Cause::Forgotten => true,
         };
         assert!(is_justified, "{name:?} lost a copy without cause: {command:?}");
+        for &key in removal.blocks() {
+            self.values.remove(&Name { key, ..name });
+        }
         if cause == Cause::Evicted {
             self.count("an eviction");
         }
@@ -224,7 +267,7 @@ impl Judge {
             (&Principal::Tenant(tenant), FromMaster::Reply(_, Reply::Found(answers))) => {
                 for answer in answers {
                     if let Found::Hit(stored) = answer {
-                        assert!(self.saved.contains(&(tenant, stored.object)), "{tenant} found another's object");
+                        assert!(self.saved.contains_key(&(tenant, stored.object)), "{tenant} found another's object");
                         self.count("a hit");
                     }
                 }

@@ -200,7 +200,7 @@ fn check_a_drain_ends(world: &mut World) {
 
 fn check_a_put_is_saved(world: &mut World) {
     let identity = Identity { key: u128::MAX.into(), object: u128::MAX.into(), size: 100 };
-    let objects = vec![Wanted { identity, footprint: footprint(identity.size), link: None }];
+    let objects = vec![Wanted::lone(identity, footprint(identity.size), None)];
     let reserve = Reserve::new(objects, 1000);
     let client = HONEST_CLIENTS - 1;
     world.granted.clear();

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use kvkeep_catalog::Name;
 use kvkeep_protocol::{
-    Identity, KeyDigest, NamespaceId, Principal, RequestId,
+    Blocks, KeyDigest, NamespaceId, Principal, RequestId,
     admin::AdminRequest,
     control::ToMaster,
-    footprint,
     mount::{Gauge, Health, Load, NodeMessage},
     objects::{Link, Request, Reserve, Wanted},
 };
@@ -59,18 +58,21 @@ pub const STEPS: [Step; 32] = [
     improvise_message,
 ];
 
-/// Reserves some blocks of a chain, in which each key follows the one before.
+/// Reserves some runs of a chain. Each key follows the one before, or else the chain branches off to every second key.
 fn save(world: &mut World, draw: &mut Draw) {
     let client = draw.0.random_range(0..world.clients.len());
     let size = draw.of(&[100, 100, 20_000, 2 << 20, 20 << 20, 64 << 20]);
     let first = draw.0.random_range(0..KEYS);
-    let (end, is_chain) = (first + draw.of(&[1, 1, 2, 5]), draw.0.random_ratio(3, 4));
-    let mut block = |key: u128| {
-        let identity = Identity { key: key.into(), object: u128::from(world.fresh()).into(), size };
-        let link = Link { parent: key.checked_sub(1).map(Into::into), depth: key as u16, is_last: key + 1 == end };
-        Wanted { identity, footprint: footprint(size), link: is_chain.then_some(link) }
+    let (runs, blocks) = (draw.of(&[1, 1, 2, 5]), if size < 20 << 20 { draw.of(&[1, 1, 2, 3, 7]) } else { 1 });
+    let keys = Vec::from_iter((first..).step_by(draw.of(&[1, 1, 2])).take(runs * blocks).map(KeyDigest::from));
+    let (is_chain, mut parent) = (draw.0.random_ratio(3, 4), first.checked_sub(1).map(KeyDigest::from));
+    let run = |(at, keys): (usize, &[KeyDigest])| {
+        let run = Blocks { object: u128::from(world.fresh()).into(), block_size: size, first: 0, keys: keys.into() };
+        let depth = first as u16 + (at * blocks) as u16;
+        let link = Link { parent: parent.replace(keys[blocks - 1]), depth, is_last: at + 1 == runs };
+        Wanted::new(&run, run.shape().footprint(), is_chain.then_some(link))
     };
-    let objects = (first..end).map(&mut block).collect();
+    let objects = keys.chunks(blocks).enumerate().map(run).collect();
     let lent = world.disks.iter().find(|disk| disk.principal == Principal::Tenant(world.clients[client].tenant));
     let own_disk = match client < HONEST_CLIENTS {
         true => lent.map(|disk| disk.id),

@@ -145,6 +145,11 @@ impl World {
         if let Request::Reserve(reserve) = &request {
             self.reserves.insert(id, (client, self.host.now, reserve.clone()));
         }
+        if let (Request::Lookup(lookup), tenant) = (&request, self.clients[client].tenant)
+            && let Some(Reply::Found(found)) = self.host.master.lookups().answer(tenant, lookup, Duration::ZERO, 0)
+        {
+            self.judge.looked_up(tenant, &lookup.keys, &found);
+        }
         self.send(self.clients[client].connection, ToMaster::Request(id, request));
     }
 

@@ -155,13 +155,13 @@ impl Copies {
     fn order_move(&mut self, cx: &mut Context, parts: &mut Parts, slot: Slot) -> bool {
         let catalog = cx.catalog;
         let (record, name, home) = (catalog.record(slot), catalog.name_of(slot), catalog.namespace_of(slot));
-        let (tenant, identity, bytes) = (name.tenant, record.identity(), record.footprint());
+        let (tenant, blocks, bytes) = (name.tenant, cx.catalog.blocks_of(record), record.footprint());
         let link = parts.namespaces[home].link.expect("it is writable");
         let serving = parts.namespaces.serving(home).expect("it is writable");
-        let Some((hold, grant)) = serving.allocate(catalog, tenant, &identity, bytes) else { return false };
+        let Some((hold, grant)) = serving.allocate(catalog, name, &blocks, bytes) else { return false };
         probe::reached("master: moved an object within its disk");
         let sources = vec![serving.locate(record)];
-        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks: identity.into(), sources, grant });
+        cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
         parts.placement.spend(cx.now, home, bytes);
         let room = Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None };
         self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now });

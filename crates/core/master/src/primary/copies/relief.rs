@@ -88,7 +88,7 @@ impl Relief {
             return;
         }
         for &(tenant, key, reads) in most_read.iter().take(MAX_BATCH) {
-            let name = Name { tenant, key };
+            let name = cx.catalog.object_name(Name { tenant, key });
             let most_reading = if reads >= WORTHWHILE_READS { self.mean.min(1.0) } else { IDLE };
             let has_time = |load: DiskLoad| load.reading < most_reading && load.writing < SATURATED;
             if holders(cx.catalog, name).any(|disk| disk == source) {

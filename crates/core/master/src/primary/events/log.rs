@@ -37,7 +37,7 @@ impl Primary {
             Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
             Change::Pin(name) => self.pins.changed(cx, name),
-            Change::Promoted { .. } | Change::Inserted { .. } => {}
+            Change::Promoted { .. } | Change::Inserted { .. } | Change::BlockEnded { .. } => {}
         }
     }
 
@@ -79,7 +79,8 @@ impl Primary {
             }
         }
         if verdict.accepted {
-            cx.out.totals.saved += 1;
+            cx.out.totals.saved += reservation.save.keys().len() as u64;
+            self.pins.saved(verdict.name, reservation.save.name());
             self.evictions.put_committed(reservation.charge);
             reservation.debts.iter().for_each(|&debt| self.placement.owe(&mut self.evictions, debt));
             self.evictions.growing.stored(cx, &reservation.in_chain());

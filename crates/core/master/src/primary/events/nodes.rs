@@ -1,7 +1,14 @@
 //! A node's messages about one of its disks, and the jobs that they start.
 
-use kvkeep_catalog::{Absence, Cause, Command, CopyName, DiskCommand, Mounted, Name, NamespaceNumber, ObjectCommand};
-use kvkeep_protocol::{ConnectionId, NamespaceId, TenantId, limits::MAX_BATCH, mount::NodeMessage, probe};
+use kvkeep_catalog::{
+    Absence, Catalog, Cause, Command, CopyName, DiskCommand, Mounted, Name, NamespaceNumber, ObjectCommand,
+};
+use kvkeep_protocol::{
+    ConnectionId, NamespaceId, TenantId,
+    limits::MAX_BATCH,
+    mount::{CopyId, NodeMessage},
+    probe,
+};
 
 use crate::{
     context::Context,
@@ -60,10 +67,10 @@ impl Primary {
                 self.openings.described(cx, namespaces, &mut self.sweeps, number, described);
             }
             (NodeMessage::Lost { mount, tenant, key, copy, is_corrupt }, Some(number)) if Some(mount) == current => {
-                drop_lost(cx, number, CopyName { name: Name { tenant, key }, copy }, is_corrupt);
+                drop_lost(cx, number, copy_name(cx.catalog, Name { tenant, key }, copy), is_corrupt);
             }
             (NodeMessage::Tried { mount, tenant, key, copy, is_readable }, Some(number)) if Some(mount) == current => {
-                set_readable(cx, number, CopyName { name: Name { tenant, key }, copy }, is_readable);
+                set_readable(cx, number, copy_name(cx.catalog, Name { tenant, key }, copy), is_readable);
             }
             (NodeMessage::IndexUnreadable { mount }, Some(number)) if Some(mount) == current => {
                 self.openings.index_unreadable(cx, namespaces, link, number);
@@ -90,7 +97,12 @@ impl Primary {
             }
             (NodeMessage::Unread(objects), Some(number)) => {
                 for (tenant, key) in objects.into_iter().take(MAX_BATCH) {
-                    relief::drop_unread(cx, &mut self.copying().1, number, Name { tenant, key });
+                    relief::drop_unread(
+                        cx,
+                        &mut self.copying().1,
+                        number,
+                        cx.catalog.object_name(Name { tenant, key }),
+                    );
                 }
             }
             (NodeMessage::Pong(ping), Some(number)) => {
@@ -142,4 +154,9 @@ fn set_readable(cx: &mut Context, home: NamespaceNumber, copy: CopyName, is_read
         let absence = (!is_readable).then_some(Absence::Unreadable);
         cx.out.propose(&Command::Disk(DiskCommand::SetAbsence { namespace, mount, absence, copies: vec![copy] }));
     }
+}
+
+/// A node names a run by one of its blocks, which may be dead.
+fn copy_name(catalog: &Catalog, block: Name, copy: CopyId) -> CopyName {
+    CopyName { name: catalog.name_of_object(block, copy.object), copy }
 }

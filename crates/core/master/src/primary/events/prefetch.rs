@@ -25,9 +25,7 @@ impl Primary {
         let (mut wanted, mut written) = (Vec::new(), Vec::new());
         for &Asked { tenant, ref request, .. } in group {
             match request {
-                Request::Reserve(it) => {
-                    wanted.extend(it.objects.iter().map(|it| Name { tenant, key: it.identity.key }))
-                }
+                Request::Reserve(it) => wanted.extend(it.keys().map(|key| Name { tenant, key })),
                 Request::Commit(objects) => written.extend(objects.iter().map(|it| Name { tenant, key: it.key })),
                 _ => {}
             }

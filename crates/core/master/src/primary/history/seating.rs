@@ -4,10 +4,10 @@ mod racks;
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Catalog, Mounted, Name, Panel, Seats, WitnessCommand};
+use kvkeep_catalog::{Catalog, Mounted, Panel, Seats, WitnessCommand};
 use kvkeep_namespace::{Namespace, Namespaces};
 use kvkeep_protocol::{
-    NamespaceId,
+    KeyDigest, NamespaceId, TenantId,
     admin::Problem,
     mount::Health,
     objects::Reserved,
@@ -89,9 +89,9 @@ impl<'a> Seating<'a> {
     }
 
     /// The answer to a put of this key, if its value could not be read. A hidden one would then be lost for nothing.
-    pub fn holds_up_put(&self, name: Name, replaces: bool) -> Option<Reserved> {
+    pub fn holds_up_put(&self, tenant: TenantId, keys: &[KeyDigest], replaces: bool) -> Option<Reserved> {
         let doubts = self.catalog.doubts();
-        if !replaces && doubts.unwitnessed.awaited_by(name).is_none() || self.can_witness() {
+        if !replaces && doubts.unwitnessed.awaited_by_any(tenant, keys).is_none() || self.can_witness() {
             return None;
         }
         Some(if doubts.can_witness(|disk| !self.is_away(disk)) { Reserved::Later } else { Reserved::Unwitnessed })

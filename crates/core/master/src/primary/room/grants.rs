@@ -1,25 +1,28 @@
-//! Answering a reserve: which of its keys may be put, and the ranges that each is granted.
+//! Answering a reserve: which of its runs may be put, and the ranges that each is granted.
 
 mod admission;
 mod capacity;
 mod chain;
+mod cuts;
 mod declined;
 
 use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, PolicyHint, Save, StorageOptions};
-use kvkeep_eviction::{Rank, Used};
+use kvkeep_eviction::Rank;
 use kvkeep_namespace::{Hold, Namespaces};
 use kvkeep_protocol::{
-    ConnectionId, Few, Identity, KeyDigest, ObjectId, TenantId, Time,
+    Blocks, ConnectionId, Few, KeyDigest, MAX_RUN_BLOCKS, ObjectId, TenantId, Time,
     data::Grant,
-    is_footprint,
     limits::{MAX_COPIES, MAX_LEADING, MAX_OBJECT_BYTES, MAX_RESERVATION},
-    objects::{Found, Reserve, Reserved, Wanted},
+    objects::{BlockState, NoRoom, Reserve, Reserved, Wanted},
 };
 
-use self::chain::{Chain, depth, parent};
 pub(in crate::primary) use self::{admission::Admission, declined::Declined};
+use self::{
+    chain::{Chain, depth, parent},
+    cuts::{Stored, recut},
+};
 use super::{
     eviction::{Charge, Evictions},
     parked::Wait,
@@ -57,11 +60,11 @@ pub(in crate::primary) struct Granting<'a> {
     pub is_held_up: bool,
 }
 
-/// A block that is not stored, and what the eviction policy makes of it.
-struct Block<'a> {
+/// A run that is not stored, and what the eviction policy makes of it.
+struct NewRun<'a> {
     wanted: &'a Wanted,
-    /// The hidden or expired object that its key holds.
-    replaces: Option<ObjectId>,
+    /// The hidden or expired objects that its keys hold.
+    replaces: Few<ObjectId>,
     rank: Rank,
     /// From 0 for the saves likeliest to be read, to 1.
     standing: f64,
@@ -75,9 +78,9 @@ struct Block<'a> {
 pub(crate) fn mistake(cx: &Context, tenant: TenantId, request: &Reserve) -> Option<String> {
     if !(1..=MAX_COPIES).contains(&request.copies.into()) {
         Some(format!("a put takes 1 to {MAX_COPIES} copies"))
-    } else if request.objects.iter().any(|wanted| !(1..=MAX_OBJECT_BYTES).contains(&wanted.identity.size)) {
-        Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes"))
-    } else if request.objects.iter().any(|wanted| !is_footprint(wanted.identity.size, wanted.footprint)) {
+    } else if !request.objects.iter().all(Wanted::is_valid) {
+        Some(format!("an object takes 1 to {MAX_OBJECT_BYTES} bytes, in at most {MAX_RUN_BLOCKS} blocks"))
+    } else if request.objects.iter().any(|wanted| !wanted.shape().is_footprint(wanted.footprint)) {
         Some("an object's footprint is whole blocks: at least one, and no more than it takes uncompressed".into())
     } else if request.leading.len() > MAX_LEADING {
         Some(format!("a put may name at most {MAX_LEADING} leading blocks"))
@@ -90,24 +93,25 @@ pub(crate) fn mistake(cx: &Context, tenant: TenantId, request: &Reserve) -> Opti
 
 /// Remembers the blocks of a chain that its writer gave up, as if they had been declined here.
 pub(crate) fn unsaved(cx: &mut Context, tenant: TenantId, blocks: &[Wanted]) {
-    if blocks.is_empty() {
+    if blocks.is_empty() || !blocks.iter().all(Wanted::is_valid) {
         return;
     }
     for (wanted, rank) in blocks.iter().zip(assess(cx, tenant, blocks, false)) {
         let key = wanted.identity.key;
         if cx.catalog.copies(Name { tenant, key }).next().is_none() {
-            cx.ranking.declined(key, rank);
-            cx.out.totals.declined += 1;
+            cx.ranking.declined(wanted.keys(), rank);
+            cx.out.totals.declined += wanted.keys().len() as u64;
         }
     }
 }
 
-/// One rank for each block of a chain, which is not empty.
+/// One rank for each run of a chain, which is not empty.
 fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Few<Rank> {
-    let keys: Few<_> = blocks.iter().map(|wanted| wanted.identity.key).collect();
+    let keys: Few<_> = blocks.iter().flat_map(Wanted::keys).copied().collect();
     let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant, key }).next());
     let ends_chain = blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last);
-    cx.ranking.view.assess(&kvkeep_eviction::Save { keys: &keys, parent, depth: depth(&blocks[0]), ends_chain, pinned })
+    let save = kvkeep_eviction::Save { keys: &keys, parent, depth: depth(&blocks[0]), ends_chain, pinned };
+    Rank::of_runs(cx.ranking.view.assess(&save), blocks.iter().map(|wanted| wanted.keys().len()))
 }
 
 impl Granting<'_> {
@@ -117,29 +121,20 @@ impl Granting<'_> {
             return None;
         }
         let mut answers = Vec::with_capacity(self.request.objects.len());
-        let follows = |a: &Wanted, b: &Wanted| a.link.is_some() && parent(b) == Some(a.identity.key);
+        let follows = |a: &Wanted, b: &Wanted| a.link.is_some() && parent(b) == Some(a.last_key());
+        let mut stored = Stored::new(cx.catalog, self.namespaces, held);
         for blocks in self.request.objects.chunk_by(follows) {
-            self.answer_chain(cx, blocks, held, &mut answers);
+            self.answer_chain(cx, blocks, &mut stored, &mut answers);
         }
         Some((answers, self.wait))
     }
 
-    fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], held: &Held, answers: &mut Vec<Reserved>) {
-        let (tenant, request, first) = (self.tenant, self.request, answers.len());
-        let (catalog, mut readable, mut existing) = (cx.catalog, Vec::new(), 0);
-        // Most saves are of new keys only, and need no directory.
-        let directory = (!held.all().is_empty()).then(|| self.namespaces.directory());
-        let find = |at, readable: &mut _| match &directory {
-            Some(directory) => directory.find(catalog, held.copies(first + at), readable),
-            None => Err(Found::Miss),
-        };
+    fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], stored: &mut Stored, answers: &mut Vec<Reserved>) {
+        let (tenant, request) = (self.tenant, self.request);
         let ranks = assess(cx, tenant, blocks, self.request.pin);
         // The leading blocks that exist count as used.
-        while existing < blocks.len() && find(existing, &mut readable).is_ok() {
-            existing += 1;
-            answers.push(Reserved::Exists);
-        }
-        let used = Vec::from_iter(readable.iter().map(|&slot| Used::of(cx.catalog, slot)));
+        let (existing, used) = stored.pass_existing(blocks);
+        answers.extend(std::iter::repeat_n(Reserved::Exists, existing));
         cx.ranking.used(tenant, &used);
         let Some(head) = blocks.get(existing) else { return };
 
@@ -148,15 +143,19 @@ impl Granting<'_> {
         let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, request);
         let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
         let (mut standing, mut is_blocked, mut awaits_room) = (0.0f64, self.is_held_up, false);
+        let mut is_recut = false;
         let place = admission::place_among_equals(head.identity.key);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
             // A disk that is still mounting has room that does not count yet.
-            is_cut |= chain.outgrows_with(wanted) && self.own_disk != Err(Reserved::Later);
+            let fitting = chain.outgrows_with(wanted).filter(|_| self.own_disk != Err(Reserved::Later));
+            is_cut |= fitting == Some(0);
+            let most = self.most_blocks(cx, wanted).min(fitting.unwrap_or(MAX_RUN_BLOCKS).max(1));
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.view.standing(ranks[at]));
             let own_standing = cx.ranking.view.standing_among_equals(ranks[at], place);
             is_cut |= wanted.link.is_some() && !self.admission.admits(tenant, own_standing);
-            let replaces = held.copies(first + at).first().map(|&slot| cx.catalog.record(slot).object);
+            let (mut states, replaces) = stored.pass(wanted);
+            self.mark_busy(wanted, &mut states);
             let next = blocks.get(at + 1).map(|next| next.identity.key);
             let follows_grant = at > 0 && matches!(answers.last(), Some(Reserved::Granted(_)));
             let position = match at == existing {
@@ -164,15 +163,19 @@ impl Granting<'_> {
                 false if awaits_room && !is_blocked => Position::Follows,
                 false => Position::Alone,
             };
-            let block = Block { wanted, replaces, rank: ranks[at], standing, follows_grant, next, position };
-            let answer = match find(at, &mut readable) {
-                Ok(()) => Reserved::Exists,
-                Err(Found::Later) => Reserved::Later,
-                Err(_) if self.is_busy(wanted) => Reserved::Busy,
-                Err(_) if is_cut => Reserved::Declined,
+            let block = NewRun { wanted, replaces, rank: ranks[at], standing, follows_grant, next, position };
+            let answer = match states[0] {
+                first if states.iter().any(|&state| state != first) => recut(&states, most),
+                BlockState::Exists => Reserved::Exists,
+                BlockState::Later => Reserved::Later,
+                BlockState::Busy => Reserved::Busy,
+                // The client may join it to what is left of the run before it.
+                BlockState::Free if is_recut => recut(&states, most),
+                BlockState::Free if is_cut => Reserved::Declined,
+                BlockState::Free if states.len() > most => recut(&states, most),
                 // A plan holds room, which the blocks before it may be waiting for.
-                Err(_) if is_blocked && !self.has_plan(wanted) => Reserved::Later,
-                Err(_) => match self.grant(cx, &mut chain, &block) {
+                BlockState::Free if is_blocked && !self.has_plan(wanted) => Reserved::Later,
+                BlockState::Free => match self.grant(cx, &mut chain, &block) {
                     Ok(grants) => Reserved::Granted(grants),
                     Err(Unplaced::Waits(wait)) => {
                         *(if matches!(wait, Wait::Room | Wait::Holes) { &mut awaits_room } else { &mut is_blocked }) =
@@ -180,12 +183,16 @@ impl Granting<'_> {
                         self.note(wait);
                         Reserved::Later
                     }
+                    Err(Unplaced::Answer(Reserved::Refused(
+                        NoRoom::LargerThanDisks | NoRoom::LargerThanQuota | NoRoom::Pinned,
+                    ))) if states.len() > 1 => recut(&states, states.len() / 2),
                     Err(Unplaced::Answer(answer)) => {
                         is_blocked |= answer == Reserved::Later;
                         answer
                     }
                 },
             };
+            is_recut |= matches!(answer, Reserved::Recut { .. });
             if answer == Reserved::Declined {
                 is_cut = true;
                 self.decline(cx, &block, at + 1 == blocks.len());
@@ -220,15 +227,6 @@ impl Granting<'_> {
         }
     }
 
-    fn is_busy(&mut self, wanted: &Wanted) -> bool {
-        let name = Name { tenant: self.tenant, key: wanted.identity.key };
-        // It may be held by an earlier sending of this very request.
-        self.reservations.get(name).is_some()
-            && (self.reservations.take_aborted(name, wanted.identity.object))
-                .map(|earlier| earlier.cancel(self.namespaces, self.evictions))
-                .is_none()
-    }
-
     fn deadline(&self, now: Time) -> Time {
         self.call_deadline(now).min(now + MAX_RESERVATION)
     }
@@ -237,22 +235,22 @@ impl Granting<'_> {
         now + LONGEST_WRITE.min(Duration::from_millis(self.request.hold_ms.into()) + GRACE)
     }
 
-    fn decline(&mut self, cx: &mut Context, block: &Block, ends_request: bool) {
+    fn decline(&mut self, cx: &mut Context, block: &NewRun, ends_request: bool) {
         let name = Name { tenant: self.tenant, key: block.wanted.identity.key };
         self.placement.queue.take(name);
-        cx.ranking.declined(name.key, block.rank);
-        cx.out.totals.declined += 1;
+        cx.ranking.declined(block.wanted.keys(), block.rank);
+        cx.out.totals.declined += block.wanted.keys().len() as u64;
         if ends_request && block.wanted.link.is_some() {
-            self.declined.insert(name, self.deadline(cx.now));
+            self.declined.insert(Name { key: block.wanted.last_key(), ..name }, self.deadline(cx.now));
         }
     }
 
-    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &Block) -> Result<Few<Grant>, Unplaced> {
+    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &NewRun) -> Result<Few<Grant>, Unplaced> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
         let seating = Seating { catalog: cx.catalog, namespaces: self.namespaces };
-        if let Some(answer) = seating.holds_up_put(name, block.replaces.is_some()) {
+        if let Some(answer) = seating.holds_up_put(name.tenant, block.wanted.keys(), !block.replaces.is_empty()) {
             return Err(answer.into());
         }
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
@@ -293,25 +291,18 @@ impl Granting<'_> {
             self.placement.spend(cx.now, home, bytes);
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
             let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
-            let (hold, grant) = allocate(self.namespaces, cx.catalog, home, name.tenant, &identity, bytes);
+            let (hold, grant) = allocate(self.namespaces, cx.catalog, home, name, &block.wanted.blocks(), bytes);
             holds.push(hold);
             grants.push(Grant { priority, ..grant });
         }
-        self.declined.granted(name);
+        self.declined.granted(name.tenant, block.wanted.keys());
         self.evictions.charge(charge);
         let expires_unix_s =
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: false };
         let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
-        let save = Save {
-            tenant: name.tenant,
-            identity,
-            run_keys: Vec::new(),
-            replaces: block.replaces.into_iter().collect(),
-            places: Few::new(),
-            hint,
-            terms,
-        };
+        let (run_keys, replaces) = (block.wanted.keys.clone(), block.replaces.clone());
+        let save = Save { tenant: name.tenant, identity, run_keys, replaces, places: Few::new(), hint, terms };
         self.reservations.insert(Reservation {
             save,
             holds,
@@ -333,10 +324,10 @@ pub(crate) fn allocate(
     namespaces: &mut Namespaces,
     catalog: &Catalog,
     home: NamespaceNumber,
-    tenant: TenantId,
-    identity: &Identity,
+    name: Name,
+    blocks: &Blocks,
     bytes: u64,
 ) -> (Hold, Grant) {
     let serving = namespaces.serving(home).expect("it was chosen");
-    serving.allocate(catalog, tenant, identity, bytes).expect("it has room")
+    serving.allocate(catalog, name, blocks, bytes).expect("it has room")
 }

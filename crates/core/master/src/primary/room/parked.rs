@@ -78,7 +78,8 @@ impl Reserving {
 
     /// A grant leaves at once, so that its write begins, and so that none is sent after its disk has been fenced.
     fn can_wait(&self) -> bool {
-        !self.request.objects.is_empty() && !self.answers.iter().any(|answer| matches!(answer, Reserved::Granted(_)))
+        !self.request.objects.is_empty()
+            && !self.answers.iter().any(|answer| matches!(answer, Reserved::Granted(_) | Reserved::Recut { .. }))
     }
 
     pub fn answer(self, cx: &mut Context) {

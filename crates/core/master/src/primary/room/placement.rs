@@ -86,6 +86,10 @@ impl Placement {
         self.search(cx, namespaces, need).keeps_racks_apart
     }
 
+    pub fn mean_node_bytes(&self) -> Option<u64> {
+        self.pools.mean_node_bytes()
+    }
+
     /// How many nodes a chain of this size must lie on, if it is not to evict itself there.
     pub fn nodes_to_hold(&self, chain_bytes: u64) -> usize {
         let nodes = self.pools.mean_node_bytes().and_then(|bytes| chain_bytes.checked_div(bytes / CHAIN_PART));

@@ -1,4 +1,4 @@
-//! The puts under way, from grant to commit: one reservation a key at a time.
+//! The puts under way, from grant to commit: one reservation a key at a time. A run's goes by the key of its first block.
 //!
 //! A commit is proposed only by consuming a live reservation. From then on nothing but the log's verdict frees the key
 //! or the range: no abort, disconnect or deadline does.
@@ -60,8 +60,13 @@ impl Reservation {
         Name { tenant: self.save.tenant, key: self.save.identity.key }
     }
 
+    fn later_blocks(&self) -> impl Iterator<Item = Name> {
+        self.save.keys()[1..].iter().map(|&key| Name { key, ..self.name() })
+    }
+
     pub fn in_chain(&self) -> InChain {
-        InChain { name: self.name(), parent: self.save.hint.parent, next: self.next, deadline: self.deadline }
+        let name = Name { key: self.save.keys()[self.save.keys().len() - 1], ..self.name() };
+        InChain { name, parent: self.save.hint.parent, next: self.next, deadline: self.deadline }
     }
 
     fn copies(&self) -> impl Iterator<Item = &Hold> {
@@ -134,6 +139,8 @@ struct Commit {
 pub(crate) struct Reservations {
     pub saving: SavingLog,
     by_name: KeyedMap<Name, Box<Reservation>>,
+    /// The other blocks of each, with the key of its first.
+    later_blocks: KeyedMap<Name, KeyDigest>,
     /// Those that have just ended. They are still in the CPU's cache, which new memory would not be.
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
     spare: Vec<Box<Reservation>>,
@@ -150,6 +157,7 @@ impl Reservations {
         Self {
             saving: SavingLog::new(hash_seed),
             by_name: KeyedHash::map(hash_seed),
+            later_blocks: KeyedHash::map(hash_seed),
             spare: Vec::new(),
             commits: VecDeque::new(),
             barriers: Barriers::default(),
@@ -187,7 +195,7 @@ impl Reservations {
     }
 
     pub fn forget_next(&mut self, name: Name, next: KeyDigest) {
-        if let Some(reservation) = self.by_name.get_mut(&name) {
+        if let Some(reservation) = self.by_name.get_mut(&self.first_block(name)) {
             reservation.next.take_if(|&mut it| it == next);
         }
     }
@@ -197,16 +205,22 @@ impl Reservations {
         self.by_name.get_mut(&name).into_iter().for_each(|put| put.save.terms.pinned = true);
     }
 
+    /// The one that has this block.
     pub fn get(&self, name: Name) -> Option<&Reservation> {
-        self.by_name.get(&name).map(Box::as_ref)
+        self.by_name.get(&self.first_block(name)).map(Box::as_ref)
+    }
+
+    fn first_block(&self, name: Name) -> Name {
+        self.later_blocks.get(&name).map_or(name, |&key| Name { key, ..name })
     }
 
     pub fn prefetch(&self, names: impl Iterator<Item = Name>) {
-        names.filter_map(|name| self.get(name)).for_each(prefetch_whole);
+        names.filter_map(|name| self.by_name.get(&name).map(Box::as_ref)).for_each(prefetch_whole);
     }
 
     pub fn insert(&mut self, reservation: Reservation) {
         let name = reservation.name();
+        self.later_blocks.extend(reservation.later_blocks().map(|block| (block, name.key)));
         let boxed = match self.spare.pop() {
             Some(mut spare) => {
                 *spare = reservation;
@@ -290,6 +304,7 @@ impl Reservations {
         let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
         (held.get().save.identity.object == object && held.get().is_proposed() == proposed).then(|| {
             self.saving.set(name, false);
+            held.get().later_blocks().for_each(|block| _ = self.later_blocks.remove(&block));
             held.remove()
         })
     }
@@ -301,6 +316,7 @@ impl Reservations {
         let take = |(name, held): (Name, Box<Reservation>)| {
             probe::reached("master: a reservation lapsed");
             self.saving.set(name, false);
+            held.later_blocks().for_each(|block| _ = self.later_blocks.remove(&block));
             *held
         };
         lapsed.map(take).collect()
@@ -310,12 +326,13 @@ impl Reservations {
 impl Commit {
     /// What is applied is committed, so even a deposed primary's "saved" is true.
     fn answer(self, cx: &mut Context, witnesses: &mut Witnesses) {
-        let verdict = |&Written { key, object, .. }| match cx.catalog.holder(Name { tenant: self.tenant, key }) {
-            Some(record) if record.object == object => Committed::Saved,
+        let name = |&Written { key, object, .. }| cx.catalog.name_of_object(Name { tenant: self.tenant, key }, object);
+        let verdict = |written| match cx.catalog.holder(name(written)) {
+            Some(record) if record.object == written.object => Committed::Saved,
             _ => Committed::Gone,
         };
         let verdicts: Vec<_> = self.objects.iter().map(verdict).collect();
-        let names = self.objects.iter().map(|written| Name { tenant: self.tenant, key: written.key });
+        let names = self.objects.iter().map(name);
         let withheld = Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().withholds(name)));
         let is_withheld = !withheld.is_empty();
         let answer = Answer::Committed(verdicts, withheld);

@@ -5,7 +5,7 @@
 //!
 //! Invariant: no copy is released while its adoption may still be logged.
 
-use kvkeep_catalog::{Catalog, Command, CopyName, DiskCommand, Mounted, Name, NamespaceNumber, TermCommand};
+use kvkeep_catalog::{Catalog, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, TermCommand};
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     ExtentGeneration, Generations, NamespaceId,
@@ -84,7 +84,7 @@ impl Adopting {
                 if self.in_log.is_empty() {
                     sweeps.log(Command::Disk(DiskCommand::Adopting { namespace, mount }));
                 }
-                self.in_log.push(name_of(&copy));
+                self.in_log.push(name_of(cx.catalog, &copy));
                 sweeps.log_adoption(Command::Disk(DiskCommand::Adopt { namespace, mount, copy }));
             } else {
                 self.unverified.push(self.page.remove(at));
@@ -107,15 +107,15 @@ impl Adopting {
     }
 }
 
-fn name_of(copy: &HeldCopy) -> CopyName {
-    let name = Name { tenant: copy.tenant, key: copy.identity.key };
+fn name_of(catalog: &Catalog, copy: &HeldCopy) -> CopyName {
+    let name = catalog.name_of_held(copy);
     CopyName { name, copy: CopyId { generation: copy.generation, object: copy.identity.object } }
 }
 
 /// A copy that was evicted leaves no record behind, so nothing stands in for it.
 fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, copy: &HeldCopy) -> bool {
     let (mut in_reach, mut is_any_away, mut asked) = (0, false, 0);
-    for slot in catalog.copies(name_of(copy).name) {
+    for slot in catalog.copies(name_of(catalog, copy).name) {
         let disk = catalog.namespace_of(slot);
         if disk == home {
             return false;
@@ -131,5 +131,5 @@ fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, 
 
 /// Whether the log has this very copy, under the id that its file had before.
 fn was_saved(catalog: &Catalog, former: NamespaceId, copy: &HeldCopy) -> bool {
-    catalog.namespace_number(former).is_some_and(|former| catalog.find_copy(former, name_of(copy)).is_some())
+    catalog.namespace_number(former).is_some_and(|former| catalog.find_copy(former, name_of(catalog, copy)).is_some())
 }

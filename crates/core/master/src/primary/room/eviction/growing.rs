@@ -16,8 +16,9 @@ const MAX_ENTRIES: usize = 1 << 18;
 /// An entry may outlast its deadline by this much. Looking over them all takes up to a few milliseconds.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
-/// A block of a save under way, and its neighbours there.
+/// A run of a save under way, and its neighbours there.
 pub(in crate::primary) struct InChain {
+    /// Of its last block.
     pub name: Name,
     pub parent: Option<KeyDigest>,
     pub next: Option<KeyDigest>,

@@ -1,6 +1,8 @@
 //! What the blocks before a new one say about it: which node it should go to, and whether the cache can hold them all.
 
-use kvkeep_catalog::{Name, NamespaceNumber, Slot};
+use std::collections::BTreeSet;
+
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
 use kvkeep_eviction::View;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
@@ -27,6 +29,12 @@ pub(super) fn depth(wanted: &Wanted) -> u32 {
 
 pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
     wanted.link?.parent
+}
+
+/// Whether the run that it follows goes on another way. A last block does not count, since it may be a partial one.
+pub(super) fn leaves_run_midway(catalog: &Catalog, tenant: TenantId, wanted: &Wanted) -> bool {
+    let run = parent(wanted).and_then(|key| catalog.run_of(catalog.tenant_number(tenant)?, key));
+    run.is_some_and(|(table, position)| position + 2 < table.keys().len())
 }
 
 /// A chain, as far as it has been placed.
@@ -68,28 +76,38 @@ impl Chain {
                     || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
             })
         };
-        let is_branch = is_parent(View::is_shared);
-        let nodes = || ancestors().map(|(disk, ..)| placement.node_of(disk));
+        let is_branch = is_parent(View::is_shared) || leaves_run_midway(cx.catalog, tenant, head);
+        let nodes = || ancestors().map(|it| placement.node_of(it.disk));
         let earlier = (!is_branch).then(nodes).into_iter().flatten();
         // But it leaves that prompt's rack only if so many share the prompt that it is worth a copy in a second.
         let keeps_rack = placement.has_racks() && !(is_branch && is_parent(View::is_shared_by_many));
         let beside = keeps_rack.then(|| nodes().next()).flatten();
-        let largest = blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.1)).max();
-        let at_most = u64::from(depth(&blocks[blocks.len() - 1]) + 1) * largest.unwrap_or(0);
+        let largest =
+            blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.footprint)).max();
+        let (last, count) = (&blocks[blocks.len() - 1], |run: &Wanted| run.keys().len() as u64);
+        let block_bytes = blocks.iter().map(|run| run.footprint.div_ceil(count(run)));
+        let block_bytes = block_bytes.chain(ancestors().take(1).map(|it| it.footprint / it.blocks)).max();
+        let at_most = (u64::from(depth(last)) + count(last)) * block_bytes.unwrap_or(0);
         let width = stripe_width(placement.node_count(), largest.unwrap_or(0));
 
         let capacity = Capacity { cx, tenant, request, footprint: largest.unwrap_or(0) };
         let (most_in_cache, most_on_own_disk) = (capacity.in_cache(at_most), capacity.on_own_disk());
         let size = (at_most > most_in_cache.min(most_on_own_disk)).then(|| {
             // The ancestors that can be found stand for the rest.
-            let (count, sum) = ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + 1, sum + it.1));
-            let bytes = u64::from(depth(head)) * sum.checked_div(count).unwrap_or(head.footprint);
+            let (found, sum) =
+                ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + it.blocks, sum + it.footprint));
+            let bytes = u64::from(depth(head)) * sum.checked_div(found).unwrap_or(head.footprint / count(head));
             // Its pinned ancestors are among the pins, whose room has been left out already.
             let is_on_a_node = |disk| cx.catalog.namespace(disk).mounted.owner.is_none();
-            let linked = ancestors().take(MAX_ANCESTORS).filter(|it| it.2 && is_on_a_node(it.0)).map(|it| it.1).sum();
+            let linked = ancestors()
+                .take(MAX_ANCESTORS)
+                .filter(|it| it.is_pinned && is_on_a_node(it.disk))
+                .map(|it| it.footprint)
+                .sum();
             // Links can be missing, but a save with `pin` names its whole chain.
             let named = request.leading.iter().filter_map(|&key| cx.catalog.copies(Name { tenant, key }).next());
-            let named = named
+            let named = BTreeSet::from_iter(named)
+                .into_iter()
                 .filter(|&slot| cx.catalog.record(slot).is_pinned() && is_on_a_node(cx.catalog.namespace_of(slot)));
             let pinned = longest_chain(named.map(|slot| cx.catalog.record(slot).footprint()).sum::<u64>().max(linked));
             Size { bytes, most_in_cache: most_in_cache.saturating_add(pinned), most_on_own_disk }
@@ -97,12 +115,14 @@ impl Chain {
         Self { stripe: RackStripe::new(width, placement.nodes_to_hold(at_most), beside, earlier), size }
     }
 
-    /// Counts the next block. Says whether storing it would evict its own head, without which nobody could reach it.
-    pub fn outgrows_with(&mut self, block: &Wanted) -> bool {
-        self.size.as_mut().is_some_and(|size| {
-            size.bytes += block.footprint;
-            depth(block) > 0 && size.bytes > size.most_in_cache
-        })
+    /// Counts the next run. If storing it would evict its own head, without which nobody could reach it, gives how many of its
+    /// blocks fit.
+    pub fn outgrows_with(&mut self, run: &Wanted) -> Option<usize> {
+        let (size, blocks) = (self.size.as_mut()?, run.keys().len());
+        let room = size.most_in_cache.saturating_sub(size.bytes).min(run.footprint);
+        size.bytes += run.footprint;
+        let fitting = ((room * blocks as u64 / run.footprint) as usize).max((depth(run) == 0).into());
+        (fitting < blocks).then_some(fitting)
     }
 
     /// For the block that was counted last. What the writer's own disk could hold only by evicting the chain's head goes elsewhere.
@@ -120,19 +140,28 @@ impl Chain {
     }
 }
 
-/// The disk, footprint and pin of this block and of those before it, whether reserved or stored. Links can be missing, so it
+struct Ancestor {
+    disk: NamespaceNumber,
+    footprint: u64,
+    blocks: u64,
+    is_pinned: bool,
+}
+
+/// The run of this block and those before it, whether reserved or stored. Links can be missing, so it
 /// may end early, and clients can make a ring, so it may never end.
 fn ancestors(
     cx: &Context,
     reservations: &Reservations,
     tenant: TenantId,
     key: KeyDigest,
-) -> impl Iterator<Item = (NamespaceNumber, u64, bool)> {
+) -> impl Iterator<Item = Ancestor> {
     let keys = std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.hint.parent);
     keys.flat_map(move |key| {
         let (name, catalog) = (Name { tenant, key }, cx.catalog);
-        let reserved =
-            reservations.get(name).and_then(|held| Some((held.homes(catalog).next()?, held.footprint(), false)));
+        let reserved = reservations.get(name).and_then(|held| {
+            let (disk, blocks) = (held.homes(catalog).next()?, held.save.keys().len() as u64);
+            Some(Ancestor { disk, footprint: held.footprint(), blocks, is_pinned: false })
+        });
         // Later copies are not linked to their chain.
         let first_stored =
             catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation).filter(|_| reserved.is_none());
@@ -140,7 +169,8 @@ fn ancestors(
         // The policy may not have heard of the latest removals.
         let stored = stored.take_while(|&slot| catalog.is_occupied(slot));
         let stored = stored.map(|slot| {
-            (catalog.namespace_of(slot), catalog.record(slot).footprint(), catalog.record(slot).is_pinned())
+            let (disk, record) = (catalog.namespace_of(slot), catalog.record(slot));
+            Ancestor { disk, footprint: record.footprint(), blocks: record.blocks(), is_pinned: record.is_pinned() }
         });
         reserved.into_iter().chain(stored)
     })

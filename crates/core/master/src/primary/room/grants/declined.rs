@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::Name;
 use kvkeep_eviction::Rank;
-use kvkeep_protocol::{KeyedHash, KeyedMap, Time};
+use kvkeep_protocol::{Few, KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
 
 use super::MAX_RESERVATIONS;
 use crate::{context::Context, primary::room::reservations::Reservation};
@@ -12,7 +12,7 @@ pub(in crate::primary) struct Declined {
     cut: KeyedMap<Name, Time>,
     /// Granted and then given up, as when a node has no time for the write. Unless the client starts over, the policy
     /// counts them as declined too, so that a conversation which returns stands better.
-    abandoned: KeyedMap<Name, (Rank, Time)>,
+    abandoned: KeyedMap<Name, (Few<KeyDigest>, Rank, Time)>,
 }
 
 impl Declined {
@@ -32,12 +32,16 @@ impl Declined {
 
     pub fn abandoned(&mut self, reservation: &Reservation) {
         if self.abandoned.len() < MAX_RESERVATIONS {
-            self.abandoned.insert(reservation.name(), (Rank(reservation.save.hint.rank), reservation.deadline));
+            let Reservation { save, deadline, .. } = reservation;
+            self.abandoned.insert(reservation.name(), (save.keys().into(), Rank(save.hint.rank), *deadline));
         }
     }
 
-    pub(super) fn granted(&mut self, name: Name) {
-        if self.cut.len() + self.abandoned.len() > 0 {
+    pub(super) fn granted(&mut self, tenant: TenantId, keys: &[KeyDigest]) {
+        if self.cut.len() + self.abandoned.len() == 0 {
+            return;
+        }
+        for name in keys.iter().map(|&key| Name { tenant, key }) {
             self.cut.remove(&name);
             self.abandoned.remove(&name);
         }
@@ -45,8 +49,8 @@ impl Declined {
 
     pub fn review(&mut self, cx: &mut Context) {
         self.cut.retain(|_, &mut deadline| cx.now < deadline);
-        for (name, (rank, _)) in self.abandoned.extract_if(|_, &mut (_, deadline)| deadline <= cx.now) {
-            cx.ranking.declined(name.key, rank);
+        for (_, (keys, rank, _)) in self.abandoned.extract_if(|_, &mut (.., deadline)| deadline <= cx.now) {
+            cx.ranking.declined(&keys, rank);
         }
     }
 }
