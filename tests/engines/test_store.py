@@ -90,13 +90,13 @@ def test_starts_without_masters_and_says_so(connect, dead_options, caplog):
 
 def test_runs_without_a_cluster_on_another_wire_version_until_it_matches(connect, tmp_path, caplog):
     with WatchedCluster(tmp_path) as cluster:
-        cluster.wire_version = 99
+        cluster.wire_version = 6
         store = connect({"masters": cluster.masters, **PATIENT, "disk": str(tmp_path / "lent"), "disk_size": "32MiB"})
         store.announce("an engine", Keyspace())
         assert (store.match(KEYS), store.save(KEYS, BODIES, soon())) == ([], 0)
         [warning] = caplog.records
         assert warning.levelname == "WARNING"
-        assert "wire version 99" in warning.message and "nothing is cached" in warning.message
+        assert "wire version 6" in warning.message and "nothing is cached" in warning.message
         cluster.wire_version = None
         wait_for(lambda: store.save(KEYS, BODIES, soon()) == 3, "a save")
         assert store.match(KEYS) == [Origin.NODE] * 3

@@ -6,6 +6,7 @@ use kvkeep_protocol::{
     admin::{AdminReply, AdminRequest},
     control::{Announce, FromMaster, ToMaster},
     data::{Begin, FromNode, Refusal, ToNode},
+    objects::{Found, Lookup, Reply, Request},
     wire::{self, Reader, Shape, Wire, Writer},
 };
 use kvkeep_test_peer::{Peer, block_on};
@@ -59,6 +60,28 @@ fn ask(link: &mut Link, message: &impl Wire) -> FromMaster {
     assert!(link.sender.send(&(NEW_KIND, 1u8)) && link.sender.send(message));
     let mut heard = std::iter::repeat_with(|| block_on(link.reader.next()).unwrap());
     heard.find(|message| matches!(message, FromMaster::Reply(..) | FromMaster::Admin(..))).unwrap()
+}
+
+#[test]
+fn a_master_serves_a_later_client_and_names_what_it_cannot_do() {
+    let site = Site::secured(spec(1, 1));
+    let ((mut link, _), id) = (link(&site, Role::Tenant("acme".into())), RequestId(5));
+    save(&site.client("acme"), "kept");
+    let lookup = Lookup::of(vec![kvkeep_protocol::KeyDigest::of(TenantId::of("acme"), b"kept")]);
+    let request = Request::Lookup(lookup.clone());
+    let message = ToMaster::Request(id, request.clone());
+
+    let unknowns = [
+        (replace(&message, &request, &(String::from("Touch"), lookup.clone())), "Request::Touch"),
+        (replace(&message, &lookup, &with_new_field(&lookup, true)), "Lookup::cipher"),
+    ];
+    for (message, name) in unknowns {
+        let answer = ask(&mut link, &message);
+        let FromMaster::Reply(to, Reply::Unsupported(why)) = answer else { panic!("{answer:?}") };
+        assert!(to == id && why.contains(name), "{why}");
+    }
+    let answer = ask(&mut link, &replace(&message, &lookup, &with_new_field(&lookup, false)));
+    assert!(matches!(&answer, FromMaster::Reply(_, Reply::Found(found)) if matches!(found[..], [Found::Hit(_)])));
 }
 
 #[test]

@@ -112,6 +112,8 @@ impl Master {
                 Ok(()) => self.key_spaces.add(caller.connection, tenant, *key_space, matches),
                 Err(mistake) => self.out.reply(caller, Reply::Invalid(mistake)),
             }
+        } else if let Request::Unknown(why) = request {
+            self.out.reply(caller, Reply::Unsupported(why));
         } else if let Request::Report(outcomes) = request {
             let is_known = self.catalog().tenant_number(tenant).is_some();
             self.reports.add(is_known.then_some(tenant), *outcomes);

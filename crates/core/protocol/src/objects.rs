@@ -38,6 +38,9 @@ pub enum Request {
     Reached(NamespaceId, Address),
     /// The key space that this client uses, and what it has matched there since it last said so. Not answered.
     KeySpace(Box<KeySpace>, Matches),
+    /// What a request from a later release is read as. Answered by [`Reply::Unsupported`].
+    #[wire(unknown)]
+    Unknown(String),
 }
 
 impl Request {
@@ -52,7 +55,7 @@ impl Request {
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(runs) => count_keys(runs),
-            Self::Remove { .. } | Self::Report(_) | Self::Reached(..) | Self::KeySpace(..) => 1,
+            Self::Remove { .. } | Self::Report(_) | Self::Reached(..) | Self::KeySpace(..) | Self::Unknown(_) => 1,
         }
     }
 }
@@ -77,6 +80,9 @@ pub enum Reply {
     Away(Vec<(NamespaceId, Address)>),
     /// A crowded primary's answer to a report, if it has little to do. Whatever delay the client sees is then no queue.
     Calm,
+    /// The master does not know the request, or the client does not know the reply. So it may have taken effect.
+    #[wire(unknown)]
+    Unsupported(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]

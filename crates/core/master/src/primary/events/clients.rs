@@ -36,7 +36,9 @@ impl Primary {
 
     fn request(&mut self, cx: &mut Context, Asked { caller, tenant, request }: Asked) {
         match request {
-            Request::Lookup(_) | Request::Report(_) | Request::KeySpace(..) => unreachable!("any master takes these"),
+            Request::Lookup(_) | Request::Report(_) | Request::KeySpace(..) | Request::Unknown(_) => {
+                unreachable!("any master takes these")
+            }
             Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
                 Some(mistake) => cx.out.reply(caller, Reply::Invalid(mistake)),
                 None => self.reserve(cx, Reserving::new(cx.now, caller, tenant, request)),
