@@ -157,6 +157,7 @@ fn a_tenant_is_no_operator_and_no_node() {
         erased_below: Default::default(),
         path: String::new(),
         problems: Vec::new(),
+        rack: None,
         version: String::new(),
     };
     let answer = rival.say(ToMaster::Node(before.id, NodeMessage::Mount(takeover)));

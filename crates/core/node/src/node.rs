@@ -30,6 +30,7 @@ pub struct Config {
     pub instance: InstanceId,
     pub address: Address,
     pub host: String,
+    pub rack: Option<String>,
     /// The disk file's absolute path.
     pub path: String,
     /// Bytes a day.

@@ -210,6 +210,7 @@ impl Node {
             path,
             problems,
             version: kvkeep_protocol::VERSION.into(),
+            rack: self.config.rack.clone(),
         }));
     }
 

@@ -243,6 +243,7 @@ pub struct Mount {
     pub problems: Vec<Problem>,
     /// The release that the node runs.
     pub version: String,
+    pub rack: Option<String>,
 }
 
 /// The newest writes that a file has been given. Writes end out of order, so the highest generation alone would not tell.

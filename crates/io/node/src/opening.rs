@@ -98,6 +98,7 @@ fn open(config: &Config, disk: &DiskConfig, queue: Arc<DiskThreads>, copies: Cop
         instance: InstanceId::new(file.lock_id()?, random_id::<u128>()? as u64),
         address: "".into(),
         host: config.host_label(),
+        rack: config.rack.clone(),
         path: path_with_mount_point(&disk.path)?,
         write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
         only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },

@@ -339,6 +339,7 @@ impl Disk {
             erased_below: Default::default(),
             path,
             problems: Vec::new(),
+            rack: None,
             version: String::new(),
         };
         Ok(Self { id: rand::random::<u128>().into(), mount, copies: BTreeSet::new() })

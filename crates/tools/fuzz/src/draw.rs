@@ -109,6 +109,7 @@ impl Draw {
             erased_below: Default::default(),
             path: self.of(&["", "/disk"]).into(),
             problems,
+            rack: None,
             version: String::new(),
         }
     }

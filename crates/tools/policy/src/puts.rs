@@ -235,6 +235,7 @@ impl Bench {
                 erased_below: Default::default(),
                 path: "disk".into(),
                 problems: Vec::new(),
+                rack: None,
                 version: String::new(),
             };
             bench.tell_as_node(id.into(), NodeMessage::Mount(mount));

@@ -187,6 +187,7 @@ impl Stage {
             erased_below: Default::default(),
             path: "disk".into(),
             problems: Vec::new(),
+            rack: None,
             version: String::new(),
         };
         let link = ConnectionId(0);

@@ -87,6 +87,7 @@ pub fn config() -> Config {
         path: "disk".into(),
         write_budget: None,
         only_tenant: None,
+        rack: None,
     }
 }
 

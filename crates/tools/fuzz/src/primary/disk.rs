@@ -36,6 +36,7 @@ impl Disk {
             erased_below: Default::default(),
             path: "/disk".into(),
             problems: Vec::new(),
+            rack: None,
             version: String::new(),
         };
         Self {

@@ -19,6 +19,7 @@ use kvkeep_protocol::{
     data::GrantKey,
     limits::MAX_VERSION_BYTES,
     mount::{Mount, MountRefusal, NodeOrder},
+    parse_rack,
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -243,6 +244,10 @@ impl Mounts {
                 path: request.mount.path,
             }));
         }
+        if mounted.labels.rack != request.mount.rack {
+            let (instance, rack) = (mounted.instance, request.mount.rack);
+            cx.out.propose(&Command::Disk(DiskCommand::SetRack { namespace: id, instance, rack }));
+        }
         // Not only if the catalog says otherwise: an earlier instance's erasure may still be in the log.
         if request.mount.erased_below < cx.catalog.last_purge(mounted) {
             cx.out.propose(&Command::Tenant(TenantCommand::ErasedOnly {
@@ -318,6 +323,7 @@ pub(crate) fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), Mou
     if !disk.geometry.is_valid()
         || disk.host.len().max(disk.address.as_str().len()) > MAX_LABEL_BYTES
         || request.mount.version.len() > MAX_VERSION_BYTES
+        || request.mount.rack.as_ref().is_some_and(|rack| !matches!(parse_rack(rack), Ok(Some(_))))
         || path.len() > MAX_TEXT_BYTES
         || problems.len() > Problem::MOST_PER_NODE
         || problems.iter().any(|it| it.kind.len() + it.subject.len() + it.message.len() > 2 * MAX_TEXT_BYTES)
