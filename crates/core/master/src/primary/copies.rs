@@ -1,10 +1,11 @@
 //! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
-//! were asked for. [`relief`] asks for spare ones beyond those, and [`gate`] finds room for all three.
+//! were asked for, in as many racks. [`relief`] and [`heads`] ask for more than those, and [`gate`] finds room for them all.
 //!
 //! Invariant: a copy is dropped only while enough others are readable, or the one that replaces it, and the state machine checks that again.
 
 mod found;
 mod gate;
+mod heads;
 mod moves;
 pub(super) mod relief;
 
@@ -29,14 +30,16 @@ use kvkeep_protocol::{
 
 pub(super) use self::gate::Parts;
 use self::{
-    found::{Found, cannot_open, disk_of},
+    found::{Found, cannot_open, count_racks, disk_of},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
+    heads::Heads,
     moves::Moves,
 };
 use super::room::{
     eviction::{Charge, Evictions},
     grants::allocate,
     loads::DiskLoad,
+    reservations::{Reservation, Reservations},
 };
 use crate::context::Context;
 
@@ -81,6 +84,9 @@ struct Ordered {
 
 pub(super) struct Copies {
     gate: Gate,
+    heads: Heads,
+    /// The latest object that was found with copies in one rack, for want of another.
+    lacks_rack: Option<Name>,
     ordered: BTreeMap<Name, Ordered>,
     /// Made, and waiting for the log's verdict.
     in_log: BTreeMap<Name, (Proposed, Admitted)>,
@@ -109,6 +115,8 @@ impl Copies {
     pub fn new(now: Time) -> Self {
         Self {
             gate: Gate::default(),
+            heads: Heads::default(),
+            lacks_rack: None,
             ordered: BTreeMap::new(),
             in_log: BTreeMap::new(),
             spares: BTreeMap::new(),
@@ -154,6 +162,24 @@ impl Copies {
         self.gate.put_committed(bytes);
     }
 
+    /// Sees to the racks of a put that has been stored, and of the blocks before it.
+    pub fn check_racks(&mut self, cx: &Context, reservations: &Reservations, put: &Reservation) {
+        let (catalog, name) = (cx.catalog, cx.catalog.object_name(put.name()));
+        let disks = || put.homes(catalog).map(|home| &catalog.namespace(home).mounted);
+        if disks().count() > 1 {
+            if count_racks(disks()) < disks().count() {
+                self.check(name);
+            }
+            return;
+        }
+        let (Some(key), Some(home)) = (put.save.hint.parent, put.homes(catalog).next()) else { return };
+        let parent = Name { key, ..name };
+        let stored = catalog.copies(parent).map(|slot| catalog.namespace_of(slot));
+        for parents_home in stored.chain(reservations.get(parent).into_iter().flat_map(|it| it.homes(catalog))) {
+            self.heads.follows(cx, catalog.object_name(parent), parents_home, home);
+        }
+    }
+
     /// A record has gone, for any cause.
     pub fn removed(
         &mut self,
@@ -170,7 +196,7 @@ impl Copies {
             };
             if heir.is_none() {
                 self.gate.forget(name);
-            } else if removal.bereaves() || heir.is_some_and(is_left_short) {
+            } else if removal.bereaves() || heir.is_some_and(is_left_short) || shares_a_rack(catalog, name) {
                 self.check(name);
             }
             if removal.bereaves() && catalog.copies(name).count() < record.copies_asked() {
@@ -215,6 +241,8 @@ impl Copies {
             }
             ordered.cancel(parts);
         }
+        // So a head is copied from its first block on, and waits for no audit.
+        self.heads.review(cx, parts.evictions).into_iter().for_each(|name| self.unchecked.push_front(name));
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
         self.hostless.retain(|_, &mut found| now - found <= 2 * RETRY_GAP);
         self.awaits_disks_since.take_if(|_| self.postponed.is_empty() && self.failure.is_none());
@@ -239,7 +267,7 @@ impl Copies {
             let Some(record) = cx.catalog.holder(name) else { continue };
             if !parts.evictions.has_spare(name) {
                 let found = Found::of(cx.catalog, parts.namespaces, name);
-                found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
+                found.drop_surplus(cx, parts, record.copies_asked());
             }
         }
     }
@@ -256,7 +284,14 @@ impl Copies {
                 self.spares.remove(&name);
                 continue;
             }
-            match self.settle(cx, parts, name) {
+            let mut settled = self.settle(cx, parts, name);
+            if settled.is_ok() && self.heads.wants(name) && !self.is_being_copied(name) {
+                settled = self.copy_head(cx, parts, name);
+            }
+            if !matches!(settled, Err(NotAdmitted::RoomIsComing)) {
+                self.heads.forget(name);
+            }
+            match settled {
                 Ok(()) | Err(NotAdmitted::Displaced) => {}
                 Err(NotAdmitted::DisksAreAway)
                     if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP =>
@@ -283,6 +318,16 @@ impl Copies {
 
     pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         problems.extend(self.failure_problem().filter(|_| self.hostless.is_empty()));
+        if let Some(name) = self.lacks_rack
+            && let Some(asked) = catalog.live_holder(name).map(|record| record.copies_asked())
+            && let racks = Found::of(catalog, namespaces, name).racks(catalog)
+            && (1..asked).contains(&racks)
+        {
+            let message = format!(
+                "Objects with {asked} copies have them in only {racks} of the racks, since no other is in service. A rack's loss takes several copies."
+            );
+            problems.push(Problem::new("too_few_racks", "cluster", message));
+        }
         for (number, logged) in catalog.namespaces().filter(|(_, it)| it.mounted.draining && it.usage.records > 0) {
             let id = logged.mounted.id;
             let why = if cannot_open(&namespaces[number]) {
@@ -316,8 +361,18 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        found.drop_surplus(cx, parts.evictions, &parts.placement.reachability, record.copies_asked());
-        if found.lasting.len() >= record.copies_asked() || catalog.is_dead(record) {
+        found.drop_surplus(cx, parts, record.copies_asked());
+        let mut is_whole = found.lasting.len() >= record.copies_asked();
+        if is_whole && found.racks(catalog) < record.copies_asked() {
+            is_whole = !parts.has_another_rack(cx, name, &found);
+            if is_whole {
+                self.lacks_rack = Some(name);
+            } else {
+                probe::reached("master: two copies shared a rack");
+                self.lacks_rack.take_if(|lacking| *lacking == name);
+            }
+        }
+        if is_whole || catalog.is_dead(record) {
             self.gate.forget(name);
             return Ok(());
         }
@@ -330,6 +385,29 @@ impl Copies {
         let room = self.gate.admit(cx, parts, name, &found)?;
         self.awaits_disks_since = None;
         self.order(cx, parts, name, found.sources, room);
+        Ok(())
+    }
+
+    /// Starts a shared head's copy in a second rack. Nobody asked for it, so one that can't be made is no problem.
+    fn copy_head(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), NotAdmitted> {
+        let found = Found::of(cx.catalog, parts.namespaces, name);
+        if found.racks(cx.catalog) > 1 {
+            found.lasting.iter().for_each(|&home| parts.evictions.keep_spare(name, home));
+            return Ok(());
+        }
+        let can_be_copied = cx.catalog.live_holder(name).is_some_and(|record| record.copies_asked() == 1)
+            && !found.sources.is_empty()
+            && !awaits_witnesses(cx.catalog, name);
+        if can_be_copied && parts.has_another_rack(cx, name, &found) {
+            match self.gate.admit(cx, parts, name, &found) {
+                Ok(room) => {
+                    probe::reached("master: copied a shared head to a second rack");
+                    self.order(cx, parts, name, found.sources, room);
+                }
+                Err(NotAdmitted::RoomIsComing) => return Err(NotAdmitted::RoomIsComing),
+                Err(_) => {}
+            }
+        }
         Ok(())
     }
 
@@ -444,6 +522,7 @@ impl Copies {
     }
 
     fn not_made(&mut self, now: Time, name: Name) {
+        self.heads.forget(name);
         if self.moved_keys.remove(&name) {
             self.check(name);
         } else if self.spares.remove(&name).is_none() {
@@ -472,6 +551,11 @@ impl Ordered {
 /// The log takes no copy of an object in doubt.
 fn awaits_witnesses(catalog: &Catalog, name: Name) -> bool {
     catalog.copies(name).any(|slot| catalog.is_in_doubt(slot))
+}
+
+fn shares_a_rack(catalog: &Catalog, name: Name) -> bool {
+    let labelled = || catalog.copies(name).map(|slot| disk_of(catalog, slot)).filter(|disk| disk.rack().is_some());
+    count_racks(labelled()) < labelled().count()
 }
 
 fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {

@@ -13,6 +13,7 @@ mod placement;
 mod plans;
 mod puts;
 mod queue;
+mod racks;
 mod relief;
 mod restored_disks;
 mod runs;

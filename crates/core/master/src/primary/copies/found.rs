@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 
 use kvkeep_catalog::{Catalog, Mounted, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::{Namespace, Namespaces, Visibility};
-use kvkeep_protocol::{mount::Health, objects::CopyAt};
+use kvkeep_protocol::{Few, mount::Health, objects::CopyAt};
 
-use crate::{
-    context::Context,
-    primary::room::{eviction::Evictions, placement::Reachability},
-};
+use super::Parts;
+use crate::context::Context;
 
 /// An object's copies.
 #[derive(Default)]
@@ -29,6 +27,12 @@ pub(super) struct Found {
 
 pub(super) fn disk_of(catalog: &Catalog, slot: Slot) -> &Mounted {
     &catalog.namespace(catalog.namespace_of(slot)).mounted
+}
+
+/// A host with no label counts as a rack.
+pub(super) fn count_racks<'a>(disks: impl Iterator<Item = &'a Mounted>) -> usize {
+    let racks = Few::from_iter(disks.map(Mounted::failure_domain));
+    (0..racks.len()).filter(|&at| !racks[..at].contains(&racks[at])).count()
 }
 
 /// A disk that can't write can't persist a fence either. Its node's heartbeats keep it from turning dormant.
@@ -79,21 +83,40 @@ impl Found {
         found
     }
 
+    /// How many racks the lasting copies are in.
+    pub fn racks(&self, catalog: &Catalog) -> usize {
+        count_racks(self.lasting.iter().map(|&disk| &catalog.namespace(disk).mounted))
+    }
+
     /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or unreadable.
+    /// Those that stay are in as many racks as can be, and a sole copy keeps one in a [second rack](super::heads).
     /// An adopted copy takes the place of no readable one, which may be all that is left once a restore is undone.
-    pub fn drop_surplus(&self, cx: &mut Context, evictions: &mut Evictions, reach: &Reachability, required: usize) {
-        let catalog = cx.catalog;
+    pub fn drop_surplus(&self, cx: &mut Context, parts: &mut Parts, required: usize) {
+        let (catalog, has_racks) = (cx.catalog, parts.has_racks(cx));
+        let (evictions, reach) = (&mut *parts.evictions, &parts.placement.reachability);
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
-        // The best to keep come first.
-        others.sort_by_key(|&slot| {
+        let adds_rack = |kept: &[Slot], slot| {
+            let rack = |slot| disk_of(catalog, slot).failure_domain();
+            has_racks && kept.iter().all(|&other| rack(other) != rack(slot))
+        };
+        let drawbacks = |kept: &[Slot], slot| {
             let (home, disk) = (catalog.namespace_of(slot), disk_of(catalog, slot));
             let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
-            (disk.owner.is_some(), catalog.record(slot).is_adopted(), reach.is_in_doubt(cx.now, home), fullness)
-        });
+            let by_racks = (!adds_rack(kept, slot), has_racks && evictions.is_spare(catalog.name_of(slot), home));
+            (
+                disk.owner.is_some(),
+                catalog.record(slot).is_adopted(),
+                by_racks,
+                reach.is_in_doubt(cx.now, home),
+                fullness,
+            )
+        };
         let (mut kept, mut surplus) = (Vec::new(), Vec::new());
-        for slot in others {
+        while let Some(best) = (0..others.len()).min_by_key(|&at| drawbacks(&kept, others[at])) {
+            let slot = others.remove(best);
             let has_same_host = |&other: &_| disk_of(catalog, other).disk.host == disk_of(catalog, slot).disk.host;
-            if kept.len() < required && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }
+            let is_wanted = kept.len() < required || kept.len() == 1 && adds_rack(&kept, slot);
+            if is_wanted && !kept.iter().any(has_same_host) { kept.push(slot) } else { surplus.push(slot) }
         }
         if kept.iter().any(|&slot| catalog.record(slot).is_adopted()) {
             surplus.clear();

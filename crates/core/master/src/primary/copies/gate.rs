@@ -1,8 +1,8 @@
 //! What room a spare, a repair or a drain may take.
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare takes nothing
-//! else, and nor does the repair of a copy that was evicted, or eviction and repair would feed each other. A drain, and the
-//! repair of a copy that is gone for good, go on to evict as a put does. Any other repair is of a copy that may yet return.
+//! else, and nor does the repair of a copy that was evicted, or eviction and repair would feed each other. A drain, a shared head's copy, and the
+//! repair of a copy that is gone for good, go on to evict as a put does. Any other repair is of a copy that may yet return, or that shares its rack.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 
 use std::collections::BTreeSet;
@@ -26,6 +26,19 @@ pub(in crate::primary) struct Parts<'a> {
     pub namespaces: &'a mut Namespaces,
     pub evictions: &'a mut Evictions,
     pub placement: &'a mut Placement,
+}
+
+impl Parts<'_> {
+    pub(super) fn has_racks(&mut self, cx: &Context) -> bool {
+        self.placement.refresh(cx, self.namespaces, self.evictions);
+        self.placement.has_racks()
+    }
+
+    /// Whether a further copy of the object would go to a rack that has none.
+    pub(super) fn has_another_rack(&mut self, cx: &Context, name: Name, found: &Found) -> bool {
+        let bytes = cx.catalog.holder(name).map_or(0, |record| record.footprint());
+        self.has_racks(cx) && self.placement.has_another_rack(cx, self.namespaces, &need(name, bytes, found))
+    }
 }
 
 pub(super) struct Admitted {
@@ -106,7 +119,7 @@ impl Gate {
         }
     }
 
-    /// Room for a copy that the object lacks.
+    /// Room for a copy that the object lacks, or that it lacks in another rack.
     pub fn admit(
         &mut self,
         cx: &mut Context,
@@ -117,7 +130,14 @@ impl Gate {
         let Parts { namespaces, evictions, placement } = parts;
         let record = cx.catalog.holder(name).expect("it has sources");
         let (bytes, is_move) = (record.footprint(), !found.draining.is_empty());
-        let need = Need { needs_reach: is_move, ..need(name, bytes, found) };
+        let is_for_rack = found.lasting.len() >= record.copies_asked();
+        let is_for_head = is_for_rack && record.copies_asked() == 1;
+        placement.refresh(cx, namespaces, evictions);
+        // A sole copy stays in its rack, with the rest of its prefix.
+        let leaving = found.draining.first().filter(|_| found.lasting.is_empty());
+        let prefer =
+            leaving.map_or(Prefer::Apart(&[]), |&slot| Prefer::near(placement.node_of(cx.catalog.namespace_of(slot))));
+        let need = Need { needs_reach: is_move, prefer, ..need(name, bytes, found) };
         // One that stands in for a hidden or draining copy counts once with that.
         let is_short = cx.catalog.copies(name).count() < record.copies_asked();
         let is_bereft = is_short && record.is_bereft();
@@ -129,7 +149,7 @@ impl Gate {
             true => evictions.is_far_from_limits(cx, charge),
             false => !is_counted || evictions.has_free_room(cx, charge),
         };
-        let may_evict = is_move || is_bereft;
+        let may_evict = is_move || is_bereft || is_for_head;
 
         // A copy that clients can't reach is better than none, and than an eviction.
         let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, |_| true);
@@ -164,12 +184,16 @@ impl Gate {
             (is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need)).then(out_of_reach)
         } else if placement.is_room_over_budget(cx, namespaces, &need) {
             Some(out_of_reach())
+        } else if is_for_rack {
+            Some(NotAdmitted::Stuck(
+                "two copies share a rack and the other racks are full, so it waits for puts".into(),
+            ))
         } else {
             let why = "the disks are full, so it waits for puts, or for the missing disk to return or be forgotten";
             Some(NotAdmitted::Stuck(why.into()))
         };
         if let Some(why) = why_wait {
-            if !is_move && self.starved.len() < MAX_UNCHECKED {
+            if !is_move && !is_for_head && self.starved.len() < MAX_UNCHECKED {
                 self.starved.insert(name);
             }
             return Err(why);
@@ -192,7 +216,7 @@ impl Gate {
     }
 }
 
-/// Room for one more copy than the object needs, on a disk that `has_time`.
+/// Room for one more copy than the object needs, on a disk that `has_time`: in another rack, if there is such a disk.
 pub(super) fn admit_spare(
     cx: &mut Context,
     Parts { namespaces, evictions, placement }: &mut Parts,
@@ -209,7 +233,17 @@ pub(super) fn admit_spare(
     if !evictions.has_room_for_spare(cx, charge) {
         return None;
     }
-    let home = placement.place_in_free_room(cx, namespaces, evictions, &need, has_time)?;
+    let mut home = placement.place_in_free_room(cx, namespaces, evictions, &need, &has_time);
+    if home.is_none() && placement.has_racks() {
+        home = placement.place_in_free_room(
+            cx,
+            namespaces,
+            evictions,
+            &Need { prefer: Prefer::AnyRack, ..need },
+            has_time,
+        );
+    }
+    let home = home?;
     Some(Admitted { home, charge, debt: None, stands_in_for: None })
 }
 

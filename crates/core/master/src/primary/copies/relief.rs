@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     KeyDigest, TenantId, Time,
@@ -14,7 +14,10 @@ use kvkeep_protocol::{
     mount::NodeOrder,
 };
 
-use super::{Copies, Parts};
+use super::{
+    Copies, Parts,
+    found::{count_racks, disk_of},
+};
 use crate::{
     context::Context,
     primary::room::loads::{DiskLoad, Loads, SATURATED},
@@ -115,13 +118,23 @@ pub(crate) fn drop_unread(
     if readable.len() <= required {
         return;
     }
+    placement.refresh(cx, namespaces, evictions);
+    let racks_without = |gone: Option<Slot>| {
+        let lasting = readable.iter().filter(|&&slot| Some(slot) != gone && !evictions.is_spare(name, home(slot)));
+        count_racks(lasting.map(|&slot| disk_of(catalog, slot))).min(required.max(2))
+    };
+    if placement.has_racks() && racks_without(Some(unread)) < racks_without(None) {
+        return;
+    }
     let reading = |disk| placement.loads.of(disk).reading;
     // A lent disk leaves with its worker, and one that clients can't reach is idle for that very reason.
     let can_take_over = readable.len() == required + 1
         && reading(disk) < SATURATED
         && catalog.namespace(disk).mounted.owner.is_none()
         && !placement.reachability.is_in_doubt(cx.now, disk);
-    let saturated = readable.iter().copied().find(|&slot| reading(home(slot)) >= 1.0);
+    // An object that moved to another rack would leave its prefix, or join its other copy.
+    let is_near = |slot| disk_of(catalog, slot).rack() == disk_of(catalog, unread).rack();
+    let saturated = readable.iter().copied().find(|&slot| reading(home(slot)) >= 1.0 && is_near(slot));
     evictions.drop_surplus(cx, saturated.filter(|_| can_take_over).unwrap_or(unread), |it| readable.contains(&it));
 }
 

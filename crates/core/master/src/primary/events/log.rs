@@ -84,6 +84,9 @@ impl Primary {
             self.evictions.put_committed(reservation.charge);
             reservation.debts.iter().for_each(|&debt| self.placement.owe(&mut self.evictions, debt));
             self.evictions.growing.stored(cx, &reservation.in_chain());
+            if self.placement.has_racks() {
+                self.copies.check_racks(cx, &self.reservations, &reservation);
+            }
         }
         self.reservations.settle(reservation, &mut self.namespaces, &mut self.evictions, verdict);
     }

@@ -81,7 +81,6 @@ impl Placement {
     }
 
     /// Whether the copy would go to a rack that has none of the object's others.
-    #[expect(dead_code, reason = "for copies, which follow")]
     pub fn has_another_rack(&self, cx: &Context, namespaces: &Namespaces, need: &Need) -> bool {
         self.search(cx, namespaces, need).keeps_racks_apart
     }

@@ -78,6 +78,15 @@ impl Evictions {
         self.surplus.spare_of(name).is_some()
     }
 
+    pub fn is_spare(&self, name: Name, home: NamespaceNumber) -> bool {
+        self.surplus.spares_by_name.contains(&(name, home))
+    }
+
+    /// The copy is to stay when nobody reads it.
+    pub fn keep_spare(&mut self, name: Name, home: NamespaceNumber) {
+        self.surplus.unlist((name, home));
+    }
+
     /// Drops the copy if the others that `stay` are enough, and says whether it did.
     pub fn drop_surplus(&mut self, cx: &mut Context, slot: Slot, stays: impl Fn(Slot) -> bool) -> bool {
         let catalog = cx.catalog;

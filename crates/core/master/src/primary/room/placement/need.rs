@@ -42,13 +42,11 @@ pub(crate) enum Prefer<'a> {
     /// Any of this rack's nodes but these, or else one of these.
     InRack(Rack, &'a [NodeNumber]),
     /// Any host, though its rack may have one of the object's other copies.
-    #[expect(dead_code, reason = "for copies, which follow")]
     AnyRack,
 }
 
 impl Prefer<'_> {
     /// Any node in this one's rack.
-    #[expect(dead_code, reason = "for copies, which follow")]
     pub fn near(node: NodeNumber) -> Self {
         node.rack.map_or(Self::Apart(&[]), |rack| Self::InRack(rack, &[]))
     }
