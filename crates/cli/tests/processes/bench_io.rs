@@ -62,3 +62,12 @@ fn a_flood_that_the_nodes_can_serve_is_wholly_usable() {
         assert_eq!(kvkeep(flags.split_whitespace().chain([call])).json()["of_asked"], 1.0);
     }
 }
+
+#[test]
+fn prefixes_in_blocks_of_any_size_load_whole_from_nodes_and_from_the_local_cache() {
+    let flags = "bench stress block-sizes --duration 100ms --timeout 60s --nodes 2 --prefixes 2 --blocks 2 --block-size 1MB \
+                 --other-sizes 300001,112KiB,6450 --disk-size 64MiB --bodies bfloat16";
+    for more in [None, Some("--local-cache-size=64MiB")] {
+        kvkeep(flags.split_whitespace().chain(more)).succeeds();
+    }
+}

@@ -3,6 +3,7 @@
 //! Each scenario starts a cluster of its own, checks every byte, and prints a line for each measurement.
 
 mod addresses;
+mod block_sizes;
 mod crowd;
 mod flood;
 mod lookups;
@@ -50,6 +51,8 @@ enum Scenario {
     Held,
     /// What crosses the link, and the CPU used, when all clients of a machine load the same prefixes at once
     SharedPrefix,
+    /// How long one client takes to load a prefix, and the same bytes in blocks of each of --other-sizes
+    BlockSizes,
     /// How long a miss takes, when another worker saves some of the missing blocks a moment later
     ColdMiss,
     /// Gets after a firewall has forgotten every open connection to the nodes
@@ -83,6 +86,9 @@ pub struct Args {
     blocks: u16,
     #[arg(long, value_parser = parse_size, default_value = "2MiB")]
     block_size: u64,
+    /// Sizes of block to compare with --block-size
+    #[arg(long, value_delimiter = ',', value_parser = parse_size, default_value = "630KiB,112KiB")]
+    other_sizes: Vec<u64>,
     /// Prefixes that are stored, for loads to choose from
     #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000), default_value_t = 64)]
     prefixes: u32,
@@ -154,6 +160,7 @@ pub fn run(args: Args) -> Result<()> {
         Scenario::NodeDown => space::node_down,
         Scenario::Held => space::held,
         Scenario::SharedPrefix => space::shared_prefix,
+        Scenario::BlockSizes => block_sizes::block_sizes,
         Scenario::ColdMiss => lookups::cold_miss,
         Scenario::Exists => lookups::exists,
         Scenario::ForgottenFlows => addresses::forgotten_flows,
