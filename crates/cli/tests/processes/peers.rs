@@ -345,3 +345,32 @@ fn without_credentials_a_worker_listens_only_on_loopback() -> Result<()> {
     assert!(start(false).is_ok());
     Ok(())
 }
+
+#[test]
+fn a_peer_serves_any_range_that_it_holds_all_of_and_no_byte_more() -> Result<()> {
+    let rig = Rig::new(1)?;
+    let worker = Worker::start(&rig, TENANT, "cache")?;
+    let folder = kvkeep_local_cache::LocalCache::open(&rig.path("cache"), CACHE_BYTES, TenantId::of(TENANT))?;
+    let peer = &mut dial(&worker.address, TENANT)?;
+    for block_size in [6450, 112 << 10, BLOCK as u64] {
+        let keys = (0..16).map(|key: u128| key.into()).collect();
+        let run = kvkeep_protocol::Blocks { object: u128::from(block_size).into(), block_size, first: 0, keys };
+        let chunk = |index: u32| vec![index as u8; run.shape().chunk(index).bytes.len()];
+        for fill in [0..1, 1..6, 6..12, 13..16].into_iter().flat_map(|range| folder.fill(&run.slice(range))) {
+            for index in 0..fill.blocks().chunks() {
+                let stored = chunk(fill.blocks().first_chunk() + index);
+                fill.write(index, &stored, fill.blocks().checksum(index, &stored));
+            }
+        }
+        // A chunk too many would be taken for the next read's, and fail it.
+        let mut ask = |blocks: kvkeep_protocol::Blocks| {
+            let id = peer.begin(DataRequest::Cached(blocks.clone()));
+            peer.receive(id, blocks.chunks(), |index, got| assert!(got == chunk(blocks.first_chunk() + index)))
+        };
+        let mut swapped = run.slice(2..5);
+        swapped.keys.swap(1, 2);
+        assert_eq!([swapped, run.slice(10..14), run.clone()].map(&mut ask), [Err(Refusal::Absent); 3]);
+        assert_eq!([0..12, 0..1, 3..8, 5..6, 14..16, 2..5].map(|range| ask(run.slice(range))), [Ok(()); 6]);
+    }
+    rig.finish()
+}

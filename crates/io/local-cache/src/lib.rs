@@ -17,7 +17,8 @@ mod huge_pages;
 #[doc(hidden)]
 pub mod ledger;
 mod log;
-mod names;
+#[doc(hidden)]
+pub mod names;
 mod object;
 mod pages;
 

@@ -11,7 +11,7 @@ use std::{
     sync::{Arc, Mutex, OnceLock},
 };
 
-use kvkeep_protocol::{Blocks, KeyDigest, Shape};
+use kvkeep_protocol::{Blocks, Few, KeyDigest, Shape, limits::CHUNK_BYTES};
 use twox_hash::XxHash3_64;
 
 use crate::{
@@ -25,6 +25,9 @@ use crate::{
 
 /// Writes cover whole blocks of the file system, which would otherwise read the rest from the drive first.
 const BLOCK_BYTES: usize = 4096;
+
+/// Blocks shorter than this are copied end to end and written together, which costs less than writing each.
+const GATHERED_BELOW: u64 = 64 << 10;
 
 /// A chunk's row in the table: its offset in the object, its length and its checksum.
 type Row = (u32, u32, u64);
@@ -159,17 +162,19 @@ impl Hit {
     ///
     /// `None` is a miss. The cache forgets an object that was damaged.
     pub fn read<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.read_with_checksum(index, staging).map(|(stored, _)| stored)
+        let (stored, _) = self.read_span(index..index + 1, staging)?.pop()?;
+        Some(&staging[stored])
     }
 
-    /// The same, with its [`Blocks::checksum`].
-    pub fn read_with_checksum<'a>(&self, index: u32, staging: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
+    /// The same for several chunks, for all of which `staging` has room. Gives each one's place there, and its
+    /// [`Blocks::checksum`]. Chunks that lie end to end are read together.
+    pub fn read_span(&self, span: Range<u32>, staging: &mut [u8]) -> Option<Few<(Range<usize>, u64)>> {
         let rows = self.rows.get_or_init(|| self.read_rows()).as_ref().map_err(|miss| *miss);
-        let stored = rows.and_then(|rows| self.read_verified(rows, index, staging).ok_or(Miss::Damaged));
-        if stored == Err(Miss::Damaged) {
+        let chunks = rows.and_then(|rows| self.read_verified(rows, span, staging).ok_or(Miss::Damaged));
+        if chunks == Err(Miss::Damaged) {
             self.place.discard();
         }
-        stored.ok()
+        chunks.ok()
     }
 
     fn read_rows(&self) -> Result<Vec<u8>, Miss> {
@@ -190,11 +195,24 @@ impl Hit {
         Ok(table)
     }
 
-    fn read_verified<'a>(&self, rows: &[u8], index: u32, staging: &'a mut [u8]) -> Option<(&'a [u8], u64)> {
-        let (offset, len, checksum): Row = borsh::from_slice(rows.chunks(ROW_BYTES).nth(index as usize)?).ok()?;
-        let stored = staging[..self.blocks().shape().chunk(index).bytes.len()].get_mut(..len as usize)?;
-        self.place.read(offset as usize, stored).ok()?;
-        (self.blocks().checksum(index, stored) == checksum).then_some((stored, checksum))
+    fn read_verified(&self, rows: &[u8], span: Range<u32>, staging: &mut [u8]) -> Option<Few<(Range<usize>, u64)>> {
+        // Each read's offset in the object, and its place in `staging`.
+        let (mut chunks, mut reads, mut end) = (Few::new(), Few::<(usize, Range<usize>)>::new(), 0);
+        for index in span.clone() {
+            let (offset, len, checksum): Row = borsh::from_slice(rows.chunks(ROW_BYTES).nth(index as usize)?).ok()?;
+            (len as usize <= self.blocks().shape().chunk(index).bytes.len()).then_some(())?;
+            let stored = end..end + len as usize;
+            end = stored.end;
+            match reads.last_mut() {
+                Some((from, place)) if *from + place.len() == offset as usize => place.end = end,
+                _ => reads.push((offset as usize, stored.clone())),
+            }
+            chunks.push((stored, checksum));
+        }
+        reads.into_iter().try_for_each(|(from, place)| self.place.read(from, &mut staging[place])).ok()?;
+        span.zip(&chunks)
+            .all(|(index, (stored, checksum))| self.blocks().checksum(index, &staging[stored.clone()]) == *checksum)
+            .then_some(chunks)
     }
 }
 
@@ -212,13 +230,16 @@ struct Progress {
     unwritten: usize,
     /// The offset of the next chunk.
     end: usize,
+    /// The bytes before `end` that wait to be written together. They begin a block of the file system.
+    gathered: Vec<u8>,
 }
 
 impl Fill {
     pub(crate) fn new(place: Place) -> Self {
         let (unwritten, end) =
             (place.shape().chunks() as usize, table_bytes(place.shape()).next_multiple_of(BLOCK_BYTES));
-        Self { place, progress: Mutex::new(Progress { rows: vec![None; unwritten], unwritten, end }) }
+        let progress = Progress { rows: vec![None; unwritten], unwritten, end, gathered: Vec::new() };
+        Self { place, progress: Mutex::new(progress) }
     }
 
     /// Chunks are numbered from the first of these.
@@ -244,34 +265,43 @@ impl Fill {
     }
 
     fn try_write(&self, index: u32, stored: &[u8], checksum: u64) -> io::Result<()> {
-        let Place { shared, name, ticket, .. } = &self.place;
-        // The pages of a claim that was dismissed may be another object's by now.
-        if shared.with(|state| state.still_holds(name, *ticket)) != Some(true) {
-            return Ok(());
-        }
-        let offset = {
-            let mut progress = self.progress.lock().unwrap();
-            let offset = progress.end;
-            let row @ None = &mut progress.rows[index as usize] else { return Ok(()) };
-            *row = Some((offset as u32, stored.len() as u32, checksum));
-            progress.end += stored.len().next_multiple_of(BLOCK_BYTES);
-            offset
+        // Linux lets only one buffered write into a file at a time, so holding this costs nothing.
+        let Progress { rows, unwritten, end, gathered } = &mut *self.progress.lock().unwrap();
+        let (offset, row @ None) = (*end, &mut rows[index as usize]) else { return Ok(()) };
+        *row = Some((offset as u32, stored.len() as u32, checksum));
+        let is_still_held = if self.blocks().block_size >= GATHERED_BELOW {
+            *end += stored.len().next_multiple_of(BLOCK_BYTES);
+            self.write_if_held(offset, stored)?
+        } else {
+            *end += stored.len();
+            gathered.extend_from_slice(stored);
+            let ready = if *unwritten == 1 { gathered.len() } else { gathered.len() / CHUNK_BYTES * CHUNK_BYTES };
+            let at = *end - gathered.len();
+            ready == 0 || self.write_if_held(at, gathered.drain(..ready).as_slice())?
         };
-        shared.without_pulse(|| self.place.write(offset, stored))?;
+        *unwritten -= usize::from(is_still_held);
+        if *unwritten == 0 { self.finish(rows, *end) } else { Ok(()) }
+    }
 
-        let mut progress = self.progress.lock().unwrap();
-        progress.unwritten -= 1;
-        if progress.unwritten == 0 {
-            let rows = progress.rows.iter().flatten().map(borsh::to_vec).collect::<io::Result<Vec<_>>>()?;
-            let mut table = rows.concat();
-            if self.place.has_digests() {
-                let digests: Vec<_> = self.blocks().keys.iter().flat_map(|key| key.0).collect();
-                table.extend(digests.iter().chain(&self.place.checksum_of(&digests)));
-            }
-            shared.without_pulse(|| self.place.write(0, &table))?;
-            let finish = Event::Finish { name: *name, ticket: *ticket, pages: pages_for(progress.end as u64) };
-            shared.with(|state| state.end_claim(*ticket, finish));
+    /// The pages of a claim that was dismissed may be another object's by now.
+    fn write_if_held(&self, offset: usize, bytes: &[u8]) -> io::Result<bool> {
+        let Place { shared, name, ticket, .. } = &self.place;
+        if shared.with(|state| state.still_holds(name, *ticket)) != Some(true) {
+            return Ok(false);
         }
+        shared.without_pulse(|| self.place.write(offset, bytes)).map(|()| true)
+    }
+
+    fn finish(&self, rows: &[Option<Row>], end: usize) -> io::Result<()> {
+        let Place { shared, name, ticket, .. } = &self.place;
+        let mut table = rows.iter().flatten().map(borsh::to_vec).collect::<io::Result<Vec<_>>>()?.concat();
+        if self.place.has_digests() {
+            let digests: Vec<_> = self.blocks().keys.iter().flat_map(|key| key.0).collect();
+            table.extend(digests.iter().chain(&self.place.checksum_of(&digests)));
+        }
+        shared.without_pulse(|| self.place.write(0, &table))?;
+        let finish = Event::Finish { name: *name, ticket: *ticket, pages: pages_for(end as u64) };
+        shared.with(|state| state.end_claim(*ticket, finish));
         Ok(())
     }
 

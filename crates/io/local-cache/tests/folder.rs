@@ -54,9 +54,11 @@ fn write(fill: &Fill) {
 /// Whether it is whole. Whatever it gives must be right.
 fn read(hit: &Hit, blocks: &Blocks) -> bool {
     let mut staging = vec![0; CHUNK_BYTES];
-    (0..)
-        .zip(chunks(blocks))
-        .all(|(index, stored)| hit.read(index, &mut staging).inspect(|got| assert!(**got == stored)).is_some())
+    let at_once = blocks.shape().chunks_within(CHUNK_BYTES) as usize;
+    (0..).step_by(at_once).zip(chunks(blocks).chunks(at_once)).all(|(first, expected)| {
+        let got = hit.read_span(first..first + expected.len() as u32, &mut staging);
+        got.inspect(|got| assert!(got.iter().map(|(stored, _)| &staging[stored.clone()]).eq(expected))).is_some()
+    })
 }
 
 /// Loads blocks as a client does, and gives how many of them it had to fetch.
@@ -138,6 +140,14 @@ fn a_sharer_waits_only_for_the_blocks_that_another_is_fetching() {
     assert!(matches!(second.claim(&run, false), (3, Claim::Fill(_))));
     assert!(matches!(second.claim(&run.slice(4..10), false), (2, Claim::Later)));
     assert!(matches!(second.claim(&run.slice(6..10), false), (4, Claim::Fill(_))));
+}
+
+#[test]
+fn short_blocks_lie_end_to_end() {
+    let folder = tempdir().unwrap();
+    let cache = open(folder.path(), 32 * MIB);
+    let hits = || (0..24).filter(|number| load(&cache, &run(2 * number, 4500, 256))).count();
+    assert_eq!([hits(), hits()], [0, 24]);
 }
 
 #[test]

@@ -11,14 +11,14 @@ use std::{
 use futures_util::{FutureExt, future::BoxFuture};
 use kvkeep_local_cache::{Hit, LocalCache};
 use kvkeep_net::Threads;
-use kvkeep_protocol::{Blocks, Principal, Shape, data::Refusal};
+use kvkeep_protocol::{Blocks, Principal, Shape, data::Refusal, limits::CHUNK_BYTES};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
 };
 
 use crate::{
-    buffer::Buffer,
+    buffer::{Buffer, SPAN},
     ram_cache::{Held, Memory, Pending},
     shared::Shared,
     source::{Chunk, Source},
@@ -105,13 +105,21 @@ impl Object {
     }
 
     /// An object that is damaged, or has been evicted since its lookup, fails its checksum and is absent.
-    fn read(&self, index: u32, mut buffer: Buffer) -> Result<Held, Refusal> {
-        let in_run = self.blocks.first_chunk() + index;
-        let hit = self.hits().iter().rfind(|hit| hit.blocks().first_chunk() <= in_run);
-        let chunk = hit.and_then(|hit| hit.read_with_checksum(in_run - hit.blocks().first_chunk(), &mut buffer));
-        let (length, checksum) = chunk.map(|(stored, checksum)| (stored.len(), checksum)).ok_or(Refusal::Absent)?;
-        metrics::counter!("kvkeep_client_served_bytes_total").increment(length as u64);
-        Ok(Held { memory: Memory::Pooled(Arc::new(buffer), 0..length), checksum })
+    fn read(&self, span: Range<u32>, mut buffer: Buffer) -> Result<Vec<Held>, Refusal> {
+        let (mut chunks, mut end) = (Vec::new(), 0);
+        for hit in self.hits() {
+            let skipped = hit.blocks().first_chunk() - self.blocks.first_chunk();
+            let of_hit = span.start.saturating_sub(skipped)..span.end.saturating_sub(skipped).min(hit.blocks().chunks());
+            if !of_hit.is_empty() {
+                let read = hit.read_span(of_hit, &mut buffer[end..]).ok_or(Refusal::Absent)?;
+                chunks.extend(read.into_iter().map(|(at, checksum)| (end + at.start..end + at.end, checksum)));
+                end = chunks[chunks.len() - 1].0.end;
+            }
+        }
+        (chunks.len() == span.len()).then_some(()).ok_or(Refusal::Absent)?;
+        metrics::counter!("kvkeep_client_served_bytes_total").increment(end as u64);
+        let buffer = Arc::new(buffer);
+        Ok(chunks.into_iter().map(|(at, checksum)| Held { memory: Memory::Pooled(buffer.clone(), at), checksum }).collect())
     }
 }
 
@@ -125,18 +133,17 @@ impl Source for CachedReading {
     }
 
     fn fetch(self: Arc<Self>, span: Range<u32>) -> Vec<BoxFuture<'static, Result<Chunk, Refusal>>> {
-        let reads: Vec<_> = span.map(|index| (index, Pending::default())).collect();
-        let chunks = reads.iter().map(|(_, outcome)| Chunk::from(outcome.clone()).boxed()).collect();
+        let outcomes = Vec::from_iter(span.clone().map(|_| Pending::default()));
+        let chunks = outcomes.iter().map(|outcome| Chunk::from(outcome.clone()).boxed()).collect();
         let object = self.object.clone();
         let shared = Arc::downgrade(&self.shared);
         self.readers.spawn(async move {
-            for (index, outcome) in reads {
-                // Taken only now, so that what waits for a folder that hangs holds no buffer.
-                let buffer = shared
-                    .upgrade()
-                    .ok_or(Refusal::Absent)
-                    .and_then(|shared| shared.buffers.take(1, object.blocks.block_size));
-                _ = outcome.set(buffer.and_then(|buffer| object.read(index, buffer)));
+            // Taken only now, so that what waits for a folder that hangs holds no buffer.
+            let bytes = span.len() as u64 * object.blocks.block_size.min(CHUNK_BYTES as u64);
+            let buffer = shared.upgrade().ok_or(Refusal::Absent).and_then(|shared| shared.buffers.take(SPAN, bytes));
+            match buffer.and_then(|buffer| object.read(span, buffer)) {
+                Ok(chunks) => outcomes.iter().zip(chunks).for_each(|(outcome, chunk)| _ = outcome.set(Ok(chunk))),
+                Err(refusal) => outcomes.iter().for_each(|outcome| _ = outcome.set(Err(refusal))),
             }
         });
         chunks

@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use kvkeep_consensus::{Config, Consensus, MemoryFolder, Output};
 use kvkeep_node::MemoryDisk;
-use kvkeep_protocol::{Address, Time};
+use kvkeep_protocol::{Address, Identity, KeyDigest, ObjectId, Time};
 use twox_hash::XxHash3_64;
 
 use crate::Target;
@@ -111,3 +111,43 @@ pub const NODE_DISK: Target = Target {
         kvkeep_node::audit(&MemoryDisk::from_image(disk)).is_ok_and(|audit| audit.objects > 0)
     },
 };
+
+/// The input is a slot's size and counts, and then bytes that both begin and end its body of one disk block.
+pub const NODE_RUN: Target = Target {
+    name: "node-run",
+    seeds: || vec![run_seed(2, false), run_seed(2, true), run_seed(10, true)],
+    run: |bytes| audit_run(bytes).is_some_and(|audit| audit.objects > 0),
+};
+
+const RUN: ObjectId = ObjectId([9; 16]);
+
+/// Blocks that are stored in five bytes each.
+fn run_seed(blocks: u8, is_compressed: bool) -> Vec<u8> {
+    let (size, saved_blocks) = if is_compressed { (BLOCK as u32, u32::from(blocks)) } else { (5, 0) };
+    let block = |number: u8| Identity { key: KeyDigest([number; 16]), object: RUN, size: size.into() };
+    let further = u32::from(blocks - 1);
+    let mut seed = [size, (further & 7) << 4 | saved_blocks << 8 | (further >> 3) << 27].map(u32::to_le_bytes).concat();
+    seed.extend((0..blocks).flat_map(|number| [number; 5]));
+    for number in 0..blocks {
+        seed.extend(block(number).checksum(0, &[number; 5]).to_le_bytes());
+        seed.extend(5u32.to_le_bytes().into_iter().filter(|_| is_compressed));
+    }
+    let digests = Vec::from_iter((0..blocks).flat_map(|number| block(number).key.0));
+    seed.extend(digests.iter().chain(&block(0).checksum(u32::MAX, &digests).to_le_bytes()));
+    assert!(audit_run(&seed).is_some_and(|audit| audit.is_clean() && audit.objects == u64::from(blocks)), "a run's format has changed");
+    seed
+}
+
+fn audit_run(input: &[u8]) -> Option<kvkeep_node::Audit> {
+    let (counts, body) = input.split_at_checked(8).filter(|(_, body)| body.len() <= BLOCK / 2)?;
+    let (mut disk, at) = (DISK.to_vec(), DISK.len() - BLOCK);
+    let extent = [(at / BLOCK) as u32, 1].map(u32::to_le_bytes).concat();
+    let mut slot = [&DISK[INDEX..INDEX + 24], &[0; 16], &RUN.0, counts, &extent].concat();
+    slot.resize(SLOT - 8, 0);
+    slot.extend(XxHash3_64::oneshot_with_seed(u64::from_le_bytes(*DISK[24..].first_chunk()?), &slot).to_le_bytes());
+    disk[INDEX..INDEX + BLOCK].fill(0);
+    for (start, bytes) in [(INDEX, &slot[..]), (at, body), (DISK.len() - body.len(), body)] {
+        disk[start..][..bytes.len()].copy_from_slice(bytes);
+    }
+    kvkeep_node::audit(&MemoryDisk::from_image(disk)).ok()
+}

@@ -27,13 +27,14 @@ pub struct Target {
     pub run: fn(&[u8]) -> bool,
 }
 
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 10] = [
     wire::FRAMES,
     wire::HANDSHAKE,
     records::ENTRIES,
     records::SNAPSHOTS,
     disks::MASTER_FOLDER,
     disks::NODE_DISK,
+    disks::NODE_RUN,
     chunks::CHUNKS,
     local_cache::LEDGER,
     primary::PRIMARY,

@@ -64,6 +64,11 @@ fn node_disk() {
 }
 
 #[test]
+fn node_run() {
+    fuzz("node-run", 5000);
+}
+
+#[test]
 fn chunks() {
     fuzz("chunks", 50_000);
 }
