@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Times `load_prefix` through the Python package, for prefixes of equal bytes in blocks of each size in turn.
 
-It starts a local cluster, loads from its nodes and then from a local cache, and checks every byte off the clock. `ratio` is the
-median time for a byte, over that of the first size. `kvkeep bench stress block-sizes` does the same from Rust.
+It starts a local cluster, loads from its nodes and then from a local cache, and checks every byte off the clock.
+`ratio` is the median time for a byte, over that of the first size. `kvkeep bench stress block-sizes` does the same from
+Rust.
 """
 
 from __future__ import annotations

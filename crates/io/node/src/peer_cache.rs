@@ -109,7 +109,8 @@ impl Object {
         let (mut chunks, mut end) = (Vec::new(), 0);
         for hit in self.hits() {
             let skipped = hit.blocks().first_chunk() - self.blocks.first_chunk();
-            let of_hit = span.start.saturating_sub(skipped)..span.end.saturating_sub(skipped).min(hit.blocks().chunks());
+            let of_hit =
+                span.start.saturating_sub(skipped)..span.end.saturating_sub(skipped).min(hit.blocks().chunks());
             if !of_hit.is_empty() {
                 let read = hit.read_span(of_hit, &mut buffer[end..]).ok_or(Refusal::Absent)?;
                 chunks.extend(read.into_iter().map(|(at, checksum)| (end + at.start..end + at.end, checksum)));
@@ -119,7 +120,10 @@ impl Object {
         (chunks.len() == span.len()).then_some(()).ok_or(Refusal::Absent)?;
         metrics::counter!("kvkeep_client_served_bytes_total").increment(end as u64);
         let buffer = Arc::new(buffer);
-        Ok(chunks.into_iter().map(|(at, checksum)| Held { memory: Memory::Pooled(buffer.clone(), at), checksum }).collect())
+        Ok(chunks
+            .into_iter()
+            .map(|(at, checksum)| Held { memory: Memory::Pooled(buffer.clone(), at), checksum })
+            .collect())
     }
 }
 

@@ -134,7 +134,10 @@ fn run_seed(blocks: u8, is_compressed: bool) -> Vec<u8> {
     }
     let digests = Vec::from_iter((0..blocks).flat_map(|number| block(number).key.0));
     seed.extend(digests.iter().chain(&block(0).checksum(u32::MAX, &digests).to_le_bytes()));
-    assert!(audit_run(&seed).is_some_and(|audit| audit.is_clean() && audit.objects == u64::from(blocks)), "a run's format has changed");
+    assert!(
+        audit_run(&seed).is_some_and(|audit| audit.is_clean() && audit.objects == u64::from(blocks)),
+        "a run's format has changed"
+    );
     seed
 }
 

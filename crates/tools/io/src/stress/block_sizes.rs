@@ -30,7 +30,10 @@ pub fn block_sizes(args: &Args) -> Result<()> {
         saves[kind].push(time_save(&kinds[kind], &client, prefix)?);
         // The local cache skips what comes faster than it can write.
         let keys = kinds[kind].keys(prefix);
-        ensure!(args.deployment.local_cache_size.is_none() || client.prefetch(&keys)? == keys.len(), "the local cache is too small");
+        ensure!(
+            args.deployment.local_cache_size.is_none() || client.prefetch(&keys)? == keys.len(),
+            "the local cache is too small"
+        );
     }
     prefixes().try_for_each(|(kind, prefix)| time_load(&kinds[kind], &client, prefix).map(drop))?;
 
