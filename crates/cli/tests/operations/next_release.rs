@@ -1,8 +1,11 @@
 //! Real servers and clients meet messages that stand in for the next release's.
 
-use kvkeep_net::{Endpoint, Link, Role, Security};
+use std::{net::TcpListener, slice, thread};
+
+use kvkeep::{Cause, Client, Status};
+use kvkeep_net::{Admin, AdminError, Endpoint, Link, Role, Security};
 use kvkeep_protocol::{
-    RequestId, TenantId,
+    Address, RequestId, TenantId,
     admin::{AdminReply, AdminRequest},
     control::{Announce, FromMaster, ToMaster},
     data::{Begin, FromNode, Refusal, ToNode},
@@ -41,11 +44,7 @@ fn with_new_field(record: &impl Wire, is_required: bool) -> Raw {
     // The length of a short array is in its first byte.
     bytes[0] += 1;
     let mut out = Writer::from(bytes);
-    if is_required {
-        out.required("cipher", &7u8)
-    } else {
-        out.unsigned(7)
-    }
+    if is_required { out.required("cipher", &7u8) } else { out.unsigned(7) }
     Raw(out.into_bytes())
 }
 
@@ -99,13 +98,60 @@ fn a_node_refuses_a_later_kind_of_transfer_and_keeps_the_session() {
     let mut peer = Peer::dial(&site.endpoint("acme"), &site.cluster.nodes[0].address, TenantId::of("acme")).unwrap();
     let begin = wire::from_slice::<Begin>(&kvkeep_fuzz::encodings::<Begin>(1).next().unwrap()).unwrap();
     let message = ToNode::Begin(begin.clone());
-    for later in
-        [replace(&message, &begin.request, &NEW_KIND), replace(&message, &begin, &with_new_field(&begin, true))]
-    {
+    for later in [replace(&message, &begin.request, &NEW_KIND), replace(&message, &begin, &with_new_field(&begin, true))] {
         peer.send(&(NEW_KIND, 1u8), &[]).and_then(|()| peer.send(&later, &[])).unwrap();
         assert_eq!(peer.hear().unwrap().0, FromNode::Ended(begin.id, Err(Refusal::Unsupported)));
     }
     let absent = FromNode::Ended(begin.id, Err(Refusal::Absent));
     let Raw(later) = replace(&absent, &Refusal::Absent, &NEW_KIND);
     assert_eq!(wire::from_slice(&later), Ok(FromNode::Ended(begin.id, Err(Refusal::Unsupported))));
+}
+
+/// A master that sends a new kind of notice before each reply, and whose replies all hold a new kind.
+fn later_master(site: &Site) -> Address {
+    let (listener, (_, real)) = (TcpListener::bind("127.0.0.1:0").unwrap(), link(site, Role::Operator));
+    let address = Address::from(listener.local_addr().unwrap().to_string().as_str());
+    let endpoint = Endpoint::new(&Security::default(), Role::Master(address.clone())).unwrap();
+    let (masters, voters) = (vec![address.clone()], vec![address.clone()]);
+    let announce = FromMaster::Announce(Announce { sender: address.clone(), masters, voters, ..real });
+    let serve = |mut link: Link| {
+        while let Ok(message) = block_on(link.reader.next()) {
+            let reply = match message {
+                ToMaster::Request(id, Request::Lookup(_)) => {
+                    replace(&FromMaster::Reply(id, Reply::Found(vec![Found::Miss])), &Found::Miss, &NEW_KIND)
+                }
+                ToMaster::Request(id, _) => replace(&FromMaster::Reply(id, Reply::Calm), &Reply::Calm, &NEW_KIND),
+                ToMaster::Admin(id, _) | ToMaster::AdminOf(_, id, _) => {
+                    replace(&FromMaster::Admin(id, AdminReply::Done), &AdminReply::Done, &NEW_KIND)
+                }
+                other => panic!("{other:?}"),
+            };
+            link.sender.send(&(NEW_KIND, 1u8));
+            link.sender.send(&reply);
+        }
+    };
+    thread::spawn(move || {
+        for socket in listener.incoming().take(2).map(Result::unwrap) {
+            socket.set_nonblocking(true).unwrap();
+            let link = block_on(async { endpoint.accept_link(socket.try_into()?).await }).unwrap();
+            link.sender.send(&announce);
+            thread::spawn(move || serve(link));
+        }
+    });
+    address
+}
+
+#[test]
+fn a_reply_from_a_later_master_makes_only_its_own_call_unavailable() {
+    let site = Site::open(spec(1, 1));
+    let (master, mut config) = (later_master(&site), site.config("acme"));
+    config.masters = vec![master.as_str().parse().unwrap()];
+    let client = Client::new(config).unwrap();
+    let answers = [client.get_into("key", &mut [0; 1][..]), client.put("key", b"1".as_slice()), client.remove("key")];
+    for answer in answers.map(Result::unwrap) {
+        assert_eq!((answer.status, answer.cause), (Status::Unavailable, Some(Cause::Unsupported)));
+    }
+    let mut admin = Admin::connect(&Security::default(), slice::from_ref(&master)).unwrap();
+    let answer = admin.request(AdminRequest::HandOver(None), kvkeep_cluster::PATIENCE);
+    assert!(matches!(&answer, Err(AdminError::Unconfirmed(why)) if why.contains("AdminReply::100")), "{answer:?}");
 }

@@ -217,7 +217,11 @@ impl Machine {
                 let Some(active) = self.calls.get_mut(&answered.call) else { return };
                 active.cluster = self.cx.cluster;
                 let handled = match answered.reply {
-                    Reply::Invalid(why) => Err(CallError::Refused(why)),
+                    Reply::Unsupported(why) => {
+tracing::warn!("a call is unavailable: {why}");
+return self.give_up(answered.call, Some(Cause::Unsupported), None);
+}
+Reply::Invalid(why) => Err(CallError::Refused(why)),
                     reply => active.task.replied(&mut self.cx, answered.id, reply, answered.resent),
                 };
                 match handled {
