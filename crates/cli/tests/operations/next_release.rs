@@ -44,7 +44,11 @@ fn with_new_field(record: &impl Wire, is_required: bool) -> Raw {
     // The length of a short array is in its first byte.
     bytes[0] += 1;
     let mut out = Writer::from(bytes);
-    if is_required { out.required("cipher", &7u8) } else { out.unsigned(7) }
+    if is_required {
+        out.required("cipher", &7u8)
+    } else {
+        out.unsigned(7)
+    }
     Raw(out.into_bytes())
 }
 
@@ -98,7 +102,9 @@ fn a_node_refuses_a_later_kind_of_transfer_and_keeps_the_session() {
     let mut peer = Peer::dial(&site.endpoint("acme"), &site.cluster.nodes[0].address, TenantId::of("acme")).unwrap();
     let begin = wire::from_slice::<Begin>(&kvkeep_fuzz::encodings::<Begin>(1).next().unwrap()).unwrap();
     let message = ToNode::Begin(begin.clone());
-    for later in [replace(&message, &begin.request, &NEW_KIND), replace(&message, &begin, &with_new_field(&begin, true))] {
+    for later in
+        [replace(&message, &begin.request, &NEW_KIND), replace(&message, &begin, &with_new_field(&begin, true))]
+    {
         peer.send(&(NEW_KIND, 1u8), &[]).and_then(|()| peer.send(&later, &[])).unwrap();
         assert_eq!(peer.hear().unwrap().0, FromNode::Ended(begin.id, Err(Refusal::Unsupported)));
     }

@@ -245,8 +245,8 @@ pub enum Cause {
     Changed,
     #[error("the call was cancelled")]
     Cancelled,
-#[error("the client and the masters run different releases, and one lacks what this needs: the log names it")]
-Unsupported,
+    #[error("the client and the masters run different releases, and one lacks what this needs: the log names it")]
+    Unsupported,
 }
 
 /// The caller's mistake.

@@ -218,10 +218,10 @@ impl Machine {
                 active.cluster = self.cx.cluster;
                 let handled = match answered.reply {
                     Reply::Unsupported(why) => {
-tracing::warn!("a call is unavailable: {why}");
-return self.give_up(answered.call, Some(Cause::Unsupported), None);
-}
-Reply::Invalid(why) => Err(CallError::Refused(why)),
+                        tracing::warn!("a call is unavailable: {why}");
+                        return self.give_up(answered.call, Some(Cause::Unsupported), None);
+                    }
+                    Reply::Invalid(why) => Err(CallError::Refused(why)),
                     reply => active.task.replied(&mut self.cx, answered.id, reply, answered.resent),
                 };
                 match handled {
