@@ -13,7 +13,7 @@
 //! | A drive | That drive's turns, and below them its [`DriveQueue`](crate::DriveQueue) |
 //!
 //! From the node, peers behind a full link of their own look just like peers of a full node. So each pace of peer has
-//! its own queue, in each tenant. Slow peers then wait only for each other. If it is the node that is full, all peers
+//! its own queue, which all tenants share. Slow peers then wait only for each other. If it is the node that is full, all peers
 //! are late, and still take turns.
 //!
 //! No decision walks the peers, and a tick walks only those that have a turn.
@@ -21,6 +21,7 @@
 mod drive;
 mod flow;
 mod queue;
+mod shares;
 mod turns;
 
 use std::{
@@ -39,6 +40,7 @@ use self::{
     drive::Drive,
     flow::{Flow, Pace, Transfer},
     queue::{Crowding, Queue},
+    shares::Shares,
     turns::FIRST_TURNS,
 };
 
@@ -71,13 +73,18 @@ pub enum Decision<P> {
     Refuse(P, TransferId),
 }
 
+/// Whose transfer it is. Nodes that copy from this one count as the tenant `None`.
+type Owner = Option<TenantId>;
+
 /// A peer, and the number of a drive.
 type FlowName<P> = (P, usize);
 
 pub struct Scheduler<P> {
     drives: Vec<Drive>,
-    /// Nodes that copy from this one count as the tenant `None`.
-    tenants: BTreeMap<Option<TenantId>, Tenant<P>>,
+    /// By [`Pace`].
+    queues: [Queue<P>; 4],
+    shares: Shares,
+    tenants: BTreeMap<Owner, Tenant>,
     /// Every peer that has asked a drive for anything, until it leaves.
     flows: BTreeMap<FlowName<P>, Flow>,
     /// For each peer, the drive on which it last asked for a transfer or ended one, of those that were not behind.
@@ -87,9 +94,8 @@ pub struct Scheduler<P> {
     decisions: Vec<Decision<P>>,
 }
 
-struct Tenant<P> {
-    /// By [`Pace`].
-    queues: [Queue<P>; 4],
+#[derive(Default)]
+struct Tenant {
     flows: usize,
     transfers: usize,
 }
@@ -99,6 +105,8 @@ impl<P: Ord + Clone> Scheduler<P> {
     pub fn new(drives: usize) -> Self {
         Self {
             drives: vec![Drive::default(); drives],
+            queues: std::array::from_fn(|_| Queue::new(drives)),
+            shares: Shares::default(),
             tenants: BTreeMap::new(),
             flows: BTreeMap::new(),
             latest_drives: BTreeMap::new(),
@@ -124,7 +132,8 @@ impl<P: Ord + Clone> Scheduler<P> {
         let priority = Reverse(begin.request.priority());
         let time_left = Duration::from_millis(begin.time_left_ms.into());
         let wait_for_own = flow.expected_wait(now, priority);
-        let wait_for_others = self.queue_of(flow).expected_wait(now, &self.drives, drive, priority);
+        let wait_for_others =
+            self.queue_of(flow).expected_wait(now, &self.shares, &self.drives, drive, tenant, priority);
         let is_admitted =
             flow.verdict_on(now, begin.call).unwrap_or(fits(wait_for_own.max(wait_for_others), time_left));
         if !is_admitted || self.tenants[&flow.tenant].transfers >= MAX_TRANSFERS {
@@ -137,7 +146,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         let deadline = now + time_left;
         self.deadlines.insert((deadline, name.clone(), begin.id));
         self.change(name, |flow| flow.add(begin.call, Transfer::new(rank, bytes, now, deadline)));
-        self.dispatch(now, tenant);
+        self.dispatch(now);
     }
 
     /// A call's blocks may lie on several drives. They must be admitted together and stand in one queue, or the link would
@@ -158,7 +167,6 @@ impl<P: Ord + Clone> Scheduler<P> {
     pub fn end(&mut self, now: Time, peer: &P, drive: usize, id: TransferId, is_whole: bool) {
         let name = &(peer.clone(), drive);
         let Some(transfer) = self.remove(name, id) else { return };
-        let tenant = self.flows[name].tenant;
         let known_so_far = self.drives[drive].clone();
         // Taking a pause for the usual time of a transfer would refuse all those that have waited it out.
         let shows_the_pace = known_so_far.last_paused.is_none_or(|paused| transfer.started_after(paused));
@@ -166,8 +174,7 @@ impl<P: Ord + Clone> Scheduler<P> {
             && let Some(lesson) = self.change(name, |flow| flow.learn(now, &transfer, is_whole, &known_so_far))
         {
             let crowding = self.drives[drive].learn(now, &lesson);
-            let queues = &mut self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").queues;
-            queues[lesson.started_as as usize].learn(&self.drives, drive, &lesson, crowding);
+            self.queues[lesson.started_as as usize].learn(&self.drives, drive, &lesson, crowding);
             if crowding != Crowding::Drive {
                 self.latest_drives.insert(peer.clone(), drive);
             }
@@ -175,7 +182,7 @@ impl<P: Ord + Clone> Scheduler<P> {
                 self.change(name, Flow::change_queue);
             }
         }
-        self.dispatch(now, tenant);
+        self.dispatch(now);
     }
 
     /// A peer has gone, with all its transfers.
@@ -193,11 +200,12 @@ impl<P: Ord + Clone> Scheduler<P> {
             self.tenants.get_mut(&tenant).expect("a flow's tenant is kept").flows -= 1;
             left_tenant = Some(tenant);
         }
-        match left_tenant {
-            Some(tenant) if self.tenants[&tenant].flows == 0 => _ = self.tenants.remove(&tenant),
-            Some(tenant) => self.dispatch(now, tenant),
-            None => {}
+        if let Some(tenant) = left_tenant.filter(|tenant| self.tenants[tenant].flows == 0) {
+            self.tenants.remove(&tenant);
+            self.shares.forget(tenant);
+            self.queues.iter_mut().for_each(|queue| queue.forget(tenant));
         }
+        self.dispatch(now);
     }
 
     /// Says whether a drive [is behind](crate::DriveQueue::is_behind). Call it at least before each tick.
@@ -212,20 +220,15 @@ impl<P: Ord + Clone> Scheduler<P> {
 
     /// Call it at each [`TRANSFER_TICK`](kvkeep_protocol::limits::TRANSFER_TICK).
     pub fn tick(&mut self, now: Time) {
-        let mut changed = BTreeSet::new();
         while let Some((_, name, id)) = self.deadlines.first().filter(|(deadline, ..)| *deadline <= now).cloned() {
             self.remove(&name, id);
-            changed.insert(self.flows[&name].tenant);
             self.decisions.push(Decision::Refuse(name.0, id));
         }
         for name in self.with_turn.clone() {
-            // If its drive has fallen behind, its turn on the link is free for another.
-            changed.insert(self.flows[&name].tenant);
             self.take_turn_if_overstayed(now, &name);
         }
-        for tenant in changed {
-            self.dispatch(now, tenant);
-        }
+        // If a drive has fallen behind, its turns on the link are free for others.
+        self.dispatch(now);
     }
 
     fn take_turn_if_overstayed(&mut self, now: Time, name: &FlowName<P>) {
@@ -236,8 +239,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         let typical = if node_had_room { Duration::ZERO } else { self.queue_of(flow).typical(&self.drives, drive) };
         if flow.has_overstayed(now, typical) {
             probe::reached("node: a slow peer lost its turn");
-            let queues = &mut self.tenants.get_mut(&flow.tenant).expect("a flow's tenant is kept").queues;
-            queues[flow.queue as usize].overstayed(&self.drives, drive, crowding);
+            self.queues[flow.queue as usize].overstayed(&self.drives, drive, crowding);
             self.change(name, |flow| flow.lose_turn(now, node_had_room));
         }
     }
@@ -272,17 +274,15 @@ impl<P: Ord + Clone> Scheduler<P> {
 
     fn queues_for_the_node(&self, now: Time, drive: usize) -> impl Iterator<Item = &Queue<P>> {
         let counted = if self.drives[drive].has_room(now) { Pace::New } else { Pace::Slow };
-        self.tenants.values().flat_map(move |tenant| &tenant.queues[..=counted as usize])
+        self.queues[..=counted as usize].iter()
     }
 
     fn queue_of(&self, flow: &Flow) -> &Queue<P> {
-        &self.tenants[&flow.tenant].queues[flow.queue as usize]
+        &self.queues[flow.queue as usize]
     }
 
-    fn add_flow(&mut self, name: &FlowName<P>, tenant: Option<TenantId>) {
-        let queues = || std::array::from_fn(|_| Queue::new(self.drives.len()));
-        let new = || Tenant { queues: queues(), flows: 0, transfers: 0 };
-        self.tenants.entry(tenant).or_insert_with(new).flows += 1;
+    fn add_flow(&mut self, name: &FlowName<P>, tenant: Owner) {
+        self.tenants.entry(tenant).or_default().flows += 1;
         self.flows.insert(name.clone(), Flow::new(tenant));
     }
 
@@ -292,7 +292,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         let flow = self.flows.get_mut(name).expect("the caller found it");
         let tenant = self.tenants.get_mut(&flow.tenant).expect("a flow's tenant is kept");
         let had_turn = flow.has_turn();
-        tenant.queues[flow.queue as usize].withdraw(drive, peer, flow);
+        self.queues[flow.queue as usize].withdraw(&self.shares, drive, peer, flow);
         tenant.transfers -= flow.transfers();
         self.drives[drive].transfers -= flow.transfers();
         self.drives[drive].moving_flows -= usize::from(flow.running_bytes > 0);
@@ -302,7 +302,7 @@ impl<P: Ord + Clone> Scheduler<P> {
             flow.change_queue();
         }
 
-        tenant.queues[flow.queue as usize].enter(drive, peer, flow);
+        self.queues[flow.queue as usize].enter(&self.shares, drive, peer, flow);
         tenant.transfers += flow.transfers();
         self.drives[drive].transfers += flow.transfers();
         self.drives[drive].moving_flows += usize::from(flow.running_bytes > 0);
@@ -321,18 +321,18 @@ impl<P: Ord + Clone> Scheduler<P> {
         Some(transfer)
     }
 
-    /// Starts a tenant's waiting transfers in order, while their peers have turns or can take them.
-    fn dispatch(&mut self, now: Time, tenant: Option<TenantId>) {
+    /// Starts waiting transfers in order, while their peers have turns or can take them.
+    fn dispatch(&mut self, now: Time) {
         for pace in [Pace::Fast, Pace::Doubted, Pace::New, Pace::Slow] {
-            while let Some(name) = self.next_in(tenant, pace) {
+            while let Some(name) = self.next_in(pace) {
                 self.start_or_refuse(now, name);
             }
         }
     }
 
-    fn next_in(&self, tenant: Option<TenantId>, pace: Pace) -> Option<FlowName<P>> {
+    fn next_in(&self, pace: Pace) -> Option<FlowName<P>> {
         let has_turn = |drive, peer: &P| self.with_turn.contains(&(peer.clone(), drive));
-        let (drive, peer) = self.tenants[&tenant].queues[pace as usize].next(&self.drives, has_turn)?;
+        let (drive, peer) = self.queues[pace as usize].next(&self.shares, &self.drives, has_turn)?;
         Some((peer, drive))
     }
 
@@ -356,6 +356,9 @@ impl<P: Ord + Clone> Scheduler<P> {
             company.on_link += 1;
         }
         let read_ahead = read_ahead(flow.pace, self.drives[drive].moving_flows);
+        let place = self.shares.place(flow.tenant);
+        self.shares.charge(flow.tenant, next.bytes);
+        self.queues.iter_mut().for_each(|queue| queue.reorder(&self.shares, flow.tenant, place));
         self.change(&name, |flow| flow.start(now, id, company));
         self.decisions.push(Decision::Start(name.0, id, due, read_ahead));
     }

@@ -6,9 +6,9 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{TenantId, Time, data::TransferId, time_for};
+use kvkeep_protocol::{Time, data::TransferId, time_for};
 
-use super::{TARGET, drive::Drive};
+use super::{Owner, TARGET, drive::Drive};
 
 /// Two of the smallest blocks that engines save, so that one moves while the other's end is on its way.
 pub(super) const MIN_WINDOW: u64 = 4 << 20;
@@ -34,7 +34,7 @@ pub(super) struct Transfer {
     pub rank: Rank,
     pub arrived: Time,
     pub deadline: Time,
-    bytes: u64,
+    pub bytes: u64,
     start: Option<Start>,
 }
 
@@ -88,7 +88,7 @@ pub(super) struct Lesson {
 }
 
 pub(super) struct Flow {
-    pub tenant: Option<TenantId>,
+    pub tenant: Owner,
     pub pace: Pace,
     /// The queue that it stands in. On a full node this follows `pace` only between calls, or a call that one queue had
     /// admitted would be cut short at the back of another.
@@ -126,7 +126,7 @@ pub(super) struct Reputation {
 }
 
 impl Flow {
-    pub fn new(tenant: Option<TenantId>) -> Self {
+    pub fn new(tenant: Owner) -> Self {
         Self {
             tenant,
             pace: Pace::New,

@@ -30,9 +30,10 @@ impl Default for Turns {
 }
 
 impl Turns {
-    /// Any number of peers may share as few bytes as one may have running.
-    pub fn has_room_beside(&self, running: Running) -> bool {
-        running.flows < self.limit || running.bytes < MIN_WINDOW
+    /// Any number of peers may share as few bytes as one may have running. A few more turns are kept for light tenants, which
+    /// so need not wait for a heavy one's transfers to end.
+    pub fn has_room_beside(&self, running: Running, is_light: bool) -> bool {
+        running.flows < self.limit + if is_light { MIN_TURNS } else { 0 } || running.bytes < MIN_WINDOW
     }
 
     /// How long a transfer would wait behind so many bytes and then take, by Little's law.

@@ -459,3 +459,53 @@ fn after_large_blocks_a_load_is_refused_only_if_the_wait_is_really_too_long() {
         assert_eq!((last.refused_at.is_some(), last.arrived == BLOCKS), (is_refused, !is_refused), "{small_loads}");
     }
 }
+
+/// Each of 64 tenants loads again once its last load has run out of time, for 30 s.
+fn flood_from_many_tenants(link: &mut Link, block: u64, mut meanwhile: impl FnMut(&mut Link, u64)) {
+    for millisecond in 0..30_000 {
+        if millisecond % 16 == 0 {
+            link.load((u128::from(100 + millisecond / 16 % 64), 0), block, 1000);
+        }
+        meanwhile(link, millisecond);
+        link.step();
+    }
+}
+
+#[test]
+fn many_tenants_share_nine_tenths_of_a_link_evenly() {
+    for block in [2, 8] {
+        let mut link = Link::new(200 * MB);
+        flood_from_many_tenants(&mut link, block * MB, |_, _| {});
+        let usable = Vec::from_iter((100..164).map(|tenant| link.usable_bytes(|call| call.peer.0 == tenant)));
+        let (total, least) = (usable.iter().sum::<u64>(), usable.iter().min().unwrap());
+        assert!(total >= 27 * link.rate && least * 64 >= total * 3 / 4, "in {block} MB: {usable:?}");
+    }
+}
+
+#[test]
+fn a_light_tenant_waits_for_no_heavy_one() {
+    let light = |link: &mut Link, millisecond| {
+        if millisecond >= 10_000 && millisecond % 5000 == 500 {
+            link.load((2, 0), MB, 2000);
+        }
+    };
+    let [mut beside_one, mut beside_many] = [(); 2].map(|()| Link::new(200 * MB));
+    beside_one.flood(256, 10, 8 * MB, light);
+    flood_from_many_tenants(&mut beside_many, 8 * MB, light);
+    for call in beside_one.calls.iter().chain(&beside_many.calls).filter(|call| call.peer.0 == 2) {
+        // That is an eighth of the link.
+        let took = call.ended - call.began;
+        assert!(call.arrived == BLOCKS && took <= Duration::from_millis(330), "{} in {took:?}", call.arrived);
+    }
+}
+
+#[test]
+fn a_tenant_with_many_peers_gets_no_more_than_one_with_few() {
+    let mut link = Link::new(200 * MB);
+    link.flood(256, 10, 2 * MB, |link, millisecond| {
+        if millisecond % 80 == 0 {
+            link.load((2, millisecond / 80 % 4), 2 * MB, 5000);
+        }
+    });
+    assert!(link.usable_bytes(|call| call.peer.0 == 2) >= 12 * link.rate);
+}
