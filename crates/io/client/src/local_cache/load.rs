@@ -19,7 +19,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
     Filler, Part, Patience, Shared,
-    room::Need,
     waits::{Pace, Wait},
     writer::Writer,
 };
@@ -167,10 +166,8 @@ impl Load {
         let mut most_waiting = usize::MAX;
         let mut blocks_left: usize = missing.iter().map(|(_, range)| range.len()).sum();
         let mut fetching: Vec<(Weak<Filler>, u64)> = Vec::new();
-        let ticket = self.shared.room.ticket();
         loop {
             let mut waiting = Vec::new();
-            let mut unmet_need = None;
             fetching.retain(|(filler, _)| filler.strong_count() > 0);
             while waiting.len() < most_waiting
                 && let Some((part, range)) = missing.pop_front()
@@ -184,20 +181,9 @@ impl Load {
                     waiting.push((part, range));
                     break;
                 }
-                // A block may wait for room while the load has to wait for its earlier blocks anyway, or room keeps coming.
-                let can_wait =
-                    has_time && (!waiting.is_empty() || !fetching.is_empty() || self.shared.room.is_moving());
+                let can_wait = !self.is_prefetch || !waiting.is_empty() || !fetching.is_empty();
                 let blocks = part.blocks.slice(range.clone());
-                // The blocks of one load mostly have one size.
-                let need = Need { is_prefetch: self.is_prefetch, bytes_left: blocks_left as u64 * blocks.block_size };
-                let (count, claim) = waits.during(|| {
-                    let must_yield = can_wait && ticket.is_behind_another(need) && !cache.holds(&blocks)[0];
-                    if must_yield {
-                        (range.len(), Claim::NoRoomYet)
-                    } else {
-                        cache.claim_sparing(&blocks, can_wait, began)
-                    }
-                });
+                let (count, claim) = waits.during(|| cache.claim_sparing(&blocks, can_wait, began));
                 let head = range.start..range.start + count;
                 if head.end < range.end {
                     missing.push_front((part.clone(), head.end..range.end));
@@ -208,15 +194,20 @@ impl Load {
                         waiting.push((part, head));
                         continue;
                     }
-                    Claim::NoRoomYet => {
-                        unmet_need = Some(need);
+                    Claim::NoRoomYet if self.is_prefetch => {
                         waiting.push((part, head));
                         break;
+                    }
+                    // A load never waits for room. There may be some by the time that these blocks arrive.
+                    Claim::NoRoomYet => {
+                        if let Some(filler) = self.writer.filler_without_claim(&blocks.slice(0..count), self.patience) {
+                            part.fill_with(head.clone(), &filler);
+                        }
+                        self.answer(&part, head, Tried::Missing);
                     }
                     Claim::Refused if self.is_prefetch => self.answer(&part, head, Tried::Settled),
                     Claim::Later | Claim::Refused => self.answer(&part, head, Tried::Missing),
                     Claim::Fill(fill) => {
-                        ticket.got_room();
                         let bytes = fill.blocks().bytes();
                         fetching.push((self.adopt(&part, fill), bytes));
                         self.answer(&part, head, Tried::Missing);
@@ -227,7 +218,6 @@ impl Load {
             if waiting.is_empty() {
                 return;
             }
-            ticket.set_need(unmet_need);
             waiting.into_iter().rev().for_each(|piece| missing.push_front(piece));
             most_waiting = POLLED_RANGES;
             // A prefetch has no use for bytes that the cache does not keep.

@@ -5,7 +5,6 @@
 
 mod load;
 mod part;
-mod room;
 mod waits;
 mod writer;
 
@@ -27,7 +26,6 @@ use tokio_util::sync::CancellationToken;
 use load::Load;
 pub(crate) use load::Tried;
 pub(crate) use part::{Part, Parts};
-use room::RoomQueue;
 pub(crate) use waits::Patience;
 use waits::Waits;
 pub(crate) use writer::Filler;
@@ -53,7 +51,6 @@ struct Shared {
     /// The tenant's latest purge, for a folder that opens only after it.
     purge: Mutex<Option<Purge>>,
     waits: Waits,
-    room: RoomQueue,
     most_readers: usize,
 }
 
@@ -65,7 +62,6 @@ impl Local {
             cache: Arc::default(),
             purge: Mutex::default(),
             waits: Waits::default(),
-            room: RoomQueue::default(),
             most_readers,
         });
         let local = Self {
@@ -99,7 +95,7 @@ impl Local {
 
     /// One for each block.
     pub fn fillers_for_save(&self, run: &Blocks, patience: Patience) -> Vec<Option<Arc<Filler>>> {
-        vec![self.writer.filler_for_save(run, patience); run.count()]
+        vec![self.writer.filler_without_claim(run, patience); run.count()]
     }
 
     /// Tells `answer` what became of the parts' buffers, a stretch at a time. Their gate is closed by then, and nothing is said

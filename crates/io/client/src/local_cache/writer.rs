@@ -37,7 +37,8 @@ struct FillerId {
 enum Order {
     /// A load has claimed the blocks.
     Adopt(FillerId, Fill),
-    /// A save claims its room only at its first chunk, as it may wait long for its turn and no one waits for it.
+    /// A save claims its room only at its first chunk, as it may wait long for its turn and no one waits for it. So does a load
+    /// that found no room when it began.
     Claim(FillerId, Blocks),
     Write(FillerId, Chunk),
     /// Passes the duty on, if the object is not whole.
@@ -88,8 +89,8 @@ impl Writer {
         filler
     }
 
-    pub fn filler_for_save(&self, run: &Blocks, patience: Patience) -> Option<Arc<Filler>> {
-        self.shared.is_ready(patience).then(|| self.filler(patience, Stage::Unclaimed(run.clone())))
+    pub fn filler_without_claim(&self, blocks: &Blocks, patience: Patience) -> Option<Arc<Filler>> {
+        self.shared.is_ready(patience).then(|| self.filler(patience, Stage::Unclaimed(blocks.clone())))
     }
 
     /// Whether new blocks would still be taken if so many more bytes joined the backlog first.
