@@ -9,6 +9,8 @@ use kvkeep_protocol::Time;
 
 /// What every load may take, besides the time for its bytes.
 pub(crate) const ON_TIME: Duration = Duration::from_millis(100);
+/// How far a load may fall behind. A link is only a few times faster than recomputing, so one that is further behind seldom catches up.
+pub(crate) const MOST_LAG: Duration = ON_TIME.saturating_mul(4);
 /// A head must be with its caller when it is due, and timers and threads wake late.
 const TIME_TO_RETURN: Duration = Duration::from_millis(10);
 
@@ -26,6 +28,10 @@ impl Recompute {
     /// For a load that is one call.
     pub fn at(bytes_per_second: NonZeroU64) -> Self {
         Self { bytes_per_second, spent: Duration::ZERO, bytes_before: 0, bytes_after: 0 }
+    }
+
+    pub(crate) fn bytes_in(&self, time: Duration) -> u64 {
+        (self.bytes_per_second.get() as f64 * time.as_secs_f64()) as u64
     }
 
     /// When so many leading bytes are due, of a call that `began` then.

@@ -31,8 +31,13 @@ impl Terms {
     }
 
     pub fn millis_left(&self, now: Time) -> u32 {
-        (self.deadline - now).as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
+        millis(self.deadline - now)
     }
+}
+
+/// Rounded up.
+pub(crate) fn millis(time: Duration) -> u32 {
+    time.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
 }
 
 /// Waits of 1, 2, 4 … 32 ms: a namespace opens in milliseconds, and a load has about a hundred to spare.

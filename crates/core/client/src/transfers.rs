@@ -1,7 +1,7 @@
 //! The client's transfers. Nodes decide when each one moves, so a call's all begin at once.
 //!
 //! No node can see the client's own link, which many calls at once would share until none finished. So only a few calls
-//! move large bodies each way at a time, and the others wait here.
+//! move large bodies each way at a time, and the others wait here. Loads that know when each block is due use the [`Intake`] instead.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -14,8 +14,10 @@ use kvkeep_protocol::{
 
 use crate::{
     CallId, Effect, Failure, Job, Sign,
+    intake::{Intake, Place},
     nodes::{Action, Nodes},
-    timing::Terms,
+    recompute::MOST_LAG,
+    timing::{Terms, millis},
 };
 
 pub(crate) struct Transfers {
@@ -25,6 +27,7 @@ pub(crate) struct Transfers {
     all: BTreeMap<TransferId, Transfer>,
     /// For reads and for writes.
     directions: [Direction; 2],
+    intake: Intake,
     /// Those that have ended, and whose calls have not been told.
     ended: Vec<Ended>,
     last_id: u64,
@@ -43,6 +46,7 @@ struct Transfer {
     job: Job,
     running: Option<Running>,
     keeps_turn: bool,
+    in_intake: Option<Place>,
 }
 
 struct Running {
@@ -89,8 +93,8 @@ impl Transfer {
 
 impl Transfers {
     pub fn new(most_calls: usize) -> Self {
-        let (nodes, all, directions, ended) = Default::default();
-        Self { nodes, most_calls, all, directions, ended, last_id: 0, tick_at: None }
+        let (nodes, all, directions, intake, ended) = Default::default();
+        Self { nodes, most_calls, all, directions, intake, ended, last_id: 0, tick_at: None }
     }
 
     /// `buffer` is the index of the call's buffer, and the bytes in those before it.
@@ -109,7 +113,13 @@ impl Transfers {
 
     pub fn begin(&mut self, now: Time, terms: &Terms, job: Job, out: &mut Vec<Effect>) -> TransferId {
         let (id, call, priority) = (job.begin.id, job.call, job.begin.request.priority());
-        let transfer = Transfer { job, running: None, keeps_turn: false };
+        let mut transfer = Transfer { job, running: None, keeps_turn: false, in_intake: None };
+        if transfer.needs_turn() && terms.recompute.is_some() {
+            let place = *transfer.in_intake.insert((terms.due(transfer.job.begin.bytes_ahead), id));
+            self.intake.add(place, transfer.bytes(), *terms);
+            self.all.insert(id, transfer);
+            return id;
+        }
         let (Direction { moving, waiting }, needs_turn) =
             (&mut self.directions[transfer.direction()], transfer.needs_turn());
         self.all.insert(id, transfer);
@@ -131,11 +141,18 @@ impl Transfers {
                 self.nodes.add_to_backlog(now, node, bytes);
             }
         }
-        (transfer.running, transfer.keeps_turn) = (Some(running), transfer.needs_turn());
+        transfer.running = Some(running);
+        transfer.keeps_turn = transfer.needs_turn() && transfer.in_intake.is_none();
         if transfer.keeps_turn {
             *self.directions[transfer.direction()].moving.entry(terms.id).or_default() += 1;
         }
-        transfer.job.begin.time_left_ms = terms.millis_left(now);
+        let begin = &mut transfer.job.begin;
+        begin.time_left_ms = terms.millis_left(now);
+        if terms.recompute.is_some() {
+            begin.time_left_ms = begin.time_left_ms.min(millis(terms.due(begin.bytes_ahead + bytes) + MOST_LAG - now));
+            // A node allows a nanosecond for each byte ahead.
+            begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
+        }
         out.push(Effect::Start(transfer.job.clone()));
         out.extend(transfer.width(&self.nodes));
         self.tick_at.get_or_insert(now + TRANSFER_TICK);
@@ -143,6 +160,9 @@ impl Transfers {
 
     /// Gives free turns to waiting calls. One that has used most of its time would only be cut short, and is refused.
     pub fn give_turns(&mut self, now: Time, out: &mut Vec<Effect>) {
+        while let Some((id, terms)) = self.intake.next(now) {
+            self.start(now, &terms, id, out);
+        }
         for direction in 0..2 {
             while let Direction { moving, waiting } = &mut self.directions[direction]
                 && moving.len() < self.most_calls
@@ -216,6 +236,12 @@ impl Transfers {
     fn remove(&mut self, now: Time, id: TransferId, finished: bool) -> Option<Transfer> {
         let mut transfer = self.all.remove(&id)?;
         transfer.leave_turn(&mut self.directions);
+        if let Some(place) = transfer.in_intake {
+            self.intake.remove(place);
+            if finished {
+                self.intake.arrived(now, transfer.bytes());
+            }
+        }
         if let (Some(node), Some(_)) = (&transfer.job.node, &transfer.running) {
             self.nodes.end(now, node, transfer.bytes(), finished);
         }
@@ -268,6 +294,7 @@ impl Transfers {
             self.tick_at = None;
             return;
         }
+        self.intake.tick(now);
         for transfer in self.all.values() {
             if let (Some(node), Some(running)) = (&transfer.job.node, &transfer.running) {
                 self.nodes.has_waited(node, now - running.since);

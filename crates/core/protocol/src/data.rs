@@ -157,8 +157,10 @@ pub struct Begin {
     /// The transfers of one call are admitted together.
     pub call: u64,
     /// The bytes before this object in its call. A head goes before its tail, and a short call passes a long one.
+    ///
+    /// The transfer is due after [`time_for`](crate::time_for) them. So a caller that knows when it is due gives the bytes for that time.
     pub bytes_ahead: u64,
-    /// Until the call's deadline.
+    /// Until the transfer is of no more use.
     pub time_left_ms: u32,
     /// A busy node may name peers instead of serving this read. It then does not check that it has the object.
     pub may_refer: bool,

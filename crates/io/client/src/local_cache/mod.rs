@@ -58,12 +58,8 @@ impl Local {
     /// Fails only for a mistake in the settings. A folder that is in trouble is opened once it has recovered.
     pub fn open(settings: &config::LocalCache, config: &Config, timers: Handle) -> Result<Arc<Self>, Error> {
         let most_readers = config.settings.streams;
-        let shared = Arc::new(Shared {
-            cache: Arc::default(),
-            purge: Mutex::default(),
-            waits: Waits::default(),
-            most_readers,
-        });
+        let shared =
+            Arc::new(Shared { cache: Arc::default(), purge: Mutex::default(), waits: Waits::default(), most_readers });
         let local = Self {
             writer: Writer::start(shared.clone())?,
             readers: Threads::start("kvkeep-local", most_readers)?,

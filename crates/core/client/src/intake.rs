@@ -1,0 +1,76 @@
+//! When the large reads of loads with a [`Recompute`](crate::Recompute) begin.
+//!
+//! No node can see the client's own link. If a whole prefix were asked for at once, TCP would share that link evenly between its
+//! head and its tail, and a tail would cross it even if its head never came. So reads begin in the order that they are due, each
+//! once the more urgent ones under way no longer fill a **window**. An urgent read so never waits for another load's tail.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kvkeep_protocol::{Time, data::TransferId};
+
+use crate::{recompute::ON_TIME, timing::Terms};
+
+/// The window is the most that has lately arrived in this time, which covers a round trip and a short queue at a node.
+const PERIOD: Duration = Duration::from_millis(70);
+/// In each period in which anything arrives, it shrinks by one part in this many.
+const FADING: u64 = 64;
+/// So many reads run whatever their size, since each may come through another node's link.
+const LEAST_READS: u64 = 4;
+/// A read that has run for this long is held up by its node, and leaves the window.
+const HELD_UP_AFTER: Duration = ON_TIME.saturating_mul(3);
+
+/// When a read is due, and its id.
+pub(crate) type Place = (Time, TransferId);
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    /// With their bytes.
+    waiting: BTreeMap<Place, (u64, Terms)>,
+    /// With their bytes, and when they began.
+    running: BTreeMap<Place, (u64, Time)>,
+    running_bytes: u64,
+    window: u64,
+    period_ends: Time,
+    arrived_in_period: u64,
+}
+
+impl Intake {
+    pub fn add(&mut self, place: Place, bytes: u64, terms: Terms) {
+        self.waiting.insert(place, (bytes, terms));
+    }
+
+    /// A read that may begin now.
+    pub fn next(&mut self, now: Time) -> Option<(TransferId, Terms)> {
+        let (&place, &(bytes, terms)) = self.waiting.first_key_value()?;
+        let less_urgent: u64 = self.running.range(place..).map(|(_, (bytes, _))| bytes).sum();
+        let to_keep_pace = terms.recompute.map_or(0, |recompute| recompute.bytes_in(PERIOD));
+        if self.running_bytes - less_urgent >= self.window.max(to_keep_pace).max(LEAST_READS * bytes) {
+            return None;
+        }
+        self.waiting.remove(&place);
+        self.running.insert(place, (bytes, now));
+        self.running_bytes += bytes;
+        Some((place.1, terms))
+    }
+
+    pub fn remove(&mut self, place: Place) {
+        self.waiting.remove(&place);
+        self.running_bytes -= self.running.remove(&place).map_or(0, |(bytes, _)| bytes);
+    }
+
+    /// A read has ended whole.
+    pub fn arrived(&mut self, now: Time, bytes: u64) {
+        if now >= self.period_ends {
+            self.period_ends = now + PERIOD;
+            self.arrived_in_period = 0;
+            self.window -= self.window / FADING;
+        }
+        self.arrived_in_period += bytes;
+        self.window = self.window.max(self.arrived_in_period);
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        let held_up = self.running.extract_if(.., |_, (_, began)| now - *began >= HELD_UP_AFTER);
+        self.running_bytes -= held_up.map(|(_, (bytes, _))| bytes).sum::<u64>();
+    }
+}
