@@ -13,10 +13,14 @@ each node. Then give each worker's replay that address as `--masters`.
 
 from __future__ import annotations
 
+import argparse
+import bisect
 import ctypes
 import importlib
 import importlib.resources
+import itertools
 import json
+import math
 import mmap
 import multiprocessing
 import os
@@ -44,6 +48,8 @@ NO_ROOM = -200
 HIGH_WATERMARK = 0.9
 #: Each way, on each machine. A call spins while it waits, so with no bound a backlog takes every core and never clears.
 CALLS_AT_ONCE = 8
+#: A load is on time within this many seconds, plus its bytes at the recompute rate.
+ALLOWANCE = 0.1
 SETTINGS = {
     "MC_FORCE_TCP": "1",
     "MC_TCP_ENABLE_CONNECTION_POOL": "1",
@@ -148,12 +154,14 @@ class Servers:
         disks: bool = False,
         standby: bool = False,
         lease: str = "10s",
+        more_flags: Sequence[str] = (),
     ) -> None:
         self._stack, self.log = stack, folder / LOG
         masters = machines["masters"]
         self.address = f"{masters[0]['ip']}:{MASTER_PORT}"
         # What was read within the lease can't be evicted, and a read that outlasts it fails.
         flags = [f"--default_kv_lease_ttl={lease}", f"--enable_offload={disks}", f"--rpc_port={MASTER_PORT}"]
+        flags += more_flags
         if standby:
             etcd = f"{masters[2]['ip']}:{ETCD_PORT}"
             urls = [f"--listen-client-urls=http://{etcd}", f"--advertise-client-urls=http://{etcd}"]
@@ -183,6 +191,59 @@ class Servers:
         return process
 
 
+class Worker:
+    """The replay's two calls, on one machine's client."""
+
+    def __init__(self, store: Any, base: int, setup: dict[str, Any]) -> None:
+        self._store, self._base, self._setup = store, base, setup
+        self._loading, self._saving = threading.Semaphore(CALLS_AT_ONCE), threading.Semaphore(CALLS_AT_ONCE)
+
+    def load(self, request: dict[str, Any], began: float) -> list[bool]:
+        # As its engine connectors do: ask how long the prefix is, then get that much.
+        found = [*(code == 1 for code in self._store.batch_is_exist(request["keys"])), False].index(False)
+        deadline, rate = began + self._setup["timeout_s"], request["rate"]
+        ends = itertools.accumulate(request["sizes"][:found])
+        due = [min(deadline, began + ALLOWANCE + end / rate) if rate else deadline for end in ends]
+        loaded = 0
+        if found and self._loading.acquire(timeout=max(0, due[-1] - time.monotonic())):
+            try:
+                loaded = self._read(request, due)
+            finally:
+                self._loading.release()
+        return [True] * loaded + [False] * (found - loaded)
+
+    def _read(self, request: dict[str, Any], due: list[float]) -> int:
+        """Mooncake's gets take no deadline. So get a piece at a time, and stop before one that would be late."""
+        loaded, pace = 0, 0.0
+        while loaded < len(due):
+            end = bisect.bisect_right(due, due[loaded] + self._setup["piece_seconds"])
+            keys, addresses, sizes = self._buffers(request, slice(loaded, end))
+            start = time.monotonic()
+            if start + pace * sum(sizes) > due[end - 1]:
+                break
+            got = self._store.batch_get_into(keys, addresses, sizes)
+            if got != sizes:
+                return loaded + [length == size for length, size in zip(got, sizes, strict=True)].index(False)
+            loaded, pace = end, (time.monotonic() - start) / sum(sizes)
+        return loaded
+
+    def save(self, request: dict[str, Any]) -> list[bool]:
+        first, count = request["first"], len(request["keys"])
+        if not self._saving.acquire(timeout=self._setup["timeout_s"]):
+            return [False] * count
+        try:
+            # With these it evicts a prefix's tail before its head.
+            config = importlib.import_module("mooncake.store").ReplicateConfig()
+            config.prefix_positions = list(range(first, first + count))
+            return [code == 0 for code in self._store.batch_put_from(*self._buffers(request, slice(None)), config)]
+        finally:
+            self._saving.release()
+
+    def _buffers(self, request: dict[str, Any], part: slice) -> tuple[list[str], list[int], list[int]]:
+        addresses = [self._base + offset for offset in request["offsets"][part]]
+        return request["keys"][part], addresses, request["sizes"][part]
+
+
 def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, setup: dict[str, Any]) -> None:
     # On a shaped link, its default of four connections to each node makes two or three times as many bytes late.
     os.environ.setdefault("MC_TCP_LANES_PER_PEER", "1")
@@ -198,30 +259,12 @@ def _serve_worker(pipe: Connection, machine: Machine, master: str, path: str, se
     if code := store.register_buffer(base, len(memory)):
         raise RuntimeError(f"Mooncake's register_buffer returned {code}")
 
-    def load(keys: list[str], addresses: list[int], sizes: list[int]) -> list[bool]:
-        got = store.batch_get_into(keys, addresses, sizes)
-        return [length == size for length, size in zip(got, sizes, strict=True)]
-
-    def save(keys: list[str], addresses: list[int], sizes: list[int]) -> list[bool]:
-        return [code == 0 for code in store.batch_put_from(keys, addresses, sizes)]
-
-    calls = {call.__name__: (call, threading.Semaphore(CALLS_AT_ONCE)) for call in (load, save)}
+    worker = Worker(store, base, setup)
 
     class Handler(socketserver.StreamRequestHandler):
         def handle(self) -> None:
-            request = json.loads(self.rfile.readline())
-            call, turns = calls[request["call"]]
-            keys, count = request["keys"], len(request["keys"])
-            if call is load:
-                # As its engine connectors do: ask how long the prefix is, then get that much.
-                count = [*(found == 1 for found in store.batch_is_exist(keys)), False].index(False)
-            done = [False] * count
-            if count and turns.acquire(timeout=setup["timeout_s"]):
-                try:
-                    addresses = [base + offset for offset in request["offsets"][:count]]
-                    done = call(keys[:count], addresses, request["sizes"][:count])
-                finally:
-                    turns.release()
+            began, request = time.monotonic(), json.loads(self.rfile.readline())
+            done = worker.load(request, began) if request["call"] == "load" else worker.save(request)
             self.wfile.write(json.dumps(done).encode() + b"\n")
 
     class Server(socketserver.ThreadingUnixStreamServer):
@@ -246,12 +289,15 @@ def lend(master: str, size: str) -> None:
 
 
 def main() -> None:
-    is_pool = sys.argv[1:] == ["pool"]
-    if len(sys.argv) > 1 and not is_pool:
-        if len(sys.argv) != 4 or sys.argv[1] != "lend" or not sys.argv[3].isdigit():
-            sys.exit("usage: peer.py [pool | lend HOST:PORT BYTES]")
+    if sys.argv[1:2] == ["lend"]:
+        if len(sys.argv) != 4 or not sys.argv[3].isdigit():
+            sys.exit("usage: peer.py lend HOST:PORT BYTES")
         return lend(*sys.argv[2:])
-    setup = json.loads(sys.stdin.readline()) | {"pool": is_pool}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("pool", nargs="?", choices=["pool"])
+    parser.add_argument("--piece-seconds", type=float, default=math.inf, help="get this much recomputation at a time")
+    parser.add_argument("--master-flag", action="append", default=[], help="added to mooncake_master's command line")
+    setup = vars(parser.parse_args()) | json.loads(sys.stdin.readline())
     with ExitStack() as stack:
         if setup.get("masters"):
             master, folder = setup["masters"][0], Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -261,7 +307,8 @@ def main() -> None:
         machines, folder = setup["machines"], Path(setup["dir"])
         memory = int(setup["node_size"] / HIGH_WATERMARK)
         # The default lease would hold all of so small a cache, and a shorter one fails loads that are on time.
-        servers = Servers(stack, machines, folder, memory, lease="5s", standby=setup["fault"] is not None)
+        standby, flags = setup["fault"] is not None, setup["master_flag"]
+        servers = Servers(stack, machines, folder, memory, lease="5s", standby=standby, more_flags=flags)
         start_workers(stack, machines["workers"], servers.address, folder, setup)
         for line in sys.stdin:
             signals = {"kill-primary": signal.SIGKILL, "freeze-primary": signal.SIGSTOP}
