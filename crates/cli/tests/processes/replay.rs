@@ -107,3 +107,48 @@ fn as_root_a_replay_goes_on_without_a_tenth_of_its_worker_machines() {
     }
     kvkeep(["bench", "replay", "--worker-fault", "kill"]).fails(1, "needs --deployed");
 }
+
+/// Saves 30 lone blocks on three racks, reads all of them each second for 20 s, and gives the fault's report.
+fn replay_on_racks(flags: &str) -> Result<serde_json::Value> {
+    let dir = tempfile::tempdir()?;
+    let trace = dir.path().join("trace.jsonl");
+    let line = |turn: u64| format!("{{\"timestamp\": {}, \"hash_ids\": [{}]}}\n", turn * 33, turn % 30);
+    fs::write(&trace, String::from_iter((0..630).map(line)))?;
+    let common = "bench replay --json --nodes 3 --racks 3 --disk-size 64MiB --block-size 4KB --prefill 30 --clients 3 \
+                  --memory 64MiB --workers 64 --timeout 20s --no-control --trace";
+    let report = kvkeep(common.split_whitespace().chain(trace.to_str()).chain(flags.split_whitespace())).json();
+    assert!(report["wrong_bytes"] == 0 && report["overlaps"] == 0, "{report}");
+    Ok(report)
+}
+
+/// The lost rack's blocks had to be saved again, and loads hit after its return.
+fn assert_rack_left_and_returned(report: &serde_json::Value) {
+    let later_hits = &report["fault"]["after_return"]["hit_bytes"];
+    assert!(report["saved_blocks"].as_u64() > Some(0) && later_hits.as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn a_replay_goes_on_while_a_rack_is_killed_and_returns_empty() -> Result<()> {
+    assert_rack_left_and_returned(&replay_on_racks("--fault kill-rack --return-after 4s --return-empty")?);
+    kvkeep(["bench", "replay", "--fault", "kill-rack"]).fails(1, "needs --racks");
+    kvkeep(["bench", "replay", "--fault", "cut-rack", "--racks", "2"]).fails(1, "needs --deployed");
+    kvkeep(["bench", "replay", "--fault", "kill-node", "--return-after", "1h"]).fails(1, "under half of the run");
+    Ok(())
+}
+
+#[test]
+fn a_replay_goes_on_through_a_wave_of_restarts() -> Result<()> {
+    let report = replay_on_racks("--fault restart-wave")?;
+    assert!(report["servers"]["failovers"].as_u64() > Some(0) && report["fault"]["first_get_ms"].is_f64(), "{report}");
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn as_root_a_replay_goes_on_while_a_rack_is_cut_off() -> Result<()> {
+    let report =
+        replay_on_racks("--rack-uplink 1Gbit --node-link 1Gbit --fault cut-rack --fault-rack 1 --return-after 6s")?;
+    assert_rack_left_and_returned(&report);
+    assert!(report["node_links"]["sending"]["mean"].as_f64() > Some(0.0), "{report}");
+    Ok(())
+}

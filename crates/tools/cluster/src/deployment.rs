@@ -5,7 +5,7 @@ use clap::value_parser;
 use kvkeep::{Client, Config};
 use kvkeep_units::parse_size;
 
-use crate::{BodyKind, Cluster, Machine, Spec, Topology, Visit};
+use crate::{BodyKind, Cluster, Machine, Racks, Spec, Topology, Visit};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "As deployed")]
@@ -26,6 +26,15 @@ pub struct Deployment {
     /// Each worker machine's link [default: no limit]
     #[arg(long, value_name = "SPEED", value_parser = parse_speed)]
     worker_link: Option<u64>,
+    /// Racks, to which the masters, the nodes and the worker machines are each dealt in turn
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
+    pub racks: Option<u16>,
+    /// The link between each rack and the others, each way [default: no limit]
+    #[arg(long, value_name = "SPEED", value_parser = parse_speed, requires = "racks", conflicts_with = "link")]
+    rack_uplink: Option<u64>,
+    /// Keep the racks, but tell no process which one it is in
+    #[arg(long, requires = "racks")]
+    no_rack_labels: bool,
     /// Worker machines, to which the clients are dealt in turn
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..=1024))]
     pub machines: u16,
@@ -52,20 +61,28 @@ pub fn parse_speed(text: &str) -> Result<u64, String> {
 
 impl Deployment {
     /// The flags that can't apply to a running cluster.
-    pub const NEED_OWN_CLUSTER: [&str; 6] =
-        ["deployed", "link", "node_link", "worker_link", "disks_per_node", "local_cache_size"];
+    pub const NEED_OWN_CLUSTER: [&str; 7] =
+        ["deployed", "link", "node_link", "worker_link", "racks", "disks_per_node", "local_cache_size"];
 
     /// `None` for loopback.
     pub fn topology(&self) -> Option<Topology> {
         let Self { link, uplink, node_link, worker_link, .. } = *self;
-        let wanted = self.deployed || link.or(node_link).or(worker_link).is_some();
-        wanted.then_some(Topology { workers: self.machines.into(), link, uplink, node_link, worker_link })
+        let wanted = self.deployed || link.or(node_link).or(worker_link).or(self.rack_uplink).is_some();
+        let racks = self.racks.zip(self.rack_uplink).map(|(count, uplink)| Racks { count: count.into(), uplink });
+        wanted.then_some(Topology { workers: self.machines.into(), link, uplink, node_link, worker_link, racks })
     }
 
     /// A cluster of default size, which has TLS if it is deployed.
     pub fn spec(&self, tenant: &str) -> Spec {
         let (topology, disks_per_node) = (self.topology(), self.disks_per_node.into());
-        Spec { topology, disks_per_node, tenants: Vec::from_iter(topology.map(|_| tenant.into())), ..Spec::default() }
+        let racks = self.racks.filter(|_| !self.no_rack_labels).map_or(0, usize::from);
+        Spec {
+            topology,
+            racks,
+            disks_per_node,
+            tenants: Vec::from_iter(topology.map(|_| tenant.into())),
+            ..Spec::default()
+        }
     }
 
     /// The client of this number, on its machine if the cluster is deployed.
@@ -75,6 +92,8 @@ impl Deployment {
             config.local_cache =
                 Some(kvkeep::LocalCache { serve_peers: self.serve_peers, ..kvkeep::LocalCache::new(folder, size) });
         }
+        config.rack =
+            cluster.and_then(|cluster| cluster.spec.rack_of(number % usize::from(self.machines))).or(config.rack);
         Worker::new(config, cluster.and_then(|cluster| cluster.machine_of(number)))
     }
 

@@ -38,7 +38,7 @@ pub use driver::{Driver, in_parallel, side_by_side};
 pub use files::{copy_data, damage};
 pub use interrupt::{catch_interrupts, interrupted, rest};
 pub use master_folder::Snapshots;
-pub use network::{Counters, Machine, Network, Topology, Visit};
+pub use network::{Counters, Machine, Network, Racks, Topology, Visit};
 pub use objects::Objects;
 pub use overlap::overlaps;
 pub use percentile::percentile;

@@ -6,6 +6,8 @@
 //! masters ─┘                                  └─ node
 //! ```
 //!
+//! With [`Racks`], each rack has a router under the core, and holds its share of the nodes and of the workers.
+//!
 //! Invariant: a namespace has no name, and no way to the host's own network. Only descriptors and processes keep it, so
 //! concurrent runs can't collide, and the kernel removes it however a run ends.
 
@@ -32,6 +34,7 @@ const CORE: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const MASTERS: Ipv4Addr = Ipv4Addr::new(10, 1, 0, 1);
 const WORKERS: Ipv4Addr = Ipv4Addr::new(10, 2, 0, 1);
 const NODES: Ipv4Addr = Ipv4Addr::new(10, 3, 0, 1);
+const RACKS: Ipv4Addr = Ipv4Addr::new(10, 4, 0, 1);
 
 /// Speeds are in bits a second, each way. `None` is as fast as the host can go.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize)]
@@ -43,6 +46,16 @@ pub struct Topology {
     pub uplink: Option<u64>,
     pub node_link: Option<u64>,
     pub worker_link: Option<u64>,
+    /// In place of `link`.
+    pub racks: Option<Racks>,
+}
+
+/// Nodes and worker machines are each dealt to the racks in turn.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub struct Racks {
+    pub count: u32,
+    /// Between each rack and the core.
+    pub uplink: u64,
 }
 
 /// One network namespace. Clones are the same machine.
@@ -88,6 +101,8 @@ pub struct Network {
     pub core: Machine,
     /// The nodes' router, which is the core itself unless there is a link between them.
     pub rack: Machine,
+    /// The routers of [`Racks`], each with the core's port toward it.
+    racks: Vec<(Machine, String)>,
     topology: Topology,
     shaped: Vec<Link>,
 }
@@ -144,6 +159,13 @@ impl Machine {
         Ok(fs::read_to_string(format!("/proc/thread-self/net/{table}"))?)
     }
 
+    /// Adds or deletes this router's rules that drop every packet between a machine and `others`.
+    fn drop_packets(&self, verb: &str, Machine { ip, .. }: &Machine, others: &str) -> Result<()> {
+        let rules =
+            format!("rule {verb} from {ip} to {others} blackhole\nrule {verb} from {others} to {ip} blackhole\n");
+        self.configure("ip", &rules)
+    }
+
     /// Joins a machine, or a router with all of `addresses` behind it, to this router. The port is named after them.
     fn attach(&self, other: &Machine, addresses: &str) -> Result<[End; 2]> {
         let (port, path) = (addresses.split('/').next().unwrap_or_default(), other.path());
@@ -183,25 +205,51 @@ impl Network {
         core.configure("ip", &format!("link set lo up\naddress add {CORE}/32 dev lo\n"))?;
         let rack = if topology.link.is_some() { Machine::router()? } else { core.clone() };
         let (master_count, node_count) = (masters, nodes);
-        let (masters, nodes, workers, shaped) = Default::default();
-        let mut network = Self { masters, nodes, workers, core: core.clone(), rack: rack.clone(), topology, shaped };
+        let (masters, nodes, workers, racks, shaped) = Default::default();
+        let mut network =
+            Self { masters, nodes, workers, core: core.clone(), rack: rack.clone(), racks, topology, shaped };
         if topology.link.is_some() {
             network.limit(core.attach(&rack, "10.3.0.0/16")?, [topology.uplink.or(topology.link), topology.link])?;
         }
-        let mut on_core = |first, count, speed| -> Result<Vec<_>> {
-            (0..count).map(|number| network.add_machine(&core, first, number, speed)).collect()
-        };
-        let masters = on_core(MASTERS, master_count, None)?;
-        let workers = on_core(WORKERS, topology.workers, topology.worker_link)?;
-        (network.masters, network.workers) = (masters, workers);
+        if let Some(Racks { count, uplink }) = topology.racks {
+            for number in 0..count {
+                let (router, port) = (Machine::router()?, Ipv4Addr::from_bits(RACKS.to_bits() + number).to_string());
+                network.limit(core.attach(&router, &port)?, [Some(uplink); 2])?;
+                network.racks.push((router, port));
+            }
+        }
+        let masters = (0..master_count).map(|number| network.add_machine(&core, MASTERS, number, None));
+        network.masters = masters.collect::<Result<_>>()?;
+        let workers =
+            (0..topology.workers).map(|number| network.add_to_rack(&core, WORKERS, number, topology.worker_link));
+        network.workers = workers.collect::<Result<_>>()?;
         (0..node_count).try_for_each(|_| network.add_node().map(drop))?;
         Ok(network)
     }
 
     pub fn add_node(&mut self) -> Result<Machine> {
-        let machine = self.add_machine(&self.rack.clone(), NODES, self.nodes.len(), self.topology.node_link)?;
+        let machine = self.add_to_rack(&self.rack.clone(), NODES, self.nodes.len(), self.topology.node_link)?;
         self.nodes.push(machine.clone());
         Ok(machine)
+    }
+
+    /// Without racks, the machine goes behind `router`.
+    fn add_to_rack(&mut self, router: &Machine, first: Ipv4Addr, number: usize, speed: Option<u64>) -> Result<Machine> {
+        let Some((rack, port)) = self.rack_of(number).cloned() else {
+            return self.add_machine(router, first, number, speed);
+        };
+        let machine = self.add_machine(&rack, first, number, speed)?;
+        self.core.configure("ip", &format!("route add {} dev {port}\n", machine.ip))?;
+        Ok(machine)
+    }
+
+    fn rack_of(&self, machine: usize) -> Option<&(Machine, String)> {
+        self.racks.get(machine.checked_rem(self.racks.len())?)
+    }
+
+    /// The router that the node or worker machine of this number is joined to, which is `usual` without racks.
+    fn router_of<'a>(&'a self, machine: usize, usual: &'a Machine) -> &'a Machine {
+        self.rack_of(machine).map_or(usual, |(rack, _)| rack)
     }
 
     fn add_machine(&mut self, router: &Machine, first: Ipv4Addr, number: usize, speed: Option<u64>) -> Result<Machine> {
@@ -222,23 +270,30 @@ impl Network {
     /// Gives one worker machine a link of this speed, in place of the others'.
     pub fn slow_down_worker(&self, machine: usize, bits: u64) -> Result<()> {
         let worker = &self.workers[machine];
-        let ends = [(self.core.clone(), worker.ip.to_string()), (worker.clone(), "uplink".to_owned())];
+        let ends = [
+            (self.router_of(machine, &self.core).clone(), worker.ip.to_string()),
+            (worker.clone(), "uplink".to_owned()),
+        ];
         ends.into_iter().try_for_each(|sender| Link { sender, bits }.shape())
     }
 
     /// Drops every packet to or from a worker machine, and tells no sender.
     pub fn cut_off_worker(&self, machine: usize) -> Result<()> {
-        self.drop_packets_between(&self.workers[machine], "all")
+        self.router_of(machine, &self.core).drop_packets("add", &self.workers[machine], "all")
     }
 
     /// The same, but only between it and the other workers.
     pub fn part_from_other_workers(&self, machine: usize) -> Result<()> {
-        self.drop_packets_between(&self.workers[machine], &format!("{WORKERS}/16"))
+        self.router_of(machine, &self.core).drop_packets("add", &self.workers[machine], &format!("{WORKERS}/16"))
     }
 
-    fn drop_packets_between(&self, Machine { ip, .. }: &Machine, others: &str) -> Result<()> {
-        let rules = format!("rule add from {ip} to {others} blackhole\nrule add from {others} to {ip} blackhole\n");
-        self.core.configure("ip", &rules)
+    /// Cuts a master's machine off in the same way, or joins it again.
+    pub fn set_master_cut_off(&self, master: usize, is_cut_off: bool) -> Result<()> {
+        self.core.drop_packets(if is_cut_off { "add" } else { "del" }, &self.masters[master], "all")
+    }
+
+    pub fn set_node_cut_off(&self, node: usize, is_cut_off: bool) -> Result<()> {
+        self.router_of(node, &self.rack).drop_packets(if is_cut_off { "add" } else { "del" }, &self.nodes[node], "all")
     }
 
     /// Lifts every link's limit meanwhile, to fill a cache quickly.
@@ -265,12 +320,23 @@ impl Network {
 
     /// The bytes that have crossed each node's own link so far: from the node, and to it.
     pub fn node_link_bytes(&self) -> Result<Vec<[u64; 2]>> {
-        link_bytes(&self.rack, &self.nodes)
+        self.link_bytes(&self.rack, &self.nodes)
     }
 
     /// The same for each worker machine.
     pub fn worker_link_bytes(&self) -> Result<Vec<[u64; 2]>> {
-        link_bytes(&self.core, &self.workers)
+        self.link_bytes(&self.core, &self.workers)
+    }
+
+    fn link_bytes(&self, router: &Machine, machines: &[Machine]) -> Result<Vec<[u64; 2]>> {
+        let routers = self.racks.iter().map(|(rack, _)| rack).chain([router]);
+        let at_routers = routers.map(|router| router.read("dev")).collect::<Result<String>>()?;
+        let both_ways = |machine: &Machine| {
+            let sent = received_on(&at_routers, &machine.ip.to_string());
+            let received = received_on(&machine.read("dev")?, "uplink");
+            sent.zip(received).map(<[u64; 2]>::from).context("unexpected /proc format")
+        };
+        machines.iter().map(both_ways).collect()
     }
 
     /// For a program that starts servers of its own: each machine's address and namespace.
@@ -286,7 +352,7 @@ impl Network {
         &self.workers[client % self.workers.len()]
     }
 
-    /// The bytes a second that the links let pass between workers and nodes, each way, headers included. It ignores `uplink`.
+    /// The bytes a second that the links let pass between workers and nodes, each way, headers included. It ignores uplinks.
     pub fn speed(&self) -> Option<u64> {
         let Topology { link, node_link, worker_link, .. } = self.topology;
         let all = |each: Option<u64>, machines: &[Machine]| each.map(|bits| bits * machines.len() as u64);
@@ -313,16 +379,6 @@ impl Counters {
             segments_resent: join(self.segments_resent, other.segments_resent),
         }
     }
-}
-
-fn link_bytes(router: &Machine, machines: &[Machine]) -> Result<Vec<[u64; 2]>> {
-    let at_router = router.read("dev")?;
-    let both_ways = |machine: &Machine| {
-        let sent = received_on(&at_router, &machine.ip.to_string());
-        let received = received_on(&machine.read("dev")?, "uplink");
-        sent.zip(received).map(<[u64; 2]>::from).context("unexpected /proc format")
-    };
-    machines.iter().map(both_ways).collect()
 }
 
 /// The bytes that a device has received, from `/proc/net/dev`.

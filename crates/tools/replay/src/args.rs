@@ -118,9 +118,18 @@ pub struct Args {
     #[arg(long, default_value_t = 1, conflicts_with = "trace", help_heading = TRAFFIC)]
     pub seed: u64,
 
-    /// What to do halfway. It is not undone
+    /// What to do halfway. It is not undone, without --return-after
     #[arg(long, conflicts_with = "masters", help_heading = OWN_CLUSTER)]
     pub fault: Option<Fault>,
+    /// The rack that a fault strikes, from 0
+    #[arg(long, default_value_t = 0, value_name = "NUMBER", requires = "fault", help_heading = OWN_CLUSTER)]
+    pub fault_rack: u16,
+    /// Start, wake or reconnect the servers that the fault struck, this long after it
+    #[arg(long, value_parser = parse_duration, requires = "fault", conflicts_with = "peer", help_heading = OWN_CLUSTER)]
+    pub return_after: Option<Duration>,
+    /// Those that were killed return with empty disks
+    #[arg(long, requires = "return_after", help_heading = OWN_CLUSTER)]
+    pub return_empty: bool,
     /// What to do to a tenth of the worker machines, a quarter of the way through. It needs --deployed or a link
     #[arg(long, conflicts_with_all = ["masters", "peer"], help_heading = OWN_CLUSTER)]
     pub worker_fault: Option<WorkerFault>,
@@ -192,14 +201,24 @@ impl Args {
 
     /// Refuses flags that don't go together.
     pub(crate) fn check(&self) -> anyhow::Result<()> {
-        let lone = self.master_count < 3 && self.fault.is_some_and(Fault::hits_primary);
-        ensure!(!lone, "a failover needs at least 3 masters");
-        let can_strike_peer = self.fault.is_none_or(Fault::hits_primary);
-        ensure!(self.peer.is_empty() || can_strike_peer, "with --peer, a fault must strike the primary");
+        self.fault.map_or(Ok(()), |fault| self.check_fault(fault))?;
         let can_strike_workers = self.deployment.topology().is_some() && self.deployment.machines.min(self.clients) > 1;
         let needs = "--worker-fault needs --deployed, and clients on two machines or more";
         ensure!(self.worker_fault.is_none() || can_strike_workers, needs);
         ensure!(self.surge.is_none() || self.measured_for().is_some(), "with --trace, --surge needs --duration");
+        Ok(())
+    }
+
+    fn check_fault(&self, fault: Fault) -> anyhow::Result<()> {
+        let fails_over = fault.hits_primary() || fault == Fault::RestartWave;
+        ensure!(!fails_over || self.master_count >= 3, "a failover needs at least 3 masters");
+        ensure!(self.peer.is_empty() || fault.hits_primary(), "with --peer, a fault must strike the primary alone");
+        let racks = self.deployment.racks.unwrap_or(0).min(self.nodes);
+        ensure!(!fault.hits_rack() || racks > 1, "a rack's fault needs --racks, and nodes in two of them or more");
+        ensure!(!fault.hits_rack() || self.fault_rack < racks, "--fault-rack must be below {racks}");
+        ensure!(fault != Fault::CutRack || self.deployment.topology().is_some(), "cut-rack needs --deployed");
+        ensure!(fault != Fault::SlowNode || self.return_after.is_none(), "a slow node is not away, so it can't return");
+        ensure!(fault.kills() || !self.return_empty, "--return-empty needs a fault that kills");
         Ok(())
     }
 

@@ -22,15 +22,17 @@ mod traffic;
 mod victim;
 mod worker_fault;
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use kvkeep_cluster::{Bodies, catch_interrupts};
 
 pub use crate::args::{Args, DemoArgs};
 use crate::{
     losses::Losses,
-    pass::{Measured, measure},
+    pass::{Measured, Struck, measure},
     report::{FaultReport, Report},
-    score::{ByNeed, Resumed, Second, Share, Totals},
+    score::{ByNeed, Part, Resumed, Second, Share, Totals},
     surge::Surge,
 };
 
@@ -62,6 +64,8 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
     let requests = traffic::requests(args)?;
     let warmup = requests.partition_point(|request| request.at < args.warmup).max(args.prefill as usize);
     ensure!(warmup < requests.len(), "the warm-up leaves no request to measure");
+    let half = (requests[requests.len() - 1].at - requests[warmup].at) / 2;
+    ensure!(args.return_after < Some(half), "--return-after must be under half of the run, which is {half:.1?}");
 
     let control = match args.fault {
         Some(_) if !args.no_control => Some(measure(args, bodies, &requests, warmup, None, "without the fault")?),
@@ -72,6 +76,9 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
     let outcomes = &measured.outcomes[warmup..];
     let lru = reference::lru_hits(&requests, &args.block_size, measured.capacity);
     let own_hits = |control: &Measured| control.outcomes.iter().map(|outcome| outcome.hit_bytes).collect::<Vec<_>>();
+    let end = outcomes[outcomes.len() - 1].due;
+    let part =
+        |from: Duration, to: Duration| Part::due_in(outcomes, &lru[warmup..], from.as_secs_f64()..to.as_secs_f64());
     let runs = || control.iter().chain([&measured]);
     Ok(Report {
         block_size: args.block_size.to_string(),
@@ -82,12 +89,15 @@ fn replay(args: &Args, bodies: &Bodies) -> anyhow::Result<Report> {
         lost_bytes: Losses::of(&requests, &measured.outcomes, &lru, warmup),
         on_time_share_of_own_hits: control.as_ref().map(|control| Share::of(outcomes, &own_hits(control)[warmup..])),
         without_fault: control.as_ref().map(|control| Totals::of(&control.outcomes[warmup..])),
-        fault: args.fault.zip(measured.struck).map(|(kind, (sent, held))| FaultReport {
+        fault: args.fault.zip(measured.struck).map(|(kind, Struck { sent, held })| FaultReport {
             kind,
             at_seconds: (sent - outcomes[0].due).as_secs_f64(),
             resumed: Resumed::after(sent, held, outcomes),
-            by_need: (!kind.hits_primary()).then(|| ByNeed::after(sent, outcomes)),
-            by_need_without_fault: (control.as_ref().filter(|_| !kind.hits_primary()))
+            first_second: part(sent, sent + Duration::from_secs(1)),
+            while_away: part(sent, args.return_after.map_or(end, |away| sent + away)),
+            after_return: args.return_after.map(|away| part(sent + away, end)),
+            by_need: kind.hits_one_node().then(|| ByNeed::after(sent, outcomes)),
+            by_need_without_fault: (control.as_ref().filter(|_| kind.hits_one_node()))
                 .map(|control| ByNeed::after(sent, &control.outcomes)),
         }),
         wrong_bytes: runs().flat_map(|run| &run.outcomes).map(|outcome| outcome.wrong_bytes).sum(),

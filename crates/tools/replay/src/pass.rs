@@ -26,11 +26,17 @@ use crate::{
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
 
+#[derive(Clone, Copy)]
+pub struct Struck {
+    pub sent: Duration,
+    /// By when the fault had taken hold.
+    pub held: Duration,
+}
+
 pub struct Measured {
     /// One for each request, in order.
     pub outcomes: Vec<Outcome>,
-    /// When the fault was sent, and by when it had taken hold.
-    pub struck: Option<(Duration, Duration)>,
+    pub struck: Option<Struck>,
     pub capacity: u64,
     /// Checked only on a cluster of our own, since another's dump may be huge.
     pub overlaps: Option<usize>,
@@ -93,15 +99,20 @@ pub fn measure(
         }
         let Some((fault, cluster)) = fault.zip(cluster.as_mut()) else { return Ok((cost, None)) };
         ensure!(replay.driver.sleep_until((first + last) / 2), "interrupted");
-        let mut sent = replay.driver.now();
         if let Some(peer) = &mut peer {
+            let sent = replay.driver.now();
             peer.strike(fault)?;
-        } else {
-            let victim = fault.victim(cluster)?;
-            sent = replay.driver.now();
-            fault.strike(victim, args.slow_bandwidth)?;
+            return Ok((cost, Some(Struck { sent, held: replay.driver.now() })));
         }
-        Ok((cost, Some((sent, replay.driver.now()))))
+        let victims = fault.victims(cluster, args)?;
+        let sent = replay.driver.now();
+        fault.strike(&victims, cluster, args)?;
+        let held = replay.driver.now();
+        if let Some(away) = args.return_after {
+            ensure!(replay.driver.sleep_until(sent + away), "interrupted");
+            fault.undo(&victims, cluster, args)?;
+        }
+        Ok((cost, Some(Struck { sent, held })))
     })?;
     outcomes.extend(later);
     let cost = Cost::so_far(cluster.as_ref())?.since(cost);
@@ -155,7 +166,7 @@ fn capacity(args: &Args, own: Option<&ClusterStatus>) -> Result<u64> {
 
 fn connect(args: &Args, tenants: &[Tenant], cluster: Option<&Cluster>) -> Result<Clients> {
     let masters = kvkeep::MasterList::join(&args.masters)?;
-    let strikes_node = args.fault.is_some_and(|fault| !fault.hits_primary());
+    let strikes_node = args.fault.is_some_and(Fault::hits_one_node);
     let victim =
         cluster.filter(|_| strikes_node).map(|cluster| Arc::new(Victim::new(cluster.nodes[0].address.clone())));
     Clients::new(args, tenants, |tenant, place| {

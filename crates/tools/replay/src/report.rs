@@ -53,6 +53,11 @@ pub struct FaultReport {
     pub at_seconds: f64,
     #[serde(flatten)]
     pub resumed: Resumed,
+    /// The requests that were due just after the fault, when little that it hid has been saved again.
+    pub first_second: Part,
+    /// Those from the fault until its victims return, or the run ends.
+    pub while_away: Part,
+    pub after_return: Option<Part>,
     pub by_need: Option<ByNeed>,
     pub by_need_without_fault: Option<ByNeed>,
 }
@@ -97,9 +102,13 @@ impl Report {
         };
         let (requests, capacity) = (HumanCount(requests as u64), HumanBytes(self.capacity));
         let mut rows = vec![("requests", format!("{requests} in {seconds:.1} s, on {capacity} of disk"))];
-        if let Some(FaultReport { kind, at_seconds, resumed, .. }) = &self.fault {
+        if let Some(FaultReport { kind, at_seconds, resumed, while_away, after_return, .. }) = &self.fault {
             let (get, put) = (after(resumed.first_get_ms), after(resumed.first_put_ms));
             rows.push(("fault", format!("{kind} at {at_seconds:.1} s; first good get {get}, first good put {put}")));
+            rows.extend(after_return.iter().map(|later| {
+                let [away, later] = [while_away, later].map(|part| percent(part.on_time_share));
+                ("", format!("on-time share {away} while away, {later} after the return"))
+            }));
         }
         let [saved, unavailable, declined, shed] =
             [totals.saved_blocks, totals.unavailable_blocks, totals.declined_blocks, totals.shed_blocks]

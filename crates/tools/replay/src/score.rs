@@ -2,7 +2,7 @@
 //!
 //! Every time counts from when a request was due, so a request that could not even begin is late too.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use kvkeep_cluster::percentile;
 use serde::Serialize;
@@ -102,6 +102,13 @@ impl Part {
             on_time_gb_per_s: on_time_bytes as f64 / 1e9 / seconds,
             load_p99_ms: Times::of(outcomes).map(|times| times.p99_ms),
         }
+    }
+
+    /// Of the requests that were due in these seconds of the replay.
+    pub fn due_in(outcomes: &[Outcome], lru: &[u64], seconds: Range<f64>) -> Self {
+        let [first, last] =
+            [seconds.start, seconds.end].map(|at| outcomes.partition_point(|o| o.due.as_secs_f64() < at));
+        Self::of((first..last).map(|index| (&outcomes[index], lru[index])), seconds.end - seconds.start)
     }
 
     pub fn passes(&self, least_share: f64) -> bool {

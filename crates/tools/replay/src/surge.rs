@@ -46,10 +46,7 @@ impl Surge {
     }
 
     pub fn report(self, outcomes: &[Outcome], lru: &[u64], least_share: f64) -> SurgeReport {
-        let part = |from: f64, seconds: f64| {
-            let [first, last] = [from, from + seconds].map(|at| outcomes.partition_point(|o| o.due.as_secs_f64() < at));
-            Part::of((first..last).map(|index| (&outcomes[index], lru[index])), seconds)
-        };
+        let part = |from: f64, seconds: f64| Part::due_in(outcomes, lru, from..from + seconds);
         let Self { factor, start, length } = self;
         let end = start + length;
         let is_on_time = |second: &u64| {
