@@ -25,6 +25,10 @@ pub enum Guard {
     FreeAfterCommit,
     /// Broken: a put keeps its victims though it has no plan for some copy.
     PlanBeforeEvicting,
+    /// Broken: an object's copies go to different hosts, in any racks.
+    CopiesInOtherRacks,
+    /// Broken: a panel keeps all its seats, though one rack then holds half of them.
+    SeatsOverRacks,
     /// Broken: a master answers lookups, or a primary's other reads, without asking a majority.
     ReadBarrier,
     /// Broken: a standby answers for keys that its unapplied entries bear on.

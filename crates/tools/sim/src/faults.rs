@@ -82,7 +82,9 @@ impl World {
                 self.bad_master.take_if(|bad| *bad == host);
             }
         }
-        if let Some(&fault) = self.plan.faults.choose(&mut self.rng) {
+        if self.plan.racks > 0 && !self.plan.faults.is_empty() && self.rng.random_ratio(1, 3) {
+            self.strike_a_rack();
+        } else if let Some(&fault) = self.plan.faults.choose(&mut self.rng) {
             tracing::info!(?fault);
             if fault != Fault::ClonedDisk {
                 self.oracle.upset(self.plan.lease);
@@ -102,7 +104,7 @@ impl World {
     }
 
     /// Short, or longer than an election, or longer than the usual lease.
-    fn for_a_while(&mut self, undo: impl FnOnce(&mut World) + 'static) {
+    pub fn for_a_while(&mut self, undo: impl FnOnce(&mut World) + 'static) {
         let longest = *[100, 800, 3000].choose(&mut self.rng).expect("there are choices");
         let span = self.up_to(Duration::from_millis(longest));
         self.later(span, |world| {

@@ -21,6 +21,7 @@ mod operator;
 mod oracle;
 mod peers;
 mod plan;
+mod racks;
 mod recovery;
 mod serving;
 mod speeds;

@@ -36,6 +36,9 @@ struct Args {
     /// Gives prompts equal blocks, which are packed into runs, and branches.
     #[arg(long)]
     packed: bool,
+    /// Stands the hosts in racks, and strikes whole ones.
+    #[arg(long)]
+    racks: bool,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -74,6 +77,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan { pins_often: args.pins, ..plan };
         let plan = if args.packed { plan.packed() } else { plan };
+        let plan = if args.racks { plan.in_racks() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };
         let plan = if args.neighbour { plan.with_neighbour() } else { plan };
         if args.turn_back { plan.turning_back() } else { plan }

@@ -90,7 +90,7 @@ impl World {
         let config = Config {
             instance,
             host: self.same_process(host).start.to_string(),
-            rack: None,
+            rack: self.rack_label(host),
             address,
             path: format!("disk {host}"),
             write_budget: (self.plan.has_witness && host == self.node_hosts().start).then_some(0),

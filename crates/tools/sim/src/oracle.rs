@@ -6,6 +6,7 @@
 
 mod fork;
 mod pins;
+mod racks;
 mod upkeep;
 
 use std::{
@@ -50,6 +51,8 @@ pub enum Promise {
     Packed,
     /// Pins keep to their bound and end only for a cause, and nothing that is pinned is evicted.
     Pinned,
+    /// Copies go to different racks, and the others go on while one is away.
+    Racks,
 }
 
 #[derive(Clone, Debug, PartialEq)]

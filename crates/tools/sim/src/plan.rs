@@ -80,6 +80,8 @@ pub struct Plan {
     pub pins_often: bool,
     /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
     pub packs: bool,
+    /// With none, no host has a label. With some, a third of the faults strike a whole rack.
+    pub racks: usize,
 }
 
 impl Plan {
@@ -118,6 +120,7 @@ impl Plan {
             has_false_marks: false,
             pins_often: false,
             packs: false,
+            racks: 0,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),
             link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),
@@ -165,6 +168,18 @@ impl Plan {
     /// The same, with prompts that pack.
     pub fn packed(self) -> Self {
         Self { packs: true, ..self }
+    }
+
+    /// The same, with more nodes, in two to four racks, and prompts that branch. Half of the time the disks have room.
+    pub fn in_racks(self) -> Self {
+        Self {
+            racks: [2, 3, 3, 4][self.seed as usize / 2 % 4],
+            nodes: self.nodes + 4,
+            disks_per_node: self.disks_per_node.min(2),
+            disk_bytes: if self.seed.is_multiple_of(2) { 2 << 20 } else { self.disk_bytes },
+            roomy: false,
+            ..self.packed()
+        }
     }
 
     /// The same, with a lender that is there before the nodes, and away when they come.

@@ -29,7 +29,9 @@ impl World {
         self.masters.values().for_each(|state| state.folder.fail_after(None));
         self.run_for(AFTERMATH);
         self.start_all();
-        let _ = self.audit();
+        if self.audit().is_some() && self.plan.racks > 0 && !self.oracle.is_blind() {
+            self.audit_racks();
+        }
     }
 
     /// `None` once anything has been violated.
@@ -110,7 +112,7 @@ impl World {
     }
 
     /// Of the keys that have an undamaged copy on these disks, each that `is_due` must hit.
-    fn require_hits(&mut self, open: &BTreeSet<NamespaceId>, is_due: fn(&mut Oracle, Name) -> bool) -> Option<()> {
+    pub fn require_hits(&mut self, open: &BTreeSet<NamespaceId>, is_due: fn(&mut Oracle, Name) -> bool) -> Option<()> {
         let mut missed = self.oracle.readable(open);
         // The first read may have found a damaged copy. Repair and hot copies may still be evicting.
         for _ in 0..3 {
@@ -165,13 +167,13 @@ impl World {
         Some(self.answers()?.into_iter().filter(|(_, status)| *status != Status::Hit).map(|(name, _)| name).collect())
     }
 
-    fn answers(&mut self) -> Option<Vec<(Name, Status)>> {
+    pub fn answers(&mut self) -> Option<Vec<(Name, Status)>> {
         self.wait_until("every call has returned", |world| world.clients.values().all(|client| client.is_idle()))?;
         Some(self.clients.values_mut().flat_map(|client| client.audited.drain(..)).collect())
     }
 
     /// Of two clones, one has stopped for good.
-    fn live_disks(&self) -> Vec<(HostId, NamespaceId)> {
+    pub fn live_disks(&self) -> Vec<(HostId, NamespaceId)> {
         let running = self.nodes.iter().filter_map(|(&host, state)| Some((host, state.node.as_ref()?)));
         running.filter(|(_, node)| node.stopped().is_none()).map(|(host, node)| (host, node.namespace())).collect()
     }
@@ -181,7 +183,7 @@ impl World {
         self.nodes[&host].node.as_ref().is_some_and(|node| node.is_open() && healthy(node))
     }
 
-    fn wait_until(&mut self, what: &str, done: impl Fn(&World) -> bool) -> Option<()> {
+    pub fn wait_until(&mut self, what: &str, done: impl Fn(&World) -> bool) -> Option<()> {
         let deadline = self.now + PATIENCE;
         while !done(self) && self.oracle.violation.is_none() {
             if self.now > deadline {

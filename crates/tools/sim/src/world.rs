@@ -40,6 +40,8 @@ pub struct Process {
 
 #[derive(Default)]
 pub struct Host {
+    /// How many racks on from its first it stands.
+    pub racks_moved: usize,
     boot: u32,
     pub up: bool,
     pub frozen: bool,

@@ -61,7 +61,7 @@ impl Oracle {
         self.disks.get(&namespace).is_some_and(|disk| disk.damaged != Moment::default())
     }
 
-    fn is_calm(&self) -> bool {
+    pub(super) fn is_calm(&self) -> bool {
         self.now > self.upkeep.upset_until
     }
 
@@ -104,7 +104,8 @@ impl Oracle {
                 self.check_forgetting(namespace, copies)
             }
             Command::Witness(WitnessCommand::Called { through, outcome }) => self.check_called(through, outcome),
-            Command::Object(ObjectCommand::Save(_)) => {
+            Command::Object(ObjectCommand::Save(ref save)) => {
+                self.check_racks_of(save);
                 self.check_save_has_witnesses();
                 self.putting_for(Duration::ZERO);
             }

@@ -6,7 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_catalog::{Catalog, FailureDomain, Mounted, Panel};
-use kvkeep_protocol::admin::Problem;
+use kvkeep_protocol::{
+    admin::Problem,
+    probe::{self, Guard},
+};
 
 use super::{LEAST_HOSTS, MAX_SEATS};
 
@@ -27,7 +30,11 @@ pub(super) fn hosts_to_seat<'a>(disks: impl Iterator<Item = (&'a Mounted, bool)>
         let (most, up) = (hosts[seats - 1].0, hosts[..seats].iter().filter(|(.., is_up)| *is_up).count());
         (2 * most < seats || racks.len() == 2 && 2 * most == seats) && (2 * up > seats || seats == hosts.len())
     };
-    let seats = (LEAST_HOSTS..=hosts.len()).rev().find(is_even).unwrap_or(hosts.len());
+    let seats = (LEAST_HOSTS..=hosts.len())
+        .rev()
+        .find(is_even)
+        .filter(|_| !probe::broken(Guard::SeatsOverRacks))
+        .unwrap_or(hosts.len());
     hosts[..seats].iter().map(|&(_, host, _)| host).collect()
 }
 

@@ -1,0 +1,36 @@
+//! Every promise holds while racks come and go, and the oracle notices when copies or witnesses share one.
+
+use kvkeep_protocol::probe::Guard;
+use kvkeep_sim::{Plan, run};
+use rayon::prelude::*;
+
+#[test]
+fn racks_that_are_killed_frozen_cut_off_or_relabelled_break_no_promise() {
+    let reports: Vec<_> = (0..80).into_par_iter().map(|seed| run(Plan::from_seed(seed).in_racks(), &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "kvkeep-sim --racks --replay {seed}");
+    }
+    for path in [
+        "rack: killed",
+        "rack: frozen",
+        "rack: cut off",
+        "rack: a node moved to another",
+        "rack: audited without one",
+        "master: two copies shared a rack",
+        "master: copied a shared head to a second rack",
+    ] {
+        assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 10, "{path}");
+    }
+}
+
+fn caught(guard: Guard, detail: &str) {
+    let plan = |seed| Plan { faults: Vec::new(), stalls: 0.0, ..Plan::from_seed(seed).in_racks() };
+    let is_caught = |&seed: &u64| run(plan(seed), &[guard]).violation.is_some_and(|it| it.detail.contains(detail));
+    let seed = (0..100).into_par_iter().find_first(is_caught).expect("no seed noticed");
+    assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
+}
+
+#[test]
+fn giving_one_rack_half_of_the_seats_is_caught() {
+    caught(Guard::SeatsOverRacks, "the witnesses are apart");
+}
