@@ -19,6 +19,7 @@ use crate::{
     context::{Context, Step, Task},
     load::{Goal, Load},
     masters::Masters,
+    recompute::Losses,
     remove::Remove,
     save::Save,
     timing::{Terms, earliest},
@@ -49,6 +50,7 @@ pub struct Machine {
     last_call: u64,
     refusal: Option<CallError>,
     is_disputed: bool,
+    losses: Losses,
 }
 
 struct Active {
@@ -57,6 +59,7 @@ struct Active {
     cluster: Option<ClusterId>,
     deadline: Time,
     timer: Time,
+    could_be_recomputed: bool,
 }
 
 impl Machine {
@@ -78,7 +81,15 @@ impl Machine {
             has_local_cache: false,
             random,
         };
-        Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None, is_disputed: false }
+        Self {
+            cx,
+            calls: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            last_call: 0,
+            refusal: None,
+            is_disputed: false,
+            losses: Losses::default(),
+        }
     }
 
     /// Names the disk that this client lends, which then takes its puts.
@@ -122,6 +133,7 @@ impl Machine {
         self.cx.random.fill(&mut salt);
         let recompute =
             recompute.filter(|_| matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. }));
+        let recompute = recompute.map(|recompute| Recompute { may_lag: !self.losses.show_overload(), ..recompute });
         let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
         let locations = match &call {
             Call::ReadPrefix { locations, .. } => &locations[..],
@@ -151,7 +163,16 @@ impl Machine {
             }
             Call::Remove { keys } => Box::new(Remove::new(id, keys)),
         };
-        self.calls.insert(id, Active { task, cluster, deadline: terms.deadline, timer: terms.deadline });
+        self.calls.insert(
+            id,
+            Active {
+                task,
+                cluster,
+                deadline: terms.deadline,
+                timer: terms.deadline,
+                could_be_recomputed: recompute.is_some(),
+            },
+        );
         self.end_if_foreign(id);
         self.advance(id);
         Ok(id)
@@ -420,6 +441,9 @@ impl Machine {
     fn finish(&mut self, call: CallId, result: Result<Outcome, CallError>) {
         if let Some(active) = self.calls.remove(&call) {
             self.timers.remove(&(active.timer, call));
+            if let (true, Ok(Outcome::Answers(answers))) = (active.could_be_recomputed, &result) {
+                self.losses.add(answers);
+            }
             self.cx.effects.push(Effect::Done(call, result));
         }
     }

@@ -2,15 +2,20 @@
 //!
 //! So many bytes are **due** when the caller would have had them anyway, plus a fixed allowance. A load ends when all that
 //! it has found is due. A prefix ends sooner if waiting for its next block would make a long head late.
+//!
+//! A load that falls behind usually catches up. In an overload it does not, and all that it has moved is then late too. So a
+//! client whose loads have lately been [cut short](Losses) lets none fall behind.
 
 use std::{num::NonZeroU64, time::Duration};
 
 use kvkeep_protocol::Time;
 
+use crate::{Answer, Status};
+
 /// What every load may take, besides the time for its bytes.
 pub(crate) const ON_TIME: Duration = Duration::from_millis(100);
 /// How far a load may fall behind. A link is only a few times faster than recomputing, so one that is further behind seldom catches up.
-pub(crate) const MOST_LAG: Duration = ON_TIME.saturating_mul(4);
+const MOST_LAG: Duration = ON_TIME.saturating_mul(4);
 /// A head must be with its caller when it is due, and timers and threads wake late.
 const TIME_TO_RETURN: Duration = Duration::from_millis(10);
 
@@ -22,12 +27,14 @@ pub struct Recompute {
     pub spent: Duration,
     pub bytes_before: u64,
     pub bytes_after: u64,
+    /// Whether it may fall behind, in the hope of catching up. The machine decides.
+    pub may_lag: bool,
 }
 
 impl Recompute {
     /// For a load that is one call.
     pub fn at(bytes_per_second: NonZeroU64) -> Self {
-        Self { bytes_per_second, spent: Duration::ZERO, bytes_before: 0, bytes_after: 0 }
+        Self { bytes_per_second, spent: Duration::ZERO, bytes_before: 0, bytes_after: 0, may_lag: true }
     }
 
     pub(crate) fn bytes_in(&self, time: Duration) -> u64 {
@@ -41,6 +48,11 @@ impl Recompute {
         Time(due.0.saturating_sub(self.spent))
     }
 
+    /// When a read that ends at so many bytes is no longer worth a node's time.
+    pub(crate) fn expiry(&self, began: Time, bytes: u64) -> Time {
+        self.due(began, bytes) + if self.may_lag { MOST_LAG } else { Duration::ZERO }
+    }
+
     /// When a call that wants so many bytes is of no more use.
     pub(crate) fn end(&self, began: Time, wanted: u64) -> Time {
         self.due(began, wanted.saturating_add(self.bytes_after))
@@ -51,6 +63,28 @@ impl Recompute {
     pub(crate) fn cut(&self, began: Time, now: Time, head: u64, wanted: u64) -> Option<Time> {
         let rest = (wanted - head).saturating_add(self.bytes_after);
         let at = Time(self.due(began, head).0.saturating_sub(TIME_TO_RETURN));
-        (now <= at && self.bytes_before + head > rest / 2).then_some(at)
+        let short = if self.may_lag { rest / 2 } else { 0 };
+        (now <= at && self.bytes_before + head > short).then_some(at)
+    }
+}
+
+/// The share of their blocks that the last few loads went without, though they were no misses.
+#[derive(Default)]
+pub(crate) struct Losses(f64);
+
+impl Losses {
+    /// Not falling behind costs a tenth of the blocks at the most that a cluster can carry. So this is well above that.
+    const OF_OVERLOAD: f64 = 0.25;
+
+    pub fn add(&mut self, answers: &[Answer]) {
+        let count = |status| answers.iter().filter(|answer| answer.status == status).count() as f64;
+        let (lost, loaded) = (count(Status::Unavailable), count(Status::Hit));
+        if lost + loaded > 0.0 {
+            self.0 += (lost / (lost + loaded) - self.0) / 8.0;
+        }
+    }
+
+    pub fn show_overload(&self) -> bool {
+        self.0 > Self::OF_OVERLOAD
     }
 }

@@ -28,6 +28,8 @@ pub(crate) struct Referral {
     gone: Vec<Address>,
     asked: Option<Asked>,
     met_busy_peer: bool,
+    /// Its load asks for only a [window](crate::intake) at a time.
+    is_windowed: bool,
 }
 
 struct Asked {
@@ -42,7 +44,7 @@ impl Referral {
         for peer in &peers {
             cx.peers.named(cx.now, peer, &mut cx.effects);
         }
-        Self { node, blocks, untried: peers, gone: Vec::new(), asked: None, met_busy_peer: false }
+        Self { node, blocks, untried: peers, gone: Vec::new(), asked: None, met_busy_peer: false, is_windowed: false }
     }
 
     pub fn is_asking(&self, id: TransferId) -> bool {
@@ -66,12 +68,13 @@ impl Referral {
     fn has_its_share(&self, cx: &Context, peer: &Address) -> bool {
         let nodes = &cx.transfers.nodes;
         let at_node = nodes.expected(&self.node, self.blocks.bytes()).max(nodes.backlog(cx.now, &self.node));
-        nodes.has_transfers(peer) && nodes.expected(peer, self.blocks.bytes()) > 2 * at_node
+        !self.is_windowed && nodes.has_transfers(peer) && nodes.expected(peer, self.blocks.bytes()) > 2 * at_node
     }
 
     /// Starts a read from the next peer. If there is none, the caller goes back to the node.
     pub fn ask_next(&mut self, cx: &mut Context, terms: &Terms, buffer: (usize, u64)) -> bool {
         let time_left = terms.deadline - cx.now;
+        self.is_windowed = terms.recompute.is_some();
         let Some((place, _)) = self.best_peer(cx).filter(|_| time_left >= LEAST_TIME) else {
             probe::reached("client: went back from peers to the node");
             self.tell_node(cx, Vec::new());
@@ -80,7 +83,10 @@ impl Referral {
         let peer = self.untried.remove(place);
         // A peer is slow if it takes twice as long as the node would. Half of the call's time is kept for the node.
         let at_node = cx.transfers.nodes.expected_instead(cx.now, &self.node, &peer, self.blocks.bytes());
-        let give_up_at = cx.now + (ON_TIME + 2 * at_node).min(time_left / 2);
+        // A peer rightly keeps a read waiting while others are due sooner.
+        let to_spare =
+            terms.recompute.map_or(Duration::ZERO, |recompute| recompute.expiry(terms.began, buffer.1) - cx.now);
+        let give_up_at = cx.now + (ON_TIME.max(to_spare / 2) + 2 * at_node).min(time_left / 2);
         cx.peers.asking(cx.now, &peer);
         let id = cx.begin(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.blocks.clone()));
         self.asked = Some(Asked { id, peer, give_up_at });

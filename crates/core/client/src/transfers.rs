@@ -16,7 +16,6 @@ use crate::{
     CallId, Effect, Failure, Job, Sign,
     intake::{Intake, Place},
     nodes::{Action, Nodes},
-    recompute::MOST_LAG,
     timing::{Terms, millis},
 };
 
@@ -148,8 +147,9 @@ impl Transfers {
         }
         let begin = &mut transfer.job.begin;
         begin.time_left_ms = terms.millis_left(now);
-        if terms.recompute.is_some() {
-            begin.time_left_ms = begin.time_left_ms.min(millis(terms.due(begin.bytes_ahead + bytes) + MOST_LAG - now));
+        if let Some(recompute) = terms.recompute {
+            let expiry = recompute.expiry(terms.began, begin.bytes_ahead + bytes);
+            begin.time_left_ms = begin.time_left_ms.min(millis(expiry - now));
             // A node allows a nanosecond for each byte ahead.
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
         }

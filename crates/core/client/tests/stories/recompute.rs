@@ -67,6 +67,49 @@ fn a_load_that_begins_slowly_may_catch_up() {
 }
 
 #[test]
+fn loads_may_not_fall_behind_while_others_have_lately_been_lost() {
+    let mut stage = Stage::new();
+    let with_short_head = |stage: &mut Stage| {
+        let call = load(stage, 8);
+        stage.end(0, Ok(()));
+        wait_out(stage, call)
+    };
+    assert_eq!([(); 4].map(|()| with_short_head(&mut stage)), [(900, 1), (900, 1), (900, 1), (190, 1)]);
+    for _ in 0..4 {
+        load(&mut stage, 8);
+        stage.finish_all();
+    }
+    assert_eq!(with_short_head(&mut stage), (900, 1));
+}
+
+#[test]
+fn a_tail_waits_at_the_client_and_holds_up_no_other_head() {
+    let mut stage = Stage::new();
+    load(&mut stage, 40);
+    let times = |job: &Job| (job.begin.bytes_ahead / 1_000_000, job.begin.time_left_ms);
+    assert_eq!(Vec::from_iter(stage.running.iter().map(times)), [(100, 600), (200, 700), (300, 800), (400, 900)]);
+    let short = load(&mut stage, 1);
+    assert_eq!((stage.running.len(), stage.running[4].call), (5, short));
+}
+
+#[test]
+fn a_fast_link_earns_a_wide_window() {
+    let mut stage = Stage::new();
+    load(&mut stage, 40);
+    stage.finish_all();
+    load(&mut stage, 60);
+    assert_eq!(stage.running.len(), 40);
+}
+
+#[test]
+fn reads_that_their_nodes_hold_up_leave_the_window() {
+    let mut stage = Stage::new();
+    load(&mut stage, 40);
+    stage.trickle_ms(300);
+    assert_eq!(stage.running.len(), 8);
+}
+
+#[test]
 fn a_refused_load_keeps_its_head() {
     let mut stage = Stage::new();
     let call = load(&mut stage, 4);
