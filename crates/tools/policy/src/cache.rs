@@ -2,7 +2,7 @@
 //!
 //! Invariant: a block is in the index exactly while the policy knows its slot and a free map lacks its extents.
 
-use kvkeep_eviction::{Hint, Policy, Queue, Save, Slot, Used, WriteBudget};
+use kvkeep_eviction::{Hint, Policy, Queue, Rank, Save, Slot, Used, WriteBudget, ghost_key};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
 use kvkeep_space::{FreeMap, Headroom, Next, Stripe, Turns, longest_chain, weight};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -14,6 +14,7 @@ const PLACEMENT_PERIOD: u64 = 16;
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub evict_ahead: bool,
+    pub run_blocks: usize,
     pub max_extents: usize,
     pub drive_writes_per_day: Option<f64>,
     pub seed: u64,
@@ -41,7 +42,7 @@ pub struct Disk {
 }
 
 struct Record {
-    block: u64,
+    blocks: Vec<u64>,
     parent: Option<u64>,
     disk: usize,
     extents: Vec<Extent>,
@@ -104,7 +105,8 @@ impl Cache {
     pub fn orphan_share(&self) -> f64 {
         let mut children: FxHashMap<Option<u64>, Vec<u64>> = FxHashMap::default();
         for record in self.records.iter().flatten() {
-            children.entry(record.parent).or_default().push(record.block);
+            let parents = [record.parent].into_iter().chain(record.blocks.iter().copied().map(Some));
+            parents.zip(&record.blocks).for_each(|(parent, &block)| children.entry(parent).or_default().push(block));
         }
         let mut reached = children.remove(&None).unwrap_or_default();
         while let Some(block) = reached.pop() {
@@ -121,16 +123,18 @@ impl Cache {
             }));
         }
         self.requests += 1;
-        let hits: Vec<_> = chain
-            .iter()
-            .map_while(|&block| {
-                Some(Used { key: digest(block), slot: *self.index.get(&block)?, size: 0, is_pinned: false })
-            })
-            .collect();
-        self.policy.touch_chain(&hits);
+        let hits = Vec::from_iter(chain.iter().map_while(|block| self.index.get(block).copied()));
+        self.touch(&hits);
         self.save(now, chain, &hits, bytes);
         self.trim();
         hits.len()
+    }
+
+    /// For the slots of consecutive blocks.
+    fn touch(&mut self, slots: &[Slot]) {
+        let lead = |slot: Slot| self.records[slot.0 as usize].as_ref().expect("it is indexed").blocks[0];
+        let used = |run: &[Slot]| Used { key: digest(lead(run[0])), slot: run[0], size: 0, is_pinned: false };
+        self.policy.touch_chain(&Vec::from_iter(slots.chunk_by(Slot::eq).map(used)));
     }
 
     /// Evicts until every disk has its spare room back.
@@ -141,38 +145,45 @@ impl Cache {
     }
 
     /// Reserves every block, then commits every block, as a client's batch does.
-    fn save(&mut self, now: Time, chain: &[u64], hits: &[Used], bytes: u64) {
+    fn save(&mut self, now: Time, chain: &[u64], hits: &[Slot], bytes: u64) {
         let keys: Vec<_> = chain[hits.len()..].iter().map(|&block| digest(block)).collect();
         let depth = hits.len() as u32;
-        let save =
-            Save { keys: &keys, parent: hits.last().map(|hit| hit.slot), depth, ends_chain: true, pinned: false };
+        let save = Save { keys: &keys, parent: hits.last().copied(), depth, ends_chain: true, pinned: false };
         let ranks = self.policy.assess(&save);
         let mut granted = Vec::new();
         let mut declining = false;
-        let parent = hits.last().map(|hit| hit.slot).filter(|&parent| !self.policy.is_shared(parent));
+        let parent = hits.last().copied().filter(|&parent| !self.policy.is_shared(parent));
         let earlier = parent.into_iter().flat_map(|parent| self.policy.branch(parent));
         let earlier = earlier.flat_map(|slot| Some(self.records[slot.0 as usize].as_ref()?.disk));
         let mut stripe = Stripe::new(kvkeep_space::stripe_width(self.disks.len(), u64::MAX), earlier);
-        for ((depth, key), rank) in (hits.len()..).zip(keys).zip(ranks) {
-            let (block, hint) = (chain[depth], Hint { key, rank, parent: None });
-            if let Some(&slot) = self.index.get(&block) {
-                self.policy.touch_chain(&[Used { key, slot, size: 0, is_pinned: false }]);
+        let are_new = |a: &u64, b: &u64| !self.contains(*a) && !self.contains(*b);
+        let runs = chain[hits.len()..].chunk_by(are_new).flat_map(|blocks| blocks.chunks(self.settings.run_blocks));
+        let mut end = 0;
+        for blocks in Vec::from_iter(runs) {
+            let (run, depth, block_bytes, count) =
+                (end..end + blocks.len(), hits.len() + end, bytes, blocks.len() as u64);
+            end = run.end;
+            if let Some(&slot) = self.index.get(&blocks[0]) {
+                self.touch(&[slot]);
                 continue;
             }
+            let rank = Rank::of_runs(ranks[run.clone()].into(), [blocks.len()].into_iter())[0];
+            let (hint, bytes) = (Hint { key: keys[run.start], rank, parent: None }, count * block_bytes);
             let disk = self.place(&mut stripe, bytes);
             declining |= self.settings.evict_ahead
                 && depth > 0
-                && (depth as u64 + 1) * bytes
+                && (depth as u64 + count) * block_bytes
                     > longest_chain(self.disks.iter().map(|disk| disk.map.capacity_bytes()).sum());
             if let Some(budget) = self.disks[disk].budget.as_mut().filter(|_| !declining) {
                 declining = !budget.spend(now, self.policy.standing(rank), bytes);
             }
             if declining {
-                self.policy.decline(&hint);
-                self.counts.declined += 1;
+                self.policy.decline(&Hint { key: ghost_key(&keys[run]), ..hint });
+                self.counts.declined += count;
             } else if let Some(extents) = self.reserve(disk, bytes) {
                 let parent = depth.checked_sub(1).map(|depth| chain[depth]);
-                granted.push((Record { block, parent, disk, extents }, hint));
+                self.counts.written += count;
+                granted.push((Record { blocks: blocks.to_vec(), parent, disk, extents }, hint));
             } else {
                 self.counts.refused += 1;
             }
@@ -204,7 +215,6 @@ impl Cache {
                 None => self.evict(disk)?,
             }
         };
-        self.counts.written += 1;
         self.counts.written_bytes += bytes;
         self.counts.extents += extents.len() as u64;
         self.counts.most_extents = self.counts.most_extents.max(extents.len());
@@ -217,7 +227,7 @@ impl Cache {
 
     fn commit(&mut self, record: Record, hint: Hint) {
         // A trace may name one block twice in a chain.
-        if self.contains(record.block) {
+        if record.blocks.iter().any(|&block| self.contains(block)) {
             return self.release(record);
         }
         let slot = self.vacant.pop().unwrap_or_else(|| {
@@ -227,15 +237,18 @@ impl Cache {
         let parent = record.parent.and_then(|parent| self.index.get(&parent).copied());
         let bytes = record.extents.iter().map(|extent| extent.length).sum();
         self.policy.insert(slot, Queue(record.disk as u32), bytes, &Hint { parent, ..hint });
-        self.index.insert(record.block, slot);
+        if !hint.rank.is_fresh() {
+            record.blocks[1..].iter().for_each(|&block| self.policy.returned(&digest(block)));
+        }
+        self.index.extend(record.blocks.iter().map(|&block| (block, slot)));
         self.records[slot.0 as usize] = Some(record);
     }
 
     fn evict(&mut self, disk: usize) -> Option<()> {
         let slot = self.policy.victims(&[Queue(disk as u32)], |_| false).next()?;
         let record = self.records[slot.0 as usize].take().expect("a victim is stored");
-        self.policy.evicted(slot, &digest(record.block));
-        self.index.remove(&record.block);
+        self.policy.evicted(slot, &ghost_key(&Vec::from_iter(record.blocks.iter().copied().map(digest))));
+        record.blocks.iter().for_each(|block| _ = self.index.remove(block));
         self.vacant.push(slot);
         self.counts.evicted_bytes += record.extents.iter().map(|extent| extent.length).sum::<u64>();
         self.release(record);

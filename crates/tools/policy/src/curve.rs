@@ -79,7 +79,13 @@ pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
 
 fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
     let Args { evict_ahead, drive_writes_per_day, seed, disks, .. } = *args;
-    let mut cache = Cache::new(Settings { evict_ahead, max_extents: MAX_EXTENTS, drive_writes_per_day, seed });
+    let mut cache = Cache::new(Settings {
+        run_blocks: args.run_blocks.into(),
+        evict_ahead,
+        max_extents: MAX_EXTENTS,
+        drive_writes_per_day,
+        seed,
+    });
     // The baselines store a request and then evict down to their capacity, so by default the policy does too.
     let longest = requests.iter().map(|request| request.blocks.len() as u64).max().unwrap_or(0);
     let spare_bytes = if evict_ahead { 0 } else { longest * BLOCK_BYTES };

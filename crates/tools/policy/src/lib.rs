@@ -73,9 +73,9 @@ pub struct Args {
     #[arg(long, value_name = "RECORDS", value_parser = value_parser!(u32).range(100_000..=500_000_000))]
     #[arg(conflicts_with_all = ["trace", "traffic", "capacity_blocks", "disks", "drive_writes_per_day", "space", "speed"])]
     puts: Option<u32>,
-    /// Make each of those records a run of this many blocks
-    #[arg(long, value_name = "BLOCKS", requires = "puts", default_value_t = 1, value_parser = value_parser!(u16).range(1..=256))]
-    put_blocks: u16,
+    /// Pack the new blocks of each save into runs of up to this many, as a client does with small ones
+    #[arg(long, value_name = "BLOCKS", conflicts_with_all = ["space", "speed"], default_value_t = 1, value_parser = value_parser!(u16).range(1..=256))]
+    run_blocks: u16,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// Print a JSON object a line
@@ -96,7 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return print(out, args.json, &speed::measure(records, args.seed), speed::print);
     }
     if let Some(records) = args.puts {
-        return print(out, args.json, &puts::measure(records, args.put_blocks.into(), args.seed)?, puts::print);
+        return print(out, args.json, &puts::measure(records, args.run_blocks.into(), args.seed)?, puts::print);
     }
     let requests = match &args.trace {
         // Only a write budget goes by the clock.

@@ -69,7 +69,7 @@ impl Churn {
 }
 
 pub fn measure(max_extents: usize, seed: u64) -> Vec<Row> {
-    let settings = Settings { evict_ahead: true, max_extents, drive_writes_per_day: None, seed };
+    let settings = Settings { run_blocks: 1, evict_ahead: true, max_extents, drive_writes_per_day: None, seed };
     let mut rows = Vec::from([1, 8, 256].map(|disk_gib| churn(settings, disk_gib)));
     rows.extend([holes(settings), join(settings)]);
     rows
@@ -96,7 +96,7 @@ fn churn(settings: Settings, disk_gib: u64) -> Row {
 fn holes(settings: Settings) -> Row {
     const OBJECTS: u64 = 1000;
     let (now, small) = (Time::default(), footprint(2 * MB));
-    let mut cache = Cache::new(Settings { evict_ahead: false, ..settings });
+    let mut cache = Cache::new(Settings { run_blocks: 1, evict_ahead: false, ..settings });
     cache.add_disk(OBJECTS * small);
     let hot = || (0..OBJECTS).step_by(2);
     for object in (0..OBJECTS).chain(hot()).chain(hot()) {
@@ -142,7 +142,7 @@ mod tests {
     use super::*;
 
     const SETTINGS: Settings =
-        Settings { evict_ahead: true, max_extents: MAX_EXTENTS, drive_writes_per_day: None, seed: 1 };
+        Settings { run_blocks: 1, evict_ahead: true, max_extents: MAX_EXTENTS, drive_writes_per_day: None, seed: 1 };
 
     #[test]
     fn disks_stay_full_and_refuse_nothing() {
