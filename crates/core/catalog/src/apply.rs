@@ -216,7 +216,7 @@ impl Catalog {
             0
         });
         let removal = Removal { slot, namespace: home, record, extents, cause, heir, run_blocks };
-        self.doubts.emptied(name.tenant, removal.blocks(), self.position);
+        self.doubts.emptied(name.tenant, removal.blocks(), self.position, self.hash_seed);
         if removal.may_flag_others() {
             let others = Vec::from_iter(self.copies_in(record.tenant, record.key));
             if removal.bereaves() {

@@ -166,9 +166,9 @@ impl Doubts {
     }
 
     /// The keys have lost their values. Any earlier log names no witnesses if this one has none, and so serves nothing unasked.
-    pub(crate) fn emptied(&mut self, tenant: TenantId, keys: &[KeyDigest], position: u64) {
+    pub(crate) fn emptied(&mut self, tenant: TenantId, keys: &[KeyDigest], position: u64, hash_seed: u64) {
         if self.seats.is_some() || self.old.as_ref().is_some_and(OldDoubts::has_seats) {
-            self.unwitnessed.emptied(tenant, keys, position);
+            self.unwitnessed.emptied(tenant, keys, position, hash_seed);
         }
     }
 

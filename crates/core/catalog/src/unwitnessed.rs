@@ -2,10 +2,11 @@
 //!
 //! If the log went back now, that value could return. So the key's next value is withheld until there is a witness.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{KeyDigest, TenantId};
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId};
+use twox_hash::XxHash3_64;
 
 use crate::Name;
 
@@ -22,14 +23,34 @@ pub struct Unwitnessed {
 }
 
 /// Each number is the position in the log that must be witnessed.
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Backlog {
     latest: u64,
-    emptied: BTreeMap<KeyDigest, u64>,
+    #[borsh(serialize_with = "write_in_order", deserialize_with = "read_hashed")]
+    emptied: KeyedMap<KeyDigest, u64>,
     /// For the keys that `emptied` had no room for.
     unlisted: Option<u64>,
     /// The names of the objects that hold any of them again.
     withheld: BTreeMap<KeyDigest, u64>,
+}
+
+impl Backlog {
+    fn new(hash_seed: u64) -> Self {
+        Self { latest: 0, emptied: KeyedHash::map(hash_seed), unlisted: None, withheld: BTreeMap::new() }
+    }
+}
+
+fn write_in_order(keys: &KeyedMap<KeyDigest, u64>, out: &mut impl io::Write) -> io::Result<()> {
+    BTreeMap::from_iter(keys).serialize(out)
+}
+
+/// The hash's secret follows from all of the keys, so nobody can choose them to suit it.
+fn read_hashed(input: &mut impl io::Read) -> io::Result<KeyedMap<KeyDigest, u64>> {
+    let listed = Vec::<(KeyDigest, u64)>::deserialize_reader(input)?;
+    let mut keys =
+        KeyedHash::map(listed.iter().fold(0, |seed, (key, at)| XxHash3_64::oneshot_with_seed(seed ^ at, &key.0)));
+    keys.extend(listed);
+    Ok(keys)
 }
 
 impl Unwitnessed {
@@ -56,11 +77,11 @@ impl Unwitnessed {
         self.withheld == 0
     }
 
-    pub(crate) fn emptied(&mut self, tenant: TenantId, keys: &[KeyDigest], position: u64) {
+    pub(crate) fn emptied(&mut self, tenant: TenantId, keys: &[KeyDigest], position: u64, hash_seed: u64) {
         if keys.is_empty() {
             return;
         }
-        let backlog = self.tenants.entry(tenant).or_default();
+        let backlog = self.tenants.entry(tenant).or_insert_with(|| Backlog::new(hash_seed));
         backlog.latest = position;
         for &key in keys {
             if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
@@ -81,8 +102,8 @@ impl Unwitnessed {
     /// Lists the keys that `other` lists for the tenant, as if they had been emptied at this position. Only old logs do this.
     pub(crate) fn copy_from(&mut self, other: &Self, tenant: TenantId, position: u64) {
         let Some(theirs) = other.tenants.get(&tenant) else { return };
-        theirs.emptied.keys().for_each(|&key| self.emptied(tenant, &[key], position));
-        let ours = self.tenants.entry(tenant).or_default();
+        theirs.emptied.keys().for_each(|&key| self.emptied(tenant, &[key], position, position));
+        let ours = self.tenants.entry(tenant).or_insert_with(|| Backlog::new(position));
         ours.latest = position;
         ours.unlisted = theirs.unlisted.map(|_| position).or(ours.unlisted);
         theirs.withheld.keys().for_each(|&key| self.saved(Name { tenant, key }, &[key]));
@@ -94,11 +115,12 @@ impl Unwitnessed {
 
     pub(crate) fn witnessed_for(&mut self, tenant: TenantId, position: u64) {
         let Some(backlog) = self.tenants.get_mut(&tenant) else { return };
-        for (keys, sum) in [(&mut backlog.emptied, &mut self.emptied), (&mut backlog.withheld, &mut self.withheld)] {
-            let before = keys.len();
-            keys.retain(|_, awaited| *awaited > position);
-            *sum = sum.saturating_sub((before - keys.len()) as u64);
-        }
+        let before = (backlog.emptied.len(), backlog.withheld.len());
+        backlog.emptied.retain(|_, awaited| *awaited > position);
+        backlog.withheld.retain(|_, awaited| *awaited > position);
+        self.emptied = self.emptied.saturating_sub((before.0 - backlog.emptied.len()) as u64);
+        self.withheld = self.withheld.saturating_sub((before.1 - backlog.withheld.len()) as u64);
+        backlog.emptied.shrink_to(4 * before.0);
         backlog.unlisted.take_if(|awaited| *awaited <= position);
         if backlog.latest <= position {
             self.tenants.remove(&tenant);
@@ -114,8 +136,8 @@ mod tests {
     fn a_tenant_with_no_witness_leaves_the_others_room() {
         let name = |tenant: u128, key: u64| Name { tenant: tenant.into(), key: u128::from(key).into() };
         let mut unwitnessed = Unwitnessed::default();
-        (0..MAX_EMPTIED).for_each(|key| unwitnessed.emptied(0.into(), &[name(0, key).key], 1));
-        unwitnessed.emptied(1.into(), &[0.into()], 2);
+        (0..MAX_EMPTIED).for_each(|key| unwitnessed.emptied(0.into(), &[name(0, key).key], 1, 0));
+        unwitnessed.emptied(1.into(), &[0.into()], 2, 0);
         let awaited = [name(0, MAX_EMPTIED), name(1, 0), name(1, 1)].map(|name| unwitnessed.awaited_by(name));
         assert_eq!(awaited, [Some(1), Some(2), None]);
     }

@@ -188,7 +188,7 @@ impl Catalog {
                 self.runs.mark_dead(record.tenant, record.key, name.key);
                 self.count_dead(record.tenant, record.key, 1);
             }
-            self.doubts.emptied(name.tenant, &[name.key], self.position);
+            self.doubts.emptied(name.tenant, &[name.key], self.position, self.hash_seed);
             self.relink_pins(name.tenant, &[name.key]);
             return changes.push(Change::BlockEnded { name, object });
         }

@@ -38,7 +38,7 @@ impl OldDoubts {
             self.unaware_ended.insert((name, disk.id));
         }
         if is_last && self.is_early(disk.owner, granted) {
-            self.early_ended.emptied(name.tenant, &[name.key], at);
+            self.early_ended.emptied(name.tenant, &[name.key], at, at);
         }
     }
 
