@@ -11,10 +11,10 @@ use std::mem;
 use kvkeep_protocol::{KeyDigest, prefetch_whole, tasks::map_all};
 use twox_hash::XxHash3_64;
 
-use crate::{RunAll, Slot, Task, TenantNumber};
+use crate::{RunAll, Slot, TenantNumber};
 
 /// 200 million records make shards of 200,000.
-const SHARDS: usize = 1024;
+pub(crate) const SHARDS: usize = 1024;
 const GROWTH: f64 = 1.3;
 /// Greater than any word, as no slot is `u32::MAX`.
 const VACANT: u64 = u64::MAX;
@@ -116,6 +116,11 @@ impl IndexPart {
     pub fn add(&mut self, hash: u64, slot: Slot) {
         self.0[hash as usize % SHARDS].push(word(hash, slot));
     }
+
+    /// Each shard's words, in pieces. A word is the upper half of a hash, and then a slot.
+    pub fn by_shard(mut parts: Vec<Self>) -> impl Iterator<Item = Vec<Vec<u64>>> {
+        (0..SHARDS).map(move |shard| parts.iter_mut().map(|part| mem::take(&mut part.0[shard])).collect())
+    }
 }
 
 impl Index {
@@ -123,18 +128,13 @@ impl Index {
         Self { shards: vec![Shard::of(std::iter::empty(), 0, 0); SHARDS] }
     }
 
-    pub fn of(mut parts: Vec<IndexPart>, run_all: RunAll) -> Self {
-        let mut index = Self::new();
-        let tasks = index.shards.iter_mut().enumerate().map(|(number, shard)| {
-            let mut pieces: Vec<_> = parts.iter_mut().map(|part| mem::take(&mut part.0[number])).collect();
-            Box::new(move || {
-                let mut words = mem::take(&mut pieces).concat();
-                words.sort_unstable();
-                *shard = Shard::of(words.iter().copied(), words.len(), homes(number, words.len()));
-            }) as Task
-        });
-        run_all(&mut tasks.collect::<Vec<_>>());
-        index
+    pub fn of(parts: Vec<IndexPart>, run_all: RunAll) -> Self {
+        let build = |(number, mut pieces): (usize, Vec<Vec<u64>>)| {
+            let mut words = mem::take(&mut pieces).concat();
+            words.sort_unstable();
+            Shard::of(words.iter().copied(), words.len(), homes(number, words.len()))
+        };
+        Self { shards: map_all(run_all, IndexPart::by_shard(parts).enumerate(), build) }
     }
 
     /// Slots that may hold this key. The caller compares the keys.

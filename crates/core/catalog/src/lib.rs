@@ -6,6 +6,7 @@
 mod absence;
 mod adopt;
 mod apply;
+mod block_index;
 mod command;
 mod commands;
 mod compact;

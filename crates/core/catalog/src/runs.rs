@@ -21,7 +21,8 @@ use smallvec::SmallVec;
 
 use crate::{
     Catalog, Change, Name, Paged, Record, RunAll, Slot, TenantNumber,
-    index::{self, Index, IndexPart},
+    block_index::BlockIndex,
+    index::{self, IndexPart},
     tables::{RunNumber, StoredTables, Table, TablePages, Tables},
 };
 
@@ -37,7 +38,7 @@ pub fn run_name(object: ObjectId) -> KeyDigest {
 pub(crate) struct Runs {
     tables: Tables,
     /// From each run's name, and each of its live keys, to its number. `None` until there has been a run.
-    index: Option<Index>,
+    index: Option<BlockIndex>,
     hash_seed: u64,
     count: u64,
     live_blocks: u64,
@@ -56,22 +57,19 @@ impl Runs {
         keys.map(|key| index::hash(self.hash_seed, tenant, key)).collect()
     }
 
-    #[inline]
-    fn candidates(&self, hash: u64) -> impl Iterator<Item = RunNumber> {
-        self.index.iter().flat_map(move |index| index.candidates(hash)).map(|slot| RunNumber(slot.0))
-    }
-
     /// The run in which this key, which has this hash, is live, and its position there.
     #[inline]
     pub fn find(&self, hash: u64, tenant: TenantNumber, key: KeyDigest) -> Option<(Table<'_>, usize)> {
-        let tables = self.index.as_ref()?.candidates(hash).map(|run| self.tables.pages.get(RunNumber(run.0)));
-        tables.filter(|table| table.tenant == tenant).find_map(|table| Some((table, table.position(key)?)))
+        self.index.as_ref()?.find(hash, |run| {
+            let table = Some(self.tables.pages.get(run)).filter(|table| table.tenant == tenant)?;
+            Some((table, table.position(key)?))
+        })
     }
 
     fn number(&self, tenant: TenantNumber, name: KeyDigest) -> Option<RunNumber> {
-        self.candidates(index::hash(self.hash_seed, tenant, name)).find(|&run| {
+        self.index.as_ref()?.find(index::hash(self.hash_seed, tenant, name), |run| {
             let table = self.tables.pages.get(run);
-            (table.tenant, table.name) == (tenant, name)
+            ((table.tenant, table.name) == (tenant, name)).then_some(run)
         })
     }
 
@@ -81,8 +79,8 @@ impl Runs {
 
     /// Follows [`Self::prefetch`]. Says whether any run may have one of the keys.
     pub fn prefetch_tables(&self, hashes: &[u64]) -> bool {
-        let mut runs = SmallVec::<[_; 64]>::new();
-        hashes.iter().for_each(|&hash| self.candidates(hash).for_each(|run| runs.push(run)));
+        let (Some(index), mut runs) = (&self.index, SmallVec::<[_; 64]>::new()) else { return false };
+        hashes.iter().for_each(|&hash| index.find(hash, Some).into_iter().for_each(|run| runs.push(run)));
         runs.dedup();
         self.tables.pages.prefetch(runs.iter().copied());
         !runs.is_empty()
@@ -91,8 +89,7 @@ impl Runs {
     pub fn insert(&mut self, tenant: TenantNumber, name: KeyDigest, keys: &[KeyDigest]) {
         let run = self.tables.insert(tenant, name, keys);
         let hashes = self.hashes(tenant, keys.iter().copied().chain([name]));
-        let index = self.index.get_or_insert_with(Index::new);
-        hashes.into_iter().for_each(|hash| index.insert(hash, Slot(run.0)));
+        self.index.get_or_insert_with(BlockIndex::new).insert(&hashes, run);
         self.count += 1;
         self.live_blocks += keys.len() as u64;
     }
@@ -119,7 +116,7 @@ impl Runs {
     fn unindex(&mut self, run: RunNumber, hashes: &[u64]) {
         let index = self.index.as_mut().expect("it has a run");
         index.prefetch(hashes);
-        hashes.iter().for_each(|&hash| index.remove(hash, Slot(run.0)));
+        hashes.iter().for_each(|&hash| index.remove(hash, run));
     }
 }
 
@@ -234,7 +231,7 @@ impl Catalog {
         };
         let (parts, loaded): (Vec<_>, Vec<_>) = map_all(run_all, shares(&pages), sort_out).into_iter().unzip();
         drop(ended);
-        self.runs.index = Some(Index::of(parts, run_all));
+        self.runs.index = Some(BlockIndex::of(parts, run_all));
         for Loaded { runs, live_blocks, gone, with_dead } in loaded {
             self.runs.count += runs;
             self.runs.live_blocks += live_blocks;
