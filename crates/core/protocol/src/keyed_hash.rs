@@ -1,10 +1,15 @@
 //! For tables whose keys a client chooses. A master can't check that a digest is one.
 
-use std::{collections::HashMap, hash::BuildHasher};
+use std::{
+    collections::HashMap,
+    hash::{BuildHasher, Hasher},
+};
 
 use siphasher::sip::SipHasher13;
+use twox_hash::XxHash3_64;
 
-/// Without the secret, nobody can find keys that collide. The faster hashes have collisions that hold for every seed.
+/// Without the secret, nobody can find keys that collide. Most fast hashes have collisions that hold for every seed.
+/// None is known for XXH3 of 16 bytes, which mixes its seed into both halves. So ids take that, and all else SipHash.
 #[derive(Clone, Copy)]
 pub struct KeyedHash {
     secret: u64,
@@ -19,11 +24,30 @@ impl KeyedHash {
 }
 
 impl BuildHasher for KeyedHash {
-    type Hasher = SipHasher13;
+    type Hasher = KeyedHasher;
 
     #[inline]
-    fn build_hasher(&self) -> SipHasher13 {
-        SipHasher13::new_with_keys(self.secret, 0)
+    fn build_hasher(&self) -> KeyedHasher {
+        KeyedHasher(self.secret)
+    }
+}
+
+/// The hash so far is the secret for the next part.
+pub struct KeyedHasher(u64);
+
+impl Hasher for KeyedHasher {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = SipHasher13::new_with_keys(self.0, 0).hash(bytes);
+    }
+
+    #[inline(always)]
+    fn write_u128(&mut self, id: u128) {
+        self.0 = XxHash3_64::oneshot_with_seed(self.0, &id.to_le_bytes());
+    }
+
+    #[inline]
+    fn finish(&self) -> u64 {
+        self.0
     }
 }
 

@@ -91,7 +91,9 @@ impl<'a> Seating<'a> {
     /// The answer to a put of this key, if its value could not be read. A hidden one would then be lost for nothing.
     pub fn holds_up_put(&self, tenant: TenantId, keys: &[KeyDigest], replaces: bool) -> Option<Reserved> {
         let doubts = self.catalog.doubts();
-        if !replaces && doubts.unwitnessed.awaited_by_any(tenant, keys).is_none() || self.can_witness() {
+        let is_new = || !replaces && doubts.unwitnessed.awaited_by_any(tenant, keys).is_none();
+        // The cheaper question comes first.
+        if keys.len() == 1 && is_new() || self.can_witness() || is_new() {
             return None;
         }
         Some(if doubts.can_witness(|disk| !self.is_away(disk)) { Reserved::Later } else { Reserved::Unwitnessed })

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, VecDeque, hash_map::Entry},
+    hash::BuildHasher,
     mem,
 };
 
@@ -16,6 +17,7 @@ use kvkeep_protocol::{
     objects::{Committed, Written},
     prefetch_whole, probe,
 };
+use rustc_hash::FxHashMap;
 
 use super::{
     eviction::{Charge, Evictions, InChain, records_in_hand},
@@ -60,8 +62,9 @@ impl Reservation {
         Name { tenant: self.save.tenant, key: self.save.identity.key }
     }
 
-    fn later_blocks(&self) -> impl Iterator<Item = Name> {
-        self.save.keys()[1..].iter().map(|&key| Name { key, ..self.name() })
+    fn later_blocks(&self, hash: KeyedHash) -> impl Iterator<Item = u64> {
+        let tenant = self.save.tenant;
+        self.save.keys()[1..].iter().map(move |&key| hash.hash_one(Name { tenant, key }))
     }
 
     pub fn in_chain(&self) -> InChain {
@@ -139,8 +142,9 @@ struct Commit {
 pub(crate) struct Reservations {
     pub saving: SavingLog,
     by_name: KeyedMap<Name, Box<Reservation>>,
-    /// The other blocks of each, with the key of its first.
-    later_blocks: KeyedMap<Name, KeyDigest>,
+    /// The key of the first block of each that has several, by the keyed hash of each other block's name. If two names had
+    /// one hash, a put would be busy with no cause, and no more.
+    later_blocks: FxHashMap<u64, KeyDigest>,
     /// Those that have just ended. They are still in the CPU's cache, which new memory would not be.
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
     spare: Vec<Box<Reservation>>,
@@ -157,7 +161,7 @@ impl Reservations {
         Self {
             saving: SavingLog::new(hash_seed),
             by_name: KeyedHash::map(hash_seed),
-            later_blocks: KeyedHash::map(hash_seed),
+            later_blocks: FxHashMap::default(),
             spare: Vec::new(),
             commits: VecDeque::new(),
             barriers: Barriers::default(),
@@ -211,7 +215,10 @@ impl Reservations {
     }
 
     fn first_block(&self, name: Name) -> Name {
-        self.later_blocks.get(&name).map_or(name, |&key| Name { key, ..name })
+        if self.later_blocks.is_empty() {
+            return name;
+        }
+        self.later_blocks.get(&self.by_name.hasher().hash_one(name)).map_or(name, |&key| Name { key, ..name })
     }
 
     pub fn prefetch(&self, names: impl Iterator<Item = Name>) {
@@ -220,7 +227,7 @@ impl Reservations {
 
     pub fn insert(&mut self, reservation: Reservation) {
         let name = reservation.name();
-        self.later_blocks.extend(reservation.later_blocks().map(|block| (block, name.key)));
+        self.later_blocks.extend(reservation.later_blocks(*self.by_name.hasher()).map(|block| (block, name.key)));
         let boxed = match self.spare.pop() {
             Some(mut spare) => {
                 *spare = reservation;
@@ -301,10 +308,11 @@ impl Reservations {
     }
 
     fn take(&mut self, name: Name, object: ObjectId, proposed: bool) -> Option<Box<Reservation>> {
+        let hash = *self.by_name.hasher();
         let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
         (held.get().save.identity.object == object && held.get().is_proposed() == proposed).then(|| {
             self.saving.set(name, false);
-            held.get().later_blocks().for_each(|block| _ = self.later_blocks.remove(&block));
+            held.get().later_blocks(hash).for_each(|block| _ = self.later_blocks.remove(&block));
             held.remove()
         })
     }
@@ -312,11 +320,13 @@ impl Reservations {
     /// Those that are `over`, and whose commit has not been proposed.
     pub fn take_lapsed(&mut self, over: impl Fn(&Reservation) -> bool) -> Vec<Reservation> {
         self.by_name.shrink_to(4 * self.by_name.len() + 4096);
+        self.later_blocks.shrink_to(4 * self.later_blocks.len() + 65_536);
+        let hash = *self.by_name.hasher();
         let lapsed = self.by_name.extract_if(|_, held| !held.is_proposed() && over(held));
         let take = |(name, held): (Name, Box<Reservation>)| {
             probe::reached("master: a reservation lapsed");
             self.saving.set(name, false);
-            held.later_blocks().for_each(|block| _ = self.later_blocks.remove(&block));
+            held.later_blocks(hash).for_each(|block| _ = self.later_blocks.remove(&block));
             *held
         };
         lapsed.map(take).collect()
