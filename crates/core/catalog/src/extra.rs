@@ -22,9 +22,9 @@ impl Catalog {
         self.tenant(tenant).used - self.extra.bytes.get(&tenant).unwrap_or(&0)
     }
 
-    /// The records that count toward the record limit.
+    /// The records that count toward the record limit, with what the runs' tables count as.
     pub fn counted_records(&self) -> u64 {
-        self.records - self.extra.records
+        self.records - self.extra.records + self.runs.records
     }
 
     pub fn keys_with_extra_copies(&self) -> impl Iterator<Item = Name> {

@@ -65,7 +65,7 @@ pub use panel::{Panel, Seats};
 pub use pins::{Pin, Pinned, Pins};
 pub use prefetch::{Held, Prefetch};
 pub use record::{NamespaceNumber, Record, Slot, TenantNumber};
-pub use runs::{has_repeats, run_name};
+pub use runs::{has_repeats, run_name, table_records};
 pub use signing::MarkKey;
 pub use stretches::Stretch;
 pub use tables::Table;

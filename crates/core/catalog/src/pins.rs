@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
 use kvkeep_protocol::{Few, KeyDigest, TenantId};
 
-use crate::{Catalog, Change, Name, Record, TenantNumber};
+use crate::{Catalog, Change, Name, Record, TenantNumber, table_records};
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Pin {
@@ -26,13 +26,21 @@ pub struct Pin {
     pub follows: Option<KeyDigest>,
     footprint: u32,
     copies: u8,
+    /// Its record has this too.
+    #[borsh(skip)]
+    blocks: u16,
 }
 
 impl Pin {
     /// What the copies that were asked for hold.
     pub fn holds(&self) -> Pinned {
         let records = self.copies.into();
-        Pinned { bytes: u64::from(self.footprint) * records, records, extents: records }
+        Pinned {
+            bytes: u64::from(self.footprint) * records,
+            records,
+            extents: records,
+            tables: table_records(self.blocks.into()),
+        }
     }
 }
 
@@ -43,17 +51,20 @@ pub struct Pinned {
     pub records: u64,
     /// Exact for a disk. Elsewhere a record counts as one.
     pub extents: u64,
+    /// The sum of [`table_records`]. Zero for a disk.
+    pub tables: u64,
 }
 
 impl Pinned {
     pub fn of(record: &Record) -> Self {
-        Self { bytes: record.footprint(), records: 1, extents: record.extent_count() }
+        Self { bytes: record.footprint(), records: 1, extents: record.extent_count(), tables: 0 }
     }
 
     pub fn count(&mut self, other: Self, step: fn(u64, u64) -> u64) {
         self.bytes = step(self.bytes, other.bytes);
         self.records = step(self.records, other.records);
         self.extents = step(self.extents, other.extents);
+        self.tables = step(self.tables, other.tables);
     }
 }
 
@@ -232,7 +243,13 @@ impl Catalog {
 
     /// Pins the object of this record. One that is pinned keeps the later end, and the block that it follows.
     pub(crate) fn pin(&mut self, name: Name, record: Record, follows: Option<KeyDigest>, end_unix_s: u32) {
-        let new = Pin { end_unix_s, follows: None, footprint: record.footprint, copies: record.copies_asked() as u8 };
+        let new = Pin {
+            end_unix_s,
+            follows: None,
+            footprint: record.footprint,
+            copies: record.copies_asked() as u8,
+            blocks: record.shape().blocks,
+        };
         let old = self.pins.get(name).copied().unwrap_or(new);
         let follows = old.follows.or_else(|| follows.filter(|&key| self.may_follow(name, key)));
         self.set_pin(name, Some(Pin { end_unix_s: end_unix_s.max(old.end_unix_s), follows, ..old }));
@@ -266,7 +283,9 @@ impl Catalog {
     /// For a catalog whose records have just been read. `layers` are the snapshot's pins, and then each increment's.
     pub(crate) fn load_pins(&mut self, layers: Vec<StoredPins>) {
         for (name, pin) in layers.into_iter().flatten() {
-            let pin = pin.filter(|pin| pin.copies > 0 && self.holder(name).is_some());
+            let pin = pin
+                .filter(|pin| pin.copies > 0)
+                .and_then(|pin| Some(Pin { blocks: self.holder(name)?.shape().blocks, ..pin }));
             self.pins.shards.set(name, pin);
         }
         let shards = self.pins.shards.clone();

@@ -26,6 +26,14 @@ use crate::{
     tables::{RunNumber, StoredTables, Table, TablePages, Tables},
 };
 
+/// A run's table takes as much memory for this many blocks as a record does, and counts as such toward the record limit.
+const BLOCKS_PER_RECORD: u64 = 5;
+
+/// What the table of a run of this many blocks counts as.
+pub fn table_records(blocks: u64) -> u64 {
+    (blocks + BLOCKS_PER_RECORD - 2) / BLOCKS_PER_RECORD
+}
+
 type Hashes = SmallVec<[u64; 64]>;
 
 /// What the records of this object are kept under, if it has several blocks.
@@ -41,12 +49,14 @@ pub(crate) struct Runs {
     index: Option<BlockIndex>,
     hash_seed: u64,
     count: u64,
+    /// The sum of [`table_records`].
+    pub records: u64,
     live_blocks: u64,
 }
 
 impl Runs {
     pub fn new(hash_seed: u64) -> Self {
-        Self { tables: Tables::default(), index: None, hash_seed, count: 0, live_blocks: 0 }
+        Self { tables: Tables::default(), index: None, hash_seed, count: 0, records: 0, live_blocks: 0 }
     }
 
     pub fn freeze(&self) -> TablePages {
@@ -91,6 +101,7 @@ impl Runs {
         let hashes = self.hashes(tenant, keys.iter().copied().chain([name]));
         self.index.get_or_insert_with(BlockIndex::new).insert(&hashes, run);
         self.count += 1;
+        self.records += table_records(keys.len() as u64);
         self.live_blocks += keys.len() as u64;
     }
 
@@ -99,6 +110,7 @@ impl Runs {
         let Some(run) = self.number(tenant, name) else { return Vec::new() };
         let keys = Vec::from_iter(self.tables.pages.get(run).live_keys());
         self.unindex(run, &self.hashes(tenant, keys.iter().copied().chain([name])));
+        self.records -= table_records(self.tables.pages.get(run).keys().len() as u64);
         self.tables.remove(run);
         self.count -= 1;
         self.live_blocks -= keys.len() as u64;
@@ -224,6 +236,7 @@ impl Catalog {
                 }
                 table.live_keys().chain([name]).for_each(|key| part.add(index::hash(seed, tenant, key), Slot(run.0)));
                 loaded.runs += 1;
+                loaded.records += table_records(table.keys().len() as u64);
                 loaded.live_blocks += table.live_blocks();
                 loaded.with_dead.extend((table.dead_blocks() > 0).then_some((tenant, name, table.dead_blocks())));
             }
@@ -232,8 +245,9 @@ impl Catalog {
         let (parts, loaded): (Vec<_>, Vec<_>) = map_all(run_all, shares(&pages), sort_out).into_iter().unzip();
         drop(ended);
         self.runs.index = Some(BlockIndex::of(parts, run_all));
-        for Loaded { runs, live_blocks, gone, with_dead } in loaded {
+        for Loaded { runs, records, live_blocks, gone, with_dead } in loaded {
             self.runs.count += runs;
+            self.runs.records += records;
             self.runs.live_blocks += live_blocks;
             gone.into_iter().for_each(|run| self.runs.tables.remove(run));
             with_dead.into_iter().for_each(|(tenant, name, dead)| self.count_dead(tenant, name, dead));
@@ -252,6 +266,7 @@ impl Catalog {
 #[derive(Default)]
 struct Loaded {
     runs: u64,
+    records: u64,
     live_blocks: u64,
     gone: Vec<RunNumber>,
     with_dead: Vec<(TenantNumber, KeyDigest, u64)>,

@@ -74,7 +74,7 @@ fn assert_is(catalog: &Catalog, model: &Model) {
     tails.sort_unstable();
     assert_eq!(Vec::from_iter(catalog.pins().tails(name(0).tenant)), tails);
     let records = model.len() as u64;
-    let held = Pinned { bytes: 4096 * records, records, extents: records };
+    let held = Pinned { bytes: 4096 * records, records, extents: records, tables: 0 };
     assert_eq!([catalog.pinned(), catalog.namespace(NamespaceNumber(0)).usage.pinned], [held; 2]);
     assert_eq!(catalog.old_pins().count(), 0);
 }

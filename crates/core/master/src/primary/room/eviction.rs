@@ -46,6 +46,8 @@ const VICTIMS_PER_COMMAND: usize = 1024;
 
 pub(crate) struct Evictions {
     victims: FxHashSet<Slot>,
+    /// What they count as toward the record limit.
+    freeing_records: u64,
     unproposed: Vec<(NamespaceNumber, CopyName)>,
     freeing: FxHashMap<Scope, Amount>,
     /// The bytes that commits have let each scope evict ahead of need.
@@ -72,6 +74,7 @@ impl Evictions {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             victims: FxHashSet::default(),
+            freeing_records: 0,
             unproposed: Vec::new(),
             freeing: FxHashMap::default(),
             debts: FxHashMap::default(),
@@ -247,6 +250,7 @@ impl Evictions {
     fn mark_victim(&mut self, catalog: &Catalog, slot: Slot) -> Option<(NamespaceNumber, CopyName)> {
         self.victims.insert(slot).then(|| {
             let (record, home) = (catalog.record(slot), catalog.namespace_of(slot));
+            self.freeing_records += limits::counted_records(record);
             for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
                 let freeing = self.freeing.entry(scope).or_default();
                 *freeing = freeing.plus(Amount::of(record));
@@ -259,6 +263,7 @@ impl Evictions {
     fn unmark_victim(&mut self, slot: Slot, home: NamespaceNumber, record: &Record) -> bool {
         let was_victim = self.victims.remove(&slot);
         if was_victim {
+            self.freeing_records -= limits::counted_records(record);
             for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
                 self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(Amount::of(record)));
             }

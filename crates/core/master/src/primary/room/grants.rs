@@ -256,7 +256,7 @@ impl Granting<'_> {
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);
         }
-        let charge = Charge::of(cx.catalog, name.tenant, bytes, request.copies);
+        let charge = Charge::of(cx.catalog, name.tenant, bytes, request.copies).with_table(block.wanted.keys().len());
         let avoid = &request.avoid[..request.avoid.len().min(MAX_AVOIDED)];
         let need = Need {
             name,

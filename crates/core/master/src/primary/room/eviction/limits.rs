@@ -3,7 +3,7 @@
 
 use std::mem;
 
-use kvkeep_catalog::{Catalog, Slot, TenantNumber};
+use kvkeep_catalog::{Catalog, Record, Slot, TenantNumber, table_records};
 use kvkeep_protocol::{Few, TenantId};
 use rand::Rng;
 
@@ -75,6 +75,11 @@ impl Charge {
         Self { tenant, bytes, records: copies.into(), is_large }
     }
 
+    /// For a put of a run of this many blocks.
+    pub fn with_table(self, blocks: usize) -> Self {
+        Self { records: self.records + table_records(blocks as u64), ..self }
+    }
+
     pub fn in_quota(self) -> Option<(Line, u64)> {
         let line = if self.is_large { Line::LargeInQuota } else { Line::Quota };
         self.tenant.map(|tenant| (line(tenant), self.bytes))
@@ -83,6 +88,11 @@ impl Charge {
     pub fn exceeds_quota(self, catalog: &Catalog) -> bool {
         self.tenant.is_some_and(|tenant| self.bytes > quota(catalog, tenant))
     }
+}
+
+/// Each copy answers for its share of its run's table.
+pub(super) fn counted_records(record: &Record) -> u64 {
+    1 + table_records(record.blocks()).div_ceil(record.copies_asked() as u64)
 }
 
 fn quota(catalog: &Catalog, tenant: TenantNumber) -> u64 {
@@ -229,13 +239,16 @@ impl Evictions {
 
     /// How many more victims it takes to keep to the record limit.
     pub(super) fn records_over_limit(&self, cx: &Context) -> u64 {
-        cx.catalog.counted_records().saturating_sub(self.victims.len() as u64).saturating_sub(record_line(cx))
+        cx.catalog.counted_records().saturating_sub(self.freeing_records).saturating_sub(record_line(cx))
     }
 
     fn keep_to_record_limit(&mut self, cx: &mut Context, most: usize) {
         let catalog = cx.catalog;
         let batch = (catalog.records() / RECORDS_PER_VICTIM_OF_BATCH).clamp(1, MAX_BATCH);
-        let wanted = self.records_over_limit(cx).min(most as u64);
+        let wanted = self
+            .records_over_limit(cx)
+            .div_ceil((catalog.counted_records() / catalog.records().max(1)).max(1))
+            .min(most as u64);
         if wanted == 0 {
             self.record_search = RecordSearch::Drawn;
             return;
