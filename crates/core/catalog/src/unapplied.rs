@@ -1,12 +1,13 @@
 //! Which answers the entries that a master holds but has not applied could change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use kvkeep_protocol::{
-    KeyDigest, NamespaceId, ObjectId, TenantId,
+    KeyDigest, KeyedHash, NamespaceId, ObjectId, TenantId,
     objects::{CopyAt, Found, Stored},
 };
 use rustc_hash::FxHashSet;
+use twox_hash::XxHash3_64;
 
 use crate::{
     Allocation, Catalog, Cause, ClockCommand, Command, DiskCommand, LegacyCommand, Name, ObjectCommand, Slot,
@@ -23,8 +24,7 @@ enum Shift {
 
 #[derive(Default)]
 pub struct Unapplied {
-    /// Not hashed, since clients choose the keys.
-    names: BTreeSet<Name>,
+    names: HashSet<Name, KeyedHash>,
     /// Those of them that may end while the rest of their run stays.
     ended: BTreeSet<Name>,
     /// The keys whose copies may change, while their object stays.
@@ -40,6 +40,17 @@ pub struct Unapplied {
 }
 
 impl Unapplied {
+    /// `None` if it can't be decoded.
+    pub fn of_entry(entry: &[u8]) -> Option<Self> {
+        let commands = Command::decode_entry(entry).ok()?;
+        // The secret follows from all of the keys, so nobody can choose them to suit it.
+        let (keys, hash) =
+            (commands.iter().map(|it| it.weight() + 1).sum(), KeyedHash::new(XxHash3_64::oneshot(entry)));
+        let mut unapplied = Self { names: HashSet::with_capacity_and_hasher(keys, hash), ..Self::default() };
+        commands.iter().for_each(|command| unapplied.add(command));
+        Some(unapplied)
+    }
+
     pub fn add(&mut self, command: &Command) {
         match *command {
             Command::Clock(ClockCommand::Clock(unix_s)) => self.clock_unix_s = self.clock_unix_s.max(unix_s),

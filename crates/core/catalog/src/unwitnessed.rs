@@ -2,12 +2,14 @@
 //!
 //! If the log went back now, that value could return. So the key's next value is withheld until there is a witness.
 
-use std::{collections::BTreeMap, io};
+mod positions;
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId};
-use twox_hash::XxHash3_64;
+use kvkeep_protocol::{KeyDigest, TenantId};
 
+use self::positions::Positions;
 use crate::Name;
 
 /// A tenant lists no more keys than are left of this, so none that is stuck leaves the others no room. One alone lists
@@ -26,8 +28,7 @@ pub struct Unwitnessed {
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Backlog {
     latest: u64,
-    #[borsh(serialize_with = "write_in_order", deserialize_with = "read_hashed")]
-    emptied: KeyedMap<KeyDigest, u64>,
+    emptied: Positions,
     /// For the keys that `emptied` had no room for.
     unlisted: Option<u64>,
     /// The names of the objects that hold any of them again.
@@ -36,21 +37,8 @@ struct Backlog {
 
 impl Backlog {
     fn new(hash_seed: u64) -> Self {
-        Self { latest: 0, emptied: KeyedHash::map(hash_seed), unlisted: None, withheld: BTreeMap::new() }
+        Self { latest: 0, emptied: Positions::new(hash_seed), unlisted: None, withheld: BTreeMap::new() }
     }
-}
-
-fn write_in_order(keys: &KeyedMap<KeyDigest, u64>, out: &mut impl io::Write) -> io::Result<()> {
-    BTreeMap::from_iter(keys).serialize(out)
-}
-
-/// The hash's secret follows from all of the keys, so nobody can choose them to suit it.
-fn read_hashed(input: &mut impl io::Read) -> io::Result<KeyedMap<KeyDigest, u64>> {
-    let listed = Vec::<(KeyDigest, u64)>::deserialize_reader(input)?;
-    let mut keys =
-        KeyedHash::map(listed.iter().fold(0, |seed, (key, at)| XxHash3_64::oneshot_with_seed(seed ^ at, &key.0)));
-    keys.extend(listed);
-    Ok(keys)
 }
 
 impl Unwitnessed {
@@ -66,7 +54,8 @@ impl Unwitnessed {
 
     pub fn awaited_by_any(&self, tenant: TenantId, keys: &[KeyDigest]) -> Option<u64> {
         let backlog = self.tenants.get(&tenant)?;
-        keys.iter().filter_map(|key| backlog.emptied.get(key).copied()).max().max(backlog.unlisted)
+        backlog.emptied.prefetch(&keys[1..]);
+        keys.iter().filter_map(|&key| backlog.emptied.get(key)).max().max(backlog.unlisted)
     }
 
     pub fn withholds(&self, name: Name) -> bool {
@@ -83,9 +72,10 @@ impl Unwitnessed {
         }
         let backlog = self.tenants.entry(tenant).or_insert_with(|| Backlog::new(hash_seed));
         backlog.latest = position;
+        backlog.emptied.prefetch(&keys[1..]);
         for &key in keys {
             if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
-                self.emptied += u64::from(backlog.emptied.insert(key, position).is_none());
+                self.emptied += u64::from(backlog.emptied.set(key, position));
             } else {
                 backlog.unlisted = Some(position);
             }
@@ -102,7 +92,7 @@ impl Unwitnessed {
     /// Lists the keys that `other` lists for the tenant, as if they had been emptied at this position. Only old logs do this.
     pub(crate) fn copy_from(&mut self, other: &Self, tenant: TenantId, position: u64) {
         let Some(theirs) = other.tenants.get(&tenant) else { return };
-        theirs.emptied.keys().for_each(|&key| self.emptied(tenant, &[key], position, position));
+        theirs.emptied.in_order().keys().for_each(|&key| self.emptied(tenant, &[key], position, position));
         let ours = self.tenants.entry(tenant).or_insert_with(|| Backlog::new(position));
         ours.latest = position;
         ours.unlisted = theirs.unlisted.map(|_| position).or(ours.unlisted);
@@ -116,11 +106,10 @@ impl Unwitnessed {
     pub(crate) fn witnessed_for(&mut self, tenant: TenantId, position: u64) {
         let Some(backlog) = self.tenants.get_mut(&tenant) else { return };
         let before = (backlog.emptied.len(), backlog.withheld.len());
-        backlog.emptied.retain(|_, awaited| *awaited > position);
+        backlog.emptied.keep_after(position);
         backlog.withheld.retain(|_, awaited| *awaited > position);
         self.emptied = self.emptied.saturating_sub((before.0 - backlog.emptied.len()) as u64);
         self.withheld = self.withheld.saturating_sub((before.1 - backlog.withheld.len()) as u64);
-        backlog.emptied.shrink_to(4 * before.0);
         backlog.unlisted.take_if(|awaited| *awaited <= position);
         if backlog.latest <= position {
             self.tenants.remove(&tenant);

@@ -16,6 +16,14 @@ const SAMPLE: u8 = 16;
 /// Sets made ready at each eviction. Touching fresh memory is slow, so all at once would stall the master.
 const SETS_AT_ONCE: usize = 4;
 
+/// What to remember a run by: the deepest of its blocks that a prompt which returns is sure to include, since the last may be
+/// a partial one. One that speaks for several is changed so as to be in the sample, in a byte that finding it does not read.
+pub fn ghost_key(run: &[KeyDigest]) -> KeyDigest {
+    let [.., mut key, _] = *run else { return run[0] };
+    key.0[15] = 0;
+    key
+}
+
 #[derive(Clone, Copy)]
 pub struct Ghost {
     pub history: History,

@@ -26,8 +26,9 @@ use kvkeep_catalog::Catalog;
 use kvkeep_protocol::KeyDigest;
 
 pub use budget::WriteBudget;
+pub use ghosts::ghost_key;
 pub use history::Rank;
-pub use kvkeep_catalog::Slot;
+pub use kvkeep_catalog::{Slot, table_records};
 pub use policy::{End, Policy, Victims};
 pub use table::LoadedQueues;
 pub use view::View;
@@ -80,9 +81,4 @@ impl Used {
         let record = catalog.record(slot);
         Self { key, slot, size: record.size() as u32, is_pinned: record.is_pinned() }
     }
-}
-
-/// The deepest block of a run that a prompt which returns to it is sure to include. The last may be a partial one.
-pub fn ghost_key(run: &[KeyDigest]) -> KeyDigest {
-    run[run.len().saturating_sub(2)]
 }

@@ -48,6 +48,7 @@ pub struct Policy {
     shortlists: FxHashMap<Queue, Shortlist>,
     /// About how many blocks the searches for victims have looked at.
     looks: usize,
+    table_records: usize,
 }
 
 impl Policy {
@@ -62,6 +63,7 @@ impl Policy {
             refitted: 0,
             shortlists: FxHashMap::default(),
             looks: 0,
+            table_records: 0,
         }
     }
 
@@ -78,6 +80,11 @@ impl Policy {
             standings: self.model.standings().clone(),
             tick: self.tick,
         }
+    }
+
+    /// Gives the ghosts room as for so many more records, which is what the tables of the stored runs count as.
+    pub fn set_table_records(&mut self, records: u64) {
+        self.table_records = records as usize;
     }
 
     /// Brings a view of this policy up to date.
@@ -285,7 +292,7 @@ impl Policy {
     fn remember(&mut self, key: &KeyDigest, mut ghost: Ghost) {
         ghost.history.pinned = false;
         let (model, tick) = (&self.model, self.tick);
-        self.ghosts.remember(key, ghost, self.table.records(), |ghost| {
+        self.ghosts.remember(key, ghost, self.table.records() + self.table_records, |ghost| {
             let age = tick.wrapping_sub(ghost.used);
             Value::new(model.level(ghost.history, age), age)
         });

@@ -10,7 +10,7 @@ use twox_hash::XxHash3_64;
 
 /// Without the secret, nobody can find keys that collide. Most fast hashes have collisions that hold for every seed.
 /// None is known for XXH3 of 16 bytes, which mixes its seed into both halves. So ids take that, and all else SipHash.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct KeyedHash {
     secret: u64,
 }
@@ -18,6 +18,10 @@ pub struct KeyedHash {
 pub type KeyedMap<K, V> = HashMap<K, V, KeyedHash>;
 
 impl KeyedHash {
+    pub fn new(secret: u64) -> Self {
+        Self { secret }
+    }
+
     pub fn map<K, V>(secret: u64) -> KeyedMap<K, V> {
         HashMap::with_hasher(Self { secret })
     }

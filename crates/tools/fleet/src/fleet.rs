@@ -92,7 +92,11 @@ impl Fleet {
         let parent = shape.masters_dir.clone().unwrap_or_else(std::env::temp_dir);
         let masters_dir = fs::create_dir_all(&parent).and_then(|()| TempDir::with_prefix_in("kvkeep-", &parent));
         let masters_dir = masters_dir.with_context(|| format!("cannot make a directory in {}", parent.display()))?;
-        let limit = if shape.ballast > 0 { 2 * (shape.records + shape.ballast) } else { shape.records };
+        let limit = if shape.ballast > 0 {
+            (2 * (shape.records + shape.ballast * u64::from(shape.ballast_run))).min(2_000_000_000)
+        } else {
+            shape.records
+        };
         let mut cluster = Cluster::plan(Spec {
             masters: shape.masters,
             nodes: shape.nodes,

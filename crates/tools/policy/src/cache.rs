@@ -2,7 +2,7 @@
 //!
 //! Invariant: a block is in the index exactly while the policy knows its slot and a free map lacks its extents.
 
-use kvkeep_eviction::{Hint, Policy, Queue, Rank, Save, Slot, Used, WriteBudget, ghost_key};
+use kvkeep_eviction::{Hint, Policy, Queue, Rank, Save, Slot, Used, WriteBudget, ghost_key, table_records};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
 use kvkeep_space::{FreeMap, Headroom, Next, Stripe, Turns, longest_chain, weight};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -123,6 +123,8 @@ impl Cache {
             }));
         }
         self.requests += 1;
+        self.policy
+            .set_table_records(table_records((self.index.len() + self.vacant.len() - self.records.len()) as u64));
         let hits = Vec::from_iter(chain.iter().map_while(|block| self.index.get(block).copied()));
         self.touch(&hits);
         self.save(now, chain, &hits, bytes);

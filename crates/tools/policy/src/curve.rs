@@ -200,8 +200,13 @@ mod tests {
     fn hits_beside_lru(prompts: impl Iterator<Item = u64>) -> [Vec<usize>; 2] {
         let prompt = |number: u64| Request { blocks: (number * 10..number * 10 + 10).collect(), ..Request::default() };
         let requests: Vec<_> = prompts.map(prompt).collect();
-        let mut cache =
-            Cache::new(Settings { evict_ahead: false, max_extents: 1, drive_writes_per_day: None, seed: 1 });
+        let mut cache = Cache::new(Settings {
+            run_blocks: 1,
+            evict_ahead: false,
+            max_extents: 1,
+            drive_writes_per_day: None,
+            seed: 1,
+        });
         cache.add_disk(10 * PROMPTS_HELD * BLOCK_BYTES);
         let hits = requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES));
         [hits.collect(), baselines::lru(&requests, 10 * PROMPTS_HELD as usize).hits]

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use kvkeep_catalog::{Catalog, Command, Name, Slot, Stretch, Unapplied};
+use kvkeep_catalog::{Catalog, Name, Slot, Stretch, Unapplied};
 use kvkeep_consensus::{Bytes, Consensus};
 use kvkeep_eviction::Used;
 use kvkeep_namespace::Directory;
@@ -141,19 +141,14 @@ impl Standby {
 
 impl Entry {
     fn decoded(&self) -> Option<&Unapplied> {
-        let decode = || {
-            let mut unapplied = Unapplied::default();
-            Command::decode_entry(&self.bytes).ok()?.iter().for_each(|command| unapplied.add(command));
-            Some(unapplied)
-        };
-        self.decoded.get_or_init(decode).as_ref()
+        self.decoded.get_or_init(|| Unapplied::of_entry(&self.bytes)).as_ref()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use kvkeep_catalog::{
-        Allocation, Cause, CopyName, DiskCommand, ObjectCommand, PolicyHint, Save, StorageOptions, TermCommand,
+        Allocation, Cause, Command, CopyName, DiskCommand, ObjectCommand, PolicyHint, Save, StorageOptions, TermCommand,
     };
     use kvkeep_protocol::{
         Epoch, Extent, ExtentGeneration, Geometry, Identity, MountGeneration, NamespaceId,

@@ -14,6 +14,7 @@ use std::mem;
 
 use kvkeep_catalog::{
     Catalog, Cause, Change, Command, Move, Name, PinCommand, PolicyHint, Ranks, RunAll, Slot, TenantNumber,
+    table_records,
 };
 use kvkeep_eviction::{End, Hint, Rank, Used, View, ghost_key};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
@@ -55,6 +56,8 @@ pub(crate) struct Ranking {
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The uses that should go into the log.
     news: Vec<Command>,
+    /// As of the last save.
+    table_records: u64,
 }
 
 impl Ranking {
@@ -73,6 +76,7 @@ impl Ranking {
             early: KeyedHash::map(seed),
             newest: None,
             news: Vec::new(),
+            table_records: 0,
         }
     }
 
@@ -119,7 +123,8 @@ impl Ranking {
 
     /// Starts a turn, unless one is under way. With less work than `least_handed_off`, it is done here and now.
     pub fn begin_turn(&mut self, now: Time, least_handed_off: usize, effects: &mut Vec<Effect>) -> Option<Advice> {
-        let ranker = self.ranker.take()?;
+        let mut ranker = self.ranker.take()?;
+        ranker.policy.set_table_records(self.table_records);
         let work = self.notes.weight() + self.orders.len();
         let notes = mem::replace(&mut self.notes, mem::take(&mut self.spare_notes));
         let turn = PolicyTurn { ranker, now, notes, orders: mem::take(&mut self.orders), origin: self.origin };
@@ -198,6 +203,7 @@ impl Ranking {
     fn saved(&mut self, catalog: &Catalog, slot: Slot, PolicyHint { rank, parent: follows }: PolicyHint) {
         let record = catalog.record(slot);
         let copies = |key| catalog.copies_of_block(record.tenant, key);
+        self.table_records = table_records(catalog.blocks().saturating_sub(catalog.objects()));
         let (first, last) = catalog.end_keys(record);
         let is_replicated = record.terms().copies > 1;
         let nth = is_replicated.then(|| copies(record.key).position(|copy| copy == slot)).flatten().unwrap_or(0);

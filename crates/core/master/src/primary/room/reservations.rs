@@ -3,9 +3,10 @@
 //! A commit is proposed only by consuming a live reservation. From then on nothing but the log's verdict frees the key
 //! or the range: no abort, disconnect or deadline does.
 
+mod later_blocks;
+
 use std::{
     collections::{BTreeSet, VecDeque, hash_map::Entry},
-    hash::BuildHasher,
     mem,
 };
 
@@ -17,8 +18,8 @@ use kvkeep_protocol::{
     objects::{Committed, Written},
     prefetch_whole, probe,
 };
-use rustc_hash::FxHashMap;
 
+use self::later_blocks::LaterBlocks;
 use super::{
     eviction::{Charge, Evictions, InChain, records_in_hand},
     placement::Debt,
@@ -60,11 +61,6 @@ pub(crate) struct Reservation {
 impl Reservation {
     pub fn name(&self) -> Name {
         Name { tenant: self.save.tenant, key: self.save.identity.key }
-    }
-
-    fn later_blocks(&self, hash: KeyedHash) -> impl Iterator<Item = u64> {
-        let tenant = self.save.tenant;
-        self.save.keys()[1..].iter().map(move |&key| hash.hash_one(Name { tenant, key }))
     }
 
     pub fn in_chain(&self) -> InChain {
@@ -142,9 +138,7 @@ struct Commit {
 pub(crate) struct Reservations {
     pub saving: SavingLog,
     by_name: KeyedMap<Name, Box<Reservation>>,
-    /// The key of the first block of each that has several, by the keyed hash of each other block's name. If two names had
-    /// one hash, a put would be busy with no cause, and no more.
-    later_blocks: FxHashMap<u64, KeyDigest>,
+    later_blocks: LaterBlocks,
     /// Those that have just ended. They are still in the CPU's cache, which new memory would not be.
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
     spare: Vec<Box<Reservation>>,
@@ -158,10 +152,11 @@ pub(crate) struct Reservations {
 
 impl Reservations {
     pub fn new(hash_seed: u64) -> Self {
+        let by_name = KeyedHash::map(hash_seed);
         Self {
             saving: SavingLog::new(hash_seed),
-            by_name: KeyedHash::map(hash_seed),
-            later_blocks: FxHashMap::default(),
+            later_blocks: LaterBlocks::new(*by_name.hasher()),
+            by_name,
             spare: Vec::new(),
             commits: VecDeque::new(),
             barriers: Barriers::default(),
@@ -215,10 +210,12 @@ impl Reservations {
     }
 
     fn first_block(&self, name: Name) -> Name {
-        if self.later_blocks.is_empty() {
-            return name;
-        }
-        self.later_blocks.get(&self.by_name.hasher().hash_one(name)).map_or(name, |&key| Name { key, ..name })
+        let has_it = |first: Name| first.tenant == name.tenant && self.by_name[&first].save.keys().contains(&name.key);
+        self.later_blocks.first(name, has_it).unwrap_or(name)
+    }
+
+    pub fn prefetch_blocks(&mut self, tenant: TenantId, keys: &[KeyDigest]) {
+        self.later_blocks.prefetch(tenant, keys);
     }
 
     pub fn prefetch(&self, names: impl Iterator<Item = Name>) {
@@ -227,7 +224,7 @@ impl Reservations {
 
     pub fn insert(&mut self, reservation: Reservation) {
         let name = reservation.name();
-        self.later_blocks.extend(reservation.later_blocks(*self.by_name.hasher()).map(|block| (block, name.key)));
+        self.later_blocks.insert(&reservation.save);
         let boxed = match self.spare.pop() {
             Some(mut spare) => {
                 *spare = reservation;
@@ -308,11 +305,10 @@ impl Reservations {
     }
 
     fn take(&mut self, name: Name, object: ObjectId, proposed: bool) -> Option<Box<Reservation>> {
-        let hash = *self.by_name.hasher();
         let Entry::Occupied(held) = self.by_name.entry(name) else { return None };
         (held.get().save.identity.object == object && held.get().is_proposed() == proposed).then(|| {
             self.saving.set(name, false);
-            held.get().later_blocks(hash).for_each(|block| _ = self.later_blocks.remove(&block));
+            self.later_blocks.remove(&held.get().save);
             held.remove()
         })
     }
@@ -320,13 +316,12 @@ impl Reservations {
     /// Those that are `over`, and whose commit has not been proposed.
     pub fn take_lapsed(&mut self, over: impl Fn(&Reservation) -> bool) -> Vec<Reservation> {
         self.by_name.shrink_to(4 * self.by_name.len() + 4096);
-        self.later_blocks.shrink_to(4 * self.later_blocks.len() + 65_536);
-        let hash = *self.by_name.hasher();
+        self.later_blocks.shrink();
         let lapsed = self.by_name.extract_if(|_, held| !held.is_proposed() && over(held));
         let take = |(name, held): (Name, Box<Reservation>)| {
             probe::reached("master: a reservation lapsed");
             self.saving.set(name, false);
-            held.later_blocks(hash).for_each(|block| _ = self.later_blocks.remove(&block));
+            self.later_blocks.remove(&held.save);
             *held
         };
         lapsed.map(take).collect()
