@@ -568,3 +568,35 @@ fn saving_a_pinned_key_again_renews_its_pin() {
     flood(&mut stage, 2000);
     assert_eq!((stage.hits(0..1), stage.hits(1..2)), (1, 0));
 }
+
+/// B522. The put is too large for a pin and gives up, or else it fits and is saved last.
+#[test]
+fn a_pin_in_the_log_and_a_put_of_its_key_each_keep_their_room() {
+    for (old_blocks, new_blocks, is_saved) in [(20, 40, false), (5, 20, true)] {
+        let mut stage = Stage::with_nodes(2);
+        let old = Reserve { avoid: vec![1.into()], ..stage.wanted(0, old_blocks * SMALL) };
+        stage.save(CLIENT, &old);
+        stage.node(0).beating = false;
+        stage.pass_ms(2000);
+
+        stage.hold_log = true;
+        let mut requests = vec![
+            Reserve { leading: vec![0.into()], ..pinned(&mut stage, 1) },
+            Reserve { pin: true, ..stage.wanted(0, new_blocks * SMALL) },
+        ];
+        let answers = Vec::from_iter(requests.iter().map(|request| stage.reserve(CLIENT, request)));
+        let others = Vec::from_iter((2..20).map(|key| pinned(&mut stage, key)));
+        stage.hold_log = !is_saved;
+        stage.settle();
+        let granted = Vec::from_iter(others.iter().map(|request| stage.reserve(CLIENT, request)));
+        stage.hold_log = false;
+        requests.truncate(1 + usize::from(is_saved));
+        for (request, answer) in others.iter().zip(granted).chain(requests.iter().zip(answers)) {
+            let Reserved::Granted(grants) = answer else { panic!("{answer:?}") };
+            stage.commit(CLIENT, request, &grants);
+            let blocks = stage.master.catalog().pinned().bytes / 4096;
+            assert!(blocks <= BLOCKS / 2, "{blocks} blocks are pinned, beside a put of {new_blocks}");
+        }
+        assert_eq!(pins(&stage, 0..5).len(), 5);
+    }
+}
