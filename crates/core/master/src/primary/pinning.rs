@@ -41,7 +41,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct Pins {
     /// Granted, and not yet applied.
     promises: BTreeMap<Name, Promise>,
-    /// What those will hold.
+    /// The room of the stored objects whose pins are in the log. A put of such a key is promised its own.
+    logged: BTreeMap<Name, Charges>,
+    /// What both will hold.
     promised: BTreeMap<Bound, Room>,
     unproposed: Vec<(Name, Command)>,
     in_log: Barriers<Vec<Name>>,
@@ -300,36 +302,47 @@ impl Pins {
 
     fn promise(&mut self, name: Name, promise: Promise) {
         self.release(name);
-        for (&bound, &room) in &promise.charges.0 {
-            let sum = self.promised.entry(bound).or_default();
-            *sum = sum.plus(room);
-        }
+        self.charge(&promise.charges);
         self.promises.insert(name, promise);
     }
 
     fn release(&mut self, name: Name) -> Option<Promise> {
         let promise = self.promises.remove(&name)?;
-        for (bound, &room) in &promise.charges.0 {
-            let left = self.promised.remove(bound).unwrap_or_default().less(room);
-            self.promised.extend((left != Room::NONE).then_some((*bound, left)));
-        }
+        self.refund(&promise.charges);
         Some(promise)
     }
 
+    fn charge(&mut self, charges: &Charges) {
+        for (&bound, &room) in &charges.0 {
+            let sum = self.promised.entry(bound).or_default();
+            *sum = sum.plus(room);
+        }
+    }
+
+    fn refund(&mut self, charges: &Charges) {
+        for (bound, &room) in &charges.0 {
+            let left = self.promised.remove(bound).unwrap_or_default().less(room);
+            self.promised.extend((left != Room::NONE).then_some((*bound, left)));
+        }
+    }
+
     /// Pins a stored object.
-    fn log(&mut self, cx: &mut Context, name: Name, object: ObjectId, promise: Promise, end_unix_s: u32) {
+    fn log(&mut self, cx: &mut Context, name: Name, object: ObjectId, mut promise: Promise, end_unix_s: u32) {
         if !probe::broken(Guard::PolicyHearsPinsFirst) {
             cx.ranking.set_pin(cx.catalog, name, true);
         }
         self.unproposed
             .push((name, Command::Pin(PinCommand::Pin { name, object, follows: promise.follows, end_unix_s })));
+        self.charge(&promise.charges);
+        let earlier = self.logged.insert(name, std::mem::take(&mut promise.charges));
+        self.refund(&earlier.unwrap_or_default());
         self.promise(name, promise);
     }
 
     /// The log has changed this key's pin.
     pub fn changed(&mut self, cx: &mut Context, name: Name) {
         match (cx.catalog.pins().get(name), self.promises.get(&name).map(|it| it.awaited_until)) {
-            (Some(_), Some(Some(_))) => _ = self.release(name),
+            (Some(_), Some(Some(_))) if !self.logged.contains_key(&name) => _ = self.release(name),
             (None, Some(None)) => cx.ranking.set_pin(cx.catalog, name, true),
             _ => {}
         }
@@ -338,6 +351,8 @@ impl Pins {
     pub fn passed(&mut self, cx: &mut Context, token: u64) {
         self.ending.passed(token);
         for name in self.in_log.passed(token).into_iter().flatten() {
+            let logged = self.logged.remove(&name);
+            self.refund(&logged.unwrap_or_default());
             if self.promises.get(&name).is_some_and(|it| it.awaited_until.is_none()) {
                 self.release(name);
             }
