@@ -11,7 +11,10 @@ mod tree;
 mod turns;
 
 pub use free_map::{Conflict, FreeMap};
-pub use headroom::{Headroom, Stalled, allowance, exceeds_allowance, is_full, longest_chain, room_for_copies};
+pub use headroom::{
+    Headroom, Stalled, allowance, exceeds_allowance, is_full, leaves_room_for_puts, longest_chain, room_for_copies,
+    spare_share,
+};
 pub use occupied::Occupied;
 pub use stripe::{Next, Stripe, stripe_width};
 pub use turns::{Turns, weight};

@@ -1,6 +1,11 @@
 //! Saturated disks shed their most-read objects, and spare copies go again.
 
-use kvkeep_protocol::{control::ToMaster, mount::NodeMessage, objects::*, *};
+use kvkeep_protocol::{
+    control::ToMaster,
+    mount::{Load, NodeMessage},
+    objects::*,
+    *,
+};
 
 use crate::stage::*;
 
@@ -104,4 +109,62 @@ fn a_node_cannot_shed_what_it_does_not_hold() {
     set_loads(&mut stage, &[0, 200, 0]);
     stage.pass_ms(3000);
     assert_eq!(homes(&mut stage, 0), [0]);
+}
+
+/// Disk 0 holds keys 0 to 99, and disk 1 has been filled twice over.
+fn beside_a_full_disk(is_read_hard: bool) -> Stage {
+    let mut stage = Stage::new(0, |_| {});
+    stage.add_disk(0.into(), 1000 * 4096, 4000);
+    (0..100).for_each(|key| _ = stage.put(key));
+    stage.add_disk(1.into(), 1000 * 4096, 4000);
+    put_beside(&mut stage, 1, 100..955);
+    put_beside(&mut stage, 0, 1000..3000);
+    if is_read_hard {
+        stage.node(0).most_read = (0..100).map(|key| (key, 100)).collect();
+        stage.node(0).load.send = used(200);
+    }
+    let evicted = stage.master.status().totals.evicted;
+    stage.pass_ms(10_000);
+    assert_eq!(stage.master.status().totals.evicted, evicted, "reads evicted");
+    stage.node(0).most_read.clear();
+    stage.node(0).load = Load::default();
+    stage
+}
+
+fn put_beside(stage: &mut Stage, disk: u128, keys: std::ops::Range<u128>) {
+    for key in keys {
+        let put = Reserve { avoid: vec![disk.into()], ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &put);
+    }
+}
+
+fn spares(stage: &mut Stage) -> usize {
+    (0..100).filter(|&key| matches!(stage.find(key), Found::Hit(stored) if stored.copies.len() == 2)).count()
+}
+
+#[test]
+fn a_full_disk_keeps_spares_through_a_flood_of_puts_and_holds_as_many_objects() {
+    let [mut read, mut idle] = [true, false].map(beside_a_full_disk);
+    let made = spares(&mut read);
+    assert!((25..=31).contains(&made), "{made}");
+    for stage in [&mut read, &mut idle] {
+        put_beside(stage, 0, 3000..5000);
+    }
+    assert!(spares(&mut read) >= made.min(30));
+    let [with, without] = [read, idle].map(|stage| stage.master.status().objects);
+    // A disk puts off evicting up to four objects, at random.
+    assert!(with + 4 >= without, "{with} objects beside spares, and {without} without");
+}
+
+#[test]
+fn a_put_that_needs_the_headroom_takes_it_from_the_spares() {
+    let mut stage = beside_a_full_disk(true);
+    let (made, evicted) = (spares(&mut stage), stage.master.status().totals.evicted);
+    for key in 3000..3030 {
+        let put = Reserve { avoid: vec![0.into()], ..stage.wanted(key, SMALL) };
+        let is_granted = |_| matches!(stage.reserve(CLIENT, &put), Reserved::Granted(_));
+        assert!((0..3).any(is_granted), "{key}");
+    }
+    assert!(spares(&mut stage) + 15 <= made);
+    assert_eq!(stage.master.status().totals.evicted, evicted);
 }

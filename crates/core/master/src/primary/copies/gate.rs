@@ -1,8 +1,9 @@
 //! What room a spare, a repair or a drain may take.
 //!
-//! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare takes nothing
-//! else, and nor does the repair of a copy that was evicted, or eviction and repair would feed each other. A drain, a shared head's copy, and the
-//! repair of a copy that is gone for good, go on to evict as a put does. Any other repair is of a copy that may yet return, or that shares its rack.
+//! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare may also borrow
+//! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that was evicted, or eviction and
+//! repair would feed each other. A drain, a shared head's copy, and the repair of a copy that is gone for good, go on to
+//! evict as a put does. Any other repair is of a copy that may yet return, or that shares its rack.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 
 use std::collections::BTreeSet;
@@ -17,7 +18,7 @@ use crate::{
     primary::room::{
         eviction::{Charge, Evictions},
         loads::DiskLoad,
-        placement::{Debt, Need, Placement, Position, Prefer, Put, Unplaced},
+        placement::{Debt, FreeRoom, Need, Placement, Position, Prefer, Put, Unplaced},
     },
 };
 
@@ -152,7 +153,7 @@ impl Gate {
         let may_evict = is_move || is_bereft || is_for_head;
 
         // A copy that clients can't reach is better than none, and than an eviction.
-        let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, |_| true);
+        let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, FreeRoom::Lasting);
         let in_reach = Need { needs_reach: true, ..need };
         let mut free_room = is_within_limits.then(|| place(&in_reach).or_else(|| place(&need))).flatten();
         if free_room.is_none() && is_within_limits && !may_evict && !self.paid.contains(&name) {
@@ -233,17 +234,9 @@ pub(super) fn admit_spare(
     if !evictions.has_room_for_spare(cx, charge) {
         return None;
     }
-    let mut home = placement.place_in_free_room(cx, namespaces, evictions, &need, &has_time);
-    if home.is_none() && placement.has_racks() {
-        home = placement.place_in_free_room(
-            cx,
-            namespaces,
-            evictions,
-            &Need { prefer: Prefer::AnyRack, ..need },
-            has_time,
-        );
-    }
-    let home = home?;
+    let (has_racks, anywhere) = (placement.has_racks(), Need { prefer: Prefer::AnyRack, ..need });
+    let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, FreeRoom::Spare(&has_time));
+    let home = place(&need).or_else(|| has_racks.then(|| place(&anywhere))?)?;
     Some(Admitted { home, charge, debt: None, stands_in_for: None })
 }
 

@@ -129,7 +129,8 @@ impl Evictions {
 
     /// Wins back the headroom that the scope is `short` of: from spares, and then as far as its debt covers whole victims.
     pub fn evict_ahead(&mut self, cx: &mut Context, scope: Scope, short: Amount, most_victims: usize) {
-        let short = if matches!(scope, Scope::Tenant(_)) { short } else { self.drop_spares(cx, scope, short) };
+        let short =
+            if let Scope::Namespace(disk) = scope { self.drop_spares_past_share(cx, disk, short) } else { short };
         if short.bytes == 0 {
             self.forgive(scope);
         }

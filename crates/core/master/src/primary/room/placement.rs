@@ -40,6 +40,14 @@ use crate::context::Context;
 /// A chain keeps to its stripe until it would take one part in this many of those nodes.
 const CHAIN_PART: u64 = 4;
 
+/// Which free room a copy may take.
+pub(in crate::primary) enum FreeRoom<'a> {
+    /// Short of where eviction starts.
+    Lasting,
+    /// Most of the headroom too, on a disk whose load passes this test.
+    Spare(&'a dyn Fn(DiskLoad) -> bool),
+}
+
 pub(in crate::primary) struct Placement {
     pub reachability: Reachability,
     pub loads: Loads,
@@ -109,19 +117,22 @@ impl Placement {
         Search::new(cx, namespaces, &self.pools, &self.reachability, &self.queue, need)
     }
 
-    /// A disk that can take the copy now and still be short of where eviction starts.
+    /// A disk that can take the copy now, and have nothing evicted for it.
     pub fn place_in_free_room(
         &mut self,
         cx: &mut Context,
         namespaces: &Namespaces,
         evictions: &Evictions,
         need: &Need,
-        has_time: impl Fn(DiskLoad) -> bool,
+        room: FreeRoom,
     ) -> Option<NamespaceNumber> {
         self.refresh(cx, namespaces, evictions);
         let search = self.search(cx, namespaces, need);
-        let suits = |disk| has_time(self.loads.of(disk)) && self.pools[disk].is_within_budget(cx.now, need);
-        let takes_it = |disk| suits(disk) && search.has_room_to_spare(disk);
+        let suits = |disk| match room {
+            FreeRoom::Lasting => search.has_room_to_spare(disk),
+            FreeRoom::Spare(has_time) => has_time(self.loads.of(disk)) && search.has_room_to_lend(disk),
+        };
+        let takes_it = |disk| self.pools[disk].is_within_budget(cx.now, need) && suits(disk);
         let near =
             need.prefer.rack().and_then(|rack| self.pools.earliest_of(self.pools.racks.disks_in(rack), takes_it));
         let home = near.or_else(|| self.pools.in_turn(need.name.tenant).find(|&disk| takes_it(disk)))?;

@@ -2,10 +2,14 @@
 //!
 //! The state machine checks each drop again, and may void it. Until it has decided, the copy is a victim like any other.
 
-use std::{collections::BTreeSet, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot};
 use kvkeep_protocol::{KeyDigest, TenantId, probe};
+use kvkeep_space::spare_share;
 
 use super::{Amount, Evictions};
 use crate::{context::Context, primary::barriers::Barriers, ranking::Scope};
@@ -16,7 +20,9 @@ const LEAST_KEY: KeyDigest = KeyDigest([0; 16]);
 pub(super) struct Surplus {
     /// The spares that this primary has made, in two orders.
     spares_by_name: BTreeSet<(Name, NamespaceNumber)>,
-    spares_by_disk: BTreeSet<(NamespaceNumber, Name)>,
+    /// With their footprints.
+    spares_by_disk: BTreeMap<(NamespaceNumber, Name), u64>,
+    spare_bytes: BTreeMap<NamespaceNumber, u64>,
     unbarred: Vec<(NamespaceNumber, CopyName)>,
     in_log: Barriers<Vec<(NamespaceNumber, CopyName)>>,
 }
@@ -40,7 +46,7 @@ impl Surplus {
             }
             Scope::Namespace(disk) | Scope::TenantOn(disk, _) => {
                 let least = Name { tenant: TenantId([0; 16]), key: LEAST_KEY };
-                let &(home, name) = self.spares_by_disk.range((disk, least)..).next()?;
+                let (&(home, name), _) = self.spares_by_disk.range((disk, least)..).next()?;
                 (home == disk).then_some((name, home))
             }
         }
@@ -48,7 +54,9 @@ impl Surplus {
 
     fn unlist(&mut self, (name, home): (Name, NamespaceNumber)) {
         self.spares_by_name.remove(&(name, home));
-        self.spares_by_disk.remove(&(home, name));
+        if let Some(bytes) = self.spares_by_disk.remove(&(home, name)) {
+            self.spare_bytes.entry(home).and_modify(|sum| *sum -= bytes);
+        }
     }
 
     pub(super) fn removed(&mut self, catalog: &Catalog, removal: &Removal) {
@@ -69,9 +77,17 @@ impl Surplus {
 }
 
 impl Evictions {
-    pub fn made_spare(&mut self, name: Name, home: NamespaceNumber) {
+    pub fn made_spare(&mut self, name: Name, home: NamespaceNumber, bytes: u64) {
+        self.surplus.unlist((name, home));
         self.surplus.spares_by_name.insert((name, home));
-        self.surplus.spares_by_disk.insert((home, name));
+        self.surplus.spares_by_disk.insert((home, name), bytes);
+        *self.surplus.spare_bytes.entry(home).or_default() += bytes;
+    }
+
+    /// The bytes of the disk's spares that count as free. So they outlast eviction ahead of need, and nothing is evicted for them.
+    pub fn borrowed_headroom(&self, catalog: &Catalog, disk: NamespaceNumber) -> u64 {
+        let share = || spare_share(catalog.namespace(disk).mounted.disk.geometry.data.length);
+        self.surplus.spare_bytes.get(&disk).map_or(0, |&bytes| bytes.min(share()))
     }
 
     pub fn has_spare(&self, name: Name) -> bool {
@@ -107,6 +123,14 @@ impl Evictions {
             missing = missing.less(self.drop_spare(cx, spare));
         }
         missing
+    }
+
+    /// Gives what the disk is still short of, beside the spares that stay in its headroom.
+    pub(super) fn drop_spares_past_share(&mut self, cx: &mut Context, disk: NamespaceNumber, short: Amount) -> Amount {
+        let borrowed = Amount { bytes: self.borrowed_headroom(cx.catalog, disk), extents: 0 };
+        let (short, all) = (short.less(borrowed), self.surplus.spare_bytes.get(&disk).copied().unwrap_or(0));
+        let wanted = Amount { bytes: short.bytes.min(all - borrowed.bytes), ..short };
+        short.less(wanted).plus(self.drop_spares(cx, Scope::Namespace(disk), wanted))
     }
 
     /// Drops any one spare, if there is one.

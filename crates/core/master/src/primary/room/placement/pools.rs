@@ -273,7 +273,8 @@ impl Pools {
             // A disk is as full as its bytes or its index, whichever is fuller.
             let free_slots = (slots + freeing.extents).saturating_sub(logged.usage.extents);
             let planned = queue.planned(Line::Disk(number));
-            let free = (unused + freeing.bytes).saturating_sub(planned);
+            let free =
+                (unused + freeing.bytes + evictions.borrowed_headroom(cx.catalog, number)).saturating_sub(planned);
             let free = free.min((capacity as f64 * free_slots as f64 / slots.max(1) as f64) as u64);
             if serving.is_some() {
                 self[number].free_before_away = Some(free + planned);

@@ -9,7 +9,7 @@ use kvkeep_protocol::{
     mount::Health,
     objects::{NoRoom, Reserved},
 };
-use kvkeep_space::is_full;
+use kvkeep_space::{is_full, leaves_room_for_puts};
 
 use super::{
     need::{Need, Prefer},
@@ -335,6 +335,17 @@ impl<'a> Search<'a> {
     pub fn has_bytes_to_spare(&self, number: NamespaceNumber) -> bool {
         let index_room = |serving: &Serving| serving.index_room(self.catalog.namespace(number));
         self.open(number).is_some_and(|serving| self.leaves_headroom(number, serving.free_bytes(), index_room(serving)))
+    }
+
+    /// Whether the disk can take the copy as a spare, which may borrow most of the headroom.
+    pub fn has_room_to_lend(&self, number: NamespaceNumber) -> bool {
+        let (logged, geometry) = (self.catalog.namespace(number), self.mounted(number).disk.geometry);
+        let leaves_enough = |serving: &Serving| {
+            let free = serving.free_bytes().saturating_sub(self.held(number) + self.need.bytes);
+            leaves_room_for_puts(geometry.data.length, free)
+                && serving.index_room(logged) > geometry.max_extents / INDEX_HEADROOM
+        };
+        self.open(number).is_some_and(leaves_enough) && self.has_room(number)
     }
 
     fn leaves_headroom(&self, number: NamespaceNumber, free_bytes: u64, index_room: u64) -> bool {
