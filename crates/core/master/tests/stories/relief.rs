@@ -98,7 +98,7 @@ fn spares_take_only_free_room() {
     stage.node(0).most_read = on_first.into_iter().map(|key| (key, 100)).collect();
     set_loads(&mut stage, &[200, 0, 0, 0]);
     stage.pass_ms(10_000);
-    assert_eq!([1, 2, 3].map(|disk| stage.namespace(disk).objects), [BLOCKS * 95 / 100; 3]);
+    assert_eq!([1, 2, 3].map(|disk| stage.namespace(disk).objects), [BLOCKS * 99 / 100; 3]);
     assert_eq!((stage.master.status().totals.evicted, stage.hits(keys.clone())), (0, keys.count()));
 }
 
@@ -148,7 +148,10 @@ fn a_full_disk_keeps_spares_through_a_flood_of_puts_and_holds_as_many_objects() 
     let made = spares(&mut read);
     assert!((25..=31).contains(&made), "{made}");
     for stage in [&mut read, &mut idle] {
-        put_beside(stage, 0, 3000..5000);
+        for first in (3000..5000).step_by(50) {
+            assert_eq!(stage.hits(0..100), 100);
+            put_beside(stage, 0, first..first + 50);
+        }
     }
     assert!(spares(&mut read) >= made.min(30));
     let [with, without] = [read, idle].map(|stage| stage.master.status().objects);
