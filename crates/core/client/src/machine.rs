@@ -19,7 +19,7 @@ use crate::{
     context::{Context, Step, Task},
     load::{Goal, Load},
     masters::Masters,
-    recompute::Losses,
+    recompute::Waste,
     remove::Remove,
     save::Save,
     timing::{Terms, earliest},
@@ -50,16 +50,15 @@ pub struct Machine {
     last_call: u64,
     refusal: Option<CallError>,
     is_disputed: bool,
-    losses: Losses,
+    waste: Waste,
 }
 
 struct Active {
     task: Box<dyn Task>,
     /// Whose answers or locations it holds.
     cluster: Option<ClusterId>,
-    deadline: Time,
+    terms: Terms,
     timer: Time,
-    could_be_recomputed: bool,
 }
 
 impl Machine {
@@ -88,7 +87,7 @@ impl Machine {
             last_call: 0,
             refusal: None,
             is_disputed: false,
-            losses: Losses::default(),
+            waste: Waste::default(),
         }
     }
 
@@ -133,7 +132,7 @@ impl Machine {
         self.cx.random.fill(&mut salt);
         let recompute =
             recompute.filter(|_| matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. }));
-        let recompute = recompute.map(|recompute| Recompute { may_lag: !self.losses.show_overload(), ..recompute });
+        let recompute = recompute.map(|recompute| Recompute { may_lag: !self.waste.shows_overload(), ..recompute });
         let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
         let locations = match &call {
             Call::ReadPrefix { locations, .. } => &locations[..],
@@ -163,16 +162,7 @@ impl Machine {
             }
             Call::Remove { keys } => Box::new(Remove::new(id, keys)),
         };
-        self.calls.insert(
-            id,
-            Active {
-                task,
-                cluster,
-                deadline: terms.deadline,
-                timer: terms.deadline,
-                could_be_recomputed: recompute.is_some(),
-            },
-        );
+        self.calls.insert(id, Active { task, cluster, terms, timer: terms.deadline });
         self.end_if_foreign(id);
         self.advance(id);
         Ok(id)
@@ -386,7 +376,7 @@ impl Machine {
         }
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();
         for call in due {
-            if self.calls[&call].deadline <= now {
+            if self.calls[&call].terms.deadline <= now {
                 self.cx.transfers.ran_out(call);
                 self.give_up(call, self.is_disputed.then_some(Cause::Disputed), None);
             } else {
@@ -425,7 +415,7 @@ impl Machine {
         match active.task.advance(&mut self.cx) {
             Step::Wait(until) => {
                 self.timers.remove(&(active.timer, call));
-                active.timer = until.map_or(active.deadline, |until| until.min(active.deadline));
+                active.timer = until.map_or(active.terms.deadline, |until| until.min(active.terms.deadline));
                 self.timers.insert((active.timer, call));
             }
             Step::Done(outcome) => self.finish(call, Ok(outcome)),
@@ -441,8 +431,8 @@ impl Machine {
     fn finish(&mut self, call: CallId, result: Result<Outcome, CallError>) {
         if let Some(active) = self.calls.remove(&call) {
             self.timers.remove(&(active.timer, call));
-            if let (true, Ok(Outcome::Answers(answers))) = (active.could_be_recomputed, &result) {
-                self.losses.add(answers);
+            if let (true, Ok(Outcome::Answers(answers))) = (active.terms.recompute.is_some(), &result) {
+                self.waste.add(self.cx.now, &active.terms, answers);
             }
             self.cx.effects.push(Effect::Done(call, result));
         }

@@ -4,13 +4,13 @@
 //! it has found is due. A prefix ends sooner if waiting for its next block would make a long head late.
 //!
 //! A load that falls behind usually catches up. In an overload it does not, and all that it has moved is then late too. So a
-//! client whose loads have lately been [cut short](Losses) lets none fall behind.
+//! client whose loads have lately [failed to](Waste) lets none fall behind.
 
 use std::{num::NonZeroU64, time::Duration};
 
 use kvkeep_protocol::Time;
 
-use crate::{Answer, Status};
+use crate::{Answer, Status, timing::Terms};
 
 /// What every load may take, besides the time for its bytes.
 pub(crate) const ON_TIME: Duration = Duration::from_millis(100);
@@ -50,7 +50,7 @@ impl Recompute {
 
     /// When a read that ends at so many bytes is no longer worth a node's time.
     pub(crate) fn expiry(&self, began: Time, bytes: u64) -> Time {
-        self.due(began, bytes) + if self.may_lag { MOST_LAG } else { Duration::ZERO }
+        self.due(began, bytes) + if self.may_lag { MOST_LAG } else { ON_TIME }
     }
 
     /// When a call that wants so many bytes is of no more use.
@@ -68,23 +68,28 @@ impl Recompute {
     }
 }
 
-/// The share of their blocks that the last few loads went without, though they were no misses.
+/// The bytes that the last loads brought, and how many of them were heads that came too late.
+///
+/// What loads go without would be a worse sign of overload. Cutting them sooner adds to that, so it would never end.
 #[derive(Default)]
-pub(crate) struct Losses(f64);
+pub(crate) struct Waste {
+    loaded: u64,
+    late: u64,
+}
 
-impl Losses {
-    /// Not falling behind costs a tenth of the blocks at the most that a cluster can carry. So this is well above that.
-    const OF_OVERLOAD: f64 = 0.25;
+impl Waste {
+    const LOADS_REMEMBERED: u64 = 16;
+    /// One part in this many may be late. Short of overload it is about one in a hundred.
+    const LATE_PART: u64 = 20;
 
-    pub fn add(&mut self, answers: &[Answer]) {
-        let count = |status| answers.iter().filter(|answer| answer.status == status).count() as f64;
-        let (lost, loaded) = (count(Status::Unavailable), count(Status::Hit));
-        if lost + loaded > 0.0 {
-            self.0 += (lost / (lost + loaded) - self.0) / 8.0;
-        }
+    pub fn add(&mut self, now: Time, terms: &Terms, answers: &[Answer]) {
+        let loaded = answers.iter().map(|answer| answer.size).sum();
+        let is_late = now > terms.due(loaded) && answers.iter().any(|answer| answer.status == Status::Unavailable);
+        self.loaded = self.loaded - self.loaded / Self::LOADS_REMEMBERED + loaded;
+        self.late = self.late - self.late / Self::LOADS_REMEMBERED + if is_late { loaded } else { 0 };
     }
 
-    pub fn show_overload(&self) -> bool {
-        self.0 > Self::OF_OVERLOAD
+    pub fn shows_overload(&self) -> bool {
+        self.late > self.loaded / Self::LATE_PART
     }
 }

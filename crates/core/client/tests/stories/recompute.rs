@@ -67,14 +67,14 @@ fn a_load_that_begins_slowly_may_catch_up() {
 }
 
 #[test]
-fn loads_may_not_fall_behind_while_others_have_lately_been_lost() {
+fn loads_may_not_fall_behind_while_others_have_lately_failed_to_catch_up() {
     let mut stage = Stage::new();
     let with_short_head = |stage: &mut Stage| {
         let call = load(stage, 8);
         stage.end(0, Ok(()));
         wait_out(stage, call)
     };
-    assert_eq!([(); 4].map(|()| with_short_head(&mut stage)), [(900, 1), (900, 1), (900, 1), (190, 1)]);
+    assert_eq!([(); 2].map(|()| with_short_head(&mut stage)), [(900, 1), (190, 1)]);
     for _ in 0..4 {
         load(&mut stage, 8);
         stage.finish_all();
