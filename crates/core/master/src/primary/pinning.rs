@@ -69,8 +69,8 @@ struct Block {
     follows: Option<KeyDigest>,
     /// The disk that its save's worker lends.
     own_disk: Option<NamespaceNumber>,
-    /// The footprint and the copies that it asked for, if it was told to ask again.
-    waiting: Option<(u64, u8)>,
+    /// The footprint, the blocks and the copies that it asked for, if it was told to ask again.
+    waiting: Option<((u64, u64), u8)>,
 }
 
 /// Blocks of a request that are pinned together: a run that is new, or else one block.
@@ -163,7 +163,7 @@ impl Pins {
             };
             let Some(last) = parts.iter().rposition(is_due) else { continue };
             let blocks = parts[..=last].iter().map(|part| {
-                let waiting = part.awaited_bytes.map(|bytes| (bytes, request.copies));
+                let waiting = part.awaited_bytes.map(|bytes| ((bytes, part.keys.len() as u64), request.copies));
                 Block { name: name(part.keys[0]), follows: part.follows, own_disk, waiting }
             });
             let outcomes = self.cover(cx, &bounds, reservations, blocks);
@@ -261,17 +261,17 @@ impl Pins {
             return Outcome::InLog;
         }
         let charges = match (put, stored, waiting) {
-            (Some(put), ..) => Charges::of(catalog, name.tenant, put.footprint(), put.homes(catalog).map(Some)),
+            (Some(put), ..) => Charges::of(
+                catalog,
+                name.tenant,
+                (put.footprint(), put.save.keys().len() as u64),
+                put.homes(catalog).map(Some),
+            ),
             (_, Some(_), _) => Charges::of_stored(catalog, catalog.copies(name)),
-            (.., Some((footprint, copies))) => {
+            (.., Some((size, copies))) => {
                 // Nothing is promised on nodes that have yet to come.
                 let nodes = std::iter::repeat(None).take_while(|_| bounds.has_nodes());
-                Charges::of(
-                    catalog,
-                    name.tenant,
-                    footprint,
-                    own_disk.map(Some).into_iter().chain(nodes).take(copies.into()),
-                )
+                Charges::of(catalog, name.tenant, size, own_disk.map(Some).into_iter().chain(nodes).take(copies.into()))
             }
             _ => return Outcome::Missing,
         };

@@ -195,3 +195,15 @@ fn a_pin_covers_the_runs_of_its_chain_through_eviction_and_a_block_that_is_saved
     stage.pass_ms(1000);
     assert_eq!(stage.master.catalog().pinned().records, 0);
 }
+
+#[test]
+fn the_record_limit_counts_the_tables_of_runs_and_pins_leave_room_under_it() {
+    let mut stage = Stage::new(0, |config| config.max_records = 600);
+    stage.add_disk(0.into(), 1 << 30, 100_000);
+    for chain in 0..400 {
+        let reserve = Reserve { pin: chain < 200, ..run(&mut stage, 100 * chain..100 * chain + 24) };
+        stage.save(CLIENT, &reserve);
+    }
+    // Each run counts as six records.
+    assert_eq!((stage.master.status().objects, stage.master.catalog().pinned().records), (100 * 24, 75));
+}

@@ -2,7 +2,7 @@
 
 use std::{cell::LazyCell, collections::BTreeMap, iter};
 
-use kvkeep_catalog::{Catalog, NamespaceNumber, Pinned, Slot};
+use kvkeep_catalog::{Catalog, NamespaceNumber, Pinned, Slot, table_records};
 use kvkeep_protocol::{Geometry, TenantId};
 
 use crate::context::Context;
@@ -67,7 +67,7 @@ impl Charges {
     pub fn of(
         catalog: &Catalog,
         tenant: TenantId,
-        bytes: u64,
+        (bytes, blocks): (u64, u64),
         homes: impl Iterator<Item = Option<NamespaceNumber>>,
     ) -> Self {
         let mut charges = Self::default();
@@ -82,6 +82,7 @@ impl Charges {
                 *sum = sum.plus(Room { bytes, records: 1 });
             }
         }
+        charges.0.entry(Bound::Records).and_modify(|sum| sum.records += table_records(blocks));
         charges
     }
 
@@ -97,7 +98,7 @@ impl Charges {
         let Some(record) = copies.peek().map(|&slot| catalog.record(slot)) else { return Self::default() };
         let homes =
             copies.map(|slot| Some(catalog.namespace_of(slot))).chain(iter::repeat(None)).take(record.copies_asked());
-        Self::of(catalog, catalog.tenant(record.tenant).id, record.footprint(), homes)
+        Self::of(catalog, catalog.tenant(record.tenant).id, (record.footprint(), record.blocks()), homes)
     }
 }
 
@@ -146,7 +147,9 @@ impl<'a> Bounds<'a> {
             Bound::OwnDisk(number) | Bound::LentDisk(number) => Room::held(self.catalog.namespace(number).usage.pinned),
             Bound::Nodes => self.held_on_nodes,
             Bound::NodesInService => self.held_in_service,
-            Bound::Records => Room::held(self.catalog.pinned()),
+            Bound::Records => {
+                Room::held(self.catalog.pinned()).plus(Room { bytes: 0, records: self.catalog.pinned().tables })
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Pinned room does not count, since no chain can have it. Disks count whether or not they are open, so that a failover declines nothing.
 
-use kvkeep_catalog::{Mounted, NamespaceNumber};
+use kvkeep_catalog::{Mounted, NamespaceNumber, table_records};
 use kvkeep_protocol::{Few, TenantId, objects::Reserve};
 use kvkeep_space::{longest_chain, room_for_copies};
 use rustc_hash::FxHashMap;
@@ -13,7 +13,7 @@ pub(super) struct Capacity<'a> {
     pub cx: &'a Context<'a>,
     pub tenant: TenantId,
     pub request: &'a Reserve,
-    /// Of a block, by which records and index slots are reckoned as bytes.
+    /// Of a run, by which records and index slots are reckoned as bytes.
     pub footprint: u64,
 }
 
@@ -27,8 +27,10 @@ impl Capacity<'_> {
         let pinned = self.cx.catalog.pins().held_by(self.tenant).bytes;
         let quota = tenant.and_then(|number| self.cx.catalog.tenant(number).quota);
         let in_quota = quota.map_or(u64::MAX, |quota| longest_chain(quota.saturating_sub(pinned) / copies));
-        let records = self.beside_pins(self.cx.config.max_records, self.cx.catalog.pinned().records);
-        in_quota.min(longest_chain(records / copies)).min(self.on_disks(enough))
+        let (pins, longest) = (self.cx.catalog.pinned(), self.request.objects.iter().map(|run| run.keys().len()).max());
+        let records = self.beside_pins(self.cx.config.max_records, pins.records + pins.tables);
+        let records_each = copies + table_records(longest.unwrap_or(1) as u64);
+        in_quota.min(longest_chain(records / records_each)).min(self.on_disks(enough))
     }
 
     /// On the disk that the writer lends, if it does.
