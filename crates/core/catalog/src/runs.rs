@@ -7,9 +7,6 @@
 //! Invariant: a key is live in at most one run, and then has no record of its own. A run has its table for as long as it has a
 //! record, and at least one live block.
 
-#[cfg(test)]
-mod walk;
-
 use std::{
     io::{self, Write},
     iter,
