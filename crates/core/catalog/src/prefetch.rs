@@ -3,7 +3,7 @@
 //! In a large catalog nearly every step from a key to its record misses the CPU's cache. Taken one key at a time each
 //! miss waits for the last, at some 300 ns. Taken one step at a time for many keys they overlap, at some 15 ns.
 
-use kvkeep_protocol::{Extent, KeyDigest, prefetch_whole};
+use kvkeep_protocol::{Extent, KeyDigest, TenantId, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
@@ -40,12 +40,22 @@ impl Held {
 }
 
 impl Catalog {
+    /// [`Self::tenant_number`] for many names, most of which have the tenant of the one before.
+    fn tenant_numbers(&self) -> impl FnMut(TenantId) -> Option<TenantNumber> {
+        let mut last = None;
+        move |id| match last {
+            Some((same, number)) if same == id => number,
+            _ => last.insert((id, self.tenant_number(id))).1,
+        }
+    }
+
     /// [`Self::copies`] for each name. It leaves the records in the CPU's cache.
     pub fn find_all(&self, names: impl Iterator<Item = Name>) -> Held {
         // Filled where they lie. Collecting them would copy all of their room, even for one key.
         let (mut keys, mut hashes) = (SmallVec::<[_; 64]>::new(), SmallVec::<[_; 64]>::new());
+        let mut tenant_number = self.tenant_numbers();
         for name in names {
-            let tenant = self.tenant_number(name.tenant);
+            let tenant = tenant_number(name.tenant);
             keys.push((tenant, name.key));
             hashes.push(self.hash(tenant.unwrap_or(TenantNumber(0)), name.key));
         }
@@ -56,9 +66,9 @@ impl Catalog {
 
     /// The records that are kept under these very keys.
     fn find_records(&self, keys: &[(Option<TenantNumber>, KeyDigest)], hashes: &[u64]) -> Held {
-        let (mut slots, mut bounds) = (SmallVec::with_capacity(keys.len()), SmallVec::from_elem(0, keys.len() + 1));
+        let (mut slots, mut bounds) = (SmallVec::new(), SmallVec::from_elem(0, keys.len() + 1));
         for (&hash, end) in hashes.iter().zip(&mut bounds[1..]) {
-            slots.extend(self.index.candidates(hash));
+            self.index.candidates(hash).for_each(|slot| slots.push(slot));
             *end = slots.len();
         }
         if slots.is_empty() {
@@ -106,8 +116,9 @@ impl Catalog {
 
     /// Reads ahead for keys that are probably absent.
     pub fn prefetch_index(&self, names: impl Iterator<Item = Name>) {
+        let mut tenant_number = self.tenant_numbers();
         let hashes: SmallVec<[_; 64]> =
-            names.filter_map(|name| Some(self.hash(self.tenant_number(name.tenant)?, name.key))).collect();
+            names.filter_map(|name| Some(self.hash(tenant_number(name.tenant)?, name.key))).collect();
         self.index.prefetch(&hashes);
         self.runs.prefetch(&hashes);
     }
@@ -123,10 +134,11 @@ impl Catalog {
         arriving.clear();
         saved.clear();
         removed.clear();
+        let mut tenant_number = self.tenant_numbers();
         for command in commands {
             let hashes =
                 if let Command::Object(ObjectCommand::Save(_)) = command { &mut *saved } else { &mut *removed };
-            command.names(|name| hashes.extend(self.tenant_number(name.tenant).map(|it| self.hash(it, name.key))));
+            command.names(|name| hashes.extend(tenant_number(name.tenant).map(|it| self.hash(it, name.key))));
             if let Command::Object(ObjectCommand::Save(save)) = command {
                 let first =
                     |place: &Allocation| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
