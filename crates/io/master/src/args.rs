@@ -30,8 +30,9 @@ pub struct Args {
     /// Never create a cluster, but wait to be added to one.
     #[arg(long)]
     pub join: bool,
-    /// Past this many records, each put evicts. Allow 128 bytes of memory for each. [default: 200000000]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=2_000_000_000))]
+    /// Past this many records, each put evicts. Allow 128 bytes of memory for each. A run of small blocks counts as one, and one
+    /// more for every five blocks. [default: 200000000]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=4_000_000_000))]
     pub max_records: Option<u64>,
     /// Further clients and nodes are turned away. The limit on open files may lower this.
     #[arg(long, value_name = "COUNT", default_value_t = 32_768, value_parser = clap::value_parser!(u32).range(1..))]

@@ -27,6 +27,8 @@ const RECORD_OVERDRAFT: u64 = 16;
 const MAX_OVERDRAFT: u64 = 4096;
 /// Eviction keeps one part in this many of the record limit free, as room for a large cluster's puts under way.
 const RECORD_HEADROOM: u64 = 1024;
+/// The policy numbers its slots in 31 bits.
+const MOST_RECORDS: u64 = 2_000_000_000;
 /// A batch is about a chain long, but a negligible part of the records.
 const MAX_BATCH: u64 = 64;
 const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
@@ -104,6 +106,12 @@ fn quota_line(quota: u64) -> u64 {
     quota - quota / QUOTA_HEADROOM
 }
 
+/// What counts toward the record limit. Any part of that above [`MOST_RECORDS`] is for the tables of runs alone.
+fn counted(cx: &Context) -> u64 {
+    let for_tables = Some(cx.config.max_records.saturating_sub(MOST_RECORDS)).filter(|&records| records > 0);
+    cx.catalog.counted_records().max(for_tables.map_or(0, |records| records + cx.catalog.records()))
+}
+
 /// What the records and the copies under way may come to.
 fn most_records(cx: &Context) -> u64 {
     cx.config.max_records.saturating_add(MAX_OVERDRAFT.min(cx.config.max_records / RECORD_OVERDRAFT))
@@ -143,7 +151,7 @@ impl Evictions {
 
     /// Says whether these copies must wait at the record limit, where commits make the room.
     pub fn await_records(&mut self, cx: &Context, charge: Charge) -> bool {
-        let (limit, most, counted) = (cx.config.max_records, most_records(cx), cx.catalog.counted_records());
+        let (limit, most, counted) = (cx.config.max_records, most_records(cx), counted(cx));
         let fits =
             counted + self.reserved_records + charge.records <= most || self.reserved_records == 0 && counted <= limit;
         let waits = !fits && charge.records > 0;
@@ -154,13 +162,13 @@ impl Evictions {
     /// Whether these copies can become records, and have nothing evicted for them.
     pub fn has_free_room(&self, cx: &Context, charge: Charge) -> bool {
         self.fits_quota(cx.catalog, charge, 0)
-            && cx.catalog.counted_records() + self.reserved_records + charge.records <= record_line(cx)
+            && counted(cx) + self.reserved_records + charge.records <= record_line(cx)
     }
 
     /// Whether these copies leave the limits a quota's headroom short of where eviction starts. So they take none of the room
     /// that eviction frees in a full cache, which is for the puts.
     pub fn is_far_from_limits(&self, cx: &Context, charge: Charge) -> bool {
-        let (catalog, records) = (cx.catalog, cx.catalog.counted_records() + self.reserved_records + charge.records);
+        let (catalog, records) = (cx.catalog, counted(cx) + self.reserved_records + charge.records);
         let margin = |tenant| 2 * (quota(catalog, tenant) / QUOTA_HEADROOM);
         self.fits_quota(catalog, charge, charge.tenant.map_or(0, margin))
             && records + cx.config.max_records / QUOTA_HEADROOM <= record_line(cx)
@@ -239,7 +247,7 @@ impl Evictions {
 
     /// How many more victims it takes to keep to the record limit.
     pub(super) fn records_over_limit(&self, cx: &Context) -> u64 {
-        cx.catalog.counted_records().saturating_sub(self.freeing_records).saturating_sub(record_line(cx))
+        counted(cx).saturating_sub(self.freeing_records).saturating_sub(record_line(cx))
     }
 
     fn keep_to_record_limit(&mut self, cx: &mut Context, most: usize) {
