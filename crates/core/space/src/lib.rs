@@ -17,4 +17,4 @@ pub use headroom::{
 };
 pub use occupied::Occupied;
 pub use stripe::{Next, Stripe, stripe_width};
-pub use turns::{Turns, weight};
+pub use turns::{Turns, counted_room, weight};

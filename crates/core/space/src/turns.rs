@@ -22,6 +22,12 @@ pub fn weight(capacity_bytes: u64, free_bytes: u64, busy: f64) -> f64 {
     by_size * by_load
 }
 
+/// The part of a disk's free bytes that [`weight`] may count, if the pool is this `busy` on average, and an empty disk's greater
+/// share is to bring it no more than the `most_busy`.
+pub fn counted_room(busy: f64, most_busy: f64) -> f64 {
+    ((most_busy / busy - 1.0) / (EMPTY_WEIGHT - 1.0)).clamp(0.0, 1.0)
+}
+
 /// Start-time fair queueing among disks. Unlike a random draw it evens out whatever is written out of turn, as the later
 /// blocks of a chain are.
 #[derive(Clone, Debug)]

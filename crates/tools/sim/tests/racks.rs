@@ -31,6 +31,11 @@ fn caught(guard: Guard, detail: &str) {
 }
 
 #[test]
+fn putting_two_copies_in_one_rack_is_caught() {
+    caught(Guard::CopiesInOtherRacks, "twice in one rack");
+}
+
+#[test]
 fn giving_one_rack_half_of_the_seats_is_caught() {
     caught(Guard::SeatsOverRacks, "the witnesses are apart");
 }

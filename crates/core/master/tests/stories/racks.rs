@@ -384,3 +384,36 @@ fn a_dead_machine_has_not_departed_because_another_has_its_host_label_and_path()
         assert!(stage.namespace(dead).departed, "a new disk serves at its very address");
     }
 }
+
+#[test]
+fn a_put_waits_for_a_second_rack_that_is_opening_for_half_of_its_time() {
+    let mut stage = fleet(&[0, 0, 0, 1], ROOMY);
+    stage.node(3).reports = false;
+    stage.restart_node(3.into());
+    let reserve = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
+    for hold_ms in [1000, 900, 800, 700, 600] {
+        assert_eq!(stage.reserve(CLIENT, &Reserve { hold_ms, ..reserve.clone() }), Reserved::Later);
+        stage.pass_ms(100);
+    }
+    stage.pass_ms(100);
+    stage.save(CLIENT, &Reserve { hold_ms: 400, ..reserve });
+    assert_eq!(spread(&mut stage, 0), (2, 1));
+}
+
+#[test]
+fn a_rack_that_returns_empty_takes_every_conversation_only_while_the_cluster_is_idle() {
+    for (percent_busy, expected) in [(0, 40..=40), (40, 9..=12)] {
+        let mut stage = fleet(&even(3, 6), 1024 * MIB);
+        converse(&mut stage, 1000..1150, 0, 1);
+        for node in 6..8 {
+            stage.add_disk(node.into(), 1100 * MIB, 1 << 16);
+            label(&mut stage, node, Some(3));
+        }
+        stage.nodes.values_mut().for_each(|node| node.load.send = used(percent_busy));
+        stage.pass_ms(3000);
+        let (prompts, new) = (converse(&mut stage, 0..40, 0, 1), in_rack(&stage, 3));
+        let taken =
+            prompts.iter().filter(|it| it.disks(&mut stage, 1).concat().iter().any(|it| new.contains(it))).count();
+        assert!(expected.contains(&taken), "{taken} at {percent_busy}%");
+    }
+}

@@ -10,7 +10,7 @@ use kvkeep_catalog::{Namespace, NamespaceNumber};
 use kvkeep_eviction::WriteBudget;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{NamespaceId, TenantId, Time, mount::Health};
-use kvkeep_space::{Headroom, Turns, is_full, weight};
+use kvkeep_space::{Headroom, Turns, counted_room, is_full, weight};
 use rand::Rng;
 
 use super::{
@@ -35,6 +35,9 @@ pub(super) const INDEX_HEADROOM: u64 = 32;
 const DEFERRED_PART: u64 = 256;
 /// The pools are looked over again once one part in this many of the largest has been written, if no round ends sooner.
 const REFRESHES_PER_FILL: u64 = 1000;
+/// An empty rack fills faster than the others only up to this load. It takes whole conversations, whose reads come later and
+/// share its uplink, so waiting until it is saturated would be too late. journal/racks.md has the figures.
+const FILLING_RACK_LOAD: f64 = 0.35;
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -101,8 +104,8 @@ pub(super) struct Pools {
 /// What a refresh finds of one pool.
 #[derive(Default)]
 struct Survey {
-    /// Of the disks that can be written now.
-    weights: Vec<(NamespaceNumber, f64)>,
+    /// The disks that can be written now, each with its capacity, free bytes and load.
+    writable: Vec<(NamespaceNumber, u64, u64, f64)>,
     capacity: u64,
     free: u64,
     /// The sum of the disks' loads, in disks.
@@ -131,9 +134,9 @@ impl Survey {
     /// Filling a few new disks first would send every put to them, and soon most reads. If they could not carry that,
     /// their room does not hold back the others' evictions. Disks that are most of the pool would take most puts anyway,
     /// so evicting would spare them little.
-    fn is_full(&self) -> bool {
+    fn is_full(&self, most_busy: f64) -> bool {
         let are_few_roomy = 2 * self.roomy_capacity < self.capacity;
-        let would_be_flooded = self.busy >= SATURATED * f64::from(self.roomy_disks);
+        let would_be_flooded = self.busy >= most_busy * f64::from(self.roomy_disks);
         is_full(self.capacity, self.free) || are_few_roomy && would_be_flooded
     }
 }
@@ -284,7 +287,7 @@ impl Pools {
 
             let survey = surveys.entry(mounted.owner).or_default();
             if serving.is_some() {
-                survey.weights.push((number, weight(capacity, free, busy)));
+                survey.writable.push((number, capacity, free, busy));
             }
             // The room of a disk that is only opening or stalled, or has missed some heartbeats, still counts.
             let is_out = mounted.is_dormant() || mounted.draining || is_broken(namespace.health);
@@ -297,9 +300,17 @@ impl Pools {
         self.by_owner.retain(|owner, _| surveys.contains_key(owner));
         for (owner, survey) in surveys {
             let pool = self.by_owner.entry(owner).or_default();
-            pool.is_full = survey.is_full();
+            let (most_busy, counted) = match self.racks.are_several {
+                true => (
+                    FILLING_RACK_LOAD,
+                    counted_room(survey.busy / survey.writable.len().max(1) as f64, FILLING_RACK_LOAD),
+                ),
+                false => (SATURATED, 1.0),
+            };
+            pool.is_full = survey.is_full(most_busy);
             pool.capacity = survey.capacity;
-            pool.turns.set_disks(survey.weights);
+            let weigh = |(disk, capacity, free, busy)| (disk, weight(capacity, (free as f64 * counted) as u64, busy));
+            pool.turns.set_disks(survey.writable.into_iter().map(weigh));
         }
     }
 

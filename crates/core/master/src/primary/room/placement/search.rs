@@ -8,6 +8,7 @@ use kvkeep_protocol::{
     TenantId, Time,
     mount::Health,
     objects::{NoRoom, Reserved},
+    probe::{self, Guard},
 };
 use kvkeep_space::{is_full, leaves_room_for_puts};
 
@@ -79,13 +80,20 @@ impl<'a> Search<'a> {
             reachability,
         };
         let may_part = pools.racks.are_several && !need.beside.is_empty() && !matches!(need.prefer, Prefer::AnyRack);
+        let may_part = may_part && !probe::broken(Guard::CopiesInOtherRacks);
         Self { keeps_racks_apart: may_part && search.is_another_rack_open(), ..search }
     }
 
-    /// Lent disks count only where there are no nodes.
+    /// A patient put waits for one that is opening, as after a failover. Lent disks count only where there are no nodes.
     fn is_another_rack_open(&self) -> bool {
         let search = Search { reachability: self.reachability.filter(|_| self.need.writer.is_some()), ..*self };
-        let suits = |disk| self.is_in_another_rack(self.mounted(disk)) && search.is_welcome(disk);
+        let is_awaited = |disk| {
+            self.need.writer.is_some()
+                && self.is_patient
+                && matches!(self.namespaces[disk].visibility(), Visibility::Soon)
+                && self.allows(self.mounted(disk))
+        };
+        let suits = |disk| self.is_in_another_rack(self.mounted(disk)) && (search.is_welcome(disk) || is_awaited(disk));
         let is_taken = |mounted: &Mounted| mounted.rack().is_some() && !self.is_in_another_rack(mounted);
         match self.pools.racks.disks_by_rack() {
             [] => self.pools.in_turn(self.need.name.tenant).any(suits),
@@ -107,7 +115,9 @@ impl<'a> Search<'a> {
 
     /// Without this, the copy leaves room for all that wait.
     pub fn of(self, waiter: &Waiter) -> Self {
-        Self { ticket: waiter.ticket, has_plan: waiter.has_plan, is_patient: waiter.is_patient(), ..self }
+        let search = Self { ticket: waiter.ticket, has_plan: waiter.has_plan, is_patient: waiter.is_patient(), ..self };
+        let keeps_racks_apart = search.keeps_racks_apart && (search.is_patient || search.is_another_rack_open());
+        Self { keeps_racks_apart, ..search }
     }
 
     /// The disk's bytes that the copy must leave to puts that wait.
@@ -189,6 +199,11 @@ impl<'a> Search<'a> {
         let Some(first) = in_turn().find(|&disk| self.is_welcome(disk)) else {
             return in_turn().find(|&disk| self.open(disk).is_some());
         };
+        // A prefix that began in a full rack's headroom would soon have to leave for one with room.
+        if self.pools.racks.are_several && !self.pools.beside(first).is_full && self.is_disk_full(first) {
+            let mut others = self.pools.beside(first).in_turn();
+            return others.find(|&disk| !self.is_disk_full(disk) && self.is_welcome(disk)).or(Some(first));
+        }
         let is_apart =
             |disk| !matches!(self.need.prefer, Prefer::Apart(nodes) if nodes.contains(&self.pools[disk].node));
         if is_apart(first) {
