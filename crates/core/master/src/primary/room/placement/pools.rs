@@ -38,8 +38,6 @@ const REFRESHES_PER_FILL: u64 = 1000;
 /// An empty rack fills faster than the others only up to this load. It takes whole conversations, whose reads come later and
 /// share its uplink, so waiting until it is saturated would be too late. journal/racks.md has the figures.
 const FILLING_RACK_LOAD: f64 = 0.35;
-/// If not, each node of a stripe is in another rack. journal/racks.md compares the two.
-const STRIPES_KEEP_TO_RACKS: bool = false;
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -169,10 +167,6 @@ impl Pools {
                 earliest.or_else(|| turns.earliest(disks.iter().copied().filter(|&disk| suits(disk))))
             }
         }
-    }
-
-    pub fn first_disk_on(&self, node: NodeNumber) -> NamespaceNumber {
-        self.nodes[node.index][0]
     }
 
     pub fn node_count(&self) -> usize {
@@ -332,8 +326,7 @@ impl Pools {
                 self.nodes.push(Vec::new());
                 self.nodes.len() - 1
             });
-            let node =
-                NodeNumber { index, rack: self.racks.named(&mounted.labels.rack).filter(|_| STRIPES_KEEP_TO_RACKS) };
+            let node = NodeNumber { index, rack: self.racks.named(&mounted.labels.rack) };
             self.nodes[index].push(number);
             if mounted.owner.is_none() && !mounted.is_dormant() && !mounted.is_witness_only() {
                 lasting.insert(index);

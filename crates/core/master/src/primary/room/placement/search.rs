@@ -204,15 +204,6 @@ impl<'a> Search<'a> {
             let mut others = self.pools.beside(first).in_turn();
             return others.find(|&disk| !self.is_disk_full(disk) && self.is_welcome(disk)).or(Some(first));
         }
-        if let Prefer::Apart(nodes @ [_, ..]) = self.need.prefer
-            && self.pools.racks.are_several
-        {
-            let rack = |disk| self.mounted(disk).rack();
-            let is_new = |disk| nodes.iter().all(|&node| rack(self.pools.first_disk_on(node)) != rack(disk));
-            if let Some(disk) = self.pools.beside(first).in_turn().find(|&disk| is_new(disk) && self.is_welcome(disk)) {
-                return Some(disk);
-            }
-        }
         let is_apart =
             |disk| !matches!(self.need.prefer, Prefer::Apart(nodes) if nodes.contains(&self.pools[disk].node));
         if is_apart(first) {
