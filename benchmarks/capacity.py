@@ -67,7 +67,17 @@ SHARED_LINK = {
     "--fault": "kill-primary",
     "--dir": "/dev/shm",
 }
-SETUPS = {"scale-model": SCALE_MODEL, "shared-link": SHARED_LINK}
+#: Agents' prompts in the scale model. Their blocks of 630 KiB shrink a hundredfold, as the links do.
+AGENTS = SCALE_MODEL | {
+    "--disk-size": "320MiB",
+    "--local-cache-size": "20MiB",
+    "--traffic": "long-agent",
+    "--bodies": "fp8",
+    "--block-size": "6450",
+    "--max-blocks": "2000",
+    "--prefill": "20000",
+}
+SETUPS = {"scale-model": SCALE_MODEL, "agents": AGENTS, "shared-link": SHARED_LINK}
 PEER = [f"--peer={sys.executable}", f"--peer={Path(__file__).with_name('peer.py')}"]
 #: The flags that each system goes without, and those that it adds.
 SYSTEMS: dict[str, tuple[list[str], list[str]]] = {
@@ -106,6 +116,8 @@ def brief(report: dict[str, Any]) -> dict[str, float]:
     figures["link_bytes_per_hit_byte"] = cost["network"]["bytes_to_workers"] / max(1, report["hit_bytes"])
     # A peer's processes are not counted.
     figures["cores"] = (cost["client_cpu_seconds"] + cost["server_cpu_seconds"]) / seconds
+    figures["harness_cores"] = report.get("harness_cpu_seconds", 0) / seconds
+    figures["start_delay_p99_ms"] = report.get("start_delay_p99_ms", 0)
     return {name: round(value, 3) for name, value in figures.items()}
 
 

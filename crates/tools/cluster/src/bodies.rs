@@ -73,8 +73,12 @@ impl Bodies {
         if self.sample.is_empty() {
             return value.fill(buffer);
         }
-        for (number, page) in buffer.chunks_mut(PAGE).enumerate() {
-            self.fill_page(value, number, page);
+        for (number, bytes) in buffer.chunks_mut(PAGE).enumerate() {
+            let page = self.page(value, number);
+            with_wide_vectors(
+                #[inline(always)]
+                || page.fill(bytes),
+            );
         }
     }
 
@@ -83,30 +87,93 @@ impl Bodies {
         if self.sample.is_empty() {
             return value.wrong_bytes(bytes);
         }
-        let mut own = [0; PAGE];
-        let wrong_in = |(number, page): (usize, &[u8])| {
-            let own = &mut own[..page.len()];
-            self.fill_page(value, number, own);
-            if own == page { 0 } else { own.iter().zip(page).filter(|(own, byte)| own != byte).count() as u64 }
+        let wrong_in = |(number, bytes): (usize, &[u8])| {
+            let page = self.page(value, number);
+            if with_wide_vectors(
+                #[inline(always)]
+                || page.matches(bytes),
+            ) {
+                0
+            } else {
+                page.wrong_bytes(bytes)
+            }
         };
         bytes.chunks(PAGE).enumerate().map(wrong_in).sum()
     }
 
-    fn fill_page(&self, value: Value, number: usize, page: &mut [u8]) {
+    fn page(&self, Value { first, step }: Value, number: usize) -> Page<'_> {
         let pages = self.sample.as_chunks::<PAGE>().0;
-        let state = pages[(value.first as usize % pages.len() + number) % pages.len()].as_chunks::<WORD>().0;
-        let mut series = value.first.wrapping_add(value.step.wrapping_mul((number * PAGE / WORD) as u64));
-        let mut mix = |state: &[u8; WORD]| {
-            series = series.wrapping_add(value.step);
-            // The low bits of a series repeat soon, and its high ones don't.
-            (u64::from_le_bytes(*state) ^ (series >> 12 & self.noise)).to_le_bytes()
-        };
-        let (words, tail) = page.as_chunks_mut::<WORD>();
-        words.iter_mut().zip(state).for_each(|(word, state)| *word = mix(state));
-        if !tail.is_empty() {
-            tail.copy_from_slice(&mix(&state[words.len()])[..tail.len()]);
+        let state = pages[(first as usize % pages.len() + number) % pages.len()].as_chunks().0;
+        Page {
+            state,
+            series: first.wrapping_add(step.wrapping_mul((number * PAGE / WORD) as u64)),
+            step,
+            noise: self.noise,
         }
     }
+}
+
+/// One page of a body. Its methods take its first bytes, or all of them.
+#[derive(Clone, Copy)]
+struct Page<'a> {
+    state: &'a [[u8; WORD]],
+    series: u64,
+    step: u64,
+    noise: u64,
+}
+
+impl Page<'_> {
+    #[inline(always)]
+    fn next_word(&mut self, state: [u8; WORD]) -> u64 {
+        self.series = self.series.wrapping_add(self.step);
+        // The low bits of a series repeat soon, and its high ones don't.
+        u64::from_le_bytes(state) ^ (self.series >> 12 & self.noise)
+    }
+
+    #[inline(always)]
+    fn fill(mut self, bytes: &mut [u8]) {
+        let (words, tail) = bytes.as_chunks_mut::<WORD>();
+        for (word, &state) in words.iter_mut().zip(self.state) {
+            *word = self.next_word(state).to_le_bytes();
+        }
+        if !tail.is_empty() {
+            tail.copy_from_slice(&self.next_word(self.state[words.len()]).to_le_bytes()[..tail.len()]);
+        }
+    }
+
+    #[inline(always)]
+    fn matches(mut self, bytes: &[u8]) -> bool {
+        let (words, tail) = bytes.as_chunks::<WORD>();
+        // No early exit, so that the loop is vectorised.
+        let mut difference = 0;
+        for (&word, &state) in words.iter().zip(self.state) {
+            difference |= u64::from_le_bytes(word) ^ self.next_word(state);
+        }
+        difference == 0 && (tail.is_empty() || self.next_word(self.state[words.len()]).to_le_bytes().starts_with(tail))
+    }
+
+    #[cold]
+    fn wrong_bytes(self, bytes: &[u8]) -> u64 {
+        let mut own = [0; PAGE];
+        self.fill(&mut own);
+        own.iter().zip(bytes).filter(|(own, byte)| own != byte).count() as u64
+    }
+}
+
+/// Runs `work` as compiled for AVX2, if the CPU has that. It must be inlined.
+#[allow(unsafe_code)]
+#[inline(always)]
+fn with_wide_vectors<T>(work: impl FnOnce() -> T) -> T {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx2") {
+        #[target_feature(enable = "avx2")]
+        fn run<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        // SAFETY: the CPU has that feature.
+        return unsafe { run(work) };
+    }
+    work()
 }
 
 fn to_bfloat16(number: f32) -> [u8; 2] {
@@ -152,6 +219,18 @@ mod tests {
     #[test]
     fn a_changed_byte_another_key_and_another_place_are_all_noticed() {
         [BodyKind::Bfloat16, BodyKind::Fp8].iter().for_each(|kind| notices_changes(&Bodies::new(kind).unwrap()));
+    }
+
+    #[test]
+    fn every_bit_is_checked() {
+        let (bodies, value) = (Bodies::new(&BodyKind::Bfloat16).unwrap(), Value::new(b"key", 0));
+        let mut body = vec![0; PAGE + 93];
+        bodies.fill(value, &mut body);
+        for bit in 0..8 * body.len() {
+            body[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(bodies.wrong_bytes(value, &body), 1);
+            body[bit / 8] ^= 1 << (bit % 8);
+        }
     }
 
     fn notices_changes(bodies: &Bodies) {

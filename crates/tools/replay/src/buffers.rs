@@ -5,6 +5,7 @@ use std::{
     fs::File,
     io,
     sync::{Condvar, Mutex},
+    thread,
 };
 
 use kvkeep_cluster::MARKER;
@@ -12,6 +13,7 @@ use memmap2::{Advice, MmapMut, MmapOptions};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 const PAGE: usize = 4096;
+const TOUCHING_THREADS: usize = 8;
 
 /// The length of the buffer that a block takes, which is at most an eighth more. Any sizes then make few kinds of buffer.
 fn class_of(size: usize) -> usize {
@@ -58,15 +60,21 @@ struct State<'m> {
 }
 
 impl<'m> Pool<'m> {
-    /// Touches a quarter of the memory now, for the first of these blocks, so that few page faults are timed as loads.
-    pub fn new(unused: &'m mut [u8], limit: usize, sizes: impl Iterator<Item = usize>) -> Self {
+    /// Touches the buffers of the first of these blocks now, up to `expected` bytes. An engine's are pinned, so a page fault
+    /// is no part of its loads.
+    pub fn new(unused: &'m mut [u8], limit: usize, expected: usize, sizes: impl Iterator<Item = usize>) -> Self {
         let pool = Self { limit, state: Mutex::new(State { unused, ..State::default() }), returned: Condvar::new() };
         let mut total = 0;
-        let warm = sizes.take(1 << 20).take_while(|size| {
+        let warm = Vec::from_iter(sizes.take(1 << 22).take_while(|size| {
             total += size;
-            total <= limit / 4
+            total <= expected.min(limit)
+        }));
+        thread::scope(|scope| {
+            let parts = warm.chunks(warm.len() / TOUCHING_THREADS + 1);
+            let touching = Vec::from_iter(parts.map(|part| scope.spawn(|| pool.take(part))));
+            // No loan is given back until all are made, or two would get the same buffers.
+            drop(Vec::from_iter(touching.into_iter().map(|thread| thread.join().expect("it does not panic"))));
         });
-        drop(pool.take(&warm.collect::<Vec<_>>()));
         pool
     }
 

@@ -21,6 +21,7 @@ use crate::{
     servers::Servers,
     store::Kvkeep,
     tenants::{self, Tenant},
+    traffic,
     victim::Victim,
 };
 
@@ -76,10 +77,11 @@ pub fn measure(
         Some(peer) => Clients::new(args, &tenants, |tenant, place| Ok(peer.store(tenant, place)))?,
         None => connect(args, &tenants, cluster.as_ref())?,
     };
-    let pool = Pool::new(&mut arena.memory, args.memory as usize, sizes());
+    let (early, timed) = requests.split_at(args.prefill as usize);
+    let pool =
+        Pool::new(&mut arena.memory, args.memory as usize, traffic::most_in_flight(args, timed) as usize, sizes());
     let mut replay = Replay::new(args, &clients, pool, bodies);
     let network = cluster.as_ref().and_then(|cluster| cluster.network.clone());
-    let (early, timed) = requests.split_at(args.prefill as usize);
     let prefill = || replay.prefill(early, "filling");
     let mut outcomes = match &network {
         Some(network) => network.without_limits(prefill)?,

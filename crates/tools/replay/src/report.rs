@@ -122,6 +122,13 @@ impl Report {
         ]);
         rows.extend(self.on_time_share_of_own_hits.iter().map(|own| ("", share(own, "kvkeep hit without the fault"))));
         rows.push(("", format!("{} of the bytes that were found", percent(totals.found_on_time))));
+        if totals.start_delay_p99_ms > 100.0 {
+            let delay = totals.start_delay_p99_ms;
+            rows.push((
+                "late starts",
+                format!("p99 {delay:.0} ms, waiting for the replay's own --memory, --workers or cores"),
+            ));
+        }
         rows.extend(self.tenant_row());
         rows.extend(self.surge.iter().flat_map(surge_rows));
         if totals.local_bytes + totals.peer_bytes > 0 {

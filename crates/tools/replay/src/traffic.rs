@@ -43,6 +43,19 @@ pub fn requests(args: &Args) -> Result<Vec<Request>> {
     Ok(requests)
 }
 
+/// The most bytes of prompts that are due within one timeout.
+pub fn most_in_flight(args: &Args, requests: &[Request]) -> u64 {
+    let mut earlier = requests.iter().peekable();
+    let in_flight = requests.iter().scan(0, |bytes, request| {
+        *bytes += args.block_size.bytes_of(request);
+        while let Some(ended) = earlier.next_if(|earlier| request.at - earlier.at > args.timeout) {
+            *bytes -= args.block_size.bytes_of(ended);
+        }
+        Some(*bytes)
+    });
+    in_flight.max().unwrap_or(0)
+}
+
 fn generate(args: &Args, max_blocks: usize, end: Duration) -> Result<impl Iterator<Item = Request>> {
     let &Args { sessions, rate: requests_per_second, burstiness, tenants, tenant_skew, .. } = args;
     let fastest = args.rate * args.speed * args.surge.unwrap_or(1.0).max(1.0);
