@@ -75,10 +75,7 @@ impl Bodies {
         }
         for (number, bytes) in buffer.chunks_mut(PAGE).enumerate() {
             let page = self.page(value, number);
-            with_wide_vectors(
-                #[inline(always)]
-                || page.fill(bytes),
-            );
+            page.fill(bytes);
         }
     }
 
@@ -89,14 +86,7 @@ impl Bodies {
         }
         let wrong_in = |(number, bytes): (usize, &[u8])| {
             let page = self.page(value, number);
-            if with_wide_vectors(
-                #[inline(always)]
-                || page.matches(bytes),
-            ) {
-                0
-            } else {
-                page.wrong_bytes(bytes)
-            }
+            if page.matches(bytes) { 0 } else { page.wrong_bytes(bytes) }
         };
         bytes.chunks(PAGE).enumerate().map(wrong_in).sum()
     }
@@ -123,14 +113,12 @@ struct Page<'a> {
 }
 
 impl Page<'_> {
-    #[inline(always)]
     fn next_word(&mut self, state: [u8; WORD]) -> u64 {
         self.series = self.series.wrapping_add(self.step);
         // The low bits of a series repeat soon, and its high ones don't.
         u64::from_le_bytes(state) ^ (self.series >> 12 & self.noise)
     }
 
-    #[inline(always)]
     fn fill(mut self, bytes: &mut [u8]) {
         let (words, tail) = bytes.as_chunks_mut::<WORD>();
         for (word, &state) in words.iter_mut().zip(self.state) {
@@ -141,7 +129,6 @@ impl Page<'_> {
         }
     }
 
-    #[inline(always)]
     fn matches(mut self, bytes: &[u8]) -> bool {
         let (words, tail) = bytes.as_chunks::<WORD>();
         // No early exit, so that the loop is vectorised.
@@ -158,22 +145,6 @@ impl Page<'_> {
         self.fill(&mut own);
         own.iter().zip(bytes).filter(|(own, byte)| own != byte).count() as u64
     }
-}
-
-/// Runs `work` as compiled for AVX2, if the CPU has that. It must be inlined.
-#[allow(unsafe_code)]
-#[inline(always)]
-fn with_wide_vectors<T>(work: impl FnOnce() -> T) -> T {
-    #[cfg(target_arch = "x86_64")]
-    if is_x86_feature_detected!("avx2") {
-        #[target_feature(enable = "avx2")]
-        fn run<T>(work: impl FnOnce() -> T) -> T {
-            work()
-        }
-        // SAFETY: the CPU has that feature.
-        return unsafe { run(work) };
-    }
-    work()
 }
 
 fn to_bfloat16(number: f32) -> [u8; 2] {
