@@ -20,7 +20,6 @@ import importlib
 import importlib.resources
 import itertools
 import json
-import math
 import mmap
 import multiprocessing
 import os
@@ -50,6 +49,8 @@ HIGH_WATERMARK = 0.9
 CALLS_AT_ONCE = 8
 #: A load is on time within this many seconds, plus its bytes at the recompute rate.
 ALLOWANCE = 0.1
+#: Hot objects get a second copy, and each round of eviction leaves the memory nearly full.
+REPLAY_MASTER_FLAGS = ["--dynamic_replication_mode=enforce", "--eviction_ratio=0.01"]
 SETTINGS = {
     "MC_FORCE_TCP": "1",
     "MC_TCP_ENABLE_CONNECTION_POOL": "1",
@@ -295,7 +296,7 @@ def main() -> None:
         return lend(*sys.argv[2:])
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("pool", nargs="?", choices=["pool"])
-    parser.add_argument("--piece-seconds", type=float, default=math.inf, help="get this much recomputation at a time")
+    parser.add_argument("--piece-seconds", type=float, default=0.3, help="the recompute time of each get, or inf")
     parser.add_argument("--master-flag", action="append", default=[], help="added to mooncake_master's command line")
     setup = vars(parser.parse_args()) | json.loads(sys.stdin.readline())
     with ExitStack() as stack:
@@ -307,7 +308,7 @@ def main() -> None:
         machines, folder = setup["machines"], Path(setup["dir"])
         memory = int(setup["node_size"] / HIGH_WATERMARK)
         # The default lease would hold all of so small a cache, and a shorter one fails loads that are on time.
-        standby, flags = setup["fault"] is not None, setup["master_flag"]
+        standby, flags = setup["fault"] is not None, REPLAY_MASTER_FLAGS + setup["master_flag"]
         servers = Servers(stack, machines, folder, memory, lease="5s", standby=standby, more_flags=flags)
         start_workers(stack, machines["workers"], servers.address, folder, setup)
         for line in sys.stdin:

@@ -4,6 +4,9 @@ use std::fs;
 
 use crate::support::*;
 
+/// For tests that count hits exactly. On a busy machine a load would otherwise end after its 100 ms.
+const PATIENT: &str = "--no-recompute-rate";
+
 #[test]
 fn the_demo_survives_its_failover_and_cleans_up() -> Result<()> {
     let dir = tempfile::tempdir()?;
@@ -18,8 +21,9 @@ fn the_demo_survives_its_failover_and_cleans_up() -> Result<()> {
 fn a_trace_hits_what_it_should_on_a_running_cluster() -> Result<()> {
     let rig = Rig::with(spec(2))?;
     let trace = rig.path("trace.jsonl").to_str().unwrap().to_owned();
-    let replay =
-        |more: &[&str]| rig.run(&[&["bench", "replay", "--trace", &trace, "--workers", "1", "--json"], more].concat());
+    let replay = |more: &[&str]| {
+        rig.run(&[&["bench", "replay", "--trace", &trace, "--workers", "1", "--json", PATIENT], more].concat())
+    };
     let lines = [r#"{"timestamp": 0, "hash_ids": [1, 2, 3]}"#, r#"{"timestamp": 10, "hash_ids": [1, 2, 4, 5]}"#];
     fs::write(&trace, format!("\u{feff}{}\r\n", lines.join("\r\n")))?;
     // The second run must not hit the first one's blocks.
@@ -46,7 +50,7 @@ fn a_prefix_that_cannot_come_in_time_still_counts_as_found() -> Result<()> {
     fs::write(&trace, String::from_iter(chains.map(|chain| format!("{{\"hash_ids\": {chain:?}}}\n"))))?;
     let flags = "bench replay --json --master-count 1 --nodes 1 --disk-size 128MiB --node-arg=--bandwidth=10MB \
                  --block-size 1MB --workers 1 --memory 64MiB --timeout 1s --trace";
-    let report = kvkeep(flags.split_whitespace().chain(trace.to_str())).json();
+    let report = kvkeep(flags.split_whitespace().chain(trace.to_str()).chain([PATIENT])).json();
     assert!(report["found_bytes"] == 20_000_000 && report["hit_bytes"].as_u64() < Some(20_000_000), "{report}");
     Ok(())
 }
@@ -55,7 +59,8 @@ fn a_prefix_that_cannot_come_in_time_still_counts_as_found() -> Result<()> {
 fn a_trace_gives_each_request_a_real_tenant_and_a_size() -> Result<()> {
     let rig = Rig::with(spec(2))?;
     let trace = rig.path("trace.jsonl").to_str().unwrap().to_owned();
-    let replay = || rig.run(&["bench", "replay", "--trace", &trace, "--workers", "1", "--block-size", "10", "--json"]);
+    let replay =
+        || rig.run(&["bench", "replay", "--trace", &trace, "--workers", "1", "--block-size", "10", "--json", PATIENT]);
     let lines =
         [r#""tenant": "a", "block_bytes": 1000,"#, r#""tenant": "b", "block_bytes": 1000,"#, r#""tenant": "b","#, ""]
             .map(|fields| format!("{{{fields} \"hash_ids\": [1, 2]}}\n"));
