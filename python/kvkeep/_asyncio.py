@@ -100,8 +100,11 @@ class AsyncClient:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        skipped: int = 0,
     ) -> list[Status]:
-        return statuses(await self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin)))
+        return statuses(
+            await self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped))
+        )
 
     async def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         deadline = time.monotonic() + (self._client.timeout if timeout is None else timeout)

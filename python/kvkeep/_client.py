@@ -142,9 +142,13 @@ class Client:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        skipped: int = 0,
     ) -> list[Status]:
-        """Stores the last blocks of the chain `keys`, and returns one status for each buffer."""
-        return statuses(self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin)))
+        """Stores the last blocks of the chain `keys`, and returns one status for each buffer.
+
+        A save that does not pin may leave out `skipped` leading keys, but not the one before its first buffer.
+        """
+        return statuses(self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped)))
 
     def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         """The object, or `None` unless it is a hit."""

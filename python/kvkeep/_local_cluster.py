@@ -57,6 +57,10 @@ class LocalCluster:
         """Empty if no master answers."""
         return dict(json.loads(self.ask("status", "--json").stdout or "{}"))
 
+    def count_runs(self) -> int:
+        """How many objects hold the cluster's blocks."""
+        return len({json.loads(line)["object"] for line in self.ask("dump").stdout.splitlines()})
+
     def __enter__(self) -> Self:
         return self
 

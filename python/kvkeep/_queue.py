@@ -125,8 +125,9 @@ class Queue:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        skipped: int = 0,
     ) -> int:
-        return self._submit(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin))
+        return self._submit(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped))
 
     def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return self._submit(Request(Kind.EXISTS, keys, (), timeout))

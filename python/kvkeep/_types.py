@@ -85,6 +85,7 @@ class Request(NamedTuple):
     pin: bool = False
     readers: int = 1
     recompute_rate: float | None = None
+    skipped: int = 0
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]

@@ -100,6 +100,7 @@ class Cluster(contextlib.ExitStack):
         super().__init__()
         local = self.enter_context(LocalCluster(folder, masters=masters, nodes=nodes, disk_size=disk_size))
         self.up, self.addresses, self.status = local.up, local.addresses, local.status
+        self.count_runs = local.count_runs
         self.masters = [Process(entry) for entry in local.processes.values() if entry["role"] == "master"]
         self.nodes = [Process(entry) for entry in local.processes.values() if entry["role"] == "node"]
         for process in self.masters + self.nodes:

@@ -11,6 +11,7 @@ use kvkeep::{Answer, Operation, Origin, PutOptions, Sink, Source};
 use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
+    pybacked::PyBackedBytes,
     types::{PyByteArray, PyBytes, PyMemoryView, PyString, PyTuple},
 };
 
@@ -40,7 +41,7 @@ pub enum Kind {
 
 /// `kvkeep._types.Request`.
 #[derive(FromPyObject)]
-pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
+pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
 
 /// Converted in `prepare`, which can name the argument that has the wrong type.
 type Any<'py> = Bound<'py, PyAny>;
@@ -70,7 +71,7 @@ impl Request<'_> {
         held: &mut Held,
     ) -> PyResult<(kvkeep::Client, Operation<'static>)> {
         let began = Instant::now();
-        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers, recompute_rate) = self;
+        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers, recompute_rate, skipped) = self;
         let timeout: Option<f64> =
             timeout.extract().map_err(|_| mistyped("timeout", "a number of seconds", timeout))?;
         let copies: i64 = copies.extract().map_err(|_| mistyped("copies", "an int", copies))?;
@@ -78,6 +79,8 @@ impl Request<'_> {
         let pin: bool = pin.extract().map_err(|_| mistyped("pin", "True or False", pin))?;
         let readers: u16 = readers.extract().map_err(|_| mistyped("readers", "an int from 0 to 65535", readers))?;
         let client = &against(client, recompute_rate)?;
+        let skipped: usize =
+            skipped.extract().map_err(|_| mistyped("skipped", "an int that is not negative", skipped))?;
         let keys = self::keys(keys)?;
         let access = if matches!(kind, Kind::Get | Kind::LoadPrefix) { Access::Write } else { Access::Read };
         let buffers = buffers.try_iter()?.map(|item| held.slices(&item?, access)).collect::<PyResult<Vec<_>>>()?;
@@ -89,7 +92,7 @@ impl Request<'_> {
             Kind::Get => Operation::get_many_into(&keys, buffers.into_iter().map(sink)),
             Kind::LoadPrefix => Operation::load_prefix(&keys, buffers.into_iter().map(sink)),
             Kind::Put => Operation::put_many(&keys, buffers.into_iter().map(source)),
-            Kind::SavePrefix => Operation::save_prefix(&keys, buffers.into_iter().map(source)),
+            Kind::SavePrefix => Operation::save_prefix_skipping(skipped, &keys, buffers.into_iter().map(source)),
             Kind::ExistsLocally => Operation::exists_locally(&keys),
             Kind::Exists => Operation::exists(&keys),
             Kind::MatchPrefix => Operation::match_prefix(&keys),
@@ -111,21 +114,21 @@ fn mistyped(name: &str, expected: &str, value: &Any<'_>) -> PyErr {
     PyTypeError::new_err(format!("{name} must be {expected}, not {value:?}"))
 }
 
-pub fn keys(keys: &Bound<'_, PyAny>) -> PyResult<Vec<Vec<u8>>> {
+pub fn keys(keys: &Bound<'_, PyAny>) -> PyResult<Vec<PyBackedBytes>> {
     if keys.is_instance_of::<PyString>() || keys.is_instance_of::<PyBytes>() {
         return Err(InvalidKeyError::new_err("this call takes a list of keys, not one key"));
     }
     keys.try_iter()?.map(|item| key(&item?)).collect()
 }
 
-pub fn key(key: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
+pub fn key(key: &Bound<'_, PyAny>) -> PyResult<PyBackedBytes> {
     if let Ok(bytes) = key.cast::<PyBytes>() {
-        Ok(bytes.as_bytes().to_vec())
+        Ok(bytes.clone().into())
     } else if let Ok(text) = key.cast::<PyString>() {
-        let text = text.to_str().map_err(|_| InvalidKeyError::new_err("a str key must be encodable as UTF-8"))?;
+        let text = text.encode_utf8().map_err(|_| InvalidKeyError::new_err("a str key must be encodable as UTF-8"))?;
         Ok(text.into())
     } else if key.is_instance_of::<PyByteArray>() || key.is_instance_of::<PyMemoryView>() {
-        Ok(PyByteArray::from(key)?.to_vec())
+        Ok(PyByteArray::from(key)?.into())
     } else {
         Err(InvalidKeyError::new_err(format!("a key must be bytes or str, not {}", key.get_type().name()?)))
     }

@@ -145,8 +145,9 @@ class Mover(Protocol):
         objects: Sequence[Sequence[int]],
         after: torch.cuda.Event | None,
         deadline: float,
+        skipped: int = 0,
     ) -> int:
-        """Saves the last `len(objects)` blocks of `chain`."""
+        """Saves the last `len(objects)` blocks of `chain`, which lacks its first `skipped` keys."""
         ...
 
     def close(self) -> None: ...
@@ -177,9 +178,10 @@ class HostMover:
         objects: Sequence[Sequence[int]],
         after: torch.cuda.Event | None,
         deadline: float,
+        skipped: int = 0,
     ) -> int:
         if pages.is_intact is None:
-            return self._store.save(chain, _buffers(pages, objects), deadline)
+            return self._store.save(chain, _buffers(pages, objects), deadline, skipped)
         pages.check(objects)
         earlier, size = len(chain) - len(objects), pages.object_bytes(objects)
         batch, saved = max(1, _COPY_BYTES // size), 0
@@ -189,7 +191,7 @@ class HostMover:
             if not pages.may_save(len(objects) - saved) or not copies:
                 break
             end = saved + len(runs)
-            if (saved := saved + self._store.save(chain[: earlier + end], copies, deadline)) < end:
+            if (saved := saved + self._store.save(chain[: earlier + end], copies, deadline, skipped)) < end:
                 counters.add(dropped_saves=len(objects) - end)
                 break
         return saved

@@ -210,6 +210,7 @@ class StagedMover:
         objects: Sequence[Sequence[int]],
         after: torch.cuda.Event | None,
         deadline: float,
+        skipped: int = 0,
     ) -> int:
         earlier = len(chain) - len(objects)
 
@@ -217,7 +218,7 @@ class StagedMover:
             lane.from_gpu(pages, objects[start:end], after)
             if not pages.may_save(end - start):
                 return 0
-            return self._store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline)
+            return self._store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline, skipped)
 
         pages.check(objects)
         size = pages.object_bytes(objects)

@@ -267,13 +267,15 @@ class Store:
         return held
 
     @never_raises(0)
-    def save(self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float) -> int:
-        """Saves the last `len(buffers)` blocks of `chain`."""
+    def save(self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float, skipped: int = 0) -> int:
+        """Saves the last `len(buffers)` blocks of `chain`, which lacks its first `skipped` keys."""
         statuses: list[Status] = []
         if (remaining := deadline - time.monotonic()) > 0 and self.takes_saves:
             with self._surviving_refusal():
                 copies, ttl = self.settings.copies, self.settings.ttl
-                statuses = self.client.save_prefix(chain, buffers, timeout=remaining, copies=copies, ttl=ttl)
+                statuses = self.client.save_prefix(
+                    chain, buffers, timeout=remaining, copies=copies, ttl=ttl, skipped=skipped
+                )
         if Status.UNAVAILABLE in statuses and self.available and time.monotonic() >= self._next_warning:
             self._next_warning = time.monotonic() + _WARNING_INTERVAL_S
             log.warning("kvkeep: blocks are not being saved: %s", last_cause())

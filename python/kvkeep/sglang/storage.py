@@ -75,9 +75,9 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             return 0
         pool, earlier = self._pools[_KV], _earlier(extra_info)
         self._store.show_keyspace(keyspace)
-        chain = pool.keys(keyspace, [*earlier, *keys])
-        self._store.record(chain)
-        return self._store.worth_loading(chain[len(earlier) :], pool.page_bytes, pool.page_tokens)
+        if self._store.settings.trace:
+            self._store.record(pool.keys(keyspace, [*earlier, *keys]))
+        return self._store.worth_loading(pool.keys(keyspace, keys), pool.page_bytes, pool.page_tokens)
 
     def batch_exists_v2(
         self, keys: list[str], pool_transfers: Sequence[Any] | None = None, extra_info: Any = None
@@ -179,9 +179,9 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             # SGLang warns of each save that fails, which on a decode server would be all of them.
             return len(names) if self._model.is_decoding else 0
         pool, deadline = self._pools[name], time.monotonic() + min(self._store.timeout, LONGEST_CALL_S)
-        chain = pool.keys(keyspace, [*earlier, *names])
-        saved = self._store.save(chain, pool.pages(len(names), indices), deadline)
-        self._offer(name, names, chain[len(earlier) :][:saved], extra_info)
+        chain = pool.keys(keyspace, [*earlier[-1:], *names])
+        saved = self._store.save(chain, pool.pages(len(names), indices), deadline, max(0, len(earlier) - 1))
+        self._offer(name, names, chain[-len(names) :][:saved], extra_info)
         return saved
 
     def _offer(self, pool: str, names: list[str], keys: list[bytes], extra_info: Any) -> None:

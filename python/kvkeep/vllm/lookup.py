@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 
 from .. import Origin
 from ..adapter.costs import GRACE_S, local_head
+from ..adapter.counters import counters
 from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.store import Store
@@ -26,6 +27,8 @@ _THREADS = 64
 _PREFETCH_THREADS = 2
 #: The objects of sliding windows and Mamba layers are sought from the prompt's end, so many chunks at a time.
 _SEARCH_CHUNKS = 64
+#: A prefetch takes so many chunks from each worker's chain in turn, to read runs and yet bring the head first.
+_PREFETCH_CHUNKS = 32
 #: Outlasts a queued prefill, and clears up after a server that died.
 _MARKER_TTL_S = 120
 _MARKER_POLL_S = 0.002
@@ -124,12 +127,16 @@ class Lookups:
         for group in self._partial:
             needed = lookup.keys(group.number, range(group.first_chunk_needed(resume), resume))
             self._store.prefetch([key for keys in needed for key in keys], deadline)
-        self._store.prefetch(self._chain(lookup, resume), deadline)
+        names, steps = lookup.names[:resume], range(0, resume, _PREFETCH_CHUNKS)
+        parts = [self._keys(lookup, self._chains(lookup), names[at : at + _PREFETCH_CHUNKS]) for at in steps]
+        self._store.prefetch([key for part in parts for key in part], deadline)
 
-    def _chain(self, lookup: Lookup, chunks: int) -> list[bytes]:
-        """The keys of full attention, chunk by chunk."""
-        by_group = [lookup.keys(group.number, range(chunks)) for group in self._full]
-        return [key for chunk in zip(*by_group, strict=True) for keys in chunk for key in keys]
+    def _chains(self, lookup: Lookup) -> list[tuple[Keyspace, int]]:
+        """Each shard of each group with full attention. One worker saves it, so its objects are packed together."""
+        return [(shard, group.number) for group in self._full for shard in lookup.shards[group.number]]
+
+    def _keys(self, lookup: Lookup, chains: list[tuple[Keyspace, int]], names: list[bytes]) -> list[bytes]:
+        return [key for shard, group in chains for key in object_keys(lookup.keyspace, shard, group, names)]
 
     @never_raises(None)
     def _search(self, lookup: Lookup, awaits_peers: bool) -> Found:
@@ -146,21 +153,24 @@ class Lookups:
         return found
 
     def _match(self, lookup: Lookup, asked_at: float, readers: int) -> Found:
-        """A chunk counts only if every group's and every worker's part is there, so one prefix match covers them."""
-        chain = self._chain(lookup, len(lookup.names))
-        objects_per_chunk = sum(len(lookup.shards[group.number]) for group in self._full)
-        origins = self._store.match(chain, asked_at, readers)
-        matched = len(origins) // objects_per_chunk if self._full else len(lookup.names)
+        """A chunk counts only if every chain has it. The others are asked for as much as the first has."""
+        chains, names = self._chains(lookup), lookup.names
+        found = self._store.match(self._keys(lookup, chains[:1], names), asked_at, readers * len(chains))
+        others = self._store.origins(self._keys(lookup, chains[1:], names[: len(found)]), readers)
+        by_chunk = ([first, *filter(None, others[chunk :: len(found)])] for chunk, first in enumerate(found))
+        whole = list(itertools.takewhile(lambda origins: len(origins) == len(chains), by_chunk))
+        matched = len(whole) if chains else len(names)
         stored: _Stored = {group.number: {} for group in (*self._full, *self._partial)}
-        answers = iter(origins)
-        for chunk, group in itertools.product(range(matched), self._full):
-            stored[group.number][chunk] = max(next(answers) for _ in lookup.shards[group.number])
+        for chunk, origins in enumerate(whole):
+            for (_, group), origin in zip(chains, origins, strict=True):
+                stored[group][chunk] = max(origin, stored[group].get(chunk, origin))
+        counters.add(queried_objects=len(chains[1:]) * len(names), hit_objects=len(others) - others.count(None))
         most = min(matched, lookup.most)
         if not self._partial:
             return Found(range(1, most + 1), most, stored)
         # Windows and states are kept only here and there, so their absence is a miss only if there is nothing else.
         longest = self._seek_end(lookup, most, stored, 0 if self._full else readers)
-        if self._full and (head := local_head(origins) // objects_per_chunk) < longest:
+        if self._full and (head := local_head(list(map(max, whole)))) < longest:
             self._seek_end(lookup, head, stored, 0)
         ends = [end for end in range(1, longest + 1) if self._can_resume(end, stored)]
         return Found(ends, most if self._full else 0, stored)

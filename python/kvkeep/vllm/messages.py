@@ -24,6 +24,8 @@ class Transfer:
     group: int
     names: list[bytes]
     blocks: list[list[int]]
+    #: For a save, how many chunks of its chain come before `names`.
+    skipped: int = 0
 
 
 @dataclass

@@ -99,7 +99,12 @@ class Tracked:
                 break
             if (run := runs.pop((group, chunk), None)) is None:
                 # The cluster keeps a chain's head for as long as its tail, which only full attention needs.
-                run = Transfer(group, self.names.first(chunk) if groups[group].is_full else [], [])
+                has_parent = chunk > 0 and groups[group].is_full
+                run = (
+                    Transfer(group, [self.names.of(chunk - 1)], [], chunk - 1)
+                    if has_parent
+                    else Transfer(group, [], [])
+                )
                 transfers.append(run)
             run.names.append(self.names.of(chunk))
             run.blocks.append(blocks)

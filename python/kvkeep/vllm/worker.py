@@ -146,12 +146,14 @@ class Worker:
             self._saves[number] = []
 
     def _start(self, keyspace: Keyspace, transfers: list[Transfer], timeout: float, *, saving: bool) -> _Moves:
-        threads, move = (self._save_threads, self._mover.save) if saving else (self._load_threads, self._mover.load)
+        threads = self._save_threads if saving else self._load_threads
         deadline = time.monotonic() + timeout
 
         def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
             keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
-            return move(keys, pages, transfer.blocks, after, deadline)
+            if saving:
+                return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.skipped)
+            return self._mover.load(keys, pages, transfer.blocks, after, deadline)
 
         return [
             (transfer, threads.submit(run, transfer, pages, pages.written()))

@@ -8,6 +8,7 @@ fn run(arguments: &[&str]) -> serde_json::Value {
     let verdict = kvkeep([&["chaos", "--json", "--duration", "8s", "--min-hits", "50"], arguments].concat()).json();
     assert!(verdict["faults"].as_u64() > Some(0) && verdict["dumps"].as_u64() > Some(0), "{verdict}");
     assert_eq!(verdict["read_back"], 2048);
+    assert!(verdict["packed_runs"].as_u64() > Some(0), "{verdict}");
     verdict
 }
 

@@ -23,6 +23,7 @@ mod lost_history;
 mod master_disks;
 mod membership;
 mod node_disks;
+mod packed;
 mod parted;
 mod peers;
 mod placement;

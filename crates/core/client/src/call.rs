@@ -3,10 +3,10 @@
 use std::{fmt, time::Duration};
 
 use kvkeep_protocol::{
-    ClusterId, Identity, KeyDigest, ObjectId,
+    Blocks, ClusterId, Identity, KeyDigest, MAX_RUN_BLOCKS, ObjectId,
     data::Refusal,
     limits::{MAX_COPIES, MAX_OBJECT_BYTES},
-    objects::{CopyAt, NoRoom},
+    objects::{CopyAt, NoRoom, Stored},
 };
 
 /// A call, with the sizes of its buffers. The buffers stay with the driver.
@@ -52,9 +52,11 @@ pub enum Call {
         /// It is the second half of a get, which asks for the key. Otherwise it asks for that one object.
         ends_a_get: bool,
     },
-    /// With `prefix`, `keys` is a whole chain and `sizes` describes its last blocks.
+    /// With `prefix`, `keys` is a chain and `sizes` describes its last blocks.
     Put {
         keys: Vec<KeyDigest>,
+        /// So many leading keys of the chain are left out.
+        skipped: usize,
         sizes: Vec<u64>,
         prefix: bool,
         options: PutOptions,
@@ -80,6 +82,9 @@ impl Call {
                 Err(CallError::Counts { keys: keys.len(), buffers: sizes.len() })
             }
             Call::Put { options, .. } if !(1..=MAX_COPIES).contains(&options.copies.into()) => Err(CallError::Copies),
+            Call::Put { keys, skipped: 1.., sizes, options, .. } if keys.len() == sizes.len() || options.pin => {
+                Err(CallError::Skipped)
+            }
             Call::Put { sizes, .. } => sizes.iter().try_for_each(storable),
             Call::ReadPrefix { locations, capacities } if locations.len() != capacities.len() => {
                 Err(CallError::Counts { keys: locations.len(), buffers: capacities.len() })
@@ -94,6 +99,9 @@ impl Call {
             }
             Call::Read { location, capacity, .. } if *capacity < location.size => {
                 Err(CallError::BufferSize { index: 0, buffer: *capacity, object: location.size })
+            }
+            Call::Read { location, .. } if usize::from(location.place) >= MAX_RUN_BLOCKS => {
+                Err(CallError::Refused(format!("no run has a block {}", location.place)))
             }
             Call::Read { location, .. } => storable(&location.size),
             _ => Ok(()),
@@ -125,10 +133,26 @@ pub struct Location {
     pub key: KeyDigest,
     pub object: ObjectId,
     pub size: u64,
+    /// Among the blocks that share the object.
+    pub place: u16,
     pub copies: Vec<CopyAt>,
 }
 
 impl Location {
+    pub(crate) fn is_followed_by(&self, next: &Self) -> bool {
+        (self.object, self.size, self.place.checked_add(1)) == (next.object, next.size, Some(next.place))
+    }
+
+    /// This block, and so many after it in its run.
+    pub(crate) fn with_next(self, more: usize) -> Stored {
+        let Self { object, size, place, copies, .. } = self;
+        Stored { object, size, first: place, count: 1 + more as u16, copies, has_hidden_copies: false }
+    }
+
+    pub fn blocks(&self) -> Blocks {
+        Blocks { first: self.place, ..self.identity().into() }
+    }
+
     pub fn identity(&self) -> Identity {
         Identity { key: self.key, object: self.object, size: self.size }
     }
@@ -260,6 +284,8 @@ pub enum CallError {
     BufferSize { index: usize, buffer: u64, object: u64 },
     #[error("copies must be 1 to {MAX_COPIES}")]
     Copies,
+    #[error("a save that has skipped keys must name the one before its first buffer, and cannot pin")]
+    Skipped,
     #[error("{0}")]
     Credential(String),
     #[error("the cluster refused the request: {0}")]

@@ -1,5 +1,7 @@
 //! What every kind of call has in common.
 
+use std::ops::Range;
+
 use kvkeep_protocol::{
     Address, ClusterId, NamespaceId, ObjectId, RequestId, Time,
     data::{Backlog, DataRequest, TransferId},
@@ -69,7 +71,10 @@ pub(crate) trait Task: Send {
 
     fn planned(&mut self, _stored: &[u64]) {}
 
-    fn tried_local_cache(&mut self, _: &mut Context, _buffer: usize, _loaded: bool) {}
+    fn tried_local_cache(&mut self, _: &mut Context, _buffers: Range<usize>, _loaded: bool) {}
+
+    /// These are the first buffers of a read that is under way, and are whole.
+    fn progressed(&mut self, _: &mut Context, _buffers: Range<usize>) {}
 
     fn queued(&mut self, _: &mut Context, _: TransferId, _buffer: usize, _: Backlog) {}
 

@@ -2,11 +2,15 @@
 //!
 //! A buffer is bound to the first object that its key is found to hold. Later lookups may only add copies of that
 //! object, so a buffer never mixes two values of one key.
+//!
+//! Keys that follow each other in a run are one [slot](slots), which is read as one transfer.
 
-use std::{collections::BTreeSet, mem};
+mod slots;
+
+use std::{collections::BTreeSet, mem, ops::Range};
 
 use kvkeep_protocol::{
-    Address, KeyDigest, RequestId, Time,
+    Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
     data::{Backlog, DataRequest, Read, Refusal, TransferId},
     limits::{MAX_BATCH, TRANSFER_TICK},
     objects::{CopyAt, Found, Lookup, Reply, Request, Stored},
@@ -14,6 +18,7 @@ use kvkeep_protocol::{
     time_for,
 };
 
+use self::slots::Slots;
 use crate::{
     Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status,
     context::{Context, Step, Task, unexpected_reply},
@@ -22,6 +27,9 @@ use crate::{
     slot::Slot,
     timing::{Backoff, Terms, earliest},
 };
+
+/// A longer range of a run is read in parts, so that several copies and peers can share it.
+const MAX_READ_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
@@ -56,19 +64,21 @@ pub(crate) struct Load {
     is_fresh: bool,
     /// It asks for one object, and not for whatever its key holds.
     is_of_object: bool,
-    slots: Vec<Slot>,
-    /// How many leading slots count toward the hit rate if they miss.
+    slots: Slots,
+    /// The capacity of the buffers before each key, and then of all.
+    bytes_ahead: Vec<u64>,
+    /// How many leading keys count toward the hit rate if they miss.
     asked: usize,
-    /// Slots without an answer.
+    /// Keys without an answer.
     open: usize,
-    /// The first slot that no lookup has named. Reads wait until there is none, so that a wrong buffer size changes
+    /// The first key that no lookup has named. Reads wait until there is none, so that a wrong buffer size changes
     /// nothing.
     unasked_from: usize,
     /// A buffer may have been written, so the call can no longer fail as a mistake.
     has_begun_reading: bool,
     /// The slots to ask about again, after the backoff.
     to_look_up: BTreeSet<usize>,
-    /// The slots that the lookup in flight is about.
+    /// The keys that the lookup in flight is about.
     lookup: Option<(RequestId, Vec<usize>)>,
     backoff: Backoff,
     to_read: BTreeSet<usize>,
@@ -77,7 +87,7 @@ pub(crate) struct Load {
     watch_at: Option<Time>,
     /// The block that a prefix is waiting for, until when, and its answer if it does not come.
     awaited: Option<(usize, Time, Answer)>,
-    /// How many leading slots are hits, and the capacity of all those before a prefix's first gap.
+    /// How many leading keys are hits, and the capacity of all those before a prefix's first gap.
     head: usize,
     wanted_bytes: u64,
     /// When the head must be returned, to be on time.
@@ -87,21 +97,22 @@ pub(crate) struct Load {
 impl Load {
     pub fn new(terms: Terms, goal: Goal, prefix: bool, keys: Vec<KeyDigest>, capacities: &[u64]) -> Self {
         let mut bytes = 0u64;
-        let slots = keys.into_iter().enumerate().map(|(index, key)| {
-            let slot = Slot::new(key, capacities.get(index).copied().unwrap_or_default(), bytes);
-            bytes = bytes.saturating_add(slot.capacity);
-            slot
-        });
-        let slots: Vec<_> = slots.collect();
+        let mut pass = |capacity| {
+            let after = bytes.saturating_add(capacity);
+            mem::replace(&mut bytes, after)
+        };
+        let bytes_ahead =
+            (0..=keys.len()).map(|index| pass(capacities.get(index).copied().unwrap_or_default())).collect();
         let (to_look_up, to_read, reading, backoff, lookup, watch_at, awaited) = Default::default();
-        let open = slots.len();
+        let open = keys.len();
         Self {
             terms,
             goal,
             prefix,
             is_fresh: true,
             is_of_object: false,
-            slots,
+            slots: Slots::new(keys),
+            bytes_ahead,
             asked: open,
             open,
             unasked_from: 0,
@@ -121,7 +132,7 @@ impl Load {
 
     pub fn at(cx: &Context, terms: Terms, location: Location, capacity: u64, ends_a_get: bool) -> Self {
         let mut load = Self::new(terms, Goal::Bytes, false, vec![location.key], &[capacity]);
-        load.slots[0].location = Some(location);
+        load.slots[0].stored = Some(location.with_next(0));
         load.unasked_from = 1;
         load.is_of_object = !ends_a_get;
         // Nodes let go of a removed object. The local cache does not, so the key must still hold it.
@@ -135,29 +146,50 @@ impl Load {
         let keys = locations.iter().map(|location| location.key).collect();
         let mut load = Self::new(terms, Goal::Bytes, true, keys, capacities);
         load.unasked_from = locations.len();
-        load.to_read.extend(0..locations.len());
-        for (slot, location) in load.slots.iter_mut().zip(locations) {
-            slot.location = Some(location);
+        let mut index = 0;
+        let ranges = locations.chunk_by(Location::is_followed_by);
+        for part in ranges.flat_map(|range| range.chunks(blocks_to_a_read(range[0].size))) {
+            load.slots.split(index + part.len());
+            load.slots[index].stored = Some(part[0].clone().with_next(part.len() - 1));
+            load.to_read.insert(index);
+            index += part.len();
         }
         load
     }
 
+    fn len(&self) -> usize {
+        self.slots.keys.len()
+    }
+
+    /// Has a slot begin at this key.
+    fn split(&mut self, index: usize) {
+        let Some(head) = self.slots.split(index) else { return };
+        for set in [&mut self.to_look_up, &mut self.to_read, &mut self.reading] {
+            set.extend(set.contains(&head).then_some(index));
+        }
+    }
+
+    /// The slot that a read is now for, if it began at this buffer. Its head may have been split off.
+    fn reader(&self, buffer: usize) -> Option<usize> {
+        self.reading.range(buffer..).next().copied()
+    }
+
     /// Gives a slot its answer. A gap in a prefix also ends every slot after it.
     fn settle(&mut self, cx: &mut Context, index: usize, answer: Answer) {
-        let end = if self.prefix && !answer.is_hit() { self.slots.len() } else { index + 1 };
+        let end = if self.prefix && !answer.is_hit() { self.len() } else { self.slots[index].buffers.end };
         self.unasked_from = self.unasked_from.max(end);
         self.awaited.take_if(|(awaited, ..)| (index..end).contains(awaited));
-        for (index, slot) in (index..).zip(&mut self.slots[index..end]) {
-            self.open -= usize::from(slot.answer.replace(answer).is_none());
+        for slot in self.slots.within(index..end) {
+            self.open -= slot.answer.replace(answer).map_or(slot.buffers.len(), |_| 0);
             slot.read.take().into_iter().for_each(|(id, _)| cx.stop(id));
             if let Some(referral) = &mut slot.referral {
                 referral.stop(cx);
             }
             if mem::take(&mut slot.asked_locally) {
-                cx.effects.push(Effect::LeaveLocalCache(self.terms.id, index..index + 1));
+                cx.effects.push(Effect::LeaveLocalCache(self.terms.id, slot.buffers.clone()));
             }
             for set in [&mut self.to_look_up, &mut self.to_read, &mut self.reading] {
-                set.remove(&index);
+                set.remove(&slot.buffers.start);
             }
         }
         if self.prefix {
@@ -169,12 +201,12 @@ impl Load {
     fn follow_head(&mut self, now: Time, index: usize, is_hit: bool) {
         let Some(recompute) = &mut self.terms.recompute else { return };
         if !is_hit {
-            self.wanted_bytes = self.wanted_bytes.min(self.slots[index].bytes_ahead);
+            self.wanted_bytes = self.wanted_bytes.min(self.bytes_ahead[index]);
             recompute.bytes_after = 0;
         }
-        let has_arrived = |slot: &&Slot| slot.answer.is_some_and(|answer| answer.is_hit());
-        self.head += self.slots[self.head..].iter().take_while(has_arrived).count();
-        let head_bytes = self.slots.get(self.head).map_or(self.wanted_bytes, |next| next.bytes_ahead);
+        let arrived = self.slots.from(self.head).iter().take_while(|slot| slot.is_hit());
+        self.head = arrived.last().map_or(self.head, |slot| slot.buffers.end);
+        let head_bytes = self.bytes_ahead[self.head];
         self.cut_at = recompute.cut(self.terms.began, now, head_bytes, self.wanted_bytes);
     }
 
@@ -185,51 +217,100 @@ impl Load {
     }
 
     fn look_up(&mut self, cx: &mut Context) {
-        let first = self.unasked_from;
-        let (indexes, asked): (Vec<_>, _) = if first < self.slots.len() {
+        let (first, mut indexes, mut asked) = (self.unasked_from, Vec::new(), 0);
+        if first < self.len() {
             // For the hit rate, a prompt counts once, though it is matched and then loaded.
-            let last = self.slots.last().filter(|_| self.prefix && self.goal.is_use() && first == 0);
-            let matched = last.and_then(|last| cx.matches.take(last.key));
+            let last = self.slots.keys.last().filter(|_| self.prefix && self.goal.is_use() && first == 0);
+            let matched = last.and_then(|&last| cx.matches.take(last));
             self.asked = matched.unwrap_or(self.asked);
-            ((first..self.slots.len()).take(MAX_BATCH).collect(), matched.unwrap_or(self.slots.len() - first))
+            indexes.extend((first..self.len()).take(MAX_BATCH));
+            asked = matched.unwrap_or(self.len() - first);
+            self.split(first + MAX_BATCH);
         } else if self.backoff.pending(cx.now).is_none() {
-            (std::iter::from_fn(|| self.to_look_up.pop_first()).take(MAX_BATCH).collect(), 0)
-        } else {
-            return;
-        };
+            while let Some(&index) = self.to_look_up.first().filter(|_| indexes.len() < MAX_BATCH) {
+                self.split((index + MAX_BATCH - indexes.len()).min(self.slots[index].buffers.end));
+                self.to_look_up.remove(&index);
+                indexes.extend(self.slots[index].buffers.clone());
+            }
+        }
         if indexes.is_empty() {
             return;
         }
-        let keys = indexes.iter().map(|index| self.slots[*index].key).collect();
-        let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].location.is_some());
+        let keys = indexes.iter().map(|index| self.slots.keys[*index]).collect();
+        let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].stored.is_some());
         let wait_ms = self.terms.millis_left(cx.now);
-        let yields = first == self.slots.len() && cx.now - self.terms.began >= ON_TIME / 2;
+        let yields = first == self.len() && cx.now - self.terms.began >= ON_TIME / 2;
         let asked = if self.goal == (Goal::Identity { readers: 0 }) { 0 } else { asked as u32 };
         let lookup = Lookup { keys, prefix: self.prefix, probe, asked, wait_ms, yields };
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
     }
 
-    fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
-        let (slot, Stored { object, size, copies, has_hidden_copies, .. }) = (&mut self.slots[index], stored);
-        slot.has_hidden_copies = has_hidden_copies;
-        match &slot.location {
-            Some(location) if (location.object, location.size) != (object, size) => {
-                probe::reached("client: the key changed during a read");
-                // The key may never have been empty, and the buffer may hold some of its earlier value.
-                self.settle(cx, index, if self.is_of_object { Status::Miss.into() } else { Cause::Replaced.into() });
-                return Ok(());
+    fn capacity(&self, index: usize) -> u64 {
+        self.bytes_ahead[index + 1] - self.bytes_ahead[index]
+    }
+
+    fn fits(&self, index: usize, size: u64) -> bool {
+        self.goal != Goal::Bytes || self.capacity(index) == size || self.capacity(index) > size && !self.prefix
+    }
+
+    /// Takes one of a lookup's answers, which is about these keys.
+    fn answered(
+        &mut self,
+        cx: &mut Context,
+        mut indexes: &[usize],
+        mut found: Found,
+        is_being_saved: bool,
+    ) -> Result<(), CallError> {
+        while let Some(&index) = indexes.first() {
+            let mut count = indexes.len().min(self.slots[index].buffers.end - index);
+            if let (&Found::Hit(Stored { size, .. }), Goal::Bytes | Goal::Prefetch) = (&found, self.goal) {
+                let part = (index..).take(count.min(blocks_to_a_read(size)));
+                count = part.take_while(|&next| self.fits(next, size) == self.fits(index, size)).count();
             }
-            Some(_) => slot.relist(copies),
-            None => slot.location = Some(Location { cluster: cx.cluster, key: slot.key, object, size, copies }),
+            self.split(index + count);
+            indexes = &indexes[count..];
+            let slot = &mut self.slots[index];
+            if slot.answer.is_some() {
+                // Only a gap in a prefix answers a key that is being looked up, and with it all the rest.
+                break;
+            }
+            self.awaited.take_if(|(awaited, ..)| *awaited == index);
+            slot.is_quarantined = matches!(found, Found::Later | Found::Unmounted(_));
+            match &mut found {
+                Found::Hit(rest) if usize::from(rest.first) + count > MAX_RUN_BLOCKS => return Err(unexpected_reply()),
+                Found::Hit(rest) => {
+                    let copies = if indexes.is_empty() { mem::take(&mut rest.copies) } else { rest.copies.clone() };
+                    self.found(cx, index, Stored { count: count as u16, copies, ..*rest })?;
+                    rest.first += count as u16;
+                }
+                Found::Miss if is_being_saved && self.goal.is_use() && slot.stored.is_none() => {
+                    self.wait_for(cx, index, Some(Status::Miss.into()));
+                }
+                Found::Miss => self.settle(cx, index, Status::Miss.into()),
+                Found::Later => self.wait_for(cx, index, Some(Cause::NotReady.into())),
+                // A lender that has just started wants its own disk, and knows that the mount is under way.
+                Found::Unmounted(disk) if Some(*disk) == cx.own_disk => self.wait_for(cx, index, None),
+                Found::Hidden | Found::Unmounted(_) => self.settle(cx, index, Cause::Offline.into()),
+            }
         }
-        if self.goal == Goal::Prefetch {
-            slot.capacity = size;
+        Ok(())
+    }
+
+    fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
+        let (size, fits) = (stored.size, self.fits(index, stored.size));
+        let (slot, value) = (&mut self.slots[index], |it: &Stored| (it.object, it.size, it.first));
+        if slot.stored.as_ref().is_some_and(|earlier| value(earlier) != value(&stored)) {
+            probe::reached("client: the key changed during a read");
+            // The key may never have been empty, and the buffer may hold some of its earlier value.
+            self.settle(cx, index, if self.is_of_object { Status::Miss.into() } else { Cause::Replaced.into() });
+            return Ok(());
         }
+        slot.relist(stored);
         if !matches!(self.goal, Goal::Bytes | Goal::Prefetch) {
             self.settle(cx, index, Answer::hit(size));
-        } else if slot.capacity < size || self.prefix && slot.capacity != size {
+        } else if !fits {
             if !self.has_begun_reading {
-                return Err(CallError::BufferSize { index, buffer: slot.capacity, object: size });
+                return Err(CallError::BufferSize { index, buffer: self.capacity(index), object: size });
             }
             self.settle(cx, index, Cause::DoesNotFit.into());
         } else if slot.best_copy(cx, 0).is_some() {
@@ -250,23 +331,22 @@ impl Load {
             return;
         }
         // The head need not wait for the keys behind this one.
-        self.to_look_up.extend(self.unasked_from..self.slots.len());
-        self.unasked_from = self.slots.len();
-        let wait = (ON_TIME / 2 + time_for(self.slots[index].bytes_ahead)).min(self.terms.timeout() / 2);
+        self.to_look_up.extend(self.slots.from(self.unasked_from).iter().map(|slot| slot.buffers.start));
+        self.unasked_from = self.len();
+        let wait = (ON_TIME / 2 + time_for(self.bytes_ahead[index])).min(self.terms.timeout() / 2);
         if self.awaited.is_none_or(|(awaited, ..)| index <= awaited) {
             self.awaited = otherwise.map(|answer| (index, self.terms.began + wait, answer));
         }
     }
 
     fn read(&mut self, cx: &mut Context, index: usize, copy: CopyAt) {
+        let read = Read { namespace: copy.namespace, blocks: self.slots.blocks(index), generation: copy.generation };
         let slot = &mut self.slots[index];
-        let location = slot.location.as_ref().expect("a copy comes from a location");
-        let read = Read { namespace: copy.namespace, blocks: location.identity().into(), generation: copy.generation };
         let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
-        if location.copies.len() > 1 {
+        if slot.stored.as_ref().is_some_and(|stored| stored.copies.len() > 1) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         }
-        let mut job = cx.transfers.job(&self.terms, (index, slot.bytes_ahead), node, DataRequest::Read(read));
+        let mut job = cx.transfers.job(&self.terms, (index, self.bytes_ahead[index]), node, DataRequest::Read(read));
         let has_time_for_peers = self.terms.deadline - cx.now >= referral::LEAST_TIME;
         job.begin.may_refer = self.is_fresh && slot.referral.is_none() && has_time_for_peers;
         slot.read = Some((cx.begin_job(&self.terms, job), copy));
@@ -277,7 +357,7 @@ impl Load {
     fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
         let slot = &mut self.slots[index];
         let referral = slot.referral.as_mut().expect("it was referred");
-        if referral.ask_next(cx, &self.terms, (index, slot.bytes_ahead)) {
+        if referral.ask_next(cx, &self.terms, (index, self.bytes_ahead[index])) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         } else {
             self.reading.remove(&index);
@@ -301,21 +381,23 @@ impl Load {
                 probe::reached("client: left a slow copy");
                 metrics::counter!("kvkeep_client_slow_reads_total").increment(1);
                 cx.stop(id);
-                slot.report_slow(cx);
+                slot.report_slow(cx, self.slots.keys[index]);
                 self.read(cx, index, other);
             }
         }
     }
 
-    fn arrived(&mut self, cx: &mut Context, index: usize, size: u64, origin: Origin) {
-        self.slots[index].arrived = Some((cx.now, origin));
+    fn arrived(&mut self, cx: &mut Context, index: usize, origin: Origin) {
+        let slot = &mut self.slots[index];
+        slot.arrived = Some((cx.now, origin));
+        let size = slot.stored.as_ref().expect("it was found").size;
         self.settle(cx, index, Answer::hit(size));
     }
 
     fn outcome(&mut self, cx: &mut Context) -> Outcome {
         match self.goal {
-            Goal::Bytes => cx.tally.loaded(cx.now, &self.terms, self.prefix, self.asked, &self.slots),
-            goal => cx.tally.probed(cx.now, &self.slots, goal.miss_weight()),
+            Goal::Bytes => cx.tally.loaded(cx.now, &self.terms, self.prefix, self.asked, self.slots.from(0)),
+            goal => cx.tally.probed(cx.now, self.slots.from(0), goal.miss_weight()),
         }
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);
@@ -323,22 +405,24 @@ impl Load {
         if self.prefix
             && !self.goal.is_use()
             && self.goal.miss_weight() > 0
-            && let Some(found) = self.slots.iter().position(|slot| !slot.answer.is_some_and(|answer| answer.is_hit()))
+            && let Some(gap) = self.slots.from(0).iter().find(|slot| !slot.is_hit())
         {
-            cx.matches.note(self.slots[self.slots.len() - 1].key, found);
+            cx.matches.note(self.slots.keys[self.len() - 1], gap.buffers.start);
         }
+        let keys = self.slots.from(0).iter().flat_map(|slot| slot.buffers.clone().map(move |index| (slot, index)));
+        let locate = |(slot, index): (&Slot, _)| self.slots.location(slot, index, cx.cluster).filter(|_| slot.is_hit());
         if matches!((self.goal, self.prefix), (Goal::Identity { .. } | Goal::Prefetch, _) | (Goal::Location, true)) {
-            let identify = |slot: &mut Slot| {
-                let answer = slot.answer?;
-                Some(slot.location.take().filter(|_| answer.is_hit()).ok_or(answer))
-            };
-            return Outcome::Identified(self.slots.iter_mut().filter_map(identify).collect());
+            return Outcome::Identified(keys.filter_map(|key| Some(locate(key).ok_or(key.0.answer?))).collect());
         }
-        match self.slots.first_mut().and_then(|slot| slot.location.take()) {
-            Some(location) if self.goal == Goal::Location => Outcome::Located(location),
-            _ => Outcome::Answers(self.slots.iter().filter_map(|slot| slot.answer).collect()),
+        match keys.clone().next().filter(|_| self.goal == Goal::Location).and_then(locate) {
+            Some(location) => Outcome::Located(location),
+            None => Outcome::Answers(keys.filter_map(|(slot, _)| slot.answer).collect()),
         }
     }
+}
+
+fn blocks_to_a_read(block_size: u64) -> usize {
+    (MAX_READ_BYTES / block_size.max(1)).max(1) as usize
 }
 
 impl Task for Load {
@@ -359,14 +443,14 @@ impl Task for Load {
             self.move_overdue_reads(cx);
         }
         let mut to_try_locally = Vec::new();
-        while self.unasked_from == self.slots.len()
+        while self.unasked_from == self.len()
             && self.reading.len() < MAX_BATCH
             && let Some(index) = self.to_read.pop_first()
         {
             self.has_begun_reading = true;
             let slot = &mut self.slots[index];
             if cx.has_local_cache && !mem::replace(&mut slot.asked_locally, true) {
-                to_try_locally.push((index, slot.location.as_ref().expect("it was found").identity().into()));
+                to_try_locally.push((index, self.slots.blocks(index)));
                 continue;
             }
             match slot.best_copy(cx, self.terms.salt).cloned() {
@@ -390,43 +474,48 @@ impl Task for Load {
         };
         let is_being_saved = self.prefix && found.ends_with(&Found::EXPECTED) && found.pop().is_some();
         self.unasked_from = self.unasked_from.max(indexes[indexes.len() - 1] + 1);
-        let mut found = found.into_iter();
-        for index in indexes {
-            let slot = &mut self.slots[index];
-            let (None, Some(found)) = (slot.answer, found.next()) else {
-                // A prefix's answers end at its first gap.
-                self.to_look_up.extend(slot.answer.is_none().then_some(index));
-                continue;
-            };
-            self.awaited.take_if(|(awaited, ..)| *awaited == index);
-            slot.is_quarantined = matches!(found, Found::Later | Found::Unmounted(_));
-            match found {
-                Found::Hit(stored) => self.found(cx, index, stored)?,
-                Found::Miss if is_being_saved && self.goal.is_use() && slot.location.is_none() => {
-                    self.wait_for(cx, index, Some(Status::Miss.into()));
-                }
-                Found::Miss => self.settle(cx, index, Status::Miss.into()),
-                Found::Later => self.wait_for(cx, index, Some(Cause::NotReady.into())),
-                // A lender that has just started wants its own disk, and knows that the mount is under way.
-                Found::Unmounted(disk) if Some(disk) == cx.own_disk => self.wait_for(cx, index, None),
-                Found::Hidden | Found::Unmounted(_) => self.settle(cx, index, Cause::Offline.into()),
-            }
+        let mut rest = &indexes[..];
+        for found in found {
+            let about = rest.split_off(..found.keys().min(rest.len())).expect("it is no longer than the rest");
+            self.answered(cx, about, found, is_being_saved)?;
+        }
+        // A prefix's answers end at its first gap.
+        while let Some(slot) = rest.first().map(|&index| &self.slots[index]).filter(|slot| slot.answer.is_none()) {
+            self.to_look_up.insert(slot.buffers.start);
+            rest = &rest[slot.buffers.len()..];
         }
         Ok(())
     }
 
-    fn tried_local_cache(&mut self, cx: &mut Context, index: usize, loaded: bool) {
-        let Slot { answer: None, location: Some(Location { size, .. }), .. } = self.slots[index] else { return };
-        if loaded {
-            metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(size);
-            self.arrived(cx, index, size, Origin::Local);
-        } else {
-            metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(size);
-            self.to_read.insert(index);
+    fn tried_local_cache(&mut self, cx: &mut Context, buffers: Range<usize>, loaded: bool) {
+        self.split(buffers.start);
+        self.split(buffers.end);
+        let open = self.slots.within(buffers).iter().filter(|slot| slot.answer.is_none());
+        for (index, bytes) in Vec::from_iter(open.filter_map(|slot| Some((slot.buffers.start, slot.bytes()?)))) {
+            if loaded {
+                metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(bytes);
+                self.arrived(cx, index, Origin::Local);
+            } else {
+                metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(bytes);
+                self.to_read.insert(index);
+            }
         }
     }
 
-    fn queued(&mut self, cx: &mut Context, id: TransferId, index: usize, backlog: Backlog) {
+    fn progressed(&mut self, cx: &mut Context, buffers: Range<usize>) {
+        let Some(index) = self.reader(buffers.start) else { return };
+        // The last block is left for the read's end.
+        let (slot, end) = (&self.slots[index], buffers.end.min(self.slots[index].buffers.end - 1));
+        if end > index && slot.read.is_some() {
+            probe::reached("client: the head of a range arrived");
+            let origin = if slot.read.is_some() { Origin::Node } else { Origin::Peer };
+            self.split(end);
+            self.arrived(cx, index, origin);
+        }
+    }
+
+    fn queued(&mut self, cx: &mut Context, id: TransferId, buffer: usize, backlog: Backlog) {
+        let Some(index) = self.reader(buffer) else { return };
         let slot = &mut self.slots[index];
         if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
             if referral.leave_if_busier(cx, backlog) {
@@ -441,21 +530,22 @@ impl Task for Load {
         self.read(cx, index, other);
     }
 
-    fn referred(&mut self, cx: &mut Context, index: usize, peers: Vec<Address>) {
-        let slot = &mut self.slots[index];
-        let (Some(location), Some((id, copy))) = (&slot.location, slot.read.take()) else { return };
+    fn referred(&mut self, cx: &mut Context, buffer: usize, peers: Vec<Address>) {
+        let Some(index) = self.reader(buffer) else { return };
+        let Some((id, copy)) = self.slots[index].read.take() else { return };
         cx.stop(id);
-        slot.referral = Some(Referral::new(cx, copy.address, location.identity().into(), peers));
+        self.slots[index].referral = Some(Referral::new(cx, copy.address, self.slots.blocks(index), peers));
         self.ask_next_peer(cx, index);
     }
 
-    fn transferred(&mut self, cx: &mut Context, id: TransferId, index: usize, result: Result<(), Failure>) {
-        let slot = &mut self.slots[index];
-        let Some(size) = slot.location.as_ref().map(|location| location.size) else { return };
+    fn transferred(&mut self, cx: &mut Context, id: TransferId, buffer: usize, result: Result<(), Failure>) {
+        let Some(index) = self.reader(buffer) else { return };
+        let (key, slot) = (self.slots.keys[index], &mut self.slots[index]);
+        let Some(bytes) = slot.bytes() else { return };
         if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
             referral.ended(cx, result);
             return match result {
-                Ok(()) => self.arrived(cx, index, size, Origin::Peer),
+                Ok(()) => self.arrived(cx, index, Origin::Peer),
                 Err(_) if probe::broken(Guard::PeersAreHints) => self.settle(cx, index, Status::Miss.into()),
                 Err(_) => self.ask_next_peer(cx, index),
             };
@@ -463,12 +553,12 @@ impl Task for Load {
         if slot.read.as_ref().is_none_or(|(read, _)| *read != id) {
             return;
         }
-        let is_late = self.goal != Goal::Prefetch && cx.now > self.terms.due(slot.bytes_ahead + size);
+        let is_late = self.goal != Goal::Prefetch && cx.now > self.terms.due(self.bytes_ahead[index] + bytes);
         let is_overloaded = result == Err(Failure::Refused(Refusal::Overloaded));
         if is_late && result.is_ok() || is_overloaded {
-            slot.report_slow(cx);
+            slot.report_slow(cx, key);
         }
-        let Err(failure) = result else { return self.arrived(cx, index, size, Origin::Node) };
+        let Err(failure) = result else { return self.arrived(cx, index, Origin::Node) };
         probe::reached("client: a read failed");
         metrics::counter!("kvkeep_client_failed_reads_total").increment(1);
         slot.read_failed(failure);
@@ -481,7 +571,7 @@ impl Task for Load {
     }
 
     fn give_up(&mut self, cx: &mut Context, cause: Option<Cause>) -> Outcome {
-        for index in 0..self.slots.len() {
+        for index in Vec::from_iter(self.slots.from(0).iter().map(|slot| slot.buffers.start)) {
             if self.slots[index].answer.is_none() {
                 let answer = cause.map_or_else(|| self.slots[index].at_deadline(cx), Answer::from);
                 self.settle(cx, index, answer);

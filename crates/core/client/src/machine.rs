@@ -21,7 +21,7 @@ use crate::{
     masters::Masters,
     recompute::Waste,
     remove::Remove,
-    save::Save,
+    save::{Chain, Save},
     timing::{Terms, earliest},
     transfers::{Ended, Transfers},
 };
@@ -156,9 +156,9 @@ impl Machine {
             Call::Read { location, capacity, ends_a_get } => {
                 Box::new(Load::at(&self.cx, terms, location, capacity, ends_a_get))
             }
-            Call::Put { keys, sizes, prefix, options } => {
+            Call::Put { keys, skipped, sizes, prefix, options } => {
                 self.cx.effects.push(Effect::Plan(id));
-                Box::new(Save::new(terms, &keys, &sizes, prefix, options))
+                Box::new(Save::new(terms, Chain::new(keys, skipped, sizes, prefix), options))
             }
             Call::Remove { keys } => Box::new(Remove::new(id, keys)),
         };
@@ -267,7 +267,7 @@ impl Machine {
     pub fn tried_local_cache(&mut self, now: Time, call: CallId, buffers: std::ops::Range<usize>, loaded: bool) {
         self.cx.now = now;
         let Some(active) = self.calls.get_mut(&call) else { return };
-        buffers.for_each(|buffer| active.task.tried_local_cache(&mut self.cx, buffer, loaded));
+        active.task.tried_local_cache(&mut self.cx, buffers, loaded);
         self.advance(call);
     }
 
@@ -309,6 +309,19 @@ impl Machine {
         peers.truncate(MAX_PEERS);
         active.task.referred(&mut self.cx, buffer, peers);
         self.advance(call);
+    }
+
+    /// So many leading blocks of each of these reads are whole. Say so before a tick or a failure, or a load that ends then loses them.
+    pub fn progressed(&mut self, now: Time, reads: impl IntoIterator<Item = (TransferId, usize)>) {
+        self.cx.now = now;
+        let mut calls = BTreeSet::new();
+        for (id, whole) in reads.into_iter().filter(|&(_, whole)| whole > 0) {
+            let Some(&Job { call, buffer, .. }) = self.cx.transfers.get(id) else { continue };
+            let Some(active) = self.calls.get_mut(&call) else { continue };
+            active.task.progressed(&mut self.cx, buffer..buffer + whole);
+            calls.insert(call);
+        }
+        calls.into_iter().for_each(|call| self.advance(call));
     }
 
     /// A transfer has ended, and will not touch its buffer again.

@@ -1,24 +1,31 @@
-//! Puts: reserve, write every copy, commit.
+//! Puts: reserve, write every copy, commit. Each of these steps is taken for a whole [run](packing).
 //!
 //! A put starts over, under a new object id, only while it is certain that the last try was never stored. Once a
 //! commit may have taken effect, starting over could bring back a value that someone has since removed.
 //!
-//! A block of a chain is of no use without those before it. So its commit waits for theirs, unless they wait for room,
-//! which it may be holding. A block that others have so passed is never given up, and asks again if it is declined.
+//! A run of a chain is of no use without those before it. So its commit waits for theirs, unless they wait for room,
+//! which it may be holding. A run that others have so passed is never given up, and asks again if it is declined.
+//!
+//! Invariant: each block either has its answer, or is in exactly one run. A run is cut anew only while it has no reservation.
+
+mod chain;
+mod packing;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
 use kvkeep_protocol::{
-    Identity, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
+    KeyDigest, NamespaceId, ObjectId, RequestId, Time,
     data::{DataRequest, Grant, Refusal, TransferId, Write},
     limits::{MAX_BATCH, MAX_LEADING},
-    objects::{Committed, Link, NoRoom, Reply, Request, Reserve, Reserved, Wanted, Written},
+    objects::{BlockState, Committed, NoRoom, Reply, Request, Reserve, Reserved, Written},
     probe,
 };
 
+pub(crate) use self::chain::Chain;
 use crate::{
     Answer, CallError, Cause, Failure, Outcome, PutOptions, Status,
     context::{Context, Step, Task, unexpected_reply},
@@ -28,9 +35,9 @@ use crate::{
 
 /// A call holds reservations for no more than this, so that a long one does not evict far ahead of its writes.
 const WINDOW_BYTES: u64 = 512 << 20;
-/// Blocks that finish while this many commits are in flight share the next one.
+/// Runs that finish while this many commits are in flight share the next one.
 const MAX_COMMITS: usize = 4;
-/// A written block waits this long for the rest of its call. A commit that went ahead would make the call's last one
+/// A written run waits this long for the rest of its call. A commit that went ahead would make the call's last one
 /// wait for a second round of the masters' log.
 const GATHER: Duration = Duration::from_millis(20);
 /// The latest namespaces to have failed this call are avoided.
@@ -39,24 +46,27 @@ const MAX_AVOIDED: usize = 32;
 pub(crate) struct Save {
     terms: Terms,
     options: PutOptions,
-    /// All keys of a prefix that is to be pinned, with those before the first block.
-    pinned_prefix: Vec<KeyDigest>,
-    blocks: Vec<Block>,
-    open: usize,
-    /// Blocks that need a reservation. None does until the call is planned.
+    chain: Chain,
+    /// One for each buffer.
+    answers: Vec<Option<Answer>>,
+    /// Here and below, a run goes by the index of its first buffer.
+    runs: BTreeMap<usize, Run>,
+    /// Runs that need a reservation. None does until the call is planned.
     waiting: BTreeSet<usize>,
-    /// Blocks that hold a reservation or have asked for one.
+    /// Runs that hold a reservation or have asked for one.
     reserved: BTreeSet<usize>,
+    reserved_blocks: usize,
     reserved_bytes: u64,
+    was_granted: bool,
     reserve: Option<(RequestId, Vec<usize>)>,
     /// When the last reserve was made. The time that the primary held it counts toward the backoff, or a put would miss its turn.
     asked_at: Time,
-    /// Blocks whose copies are all durable, and whose commit has not been sent.
+    /// Runs whose copies are all durable, and whose commit has not been sent.
     written: Vec<usize>,
     commit_at: Option<Time>,
-    /// Blocks of a chain that have been granted room, and that later blocks' commits wait for.
+    /// Runs of a chain that have been granted room, and that later runs' commits wait for.
     unwritten: BTreeSet<usize>,
-    /// The furthest block whose commit has been sent.
+    /// The furthest run whose commit has been sent.
     furthest_committed: Option<usize>,
     commits: BTreeMap<RequestId, Vec<usize>>,
     avoid: Vec<NamespaceId>,
@@ -67,57 +77,46 @@ pub(crate) struct Save {
     shed_from: Option<usize>,
 }
 
-struct Block {
-    wanted: Wanted,
-    bytes_ahead: u64,
+#[derive(Default)]
+struct Run {
+    buffers: Range<usize>,
+    /// Of its latest try.
+    object: ObjectId,
     /// The copies that are being written.
     writes: Vec<(TransferId, NamespaceId)>,
     /// What a commit of the latest try says.
     granted: Option<Written>,
     /// A node had no time for it.
     was_shed: bool,
-    /// What held the block up last.
+    /// What held it up last.
     obstacle: Option<Cause>,
-    answer: Option<Answer>,
 }
 
-impl Block {
-    fn name(&self) -> (KeyDigest, ObjectId) {
-        (self.wanted.identity.key, self.wanted.identity.object)
-    }
+/// Consecutive blocks that are to be cut into runs anew.
+struct Loose {
+    buffers: Range<usize>,
+    state: BlockState,
+    most: usize,
+    /// Later runs' commits wait for them.
+    is_awaited: bool,
+    was_shed: bool,
+    obstacle: Option<Cause>,
 }
 
 impl Save {
-    pub fn new(terms: Terms, keys: &[KeyDigest], sizes: &[u64], prefix: bool, options: PutOptions) -> Self {
-        let mut bytes = 0;
-        let blocks = (keys.len() - sizes.len()..).zip(sizes).map(|(depth, &size)| {
-            let link = prefix.then(|| Link {
-                parent: depth.checked_sub(1).map(|parent| keys[parent]),
-                depth: depth.try_into().unwrap_or(u16::MAX),
-                is_last: depth + 1 == keys.len(),
-            });
-            let identity = Identity { key: keys[depth], object: ObjectId::default(), size };
-            let (wanted, bytes_ahead) = (Wanted::lone(identity, 0, link), bytes);
-            bytes += size;
-            Block {
-                wanted,
-                bytes_ahead,
-                writes: Vec::new(),
-                granted: None,
-                was_shed: false,
-                obstacle: None,
-                answer: None,
-            }
-        });
+    pub fn new(terms: Terms, chain: Chain, options: PutOptions) -> Self {
+        let runs = packing::cut(&chain, 0..chain.sizes.len(), usize::MAX);
         Self {
             terms,
             options,
-            pinned_prefix: if prefix && options.pin { keys.to_vec() } else { Vec::new() },
-            blocks: blocks.collect(),
-            open: sizes.len(),
+            answers: vec![None; chain.sizes.len()],
+            chain,
+            runs: runs.into_iter().map(|buffers| (buffers.start, Run { buffers, ..Run::default() })).collect(),
             waiting: BTreeSet::new(),
             reserved: BTreeSet::new(),
+            reserved_blocks: 0,
             reserved_bytes: 0,
+            was_granted: false,
             reserve: None,
             asked_at: Time::default(),
             written: Vec::new(),
@@ -132,37 +131,51 @@ impl Save {
         }
     }
 
+    fn run(&mut self, index: usize) -> &mut Run {
+        self.runs.get_mut(&index).expect("it has no answer yet")
+    }
+
+    fn name(&self, index: usize) -> (KeyDigest, ObjectId) {
+        (self.chain.key(index), self.runs[&index].object)
+    }
+
     fn release(&mut self, index: usize) {
         if self.reserved.remove(&index) {
-            self.reserved_bytes -= self.blocks[index].wanted.identity.size;
+            let blocks = self.runs[&index].buffers.len();
+            self.reserved_blocks -= blocks;
+            self.reserved_bytes -= blocks as u64 * self.chain.sizes[index];
         }
     }
 
-    fn settle(&mut self, index: usize, answer: impl Into<Answer>) {
+    fn take_run(&mut self, index: usize) -> Run {
         self.release(index);
         self.unwritten.remove(&index);
-        self.blocks[index].answer = Some(answer.into());
-        self.open -= 1;
+        self.runs.remove(&index).expect("it has no answer yet")
+    }
+
+    fn settle(&mut self, index: usize, answer: impl Into<Answer>) {
+        let Run { buffers, .. } = self.take_run(index);
+        self.answers[buffers].fill(Some(answer.into()));
     }
 
     fn retry(&mut self, since: Time, index: usize, obstacle: Cause) {
         self.release(index);
-        self.blocks[index].obstacle = Some(obstacle);
+        self.run(index).obstacle = Some(obstacle);
         self.waiting.insert(index);
         self.backoff.wait(since);
     }
 
     /// Drops a try whose commit has not been sent.
     fn abort(&mut self, cx: &mut Context, index: usize) {
-        self.blocks[index].writes.drain(..).for_each(|(id, _)| cx.stop(id));
-        cx.masters.abort(&[self.blocks[index].name()], &mut cx.effects);
+        self.run(index).writes.drain(..).for_each(|(id, _)| cx.stop(id));
+        cx.masters.abort(&[self.name(index)], &mut cx.effects);
     }
 
-    /// Gives up a block that two nodes had no time for.
+    /// Gives up a run that two nodes had no time for.
     fn shed(&mut self, cx: &mut Context, index: usize) {
         probe::reached("client: a put was shed");
         self.abort(cx, index);
-        if self.blocks[index].wanted.link.is_none() {
+        if !self.chain.is_prefix {
             return self.settle(index, Cause::Node(Refusal::Overloaded));
         }
         self.shed_from = self.shed_from.into_iter().chain([index]).min();
@@ -170,16 +183,16 @@ impl Save {
         self.waiting.split_off(&index).into_iter().for_each(|later| self.settle(later, Status::Declined));
     }
 
-    /// The blocks behind it in a chain would be out of reach, so they go too.
+    /// The runs behind it in a chain would be out of reach, so they go too.
     fn decline(&mut self, cx: &mut Context, index: usize) {
         self.settle(index, Status::Declined);
-        if self.blocks[index].wanted.link.is_none() || self.is_behind_declined(index) {
+        if !self.chain.is_prefix || self.is_behind_declined(index) {
             return;
         }
         self.declined_from = Some(index);
         let written = BTreeSet::from_iter(self.written.extract_if(.., |&mut later| later > index));
-        for later in index + 1..self.blocks.len() {
-            if !self.blocks[later].writes.is_empty() || written.contains(&later) {
+        for later in Vec::from_iter(self.runs.range(index..).map(|(&later, _)| later)) {
+            if !self.runs[&later].writes.is_empty() || written.contains(&later) {
                 self.abort(cx, later);
                 self.settle(later, Status::Declined);
             }
@@ -192,7 +205,7 @@ impl Save {
 
     /// Whether later blocks of its chain may have been stored, which it alone can bring within reach.
     fn fills_gap(&self, index: usize) -> bool {
-        self.blocks[index].wanted.link.is_some() && self.furthest_committed > Some(index)
+        self.chain.is_prefix && self.furthest_committed > Some(index)
     }
 
     fn start_over(&mut self, cx: &mut Context, index: usize, obstacle: Cause, avoid: Option<NamespaceId>) {
@@ -205,17 +218,19 @@ impl Save {
 
     fn ask_for_room(&mut self, cx: &mut Context) {
         // Refilling a half-empty window keeps the batches long.
-        let refills = self.reserved_bytes <= WINDOW_BYTES / 2 && self.reserved.len() <= MAX_BATCH / 2;
-        // A block that starts over keeps its place in the window, which the blocks behind it can't leave.
+        let refills = self.reserved_bytes <= WINDOW_BYTES / 2 && self.reserved_blocks <= MAX_BATCH / 2;
+        // A run that starts over keeps its place in the window, which the runs behind it can't leave.
         let mut restarted = Vec::from_iter(self.unwritten.intersection(&self.waiting).copied());
         let mut indexes = Vec::new();
         loop {
-            let has_room = refills && self.reserved_bytes < WINDOW_BYTES && self.reserved.len() < MAX_BATCH;
-            let Some(index) = restarted.pop().or(self.waiting.first().copied().filter(|_| has_room)) else { break };
+            let fits = |index: &usize| self.reserved_blocks + self.runs[index].buffers.len() <= MAX_BATCH;
+            let next = self.waiting.first().copied().filter(|_| refills && self.reserved_bytes < WINDOW_BYTES);
+            let Some(index) = restarted.pop().or(next.filter(fits)) else { break };
             self.waiting.remove(&index);
-            let identity = &mut self.blocks[index].wanted.identity;
-            identity.object = cx.new_object();
-            self.reserved_bytes += identity.size;
+            self.run(index).object = cx.new_object();
+            let blocks = self.runs[&index].buffers.len();
+            self.reserved_blocks += blocks;
+            self.reserved_bytes += blocks as u64 * self.chain.sizes[index];
             self.reserved.insert(index);
             indexes.push(index);
         }
@@ -224,10 +239,14 @@ impl Save {
         }
         indexes.sort_unstable();
         let whole_seconds = |ttl: Duration| ttl.as_nanos().div_ceil(1_000_000_000).max(1);
-        let earlier_tries = indexes.iter().filter_map(|index| self.blocks[*index].granted);
-        let depth = (self.pinned_prefix.len() + indexes[indexes.len() - 1]).saturating_sub(self.blocks.len());
+        let earlier_tries = indexes.iter().filter_map(|index| self.runs[index].granted);
+        let leading = if self.options.pin { self.chain.leading_to(indexes[indexes.len() - 1]) } else { &[] };
         let reserve = Reserve {
-            objects: indexes.iter().map(|index| self.blocks[*index].wanted.clone()).collect(),
+            objects: indexes
+                .iter()
+                .map(|index| &self.runs[index])
+                .map(|run| self.chain.wanted(run.buffers.clone(), run.object))
+                .collect(),
             copies: self.options.copies,
             own_disk: cx.own_disk,
             avoid: self.avoid.clone(),
@@ -235,9 +254,9 @@ impl Save {
             hold_ms: self.terms.millis_left(cx.now),
             ttl_s: self.options.ttl.map_or(0, |ttl| whole_seconds(ttl).try_into().unwrap_or(u32::MAX)),
             pin: self.options.pin,
-            leading: self.pinned_prefix[..depth.min(MAX_LEADING)].to_vec(),
+            leading: leading[..leading.len().min(MAX_LEADING)].to_vec(),
         };
-        let ask = if self.was_granted() { Masters::ask_first } else { Masters::ask };
+        let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
         let id = ask(&mut cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
         (self.reserve, self.asked_at) = (Some((id, indexes)), cx.now);
     }
@@ -253,13 +272,15 @@ impl Save {
         let mut is_cornered = false;
         // A long save that gets its room in parts is not being turned away.
         let is_first_grant = |(&index, answer): (&usize, &Reserved)| {
-            matches!(answer, Reserved::Granted(_)) && self.blocks[index].granted.is_none()
+            matches!(answer, Reserved::Granted(_)) && self.runs[&index].granted.is_none()
         };
         if indexes.iter().zip(&answers).any(is_first_grant) {
             self.backoff = Backoff::default();
         }
+        let mut loose = Vec::new();
         for (index, answer) in indexes.into_iter().zip(answers) {
             match answer {
+                Reserved::Recut { blocks, most } => self.take_apart(index, &blocks, most.into(), &mut loose),
                 Reserved::Granted(_) | Reserved::Later if self.is_behind_declined(index) => {
                     self.abort(cx, index);
                     self.settle(index, Status::Declined);
@@ -268,13 +289,13 @@ impl Save {
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy => self.settle(index, Status::Busy),
                 Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index),
-                Reserved::Later | Reserved::Declined | Reserved::Recut { .. } => {
+                Reserved::Later | Reserved::Declined => {
                     self.unwritten.remove(&index);
                     self.retry(self.asked_at, index, Cause::NotReady);
                 }
                 Reserved::Refused(NoRoom::TooFewHosts | NoRoom::LargerThanDisks) if !self.avoid.is_empty() => {
                     is_cornered = true;
-                    self.retry(cx.now, index, self.blocks[index].obstacle.unwrap_or(Cause::NotReady));
+                    self.retry(cx.now, index, self.runs[&index].obstacle.unwrap_or(Cause::NotReady));
                 }
                 // The lent file is another tenant's, so its mount is about to be refused too.
                 Reserved::Refused(why @ NoRoom::AnothersDisk) => {
@@ -285,20 +306,57 @@ impl Save {
                 Reserved::Unwitnessed => self.settle(index, Cause::NoWitness),
             }
         }
+        loose.into_iter().for_each(|loose| self.cut_again(loose));
         if is_cornered {
             // There is nowhere else, so the disks that failed get another turn.
             self.avoid.clear();
         }
     }
 
+    /// Answers for the blocks of a run that others have saved or are saving, and adds the rest to `loose`.
+    fn take_apart(&mut self, index: usize, states: &[BlockState], most: usize, loose: &mut Vec<Loose>) {
+        probe::reached("client: a run was cut anew");
+        let (is_awaited, is_declined) = (self.unwritten.contains(&index), self.is_behind_declined(index));
+        let Run { buffers, was_shed, obstacle, .. } = self.take_run(index);
+        for (block, &state) in buffers.zip(states) {
+            let follows =
+                |last: &&mut Loose| (last.buffers.end, last.state, last.is_awaited) == (block, state, is_awaited);
+            match (state, loose.last_mut().filter(follows)) {
+                (BlockState::Exists, _) => self.answers[block] = Some(Status::Exists.into()),
+                (BlockState::Busy, _) => self.answers[block] = Some(Status::Busy.into()),
+                _ if is_declined => self.answers[block] = Some(Status::Declined.into()),
+                (_, Some(last)) => (last.buffers.end, last.most) = (block + 1, last.most.min(most)),
+                (_, None) => {
+                    loose.push(Loose { buffers: block..block + 1, state, most, is_awaited, was_shed, obstacle })
+                }
+            }
+        }
+    }
+
+    fn cut_again(&mut self, Loose { buffers, state, most, is_awaited, was_shed, obstacle }: Loose) {
+        for buffers in packing::cut(&self.chain, buffers, most) {
+            let index = buffers.start;
+            self.runs.insert(index, Run { buffers, was_shed, obstacle, ..Run::default() });
+            if state == BlockState::Later {
+                self.retry(self.asked_at, index, Cause::NotReady);
+            } else {
+                self.waiting.insert(index);
+                self.unwritten.extend(is_awaited.then_some(index));
+            }
+        }
+    }
+
     fn write(&mut self, cx: &mut Context, index: usize, grants: Vec<Grant>) {
-        let block = &mut self.blocks[index];
-        self.unwritten.extend(block.wanted.link.map(|_| index));
-        block.granted = grants.first().map(|first| Written::new(block.wanted.identity, first));
+        let run = self.runs.get_mut(&index).expect("it has no answer yet");
+        let (blocks, place) =
+            (self.chain.blocks(run.buffers.clone(), run.object), (index, self.chain.bytes_ahead(index)));
+        self.unwritten.extend(self.chain.is_prefix.then_some(index));
+        self.was_granted = true;
+        run.granted = grants.first().map(|first| Written::new(blocks.identity(0), first));
         for grant in grants {
             let (namespace, address) = (grant.namespace, grant.address.clone());
-            let request = DataRequest::Write(Write { blocks: block.wanted.identity.into(), grant });
-            block.writes.push((cx.begin(&self.terms, (index, block.bytes_ahead), Some(address), request), namespace));
+            let request = DataRequest::Write(Write { blocks: blocks.clone(), grant });
+            run.writes.push((cx.begin(&self.terms, place, Some(address), request), namespace));
         }
     }
 
@@ -316,24 +374,21 @@ impl Save {
         }
     }
 
-    fn was_granted(&self) -> bool {
-        self.blocks.iter().any(|block| block.granted.is_some())
-    }
-
-    /// Whether any reserved block is neither written nor being committed. One that has been told to wait does not count, since
+    /// Whether any reserved run is neither written nor being committed. One that has been told to wait does not count, since
     /// it may be waiting for the room that the written ones hold.
     fn is_writing(&self) -> bool {
         let asked = self.reserve.iter().flat_map(|(_, indexes)| indexes);
-        let waiting = asked.filter(|&&index| self.blocks[index].obstacle == Some(Cause::NotReady)).count();
+        let waiting = asked.filter(|&&index| self.runs[&index].obstacle == Some(Cause::NotReady)).count();
         self.reserved.len() > waiting + self.written.len() + self.commits.values().map(Vec::len).sum::<usize>()
     }
 
     fn outcome(&self, cx: &mut Context) -> Outcome {
         if let Some(first) = self.shed_from {
-            let blocks = self.blocks[first..].iter().map(|block| block.wanted.clone());
-            cx.masters.tell(Request::Unsaved(blocks.take(MAX_BATCH).collect()), &mut cx.effects);
+            let runs = packing::cut(&self.chain, first..self.answers.len().min(first + MAX_BATCH), usize::MAX);
+            let unsaved = runs.into_iter().map(|buffers| self.chain.wanted(buffers, ObjectId::default()));
+            cx.masters.tell(Request::Unsaved(unsaved.collect()), &mut cx.effects);
         }
-        let answers: Vec<_> = self.blocks.iter().filter_map(|block| block.answer).collect();
+        let answers: Vec<_> = self.answers.iter().flatten().copied().collect();
         cx.tally.saved(cx.now, &answers);
         Outcome::Answers(answers)
     }
@@ -341,7 +396,7 @@ impl Save {
 
 impl Task for Save {
     fn advance(&mut self, cx: &mut Context) -> Step {
-        if self.open == 0 {
+        if self.runs.is_empty() {
             return Step::Done(self.outcome(cx));
         }
         // Near the deadline, waiting for the rest would put what is written at risk.
@@ -353,7 +408,7 @@ impl Task for Save {
             self.commit_at = None;
             let indexes = Vec::from_iter(self.written.extract_if(.., |&mut index| index < first_unwritten));
             self.furthest_committed = self.furthest_committed.max(indexes.iter().max().copied());
-            let names = indexes.iter().filter_map(|index| self.blocks[*index].granted).collect();
+            let names = indexes.iter().filter_map(|index| self.runs[index].granted).collect();
             self.commits
                 .insert(cx.masters.ask(cx.now, self.terms.id, Request::Commit(names), &mut cx.effects), indexes);
         }
@@ -370,7 +425,14 @@ impl Task for Save {
                 self.committed(cx.now, indexes, answers, resent);
             }
             (None, Reply::Reserved(answers)) => {
-                let asked = self.reserve.take().filter(|(_, indexes)| indexes.len() == answers.len());
+                let fits = |(index, answer): (&usize, &Reserved)| match answer {
+                    Reserved::Recut { blocks, .. } => blocks.len() == self.runs[index].buffers.len(),
+                    _ => true,
+                };
+                let asked = self
+                    .reserve
+                    .take()
+                    .filter(|(_, indexes)| indexes.len() == answers.len() && indexes.iter().zip(&answers).all(fits));
                 self.reserved(cx, asked.ok_or_else(unexpected_reply)?.1, answers);
             }
             _ => return Err(unexpected_reply()),
@@ -379,14 +441,12 @@ impl Task for Save {
     }
 
     fn planned(&mut self, stored: &[u64]) {
-        for (Block { wanted, .. }, &stored) in self.blocks.iter_mut().zip(stored) {
-            wanted.footprint = kvkeep_protocol::Shape::lone(wanted.identity.size).least_footprint(stored);
-        }
-        self.waiting.extend(0..self.blocks.len());
+        self.chain.stored = stored.to_vec();
+        self.waiting.extend(self.runs.keys());
     }
 
     fn transferred(&mut self, cx: &mut Context, job: TransferId, index: usize, result: Result<(), Failure>) {
-        let writes = &mut self.blocks[index].writes;
+        let Some(Run { writes, .. }) = self.runs.get_mut(&index) else { return };
         let Some(position) = writes.iter().position(|(id, _)| *id == job) else { return };
         let (_, namespace) = writes.swap_remove(position);
         match result {
@@ -399,11 +459,11 @@ impl Task for Save {
                 self.abort(cx, index);
                 self.settle(index, Cause::Changed);
             }
-            Err(Failure::Refused(Refusal::Overloaded)) if self.blocks[index].was_shed && !self.fills_gap(index) => {
+            Err(Failure::Refused(Refusal::Overloaded)) if self.runs[&index].was_shed && !self.fills_gap(index) => {
                 self.shed(cx, index)
             }
             Err(failure) => {
-                self.blocks[index].was_shed |= failure == Failure::Refused(Refusal::Overloaded);
+                self.run(index).was_shed |= failure == Failure::Refused(Refusal::Overloaded);
                 // A fence says nothing against the disk: the next grant will carry its new generations.
                 let is_fence = matches!(failure, Failure::Refused(Refusal::Fenced | Refusal::NotOpen));
                 self.start_over(cx, index, failure.into(), (!is_fence).then_some(namespace));
@@ -417,17 +477,17 @@ impl Task for Save {
         if let Some((_, indexes)) = self.reserve.take().filter(|&(id, _)| !cx.masters.forget(id)) {
             indexes.iter().for_each(|index| _ = self.reserved.remove(index));
         }
-        let names: Vec<_> = self.reserved.iter().map(|index| self.blocks[*index].name()).collect();
+        let names: Vec<_> = self.reserved.iter().map(|index| self.name(*index)).collect();
         cx.masters.abort(&names, &mut cx.effects);
-        let unwritten = self.blocks.iter().position(|block| block.wanted.link.is_some() && !block.writes.is_empty());
+        let unwritten =
+            self.runs.keys().copied().find(|index| self.chain.is_prefix && !self.runs[index].writes.is_empty());
         self.shed_from = self.shed_from.into_iter().chain(unwritten).min();
-        let was_granted = self.was_granted();
-        for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| block.answer.is_none()) {
+        for (index, run) in std::mem::take(&mut self.runs) {
             let is_held = self.unwritten.first().is_some_and(|&first| first < index);
-            let is_behind = !block.writes.is_empty() || is_held || was_granted && self.waiting.contains(&index);
-            let obstacle = block.obstacle.unwrap_or(if is_behind { Cause::Slow } else { Cause::NoPrimary });
-            block.answer = Some(cause.unwrap_or(obstacle).into());
-            block.writes.drain(..).for_each(|(job, _)| cx.stop(job));
+            let is_behind = !run.writes.is_empty() || is_held || self.was_granted && self.waiting.contains(&index);
+            let obstacle = run.obstacle.unwrap_or(if is_behind { Cause::Slow } else { Cause::NoPrimary });
+            self.answers[run.buffers].fill(Some(cause.unwrap_or(obstacle).into()));
+            run.writes.into_iter().for_each(|(job, _)| cx.stop(job));
         }
         self.outcome(cx)
     }

@@ -1,13 +1,16 @@
-//! One key of a load: the object that it was found to hold, and the copies of it that have failed.
+//! Consecutive keys of a load that share one fate: the range of a run that they were found to hold, and the copies of it that
+//! have failed.
+
+use std::ops::Range;
 
 use kvkeep_protocol::{
     KeyDigest, Time,
     data::{Backlog, Refusal, TransferId},
-    objects::CopyAt,
+    objects::{CopyAt, Stored},
     probe::{self, Guard},
 };
 
-use crate::{Answer, Cause, Failure, Location, Origin, Status, context::Context, referral::Referral};
+use crate::{Answer, Cause, Failure, Origin, Status, context::Context, referral::Referral};
 
 /// Broken sessions for one object, after each of its copies has had a turn.
 const MAX_BREAKS: u32 = 3;
@@ -16,13 +19,10 @@ pub(crate) const TIE_MILLIS: u128 = 10;
 
 #[derive(Default)]
 pub(crate) struct Slot {
-    pub key: KeyDigest,
-    pub capacity: u64,
-    /// The capacity of the slots before it.
-    pub bytes_ahead: u64,
+    pub buffers: Range<usize>,
     pub answer: Option<Answer>,
     /// Set once. Only its copies change.
-    pub location: Option<Location>,
+    pub stored: Option<Stored>,
     /// The local cache has been asked for it. It is not read from a node before the answer.
     pub asked_locally: bool,
     /// When its bytes were all in its buffer, and where they came from.
@@ -32,8 +32,6 @@ pub(crate) struct Slot {
     pub referral: Option<Referral>,
     /// The masters have said that its disk is about to open.
     pub is_quarantined: bool,
-    /// As of the last lookup.
-    pub has_hidden_copies: bool,
     /// How often its read has left a queue for a shorter one.
     pub moves: usize,
     failed: Vec<(CopyAt, Failure)>,
@@ -41,14 +39,35 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
-    pub fn new(key: KeyDigest, capacity: u64, bytes_ahead: u64) -> Self {
-        Self { key, capacity, bytes_ahead, ..Self::default() }
+    pub fn new(buffers: Range<usize>) -> Self {
+        Self { buffers, ..Self::default() }
+    }
+
+    /// Gives up the keys from this one on. A read goes with them, since blocks arrive in order.
+    pub fn split_off(&mut self, index: usize) -> Self {
+        let (buffers, kept) = (index..self.buffers.end, index - self.buffers.start);
+        self.buffers.end = index;
+        let stored = self.stored.as_mut().map(|head| {
+            head.count = kept as u16;
+            Stored { first: head.first + head.count, count: buffers.len() as u16, ..head.clone() }
+        });
+        let (read, referral) = (self.read.take(), self.referral.take());
+        Self { buffers, stored, read, referral, failed: self.failed.clone(), ..*self }
+    }
+
+    pub fn is_hit(&self) -> bool {
+        self.answer.is_some_and(|answer| answer.is_hit())
+    }
+
+    /// Of all its blocks, once they are found.
+    pub fn bytes(&self) -> Option<u64> {
+        Some(self.stored.as_ref()?.size * self.buffers.len() as u64)
     }
 
     /// Of the copies that have not failed and are not being read: the client's own disk, or else the one that should be
     /// quickest. Ties go differently for each `salt`, which spreads the readers of a hot object.
     pub fn best_copy(&self, cx: &Context, salt: u64) -> Option<&CopyAt> {
-        let (nodes, size) = (&cx.transfers.nodes, self.location.as_ref()?.size);
+        let (nodes, size) = (&cx.transfers.nodes, self.bytes()?);
         self.untried_copies().min_by_key(|copy| {
             let wait = nodes.expected(&copy.address, size).max(nodes.backlog(cx.now, &copy.address));
             (Some(copy.namespace) != cx.own_disk, wait.as_millis() / TIE_MILLIS, shuffled(copy, salt))
@@ -58,7 +77,7 @@ impl Slot {
     /// A copy whose node should be done with the read sooner than the one that has just queued it.
     pub fn less_busy_copy(&self, cx: &Context, salt: u64, backlog: Backlog) -> Option<&CopyAt> {
         // Each move learns of one more node, so as many as there are copies find the best.
-        if self.moves >= self.location.as_ref()?.copies.len() {
+        if self.moves >= self.stored.as_ref()?.copies.len() {
             return None;
         }
         let wait = |copy: &CopyAt| cx.transfers.nodes.backlog(cx.now, &copy.address);
@@ -68,14 +87,14 @@ impl Slot {
 
     fn untried_copies(&self) -> impl Iterator<Item = &CopyAt> {
         let tried = || self.failed.iter().map(|(copy, _)| copy).chain(self.read.as_ref().map(|(_, copy)| copy));
-        let copies = self.location.iter().flat_map(|location| &location.copies);
+        let copies = self.stored.iter().flat_map(|stored| &stored.copies);
         copies.filter(move |copy| tried().all(|tried| tried != *copy))
     }
 
     /// Tells the primary that the copy being read can't keep up, for `status`.
-    pub fn report_slow(&self, cx: &mut Context) {
+    pub fn report_slow(&self, cx: &mut Context, key: KeyDigest) {
         if let Some((_, copy)) = &self.read {
-            cx.masters.tell_slow(cx.now, (self.key, copy.namespace), &mut cx.effects);
+            cx.masters.tell_slow(cx.now, (key, copy.namespace), &mut cx.effects);
         }
     }
 
@@ -83,8 +102,8 @@ impl Slot {
         self.failed.extend(self.read.take().map(|(_, copy)| (copy, failure)));
     }
 
-    /// Takes a new list of the object's copies, and gives another turn to those whose failure may have passed.
-    pub fn relist(&mut self, copies: Vec<CopyAt>) {
+    /// Takes a list of the object's copies, and gives another turn to those whose failure may have passed.
+    pub fn relist(&mut self, stored: Stored) {
         let may_retry = self.breaks < MAX_BREAKS;
         self.breaks += u32::from(self.failed.iter().any(|(_, failure)| *failure == Failure::Broken));
         self.failed.retain(|(_, failure)| match failure {
@@ -92,7 +111,7 @@ impl Slot {
             Failure::Refused(Refusal::NotOpen) => false,
             _ => true,
         });
-        self.location.as_mut().expect("it was found before").copies = copies;
+        self.stored = Some(stored);
     }
 
     /// For when a lookup has just listed only copies that had already failed. That is a miss if the node of each said
@@ -105,11 +124,11 @@ impl Slot {
     fn doubt(&self) -> Option<Cause> {
         let is_gone = |failure: &Failure| matches!(failure, Failure::Refused(Refusal::Absent | Refusal::Corrupt));
         let doubt = self.failed.iter().map(|(_, failure)| *failure).find(|failure| !is_gone(failure));
-        doubt.map(Cause::from).or(self.has_hidden_copies.then_some(Cause::Offline))
+        doubt.map(Cause::from).or(self.stored.as_ref()?.has_hidden_copies.then_some(Cause::Offline))
     }
 
     pub fn at_deadline(&self, cx: &Context) -> Answer {
-        match self.location {
+        match self.stored {
             _ if self.is_quarantined => Cause::NotReady.into(),
             None => Cause::NoPrimary.into(),
             // Never a miss, since only the masters know whether the object has moved.

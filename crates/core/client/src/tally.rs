@@ -23,26 +23,28 @@ pub(crate) struct Tally {
 impl Tally {
     /// Counts a lookup that loads nothing. What it finds is counted by the load that follows it.
     pub fn probed(&mut self, now: Time, slots: &[Slot], weight: u16) {
-        let missed = slots.iter().filter(|slot| !slot.answer.is_some_and(|answer| answer.is_hit())).count() as u64;
+        let count =
+            |is_hit| slots.iter().filter(|slot| slot.is_hit() == is_hit).map(|slot| slot.buffers.len() as u64).sum();
+        let (found, missed) = (count(true), count(false));
         if weight > 0 {
-            self.matches = self.matches.plus(Matches { found: slots.len() as u64 - missed, missed });
+            self.matches = self.matches.plus(Matches { found, missed });
         }
         self.add(now, Outcomes { missed_blocks: missed * u64::from(weight), ..Outcomes::default() });
     }
 
     /// Counts a load. Only its first `asked` slots can be misses, since a probe has counted the rest.
     pub fn loaded(&mut self, now: Time, terms: &Terms, is_prefix: bool, asked: usize, slots: &[Slot]) {
-        let size = |slot: &Slot| slot.location.as_ref().map(|location| location.size);
-        let due = terms.due(slots.iter().filter_map(size).sum());
+        let due = terms.due(slots.iter().filter_map(Slot::bytes).sum());
         let mut outcomes = Outcomes::default();
         // A block of a prefix is of no use before those ahead of it have come.
         let mut head_arrived = terms.began;
-        for (index, slot) in slots.iter().enumerate() {
+        for slot in slots {
+            let blocks = slot.buffers.len() as u64;
             let Some(answer) = slot.answer else { continue };
-            match (size(slot), slot.arrived.filter(|_| answer.is_hit())) {
+            match (slot.bytes(), slot.arrived.filter(|_| answer.is_hit())) {
                 (Some(size), Some((arrived, origin))) => {
                     head_arrived = if is_prefix { head_arrived.max(arrived) } else { arrived };
-                    outcomes.loaded_blocks += 1;
+                    outcomes.loaded_blocks += blocks;
                     outcomes.found_bytes += size;
                     outcomes.on_time_bytes += if head_arrived <= due { size } else { 0 };
                     match origin {
@@ -54,10 +56,10 @@ impl Tally {
                 // Its caller lost interest while it could still have come on time.
                 _ if answer == Cause::Cancelled.into() && now <= due => {}
                 (Some(size), None) => {
-                    outcomes.failed_blocks += 1;
+                    outcomes.failed_blocks += blocks;
                     outcomes.found_bytes += size;
                 }
-                (None, _) => outcomes.missed_blocks += u64::from(index < asked),
+                (None, _) => outcomes.missed_blocks += blocks.min(asked.saturating_sub(slot.buffers.start) as u64),
             }
         }
         self.add(now, outcomes);

@@ -54,6 +54,11 @@ impl<Node: Copy + PartialEq> Stripe<Node> {
         WIDENING_BLOCKS.div_ceil(self.width)
     }
 
+    /// For objects that each hold many blocks already. A node then takes one at a time.
+    pub fn take_turns(&mut self) {
+        self.blocks = self.blocks.max(self.width * self.first_run());
+    }
+
     pub fn next(&self) -> Next<'_, Node> {
         let is_widening = self.blocks < self.width * self.first_run();
         if is_widening && !self.blocks.is_multiple_of(self.first_run()) {

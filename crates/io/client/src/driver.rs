@@ -14,7 +14,7 @@ use std::{
 };
 
 use kvkeep_client_core::{
-    Call, CallError, CallId, Effect, Failure, Job, Machine, Origin, Outcome, Recompute, Settings, Sign,
+    Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Origin, Outcome, Recompute, Settings, Sign,
     chunks::{Download, Encoding},
 };
 use kvkeep_local_cache::Purge;
@@ -235,6 +235,7 @@ impl Driver {
     pub fn cancel(self: &Arc<Self>, call: CallId) {
         let mut state = self.lock();
         state.unreported.get(&call).into_iter().for_each(CancellationToken::cancel);
+        state.note_progress(self.now());
         state.machine.cancel(self.now(), call);
         self.carry_out(state);
     }
@@ -242,6 +243,7 @@ impl Driver {
     pub fn close(self: &Arc<Self>) {
         let mut state = self.lock();
         state.closed = true;
+        state.note_progress(self.now());
         state.machine.cancel_all(self.now());
         self.alarm_moved.notify_one();
         let local = state.local.take();
@@ -278,6 +280,7 @@ impl Driver {
                 Some(at) if at > now => self.alarm_moved.wait_timeout(state, at - now).unwrap().0,
                 Some(_) => {
                     state.check_own_disk();
+                    state.note_progress(now);
                     let State { machine, transfers, .. } = &mut *state;
                     for session in transfers.values().filter_map(|(_, session)| session.as_ref()) {
                         if let Some(sign) = session.take_sign() {
@@ -344,7 +347,7 @@ impl Driver {
         let objects = match (&result, pending.question) {
             (_, Question::Prefix(_)) => None,
             (Ok(Outcome::Identified(objects)), _) => {
-                Some(objects.iter().map(|object| object.as_ref().ok().map(|at| at.identity().into())).collect())
+                Some(objects.iter().map(|object| object.as_ref().ok().map(Location::blocks)).collect())
             }
             (Ok(_), _) if pending.planning.is_some() => Some(Vec::new()),
             _ => None,
@@ -448,6 +451,7 @@ impl Driver {
         };
         self.on_session(session, |state| {
             state.sessions.close(node);
+            state.note_progress(self.now());
             state.machine.disconnected(self.now(), node, was_open);
         });
     }
@@ -463,13 +467,25 @@ impl Driver {
 
     fn transferred(self: &Arc<Self>, id: TransferId, result: Result<(), Failure>) {
         let (mut state, mut deferred) = (self.lock(), Deferred::default());
+        let head = state.transfers.get(&id).filter(|_| result.is_err()).and_then(|(transfer, _)| progress(transfer));
+        state.machine.progressed(self.now(), head);
         state.stop(id, &mut deferred);
         state.machine.transferred(self.now(), id, result);
         self.carry_out_with(deferred, state);
     }
 }
 
+/// How many leading blocks of a read are whole.
+fn progress(transfer: &Transfer) -> Option<(TransferId, usize)> {
+    let Body::Read(download) = &transfer.body else { return None };
+    Some((transfer.id, download.whole_blocks()))
+}
+
 impl State {
+    fn note_progress(&mut self, now: Time) {
+        self.machine.progressed(now, self.transfers.values().filter_map(|(transfer, _)| progress(transfer)));
+    }
+
     /// Calls wait for their client's own mount, and the masters can't know of a disk that failed before it mounted.
     fn check_own_disk(&mut self) {
         if let Some(own_disk) = &self.own_disk {

@@ -3,6 +3,7 @@
 use std::{
     marker::PhantomData,
     num::NonZeroU64,
+    ops::Range,
     time::{Duration, Instant},
 };
 
@@ -18,7 +19,9 @@ use crate::{
 /// One call and its buffers. Each constructor means what the [`Client`](crate::Client) method of its name does.
 pub struct Operation<'a> {
     kind: Kind,
-    keys: Vec<Vec<u8>>,
+    /// One after another, and where each lies.
+    key_bytes: Vec<u8>,
+    keys: Vec<Range<usize>>,
     buffers: Vec<Buffer>,
     borrow: PhantomData<&'a mut [u8]>,
 }
@@ -33,7 +36,7 @@ enum Kind {
     Prefetch,
     Get { prefix: bool },
     Read { location: Location, ends_a_get: bool },
-    Put { prefix: bool },
+    Put { prefix: bool, skipped: usize },
     Remove,
 }
 
@@ -47,7 +50,13 @@ fn sources<'a>(bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Vec<Buffer>
 
 impl<'a> Operation<'a> {
     fn new(kind: Kind, keys: &[impl AsRef<[u8]>], buffers: Vec<Buffer>) -> Self {
-        Self { kind, keys: keys.iter().map(|key| key.as_ref().to_vec()).collect(), buffers, borrow: PhantomData }
+        let mut key_bytes = Vec::with_capacity(keys.iter().map(|key| key.as_ref().len()).sum());
+        let keys = Vec::from_iter(keys.iter().map(|key| {
+            let start = key_bytes.len();
+            key_bytes.extend_from_slice(key.as_ref());
+            start..key_bytes.len()
+        }));
+        Self { kind, key_bytes, keys, buffers, borrow: PhantomData }
     }
 
     pub fn exists(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -111,11 +120,20 @@ impl<'a> Operation<'a> {
     }
 
     pub fn put_many(keys: &[impl AsRef<[u8]>], bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Self {
-        Self::new(Kind::Put { prefix: false }, keys, sources(bodies))
+        Self::new(Kind::Put { prefix: false, skipped: 0 }, keys, sources(bodies))
     }
 
     pub fn save_prefix(keys: &[impl AsRef<[u8]>], bodies: impl IntoIterator<Item: Into<Source<'a>>>) -> Self {
-        Self::new(Kind::Put { prefix: true }, keys, sources(bodies))
+        Self::save_prefix_skipping(0, keys, bodies)
+    }
+
+    /// As `save_prefix`, with so many leading keys left out. At least the key before the first body must be there.
+    pub fn save_prefix_skipping(
+        skipped: usize,
+        keys: &[impl AsRef<[u8]>],
+        bodies: impl IntoIterator<Item: Into<Source<'a>>>,
+    ) -> Self {
+        Self::new(Kind::Put { prefix: true, skipped }, keys, sources(bodies))
     }
 
     pub fn remove_many(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -142,11 +160,16 @@ impl<'a> Operation<'a> {
     }
 
     pub(crate) fn into_call(self, tenant: TenantId, options: PutOptions) -> Result<(Call, Vec<Buffer>), Error> {
-        let digest = |key: &Vec<u8>| match key.len() {
-            1..=MAX_KEY_BYTES => Ok(KeyDigest::of(tenant, key)),
-            length => Err(Error::Key(length)),
+        if let Some(key) = self.keys.iter().find(|key| !(1..=MAX_KEY_BYTES).contains(&key.len())) {
+            return Err(Error::Key(key.len()));
+        }
+        // A save needs only its own keys and their parent, unless it pins the whole chain.
+        let unused = match self.kind {
+            Kind::Put { prefix: true, .. } if !options.pin => self.keys.len().saturating_sub(self.buffers.len() + 1),
+            _ => 0,
         };
-        let keys = self.keys.iter().map(digest).collect::<Result<Vec<_>, _>>()?;
+        let keys =
+            Vec::from_iter(self.keys[unused..].iter().map(|key| KeyDigest::of(tenant, &self.key_bytes[key.clone()])));
         let sizes: Vec<_> = self.buffers.iter().map(|buffer| buffer.spans.len() as u64).collect();
         let call = match self.kind {
             Kind::Exists { prefix } => Call::Exists { keys, prefix },
@@ -158,7 +181,9 @@ impl<'a> Operation<'a> {
             Kind::Locate => Call::Locate { key: keys[0] },
             Kind::Get { prefix } => Call::Get { keys, capacities: sizes, prefix },
             Kind::Read { location, ends_a_get } => Call::Read { location, capacity: sizes[0], ends_a_get },
-            Kind::Put { prefix } => Call::Put { keys, sizes, prefix, options },
+            Kind::Put { prefix, skipped } => {
+                Call::Put { keys, skipped: skipped.saturating_add(unused), sizes, prefix, options }
+            }
             Kind::Remove => Call::Remove { keys },
         };
         Ok((call, self.buffers))

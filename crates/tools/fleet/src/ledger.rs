@@ -8,7 +8,7 @@ use kvkeep_cluster::Value;
 
 /// The blocks of a prefix.
 pub const PREFIX: usize = 32;
-pub const BODY_BYTES: usize = 512;
+const BODY_BYTES: usize = 512;
 const MAGIC: [u8; 16] = *b"kvkeep ledger 1\n";
 
 pub type Key = [u8; 9];
@@ -26,6 +26,11 @@ pub fn key(worker: u32, save: u32, depth: usize) -> Key {
     let mut key = [depth as u8; 9];
     key[..8].copy_from_slice(&(u64::from(worker) << 32 | u64::from(save)).to_le_bytes());
     key
+}
+
+/// Neighbours differ, so that each block has a record of its own, as do the large blocks that these stand for.
+pub fn size(key: &Key) -> usize {
+    BODY_BYTES - usize::from(key[8] % 2) * 8
 }
 
 pub fn body(key: &Key) -> Value {

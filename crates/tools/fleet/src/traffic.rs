@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Steps, Worker,
-    ledger::{self, BODY_BYTES, Key, Ledger, PREFIX},
+    ledger::{self, Key, Ledger, PREFIX},
     tally::{Keys, Kind, ON_TIME, Tally},
 };
 
@@ -220,8 +220,8 @@ impl Shared {
             return Some(());
         };
         let keys = &call.keys;
-        let bodies = || keys.iter().map(|key| ledger::body(key).to_vec(BODY_BYTES));
-        let buffers = || vec![vec![MARKER; BODY_BYTES]; blocks];
+        let bodies = || keys.iter().map(|key| ledger::body(key).to_vec(ledger::size(key)));
+        let buffers = || keys.iter().map(|key| vec![MARKER; ledger::size(key)]);
         let operation = match (stream.kind, stream.lone) {
             (Kind::Lookup, true) => Operation::locate(keys[0]),
             (Kind::Lookup, false) => Operation::match_prefix(keys),

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 use crate::{
     Kind, Steps, Stream, Tally, Traffic,
-    ledger::{self, BODY_BYTES, Ledger, PREFIX},
+    ledger::{self, Ledger, PREFIX},
     traffic::wrong_bytes,
 };
 
@@ -109,7 +109,9 @@ impl Worker {
         for client in &self.clients {
             keys.shuffle(&mut rand::rng());
             for keys in keys.chunks(DIALS_AT_ONCE) {
-                client.run(Operation::get_many_into(keys, vec![vec![MARKER; BODY_BYTES]; keys.len()]))?.answers?;
+                client
+                    .run(Operation::get_many_into(keys, keys.iter().map(|key| vec![MARKER; ledger::size(key)])))?
+                    .answers?;
             }
         }
         Ok(())
@@ -153,7 +155,7 @@ impl Worker {
             let key = |at: usize| ledger::key(*worker, (number * CHECKED_SAVES + at / PREFIX) as u32, at % PREFIX);
             let (blocks, keys): (Vec<_>, Vec<_>) = blocks.map(|at| (at, key(at))).unzip();
             let operation = || match read {
-                true => Operation::get_many_into(&keys, vec![vec![MARKER; BODY_BYTES]; keys.len()]),
+                true => Operation::get_many_into(&keys, keys.iter().map(|key| vec![MARKER; ledger::size(key)])),
                 false => Operation::exists(&keys),
             };
             let client = &self.clients[number % self.clients.len()];

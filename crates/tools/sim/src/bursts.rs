@@ -108,6 +108,7 @@ impl World {
                 Calls::Lookups => Call::Exists { keys: (0..PREFIX).map(Into::into).collect(), prefix: true },
                 Calls::Puts => Call::Put {
                     keys: (0..KEYS_PER_PUT).map(|_| self.rng.random::<u128>().into()).collect(),
+                    skipped: 0,
                     sizes: vec![64; KEYS_PER_PUT as usize],
                     prefix: false,
                     options: PutOptions::default(),

@@ -158,7 +158,13 @@ impl World {
                 let pin = self.rng.random_ratio(1, if self.plan.pins_often { 2 } else { 20 });
                 let has_head = prefix && (self.plan.pins_often || self.plan.packs && self.rng.random());
                 let leading = if has_head { self.rng.random_range(0..keys.len()) } else { 0 };
-                Call::Put { keys, sizes: sizes[leading..].to_vec(), prefix, options: PutOptions { copies, ttl, pin } }
+                Call::Put {
+                    keys,
+                    skipped: 0,
+                    sizes: sizes[leading..].to_vec(),
+                    prefix,
+                    options: PutOptions { copies, ttl, pin },
+                }
             }
             (7..=8, _) if self.plan.removes => Call::Remove { keys },
             (9, _) => Call::Exists { keys, prefix },

@@ -22,7 +22,7 @@ use kvkeep_catalog::{
 };
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
-    Epoch, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
+    Blocks, Epoch, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
     mount::CopyId,
     probe,
@@ -47,7 +47,7 @@ pub enum Promise {
     NoCrash,
     /// A purge leaves none of the tenant's bytes on a disk, and a time to live ends.
     Erased,
-    /// A block is live in at most one run, and ends without the others of its run.
+    /// A block is live in at most one run, and is sent and ends without the others of its run.
     Packed,
     /// Pins keep to their bound and end only for a cause, and nothing that is pinned is evicted.
     Pinned,
@@ -305,6 +305,22 @@ impl Oracle {
         }
     }
 
+    /// A chunk is on its way to a reader that has asked for these blocks. It must not be one of the run's others.
+    pub fn sending(&mut self, asked: &Blocks, index: u32, stored: &[u8]) {
+        let (run, place) = (&self.runs[&asked.object], asked.shape().chunk(index));
+        if run.len() == 1 {
+            return;
+        }
+        let mut bytes = vec![0; place.bytes.len()];
+        let is_decoded = kvkeep_codec::decode(stored, &mut bytes).is_ok();
+        let is_in = |value: &Rc<Value>| value.bytes.get(place.bytes.clone()) == Some(&bytes[..]);
+        let is_anothers =
+            is_decoded && run.iter().any(is_in) && !run[usize::from(asked.first)..][..asked.count()].iter().any(is_in);
+        self.require(index < asked.chunks() && !is_anothers, Promise::Packed, || {
+            format!("a reader of {asked:?} was sent another block")
+        });
+    }
+
     /// Bytes are about to enter a buffer that was given for `name`, and that is bound to `object`.
     pub fn entering(&mut self, name: Name, object: ObjectId, offset: usize, bytes: &[u8]) {
         let own =
@@ -366,6 +382,17 @@ impl Oracle {
                 self.inserted(slot);
             }
             (Change::Removed(gone), _) => self.removed(&gone, command),
+            (Change::BlockEnded { name, object }, _) if self.holder(name) == Some(object) => {
+                probe::reached(if self.replaces(command, name) {
+                    "oracle: a block of a hidden run was replaced"
+                } else {
+                    "oracle: a block was removed from its run"
+                });
+                self.require(self.may_end(command, name), Promise::Packed, || {
+                    format!("{name:?} left {object} without cause")
+                });
+                self.end_block(command, name);
+            }
             (Change::Mounted(_), &Command::Disk(DiskCommand::Mount { namespace, .. }))
                 if self.disks.get(&namespace).is_some_and(|disk| disk.cloned) =>
             {
@@ -377,7 +404,13 @@ impl Oracle {
                 let mut unlisted = copies.filter(|copy| !disk.reports[&mount].contains(&copy.generation));
                 let home = self.catalog.namespace_number(namespace).expect("it has reported");
                 let lacking = unlisted.find(|&copy| {
-                    let slot = self.catalog.find_copy(home, CopyName { name: self.runs[&copy.object][0].name, copy });
+                    let slot = self.catalog.find_copy(
+                        home,
+                        CopyName {
+                            name: self.catalog.name_of_object(self.runs[&copy.object][0].name, copy.object),
+                            copy,
+                        },
+                    );
                     slot.is_none_or(|slot| self.catalog.absence(slot).is_none())
                 });
                 self.require(lacking.is_none(), Promise::ReportReplaces, || {

@@ -165,9 +165,12 @@ impl Plan {
         }
     }
 
-    /// The same, with prompts that pack.
+    /// The same, with prompts that pack. A run takes only a small part of a disk, so blocks shrink or disks grow.
     pub fn packed(self) -> Self {
-        Self { packs: true, ..self }
+        match self.max_object_bytes {
+            ..=20_000 => Self { packs: true, max_object_bytes: self.max_object_bytes / 4, ..self },
+            _ => Self { packs: true, max_object_bytes: 400_000, disk_bytes: 24 << 20, ..self },
+        }
     }
 
     /// The same, with more nodes, in two to four racks, and prompts that branch. Half of the time the disks have room.

@@ -70,6 +70,7 @@ impl World {
         let (host, key) = (self.client_hosts().start, u128::MAX.into());
         let put = Call::Put {
             keys: vec![key],
+            skipped: 0,
             sizes: vec![self.size_of(key)],
             prefix: false,
             options: PutOptions::default(),

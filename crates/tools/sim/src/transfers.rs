@@ -266,12 +266,25 @@ impl World {
     }
 
     pub fn send_chunk(&mut self, node: HostId, header: ChunkHeader, stored: Vec<u8>) {
-        let Some(to) = self.transfers.wanted.get(&header.transfer).map(|transfer| transfer.from) else { return };
+        let Some(&Transfer { from: to, ref download, .. }) = self.transfers.wanted.get(&header.transfer) else {
+            return;
+        };
+        self.oracle.sending(download.blocks(), header.index, &stored);
         let delay = self.stall() + self.time_between(node, to.host, stored.len() as u64);
         self.send(node, to, delay, move |world| match world.receive_chunk(&header, stored) {
-            Ok(false) => {}
+            Ok(false) => world.note_progress(header.transfer),
             outcome => world.finished(header.transfer, outcome.map(drop)),
         });
+    }
+
+    /// A client hears only now and then how far a read has got.
+    fn note_progress(&mut self, id: TransferId) {
+        if let Some(Transfer { from, purpose: Purpose::Job(job), download, .. }) = self.transfers.wanted.get(&id)
+            && let head @ (_, 1..) = (job.begin.id, download.whole_blocks())
+            && self.rng.random()
+        {
+            self.drive_client(from.host, |client, now| client.progressed(now, [head]));
+        }
     }
 
     fn receive_chunk(&mut self, header: &ChunkHeader, stored: Vec<u8>) -> Result<bool, Failure> {

@@ -6,6 +6,7 @@ mod overload;
 mod peers;
 mod recompute;
 mod reports;
+mod runs;
 mod saves;
 mod stage;
 mod waiting;

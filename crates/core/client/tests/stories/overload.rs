@@ -222,7 +222,13 @@ fn loads_wait_for_no_save_and_small_objects_for_nothing() {
 #[test]
 fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
     let mut stage = Stage::new();
-    let call = stage.start(Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() });
+    let call = stage.start(Call::Put {
+        keys: keys(3),
+        skipped: 0,
+        sizes: vec![MIB; 3],
+        prefix: true,
+        options: <_>::default(),
+    });
     stage.answer(Reply::Reserved(vec![Reserved::Exists, granted(1, &[1]), granted(1, &[1])]));
     stage.end(0, Err(OVERLOADED));
     stage.sent.clear();
@@ -239,7 +245,13 @@ fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
 fn a_written_block_is_not_stored_behind_one_that_is_then_declined() {
     for by_primary in [false, true] {
         let mut stage = Stage::new();
-        let call = stage.start(Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() });
+        let call = stage.start(Call::Put {
+            keys: keys(3),
+            skipped: 0,
+            sizes: vec![MIB; 3],
+            prefix: true,
+            options: <_>::default(),
+        });
         stage.answer(Reply::Reserved(vec![granted(1, &[1]); 3]));
         stage.end(2, Ok(()));
         stage.end(0, Ok(()));
@@ -262,7 +274,7 @@ fn a_written_block_is_not_stored_behind_one_that_is_then_declined() {
 fn a_block_starts_over_though_those_that_wait_for_it_fill_the_window() {
     let mut stage = Stage::new();
     let sizes = vec![MIB, 600 * MIB];
-    let call = stage.start(Call::Put { keys: keys(2), sizes, prefix: true, options: <_>::default() });
+    let call = stage.start(Call::Put { keys: keys(2), skipped: 0, sizes, prefix: true, options: <_>::default() });
     stage.answer(Reply::Reserved(vec![granted(1, &[1]), granted(1, &[2])]));
     stage.end(1, Ok(()));
     stage.end(0, Err(OVERLOADED));
@@ -277,7 +289,13 @@ fn a_block_starts_over_though_those_that_wait_for_it_fill_the_window() {
 #[test]
 fn a_block_that_waited_for_room_while_later_ones_were_stored_is_not_given_up() {
     let mut stage = Stage::new();
-    let call = stage.start(Call::Put { keys: keys(2), sizes: vec![MIB; 2], prefix: true, options: <_>::default() });
+    let call = stage.start(Call::Put {
+        keys: keys(2),
+        skipped: 0,
+        sizes: vec![MIB; 2],
+        prefix: true,
+        options: <_>::default(),
+    });
     stage.answer(Reply::Reserved(vec![Reserved::Later, granted(1, &[1])]));
     stage.finish_all();
     stage.answer(Reply::Committed(vec![Committed::Saved]));
@@ -297,7 +315,13 @@ fn a_block_that_waited_for_room_while_later_ones_were_stored_is_not_given_up() {
 #[test]
 fn a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it() {
     let mut stage = Stage::new();
-    let call = stage.start(Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() });
+    let call = stage.start(Call::Put {
+        keys: keys(3),
+        skipped: 0,
+        sizes: vec![MIB; 3],
+        prefix: true,
+        options: <_>::default(),
+    });
     stage.answer(Reply::Reserved(vec![Reserved::Later, granted(1, &[1]), Reserved::Later]));
     stage.finish_all();
     stage.answer(Reply::Committed(vec![Committed::Saved]));
@@ -312,7 +336,7 @@ fn a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it() {
 
 #[test]
 fn the_primary_hears_once_of_all_that_a_chain_left_unsaved() {
-    let put = || Call::Put { keys: keys(3), sizes: vec![MIB; 3], prefix: true, options: <_>::default() };
+    let put = || Call::Put { keys: keys(3), skipped: 0, sizes: vec![MIB; 3], prefix: true, options: <_>::default() };
     let unsaved = |stage: &Stage| {
         let hints = stage.sent.iter().filter_map(|sent| match &sent.request {
             Request::Unsaved(blocks) => Some(Vec::from_iter(blocks.iter().map(|block| block.identity.key))),

@@ -151,7 +151,13 @@ impl Stage {
     }
 
     pub fn put(&mut self, sizes: &[u64]) -> CallId {
-        self.start(Call::Put { keys: keys(sizes.len()), sizes: sizes.to_vec(), prefix: false, options: <_>::default() })
+        self.start(Call::Put {
+            keys: keys(sizes.len()),
+            skipped: 0,
+            sizes: sizes.to_vec(),
+            prefix: false,
+            options: <_>::default(),
+        })
     }
 
     /// The oldest request that has not been looked at.

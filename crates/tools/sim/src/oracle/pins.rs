@@ -26,7 +26,7 @@ impl Oracle {
     /// Takes them from a catalog that the oracle did not see being built.
     pub(super) fn find_pins_again(&mut self) {
         let pin = |name| Some((name, (self.catalog.holder(name)?.object, self.catalog.pins().get(name)?.follows)));
-        self.pins.held = self.values().filter_map(|(_, value)| pin(value.name)).collect();
+        self.pins.held = self.values().filter_map(|(_, value)| pin(self.catalog.object_name(value.name))).collect();
     }
 
     /// A command has been applied.
@@ -36,11 +36,14 @@ impl Oracle {
         pins.held.retain(|&name, (object, _)| catalog.holder(name).is_some_and(|record| record.object == *object));
         match *command {
             Command::Pin(PinCommand::Pin { name, object, follows, .. })
-                if catalog.holder(name).is_some_and(|record| record.object == object) =>
+                if catalog
+                    .holder(catalog.name_of_object(name, object))
+                    .is_some_and(|record| record.object == object) =>
             {
+                let name = catalog.name_of_object(name, object);
                 probe::reached("oracle: an object was pinned");
                 let (_, earlier) = pins.held.entry(name).or_insert((object, None));
-                *earlier = earlier.or(follows);
+                *earlier = earlier.or(follows.filter(|&key| catalog.object_name(Name { key, ..name }) != name));
                 let (bytes, most) = (catalog.pinned().bytes, pins.most_bytes);
                 self.require(bytes <= most, Promise::Pinned, || {
                     format!("pins hold {bytes} bytes, and may hold {most}")
@@ -48,7 +51,8 @@ impl Oracle {
             }
             Command::Pin(PinCommand::Unpin(name)) => {
                 probe::reached("oracle: a pin was ended");
-                if !pins.held.iter().any(|(other, pin)| other.tenant == name.tenant && pin.1 == Some(name.key)) {
+                let is_in_it = |key| catalog.object_name(Name { key, ..name }) == name;
+                if !pins.held.iter().any(|(other, pin)| other.tenant == name.tenant && pin.1.is_some_and(is_in_it)) {
                     pins.held.remove(&name);
                 }
                 // No run is as long as a pin's lifetime.

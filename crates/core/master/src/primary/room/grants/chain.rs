@@ -112,7 +112,11 @@ impl Chain {
             let pinned = longest_chain(named.map(|slot| cx.catalog.record(slot).footprint()).sum::<u64>().max(linked));
             Size { bytes, most_in_cache: most_in_cache.saturating_add(pinned), most_on_own_disk }
         });
-        Self { stripe: RackStripe::new(width, placement.nodes_to_hold(at_most), beside, earlier), size }
+        let mut stripe = RackStripe::new(width, placement.nodes_to_hold(at_most), beside, earlier);
+        if head.keys().len() > 1 {
+            stripe.take_turns();
+        }
+        Self { stripe, size }
     }
 
     /// Counts the next run. If storing it would evict its own head, without which nobody could reach it, gives how many of its
@@ -136,6 +140,9 @@ impl Chain {
         // Nothing follows a lone key, and this spares it an allocation.
         if block.link.is_some() {
             self.stripe.push(node);
+        }
+        if block.keys().len() > 1 {
+            self.stripe.take_turns();
         }
     }
 }

@@ -100,6 +100,10 @@ impl RackStripe {
         }
     }
 
+    pub fn take_turns(&mut self) {
+        self.stripe.take_turns();
+    }
+
     /// Notes where the next block went. If its rack could not take it, the rest follow it.
     pub fn push(&mut self, node: NodeNumber) {
         if Self::rack_of(node, self.least_nodes) != self.rack {
