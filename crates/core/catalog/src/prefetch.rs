@@ -135,7 +135,9 @@ impl Catalog {
         saved.clear();
         removed.clear();
         let mut tenant_number = self.tenant_numbers();
+        let mut prefetch_unwitnessed = self.doubts.unwitnessed.prefetcher();
         for command in commands {
+            command.names(&mut prefetch_unwitnessed);
             let hashes =
                 if let Command::Object(ObjectCommand::Save(_)) = command { &mut *saved } else { &mut *removed };
             command.names(|name| hashes.extend(tenant_number(name.tenant).map(|it| self.hash(it, name.key))));

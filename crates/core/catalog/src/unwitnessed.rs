@@ -54,8 +54,19 @@ impl Unwitnessed {
 
     pub fn awaited_by_any(&self, tenant: TenantId, keys: &[KeyDigest]) -> Option<u64> {
         let backlog = self.tenants.get(&tenant)?;
-        backlog.emptied.prefetch(&keys[1..]);
         keys.iter().filter_map(|&key| backlog.emptied.get(key)).max().max(backlog.unlisted)
+    }
+
+    /// Reads ahead for each name that it is given. Most should have the tenant of the one before.
+    pub fn prefetcher(&self) -> impl FnMut(Name) {
+        let mut last = None;
+        move |name| {
+            let backlog = match last {
+                Some((same, backlog)) if same == name.tenant => backlog,
+                _ => last.insert((name.tenant, self.tenants.get(&name.tenant))).1,
+            };
+            backlog.into_iter().for_each(|backlog: &Backlog| backlog.emptied.prefetch(&[name.key]));
+        }
     }
 
     pub fn withholds(&self, name: Name) -> bool {
@@ -72,7 +83,10 @@ impl Unwitnessed {
         }
         let backlog = self.tenants.entry(tenant).or_insert_with(|| Backlog::new(hash_seed));
         backlog.latest = position;
-        backlog.emptied.prefetch(&keys[1..]);
+        // A run is dropped by its name, so nobody has read ahead for its keys.
+        if keys.len() > 1 {
+            backlog.emptied.prefetch(keys);
+        }
         for &key in keys {
             if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
                 self.emptied += u64::from(backlog.emptied.set(key, position));

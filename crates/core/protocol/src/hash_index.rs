@@ -86,6 +86,11 @@ impl HashIndex {
         self.len -= 1;
     }
 
+    pub fn clear(&mut self) {
+        self.words.fill(VACANT);
+        self.len = 0;
+    }
+
     /// Gives back the room of a burst, but keeps enough for this many more entries.
     pub fn shrink(&mut self, spare: usize) {
         if self.words.len() > 16 * (self.len + spare) {

@@ -61,7 +61,8 @@ impl Positions {
     }
 
     pub fn keep_after(&mut self, position: u64) {
-        self.index = HashIndex::with_capacity(self.len());
+        self.index.shrink(1);
+        self.index.clear();
         self.entries.shrink_to(4 * self.len());
         self.entries.retain(|&(_, own)| own > position);
         for (at, &(key, _)) in (0..).zip(&self.entries) {

@@ -23,9 +23,14 @@ impl Primary {
             }
         }
         let (mut wanted, mut written) = (Vec::new(), Vec::new());
+        let mut prefetch_unwitnessed = cx.catalog.doubts().unwitnessed.prefetcher();
         for &Asked { tenant, ref request, .. } in group {
             match request {
-                Request::Reserve(it) => wanted.extend(it.keys().map(|key| Name { tenant, key })),
+                Request::Reserve(it) => {
+                    wanted.extend(it.keys().map(|key| Name { tenant, key }));
+                    let lone = it.objects.iter().filter(|run| run.keys.is_empty());
+                    lone.for_each(|run| prefetch_unwitnessed(Name { tenant, key: run.identity.key }));
+                }
                 Request::Commit(objects) => written.extend(objects.iter().map(|it| Name { tenant, key: it.key })),
                 _ => {}
             }
