@@ -17,9 +17,9 @@ use std::{
 
 use kvkeep_protocol::{
     Address, ConnectionId, KeyDigest, NamespaceId, ObjectId, RequestId, Time,
-    control::{Announce, PrimaryFinder},
+    control::{Announce, PrimaryFinder, ToMaster},
     limits::{MAX_BATCH, REQUEST_WINDOW},
-    objects::{Reply, Request, Reserved},
+    objects::{Reply, Request, Reserved, WAITING_PERIOD},
     probe,
 };
 
@@ -62,6 +62,8 @@ pub(crate) struct Masters {
     /// The primary may turn new puts away while it takes all else.
     queues: [Queue; 2],
     next_slow_hint: Time,
+    /// Until then the standbys remember that this client has said it is waiting.
+    said_waiting_until: Time,
     last_id: u64,
 }
 
@@ -120,11 +122,36 @@ impl Masters {
     }
 
     pub fn wake_at(&self) -> Option<Time> {
-        earliest([self.queues[0].retry_at, self.queues[1].retry_at, self.relayed.first_due(), self.lookups.wake_at()])
+        let [others, new_puts] = self.queues.each_ref().map(|queue| queue.retry_at);
+        earliest([others, new_puts, self.relayed.first_due(), self.lookups.wake_at(), self.say_waiting_at()])
+    }
+
+    /// When to tell the standbys that calls are held up by a primary that has gone, or is late and so may be frozen. One of them
+    /// may have taken its place, with thousands of clients to tell. If there are few, all hear at once anyway.
+    fn say_waiting_at(&self) -> Option<Time> {
+        if !self.pace.is_crowded {
+            return None;
+        }
+        let held_up_at = match &self.route {
+            None => self.asks.values().next().map(|ask| ask.began),
+            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + self.pace.patience()),
+        };
+        Some(held_up_at?.max(self.said_waiting_until))
+    }
+
+    fn say_waiting(&mut self, now: Time, out: &mut Vec<Effect>) {
+        self.said_waiting_until = now + WAITING_PERIOD;
+        for master in self.ranked() {
+            if !self.is_primary(master) {
+                out.push(Effect::Send(master, ToMaster::Request(next_id(&mut self.last_id), Request::Waiting)));
+            }
+        }
     }
 
     pub fn announced(&mut self, now: Time, connection: ConnectionId, announce: Announce, out: &mut Vec<Effect>) {
         self.finder.announced(connection, announce);
+        // It may have just started, or have been the primary when the others were told.
+        self.said_waiting_until = now;
         self.follow_primary(now, connection, out);
     }
 
@@ -251,6 +278,9 @@ impl Masters {
         self.lookups.flush(now, self.pace, out);
         self.review_route(now);
         self.send_due(now, out);
+        if self.say_waiting_at().is_some_and(|at| at <= now) {
+            self.say_waiting(now, out);
+        }
     }
 
     /// Sent once at most: reservations also end with their connection, their epoch and their deadline.

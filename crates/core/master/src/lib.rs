@@ -6,6 +6,7 @@
 //! A driver passes in a batch of events, calls [`Master::flush`], and carries out the effects in order. It also has the
 //! duties that [`kvkeep_consensus`] lists.
 
+mod announcer;
 mod briefing;
 mod clock;
 mod config;
@@ -71,8 +72,7 @@ pub struct Master {
     out: Outbox,
     connections: BTreeMap<ConnectionId, Principal>,
     announced: Announce,
-    /// The connections that have yet to hear it. The last is next.
-    unannounced: Vec<ConnectionId>,
+    announcer: announcer::Announcer,
     /// Whether this master has sent its clients to the standbys.
     is_crowded: bool,
     /// When it could last answer lookups, and reach a primary.
@@ -122,7 +122,7 @@ impl Master {
             announced: role::introduction(&config.consensus, &consensus),
             forced_at_start: consensus.forced_recoveries(),
             purges_after_leap: Vec::new(),
-            unannounced: Vec::new(),
+            announcer: Default::default(),
             is_crowded: false,
             could_serve_at: now,
             news: true,
@@ -185,6 +185,7 @@ impl Master {
 
     pub fn closed(&mut self, connection: ConnectionId) {
         self.connections.remove(&connection);
+        self.announcer.closed(connection);
         self.clock.closed(connection);
         self.key_spaces.closed(connection);
         if let Role::Primary(primary) = &mut self.role {
@@ -302,8 +303,9 @@ impl Master {
         self.write_increment_if_due();
         self.brief_standbys(now, false);
         self.lookups.publish(&self.consensus, self.role.source(), self.briefed.as_ref(), self.time);
-        if mem::take(&mut self.news) {
-            self.announce(now);
+        let has_news = mem::take(&mut self.news);
+        self.announce(now, has_news);
+        if has_news {
             self.notify_all_of_purges();
         }
         Ok(self.out.effects.drain(..))

@@ -75,6 +75,9 @@ impl Master {
             }
             (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
+                if let NodeMessage::Leaderless { .. } = message {
+                    self.announcer.note_waiting(now, connection);
+                }
                 if self.heard_disk(now, connection, principal, namespace, &message) {
                     self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));
                 }
@@ -112,6 +115,8 @@ impl Master {
                 Ok(()) => self.key_spaces.add(caller.connection, tenant, *key_space, matches),
                 Err(mistake) => self.out.reply(caller, Reply::Invalid(mistake)),
             }
+        } else if let Request::Waiting = request {
+            self.announcer.note_waiting(now, caller.connection);
         } else if let Request::Unknown(why) = request {
             self.out.reply(caller, Reply::Unsupported(why));
         } else if let Request::Report(outcomes) = request {

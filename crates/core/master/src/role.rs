@@ -5,15 +5,13 @@ use std::time::Duration;
 use kvkeep_catalog::{Catalog, Command, MarkKey, TermCommand};
 use kvkeep_consensus::{Config, Consensus};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, Principal, Time,
+    ConnectionId, Epoch, Time,
     control::{Announce, FromMaster},
 };
 use rand::Rng;
 
 use crate::{Master, context::Context, lookups::Source, primary::Primary, secrets::derive};
 
-/// Thousands at once, and the requests that they bring, would hold up the fences that end a promotion's quarantine.
-const ANNOUNCED_PER_TICK: usize = 128;
 /// Longer than an election or a change of voters takes, since each change of mind is a message to every client.
 const ABSTAIN_AFTER: Duration = Duration::from_millis(500);
 
@@ -98,7 +96,19 @@ impl Master {
         self.news = true;
     }
 
-    pub(crate) fn announce(&mut self, now: Time) {
+    pub(crate) fn announce(&mut self, now: Time, has_news: bool) {
+        let at_once = if has_news && self.update_announcement(now) {
+            self.announcer.begin(now, &self.connections)
+        } else {
+            Vec::new()
+        };
+        for connection in at_once.into_iter().chain(self.announcer.take_due(now, has_news)) {
+            self.out.send(connection, self.announcement_for(connection));
+        }
+    }
+
+    /// Returns whether it has changed.
+    fn update_announcement(&mut self, now: Time) -> bool {
         let can_serve = self.lookups.can_answer() && self.consensus.is_in_touch();
         if can_serve {
             self.could_serve_at = now;
@@ -111,17 +121,9 @@ impl Master {
         };
         // It stays so, since each change is a message to every client.
         let is_crowded = is_primary && (self.is_crowded || self.connections.len() > self.config.direct_connections);
-        if announce != self.announced || is_crowded != self.is_crowded {
-            self.announced = announce;
-            self.is_crowded = is_crowded;
-            self.unannounced = self.connections.keys().copied().collect();
-            // Nodes go first, since no disk opens until its node has heard.
-            self.unannounced.sort_by_key(|connection| !matches!(self.connections[connection], Principal::Tenant(_)));
-        }
-        let due = self.unannounced.split_off(self.unannounced.len().saturating_sub(ANNOUNCED_PER_TICK));
-        for connection in due.into_iter().rev() {
-            self.out.send(connection, self.announcement_for(connection));
-        }
+        let has_changed = announce != self.announced || is_crowded != self.is_crowded;
+        (self.announced, self.is_crowded) = (announce, is_crowded);
+        has_changed
     }
 
     pub(crate) fn announcement_for(&self, connection: ConnectionId) -> FromMaster {

@@ -2,6 +2,8 @@
 //!
 //! A master never holds a request back for a namespace. It says "later", and the client asks again within its deadline.
 
+use std::time::Duration;
+
 use crate::{
     Address, Blocks, ExtentGeneration, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, NamespaceId, ObjectId, Shape,
     data::Grant,
@@ -38,10 +40,16 @@ pub enum Request {
     Reached(NamespaceId, Address),
     /// The key space that this client uses, and what it has matched there since it last said so. Not answered.
     KeySpace(Box<KeySpace>, Matches),
+    /// To a standby: this client's calls are held up, so if that master is promoted, it should tell this client before the idle
+    /// ones. Said at most once in a [`WAITING_PERIOD`]. Not answered.
+    Waiting,
     /// What a request from a later release is read as. Answered by [`Reply::Unsupported`].
     #[wire(unknown)]
     Unknown(String),
 }
+
+/// How long a [`Request::Waiting`] holds, at least.
+pub const WAITING_PERIOD: Duration = Duration::from_secs(2);
 
 impl Request {
     /// How many keys it names.
@@ -55,7 +63,12 @@ impl Request {
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
             Self::Unsaved(runs) => count_keys(runs),
-            Self::Remove { .. } | Self::Report(_) | Self::Reached(..) | Self::KeySpace(..) | Self::Unknown(_) => 1,
+            Self::Remove { .. }
+            | Self::Report(_)
+            | Self::Reached(..)
+            | Self::KeySpace(..)
+            | Self::Waiting
+            | Self::Unknown(_) => 1,
         }
     }
 }

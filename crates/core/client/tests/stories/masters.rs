@@ -270,6 +270,26 @@ fn a_primary_that_was_replaced_unawares_is_sent_neither_puts_nor_lookups() {
 }
 
 #[test]
+fn standbys_hear_that_a_put_waits_at_once_if_the_primary_is_gone_and_soon_if_it_is_silent() {
+    for (is_gone, after_ms) in [(true, 0), (false, 40)] {
+        let mut stage = group(true);
+        stage.put(&[1]);
+        stage.answer(Reply::Reserved(vec![Reserved::Exists]));
+        if is_gone {
+            stage.disconnect(0);
+        }
+        stage.wait_ms(100);
+        assert!(stage.waits_at.is_empty(), "an idle client says nothing");
+        for wait_ms in [after_ms, 500] {
+            stage.put(&[1]);
+            stage.wait_ms(wait_ms);
+            stage.waits_at.sort();
+            assert_eq!(stage.waits_at, [1, 2]);
+        }
+    }
+}
+
+#[test]
 fn a_late_load_brings_a_crowded_primary_one_hint_and_not_one_for_each_block() {
     let mut stage = group(true);
     stage.get(&[10; 32], true);

@@ -17,6 +17,8 @@ pub struct Stage {
     pub machine: Machine,
     pub now: Time,
     pub sent: Vec<Sent>,
+    /// The masters that have been told that the client is waiting.
+    pub waits_at: Vec<u64>,
     pub running: Vec<Job>,
     pub width: usize,
     pub pinged: Vec<Address>,
@@ -79,7 +81,19 @@ impl Stage {
     pub fn with_seed(seed: u8) -> Self {
         let machine = Machine::new(Settings::default(), [seed; 32]);
         let (now, sent, running, pinged, disconnected, told, sizes, done) = Default::default();
-        let mut stage = Self { machine, now, sent, running, width: 0, pinged, disconnected, told, sizes, done };
+        let mut stage = Self {
+            machine,
+            now,
+            sent,
+            waits_at: Vec::new(),
+            running,
+            width: 0,
+            pinged,
+            disconnected,
+            told,
+            sizes,
+            done,
+        };
         (0..3).for_each(|master| stage.announce(master, master, (master == 0).then_some(1)));
         stage
     }
@@ -87,6 +101,7 @@ impl Stage {
     pub fn collect(&mut self) {
         for effect in self.machine.take_effects() {
             match effect {
+                Effect::Send(master, ToMaster::Request(_, Request::Waiting)) => self.waits_at.push(master.0),
                 Effect::Send(master, ToMaster::Request(id, request) | ToMaster::Relay(Relay { id, request, .. })) => {
                     self.sent.push(Sent { master: master.0, id, request })
                 }

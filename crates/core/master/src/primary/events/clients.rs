@@ -36,7 +36,11 @@ impl Primary {
 
     fn request(&mut self, cx: &mut Context, Asked { caller, tenant, request }: Asked) {
         match request {
-            Request::Lookup(_) | Request::Report(_) | Request::KeySpace(..) | Request::Unknown(_) => {
+            Request::Lookup(_)
+            | Request::Report(_)
+            | Request::KeySpace(..)
+            | Request::Waiting
+            | Request::Unknown(_) => {
                 unreachable!("any master takes these")
             }
             Request::Reserve(request) => match grants::mistake(cx, tenant, &request) {
