@@ -637,3 +637,48 @@ impl Oracle {
         self.tenures.keys().copied().filter(|&name| self.throughout(name, now).is_some_and(sound)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    fn name(key: u128) -> Name {
+        Name { tenant: 0.into(), key: key.into() }
+    }
+
+    /// Keys 0 to 2 are live in object 7, and each has been removed at some time.
+    fn with_a_run() -> Oracle {
+        let (mut oracle, rng) = (Oracle::new(), &mut SmallRng::seed_from_u64(0));
+        oracle.runs.insert(7.into(), (0..3).map(|key| Value::new(name(key), 100, false, rng)).collect());
+        for name in (0..3).map(name) {
+            let tenure = Tenure { object: 7.into(), from: Moment(0), until: None, ended_at: None, was_replaced: false };
+            oracle.tenures.insert(name, vec![tenure]);
+            oracle.removing(name);
+        }
+        oracle
+    }
+
+    #[test]
+    fn a_reader_may_be_sent_no_block_past_its_branch() {
+        for (index, block, is_right) in [(1, 1, true), (1, 2, false), (2, 2, false)] {
+            let mut oracle = with_a_run();
+            let asked =
+                Blocks { object: 7.into(), block_size: 100, first: 0, keys: (0..2).map(|key| name(key).key).collect() };
+            let bytes = oracle.runs[&asked.object][block].bytes.clone();
+            oracle.sending(&asked, index, &bytes);
+            assert_eq!(oracle.violation.is_none(), is_right);
+        }
+    }
+
+    #[test]
+    fn a_removal_may_end_no_other_block_of_its_run() {
+        for ended in [1, 2] {
+            let (mut oracle, object) = (with_a_run(), 7.into());
+            let remove = Command::Object(ObjectCommand::Remove { name: name(1), object });
+            oracle.observe(&remove, Change::BlockEnded { name: name(ended), object });
+            assert_eq!(oracle.violation.is_none(), ended == 1);
+        }
+    }
+}
