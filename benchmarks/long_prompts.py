@@ -21,7 +21,7 @@ from kvkeep._local_cluster import LocalCluster
 REPEATS = 5
 
 
-def measure(cache: Client, blocks: int, size: int, turn: int) -> dict[str, float]:
+def measure(cache: Client, blocks: int, size: int, turn: int, skips: bool) -> dict[str, float]:
     result: dict[str, float] = {"blocks": blocks, "block_bytes": size}
 
     @contextmanager
@@ -36,7 +36,8 @@ def measure(cache: Client, blocks: int, size: int, turn: int) -> dict[str, float
     bodies, buffers = ([memoryview(it)[at : at + size] for at in range(0, len(it), size)] for it in (state, loaded))
     with timing("save"):
         for first in range(0, blocks, turn):
-            assert set(cache.save_prefix(keys[: first + turn], bodies[first : first + turn])) == {Status.SAVED}
+            skipped, end = max(0, first - 1) if skips else 0, first + turn
+            assert set(cache.save_prefix(keys[skipped:end], bodies[first:end], skipped=skipped)) == {Status.SAVED}
     for _ in range(REPEATS):
         loaded[:] = bytes(len(loaded))
         with timing("match"):
@@ -51,6 +52,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("prompts", nargs="*", default=["800x16384", "8000x16384"], metavar="BLOCKSxBYTES")
     parser.add_argument("--turn", type=int, default=24, help="blocks to a save")
+    parser.add_argument("--skip", action="store_true", help="leave out the earlier keys, as the adapters do")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--dir", help="for the cluster's 4 GiB of files")
     args = parser.parse_args()
@@ -61,7 +63,7 @@ def main() -> None:
     ):
         for prompt in args.prompts * args.rounds:
             blocks, size = map(int, prompt.split("x"))
-            print(json.dumps(measure(cache, blocks, size, args.turn)), flush=True)
+            print(json.dumps(measure(cache, blocks, size, args.turn, args.skip)), flush=True)
 
 
 if __name__ == "__main__":

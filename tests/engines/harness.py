@@ -153,7 +153,8 @@ class Cluster(LocalCluster):
         return [json.loads(line) for line in reply.stdout.splitlines()]
 
     def objects(self):
-        return {extent["object"] for extent in self.extents()}
+        """What the engines have saved, each as its run and its place there."""
+        return {(extent["object"], place) for extent in self.extents() for place in range(extent["blocks"])}
 
     def wait_for_objects(self, count):
         wait_for(lambda: len(self.objects()) >= count, f"{count} objects")
@@ -169,11 +170,11 @@ class Cluster(LocalCluster):
 
     def damage(self, objects):
         """Overwrites part of every copy, with the cluster stopped so that no RAM cache hides it."""
-        targets = [(self.node_of(e), e) for e in self.extents() if e["object"] in objects]
+        targets = [(self.node_of(e), e, place) for e in self.extents() for run, place in objects if run == e["object"]]
         self.stop()
-        for node, extent in targets:
+        for node, extent, place in targets:
             with open(self.processes[node]["data"], "r+b") as disk:
-                disk.seek(extent["offset"] + extent["length"] // 2)
+                disk.seek(extent["offset"] + extent["length"] * (2 * place + 1) // (2 * extent["blocks"]))
                 disk.write(b"\x7f" * 512)
         self.start()
 

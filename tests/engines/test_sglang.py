@@ -101,6 +101,13 @@ def test_pages_round_trip(make, named, layout, mla):
         assert torch.equal(contents(target, page), data)
 
 
+def test_a_batch_is_saved_as_one_run(cluster, make, named):
+    source, before = host_pool(), cluster.objects()
+    earlier = HiCacheStorageExtraInfo(prefix_keys=["a", "b", "c"])
+    assert make(named, source).batch_set_v1(KEYS, slots(source, [5, 1, 9, 2]), earlier) == [True] * 4
+    assert sorted(place for _, place in cluster.objects() - before) == [0, 1, 2, 3]
+
+
 def test_each_variation_misses(make, named):
     fill(make(named))
     for backend in [

@@ -585,6 +585,7 @@ def test_a_local_cache_serves_blocks_whose_disks_are_damaged(cluster, options, t
     near, before = options | {"local_cache": str(tmp_path / "near"), "local_cache_size": "64MB"}, cluster.objects()
     expected = run_once(tiny_model(), near)[1]
     assert run_once(tiny_model(), near)[0] == 384
+    assert len({run for run, _ in cluster.objects() - before}) < len(cluster.objects() - before)
     cluster.damage(cluster.objects() - before)
     loaded, logits = run_once(tiny_model(), near)
     assert loaded == 384

@@ -91,7 +91,8 @@ def test_says_that_the_default_policy_would_fail_requests(server):
 
 
 def test_primary_killed(cluster, server):
-    prompt, expected, _ = save(cluster, server)
+    prompt, expected, objects = save(cluster, server)
+    assert len({run for run, _ in objects}) < CHUNKS
     cluster.signal(cluster.status()["primary"], signal.SIGKILL)
     assert_same(server.complete(prompt), expected)
     assert_recovers(server, prompt, expected)
@@ -101,7 +102,7 @@ def test_primary_killed(cluster, server):
 
 def test_node_frozen(cluster, server):
     prompt, expected, objects = save(cluster, server)
-    node = cluster.node_of(next(e for e in cluster.extents() if e["object"] in objects))
+    node = cluster.node_of(next(e for e in cluster.extents() if (e["object"], 0) in objects))
     cluster.signal(node, signal.SIGSTOP)
     try:
         assert_same(server.complete(prompt), expected)

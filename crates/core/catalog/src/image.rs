@@ -176,6 +176,7 @@ impl Image {
                         offset,
                         length,
                         object: record.object,
+                        blocks: record.blocks(),
                     }));
                 }
                 listed

@@ -330,4 +330,7 @@ pub struct StoredExtent {
     pub offset: u64,
     pub length: u64,
     pub object: ObjectId,
+    /// How many the object was saved with. Histories from before runs lack it.
+    #[serde(default)]
+    pub blocks: u64,
 }

@@ -28,8 +28,13 @@ mod tests {
 
     #[test]
     fn neighbours_and_other_disks_do_not_overlap_but_nested_ranges_do() {
-        let extent =
-            |disk: u128, offset, length| StoredExtent { namespace: disk.into(), offset, length, object: 0.into() };
+        let extent = |disk: u128, offset, length| StoredExtent {
+            namespace: disk.into(),
+            offset,
+            length,
+            object: 0.into(),
+            blocks: 1,
+        };
         assert_eq!(overlaps(&[extent(1, 10, 10), extent(1, 0, 10), extent(2, 5, 10)]), []);
         let (outer, first, second) = (extent(1, 0, 100), extent(1, 10, 10), extent(1, 50, 10));
         assert_eq!(overlaps(&[second, outer, first]), [(outer, first), (outer, second)]);

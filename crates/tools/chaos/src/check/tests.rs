@@ -196,7 +196,7 @@ fn clock_uncertainty_excuses_that_much_and_no_more() {
 
 #[test]
 fn overlaps_and_outages_fail_a_run() {
-    let extent = |offset| StoredExtent { namespace: 1.into(), offset, length: 10, object: 0.into() };
+    let extent = |offset| StoredExtent { namespace: 1.into(), offset, length: 10, object: 0.into(), blocks: 1 };
     let dump = |second| vec![Event::Dump { at: 1, extents: vec![extent(0), extent(second)] }];
     assert_eq!(broken(&[dump(10)]), []);
     assert_eq!(broken(&[dump(9)]), [Rule::Overlap]);
