@@ -188,7 +188,7 @@ fn a_growth_that_fails_binds_no_later_start() -> Result<()> {
     objects.put(&up.client()?)?;
     up.end(Signal::TERM)?;
 
-    kvkeep(["up", "--dir", dir.path().to_str().unwrap(), "--nodes", "3", "--disk-size", "128TiB"]).fails(1, "16 TiB");
+    kvkeep(["up", "--dir", dir.path().to_str().unwrap(), "--nodes", "3", "--disk-size", "128TiB"]).fails(1, "64 TiB");
     Up::start(dir.path(), &["--disk-size", "128TiB"])?.end(Signal::TERM)?;
     let up = Up::start(dir.path(), &SMALL)?;
     assert_eq!(objects.hits(&up.client()?)?, objects);

@@ -47,7 +47,7 @@ pub enum OpenError {
     Truncated { expected: u64, actual: u64 },
     #[error("it has not been formatted")]
     Unformatted,
-    #[error("a disk of {0} bytes is outside the limits of 64 KiB and 16 TiB")]
+    #[error("a disk of {0} bytes is outside the limits of 64 KiB and 64 TiB")]
     BadSize(u64),
     #[error("it must grow to at least {0} bytes, to make room for a new index")]
     GrowsTooLittle(u64),
@@ -99,10 +99,14 @@ fn read_unsigned(input: &mut impl io::Read) -> io::Result<Option<Mark>> {
 }
 
 impl Superblock {
-    /// Small disks get a slot for almost every block, at 2.9% of their size. Large ones hold large objects, and stop at
-    /// 8 million slots: 1 GiB of index, and as much again in memory.
+    /// Small disks get a slot for almost every block, at 2.9% of their size. Large ones hold large objects and runs. They
+    /// get 8 million slots, which are 1 GiB, or one for each MiB if that is more. Only the used ones take memory.
     fn slots_for(size: u64) -> u32 {
-        let slots = (size / 4400).min((256 << 10) + size / (128 << 10)).min(8 << 20);
+        let slots = (size / 4400)
+            .min((256 << 10) + size / (128 << 10))
+            .min(8 << 20)
+            .max(size >> 20)
+            .min(Geometry::MOST_EXTENTS);
         slots.next_multiple_of(BLOCK_BYTES / SLOT_BYTES as u64) as u32
     }
 

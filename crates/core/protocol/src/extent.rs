@@ -43,7 +43,7 @@ pub struct Geometry {
 
 impl Geometry {
     /// The most that a disk's index may hold.
-    pub const MOST_EXTENTS: u64 = 1 << 24;
+    pub const MOST_EXTENTS: u64 = (1 << 25) - 1;
 
     pub fn is_valid(self) -> bool {
         (1..=Self::MOST_EXTENTS).contains(&self.max_extents)

@@ -29,8 +29,8 @@ pub const REPORT_PAGE: usize = 32_768;
 
 /// Extents begin and end on multiples of this, as direct I/O needs.
 pub const BLOCK_BYTES: u64 = 4096;
-/// Block numbers fit 32 bits.
-pub const MAX_DISK_BYTES: u64 = (u32::MAX as u64) * BLOCK_BYTES;
+/// A larger disk could not be filled with runs of 2 MiB, since the eviction policy numbers one disk's records in 25 bits.
+pub const MAX_DISK_BYTES: u64 = 64 << 40;
 /// The unit of checksums and transfer: small enough to be hashed and copied inside a core's cache.
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// An object this large is worth waking another thread for, and a lane of its own.
