@@ -97,6 +97,8 @@ enum Bench {
     Replay(Box<kvkeep_replay::Args>),
     /// Time each kind of recovery
     Recovery(kvkeep_recovery::Args),
+    /// Time the restart of a node with a full disk of millions of objects
+    Restart(kvkeep_recovery::restart::Args),
     /// Measure the data path under overload, on many nodes, and with bad addresses
     Stress(Box<kvkeep_bench_io::stress::Args>),
     /// Measure what plain TCP allows between machines
@@ -135,6 +137,7 @@ fn run(command: Command) -> anyhow::Result<()> {
             Bench::Policy(args) => kvkeep_policy_bench::run(args),
             Bench::Replay(args) => kvkeep_replay::run(*args),
             Bench::Recovery(args) => kvkeep_recovery::run(args),
+            Bench::Restart(args) => kvkeep_recovery::restart::run(args),
         },
     }
 }

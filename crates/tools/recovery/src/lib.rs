@@ -1,5 +1,6 @@
 //! `kvkeep bench recovery`: times each kind of recovery as a client sees it, and counts the objects that survive.
 
+pub mod restart;
 mod scenario;
 
 use std::{
