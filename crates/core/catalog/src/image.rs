@@ -43,6 +43,13 @@ pub struct Frozen {
 /// Each one's id and latest purge.
 pub(crate) type FrozenTenants = Arc<[(TenantId, ExtentGeneration)]>;
 
+impl Catalog {
+    /// A disk's records from this generation up. Those of its latest writes are found without a walk over all.
+    pub fn slots_from(&self, number: crate::NamespaceNumber, first: ExtentGeneration) -> impl Iterator<Item = Slot> {
+        self.pages.slots_from(&self.namespace(number).list, first)
+    }
+}
+
 impl Frozen {
     pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> {
         self.pages.iter().flat_map(|page| page.records())

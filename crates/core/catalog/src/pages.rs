@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kvkeep_protocol::{Extent, limits::BLOCK_BYTES, prefetch, prefetch_whole};
+use kvkeep_protocol::{Extent, ExtentGeneration, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{
     NamespaceNumber, Paged, Record, Slot,
@@ -104,6 +104,7 @@ pub(crate) struct FilledPage {
     rows: Rows,
     records: usize,
     spill: Spill,
+    newest: ExtentGeneration,
 }
 
 impl PageFiller {
@@ -127,7 +128,8 @@ impl PageFiller {
 
     fn end_page(&mut self) {
         let spill = (!self.spill.is_empty()).then(|| Arc::new(self.spill.clone()));
-        self.filled.push(FilledPage { rows: Rows::of(&self.records), records: self.records.len(), spill });
+        let newest = self.records.iter().map(|record| record.generation).max().unwrap_or_default();
+        self.filled.push(FilledPage { rows: Rows::of(&self.records), records: self.records.len(), spill, newest });
         self.records.clear();
         self.spill.clear();
     }
@@ -164,6 +166,8 @@ pub(crate) struct Pages {
     pages: Paged<Page>,
     live: Paged<RowSet>,
     spills: Vec<Spill>,
+    /// No record of the page has a higher generation.
+    newest: Vec<ExtentGeneration>,
     unowned: Vec<usize>,
     /// While an image is being taken.
     pub for_image: Option<FrozenSoFar>,
@@ -195,6 +199,7 @@ impl Pages {
         filling.clone().for_each(prefetch);
         for &page in filling.clone() {
             prefetch(&self.pages[page]);
+            prefetch(&self.newest[page]);
             prefetch_whole(&self.live[page]);
         }
         filling.for_each(|&page| self.pages[page].rows.prefetch_vacancy(&self.live[page]));
@@ -234,6 +239,7 @@ impl Pages {
         record.set_at(if let [only] = extents { only.offset / BLOCK_BYTES } else { self.spill(page, extents) });
         self.pages[page].rows.set(row, record);
         self.live[page].flip(row);
+        self.newest[page] = self.newest[page].max(record.generation);
         list.vacancies -= 1;
         Slot((page * PAGE_SLOTS + row) as u32)
     }
@@ -299,6 +305,7 @@ impl Pages {
         self.pages.push(page);
         self.live.push(RowSet::default());
         self.spills.push(None);
+        self.newest.push(ExtentGeneration(0));
         self.pages.len() - 1
     }
 
@@ -306,7 +313,7 @@ impl Pages {
     pub fn add(&mut self, list: &mut PageList, namespace: NamespaceNumber, filled: FilledPage) -> usize {
         let page = self.new_page(Page { namespace, rows: filled.rows });
         self.live[page] = RowSet::first(filled.records);
-        self.spills[page] = filled.spill;
+        (self.spills[page], self.newest[page]) = (filled.spill, filled.newest);
         list.filling = list.pages.len();
         list.pages.push(page);
         list.vacancies += PAGE_RECORDS - filled.records;
@@ -356,13 +363,20 @@ impl Pages {
 
     fn disown(&mut self, page: usize) {
         self.before_change(page);
-        (self.pages[page].rows, self.live[page], self.spills[page]) = Default::default();
+        (self.pages[page].rows, self.live[page], self.spills[page], self.newest[page]) = Default::default();
         self.unowned.push(page);
     }
 
     fn frozen(&self, page: usize) -> FrozenPage {
         let (rows, spill) = (self.pages[page].rows.freeze(self.live[page]), self.spills[page].clone());
         FrozenPage { rows, spill, first: Slot((page * PAGE_SLOTS) as u32) }
+    }
+
+    /// The list's records from this generation up. It reads only the pages that may have any.
+    pub fn slots_from(&self, list: &PageList, first: ExtentGeneration) -> impl Iterator<Item = Slot> {
+        let pages = list.pages.iter().filter(move |&&page| self.newest[page] >= first);
+        let slots = pages.flat_map(|&page| (0..PAGE_RECORDS).map(move |row| Slot((page * PAGE_SLOTS + row) as u32)));
+        slots.filter(move |&slot| self.is_occupied(slot) && self.record(slot).generation >= first)
     }
 
     pub fn freeze(&self, list: &PageList) -> Vec<FrozenPage> {
@@ -399,7 +413,7 @@ impl Pages {
 mod tests {
     use std::collections::{BTreeMap, VecDeque};
 
-    use kvkeep_protocol::{ExtentGeneration, Shape};
+    use kvkeep_protocol::Shape;
 
     use super::*;
     use crate::{StorageOptions, TenantNumber};
