@@ -55,6 +55,12 @@ impl Frozen {
         self.pages.iter().flat_map(|page| page.records())
     }
 
+    /// Its records, in enough parts to keep a few threads busy if they are many.
+    pub fn shares(&self) -> impl Iterator<Item = impl Iterator<Item = &Record>> {
+        let shares = self.pages.chunks((self.pages.len() / 32).max(512));
+        shares.map(|pages| pages.iter().flat_map(|page| page.records()).map(|(_, record)| record))
+    }
+
     pub fn extents(&self) -> impl Iterator<Item = (Slot, Extent)> + Clone {
         self.pages.iter().flat_map(|page| {
             page.records().flat_map(|(slot, record)| page.extents(record).map(move |extent| (slot, extent)))

@@ -131,7 +131,10 @@ impl<E> Inbox<E> {
 pub fn work(message: &ToMaster) -> u32 {
     let keys = match message {
         ToMaster::Request(_, request) => request.batch_len(),
-        ToMaster::Node(_, NodeMessage::Report { copies, .. }) => copies.0.len() / 256,
+        ToMaster::Node(_, NodeMessage::Report { copies, .. } | NodeMessage::Listed { copies, .. }) => {
+            copies.0.len() / 256
+        }
+        ToMaster::Node(_, NodeMessage::Digests { ranges, .. }) => ranges.len() / 64,
         ToMaster::Node(..) | ToMaster::Relay(_) => 0,
         // A status lists every namespace.
         ToMaster::Admin(..) | ToMaster::AdminOf(..) => 2 * TURN_WORK as usize,

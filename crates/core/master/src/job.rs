@@ -1,11 +1,12 @@
 //! Work that walks a whole namespace. It reads a frozen view on another thread, so that no request waits for it.
 
+mod merge;
+
 use kvkeep_catalog::{CopyName, Frozen, Record};
 use kvkeep_namespace::{Rebuild, Rebuilt};
-use kvkeep_protocol::{
-    Epoch, ExtentGeneration,
-    probe::{self, Guard},
-};
+use kvkeep_protocol::Epoch;
+
+pub(crate) use self::merge::{Merge, Merged, Report};
 
 /// Never reused by a process, so the result of a job that was overtaken matches nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,8 +18,7 @@ pub struct Job {
 }
 
 pub(crate) enum Work {
-    /// With the copies that the node has reported.
-    Merge(Frozen, Vec<ExtentGeneration>),
+    Merge(Box<Merge>),
     Rebuild(Rebuild),
     Scan(Frozen, Filter),
 }
@@ -37,11 +37,7 @@ pub struct Finished {
 }
 
 pub(crate) enum Outcome {
-    /// `missing` are records that the report lacks, and `unknown` are reported copies with no record.
-    Merged {
-        missing: Vec<CopyName>,
-        unknown: Vec<ExtentGeneration>,
-    },
+    Merged(Merged),
     Rebuilt(Rebuilt),
     Scanned(Vec<CopyName>),
 }
@@ -49,7 +45,7 @@ pub(crate) enum Outcome {
 impl Job {
     pub fn run(self) -> Finished {
         let outcome = match self.work {
-            Work::Merge(frozen, report) => merge(&frozen, report),
+            Work::Merge(merge) => Outcome::Merged(merge.run()),
             Work::Rebuild(rebuild) => Outcome::Rebuilt(rebuild.run()),
             Work::Scan(frozen, filter) => {
                 let chosen = frozen.records().filter(|(_, record)| filter.matches(&frozen, record));
@@ -69,25 +65,4 @@ impl Filter {
             Self::GrantedThrough(epoch) => record.generation.epoch() <= epoch,
         }
     }
-}
-
-fn merge(frozen: &Frozen, mut report: Vec<ExtentGeneration>) -> Outcome {
-    let mut records: Vec<_> = frozen.records().map(|(_, record)| (record.generation, record.has_no_room())).collect();
-    // Copies lie in long runs of rising generations, which this sort merges.
-    report.sort();
-    report.dedup();
-    records.sort();
-    let (mut lacked, mut unknown) = (Vec::new(), Vec::new());
-    let mut report = report.into_iter().peekable();
-    for (record, has_no_room) in records {
-        unknown.extend(std::iter::from_fn(|| report.next_if(|&copy| copy < record)));
-        // A record with no room does not say where its copy is, and only the data of 6b3d1a5 has any.
-        if has_no_room || report.next_if_eq(&record).is_none() && !probe::broken(Guard::ReportReplaces) {
-            lacked.push(record);
-        }
-    }
-    unknown.extend(report);
-    let records = frozen.records().map(|(_, record)| record).take_while(|_| !lacked.is_empty());
-    let missing = records.filter(|record| lacked.binary_search(&record.generation).is_ok());
-    Outcome::Merged { missing: missing.map(|record| frozen.name_of(record)).collect(), unknown }
 }

@@ -26,7 +26,7 @@ use rand::Rng;
 use self::adopting::Adopting;
 use crate::{
     context::Context,
-    job::{JobId, Work},
+    job::{JobId, Merge, Merged, Report, Work},
     primary::sweeps::Sweeps,
 };
 
@@ -34,13 +34,14 @@ use crate::{
 const CONCURRENT_REPORTS: usize = 128;
 /// Each has one page of at most 320 KiB in flight, and the node's heartbeats wait behind those.
 const REPORTS_PER_LINK: usize = 2;
-const MAX_REPORTED_COPIES: usize = 1 << 24;
 
 enum Stage {
     Queued,
-    /// With the offset of the page that was asked for, and the copies so far.
-    Receiving(ConnectionId, u64, Vec<ExtentGeneration>),
+    /// With where the page that was asked for begins.
+    Receiving(ConnectionId, u64, Report),
     Merging(JobId),
+    /// The ranges whose digests differed, with the token of the page that was asked for. Then it merges again.
+    Listing(ConnectionId, u64, Box<Merge>),
     /// With the records that the report lacks.
     Adopting(Adopting, Vec<CopyName>),
     Releasing(Releasing),
@@ -119,10 +120,12 @@ impl Openings {
         }
         // One that went silent mid-report gives up its turn.
         let link_of = |number: &NamespaceNumber| namespaces[*number].link.filter(|_| !namespaces[*number].silent);
-        let (mut active, mut links) = (0, Vec::new());
+        let (mut active, mut links) = (0, Report::default());
         for (number, stage) in &self.stages {
             match *stage {
-                Stage::Receiving(link, ..) if link_of(number) == Some(link) => links.push(link),
+                Stage::Receiving(link, ..) | Stage::Listing(link, ..) if link_of(number) == Some(link) => {
+                    links.push(link)
+                }
                 Stage::Merging(_) => active += 1,
                 _ => {}
             }
@@ -140,14 +143,15 @@ impl Openings {
         }
     }
 
+    /// `add` takes in the page, and says whether it is valid.
     pub fn page(
         &mut self,
         cx: &mut Context,
         namespaces: &mut Namespaces,
         sender: ConnectionId,
         number: NamespaceNumber,
-        (from, page): (u64, Generations),
-        next: Option<u64>,
+        (from, next): (u64, Option<u64>),
+        add: impl FnOnce(&mut Report) -> bool,
     ) {
         let Some(Stage::Receiving(link, asked, report)) = self.stages.get_mut(&number) else { return };
         let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
@@ -156,8 +160,7 @@ impl Openings {
         } else if from != *asked {
             return probe::reached("master: ignored a page of an earlier report");
         }
-        report.extend(page.0);
-        if report.len() > MAX_REPORTED_COPIES {
+        if !add(report) {
             self.abandon(number);
             cx.out.order(sender, id, NodeOrder::Refused(MountRefusal::Invalid));
         } else if let Some(from) = next {
@@ -166,25 +169,61 @@ impl Openings {
         } else {
             // The merge finds those copies too, and one that is then adopted must stay.
             namespaces.cancel_releases(number);
-            let job = cx.out.run(Work::Merge(cx.catalog.freeze(number), mem::take(report)));
+            let merge = Merge::new(cx.catalog.freeze(number), mem::take(report), cx.config.run_all);
+            let job = cx.out.run(Work::Merge(merge));
             self.set(number, Stage::Merging(job));
         }
     }
 
-    /// `missing` are records that the report lacks, and `unknown` are reported copies with no record.
+    /// Asks the node for the next page of the ranges that differ, or merges again if none are left.
+    fn list_page(&mut self, cx: &mut Context, namespaces: &Namespaces, number: NamespaceNumber, mut merge: Box<Merge>) {
+        let ranges = merge.next_ranges(cx.config.report_page);
+        if ranges.is_empty() {
+            return self.set(number, Stage::Merging(cx.out.run(Work::Merge(merge))));
+        }
+        // A node that has hung up reports again when it is back.
+        let Some(link) = namespaces[number].link else { return self.abandon(number) };
+        let token = cx.out.rng.random();
+        cx.out.order(link, namespaces[number].id, NodeOrder::ListRanges { token, ranges });
+        self.set(number, Stage::Listing(link, token, merge));
+    }
+
+    pub fn listed(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        number: NamespaceNumber,
+        token: u64,
+        page: Generations,
+    ) {
+        match self.stages.remove(&number) {
+            Some(Stage::Listing(link, asked, mut merge)) if asked == token => {
+                if merge.report.add_list(page.0) {
+                    return self.list_page(cx, namespaces, number, merge);
+                }
+                self.abandon(number);
+                cx.out.order(link, namespaces[number].id, NodeOrder::Refused(MountRefusal::Invalid));
+            }
+            other => self.stages.extend(other.map(|stage| (number, stage))),
+        }
+    }
+
     pub fn merged(
         &mut self,
         cx: &mut Context,
         namespaces: &Namespaces,
         sweeps: &mut Sweeps,
         job: JobId,
-        missing: Vec<CopyName>,
-        unknown: Vec<ExtentGeneration>,
+        merged: Merged,
     ) {
         let Some((&number, _)) =
             self.stages.iter().find(|(_, stage)| matches!(stage, Stage::Merging(ours) if *ours == job))
         else {
             return probe::reached("master: a merge was overtaken");
+        };
+        let (missing, unknown) = match merged {
+            Merged::Differs(merge) => return self.list_page(cx, namespaces, number, merge),
+            Merged::Done { missing, unknown } => (missing, unknown),
         };
         if !missing.is_empty() {
             tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "the disk does not list some of its copies");
@@ -332,7 +371,7 @@ impl Openings {
             if namespace.state() == NamespaceState::Quarantined && waited > LEASE {
                 let step = match self.stages.get(&number) {
                     None => "its node to store a fence",
-                    Some(Stage::Queued | Stage::Receiving(..)) => "its node's report",
+                    Some(Stage::Queued | Stage::Receiving(..) | Stage::Listing(..)) => "its node's report",
                     Some(Stage::Merging(_) | Stage::Dropping) => "its report to be merged",
                     Some(Stage::Adopting(..)) => "the copies that have no record to be checked",
                     Some(Stage::Releasing(_)) => "its node to drop the copies that have no record",

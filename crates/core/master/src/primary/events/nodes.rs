@@ -61,7 +61,14 @@ impl Primary {
                 self.openings.fenced(cx, namespaces, number, self.mounts.grant_key(&catalog.namespace(number).mounted));
             }
             (NodeMessage::Report { mount, from, copies, next }, Some(number)) if Some(mount) == current => {
-                self.openings.page(cx, namespaces, link, number, (from, copies), next);
+                self.openings.page(cx, namespaces, link, number, (from, next), |report| report.add_list(copies.0));
+            }
+            (NodeMessage::Digests { mount, from, ranges }, Some(number)) if Some(mount) == current => {
+                let next = ranges.last().and_then(|range| range.last.0.checked_add(1));
+                self.openings.page(cx, namespaces, link, number, (from, next), |it| it.add_digests(from, &ranges));
+            }
+            (NodeMessage::Listed { token, copies }, Some(number)) => {
+                self.openings.listed(cx, namespaces, number, token, copies);
             }
             (NodeMessage::Described(described), Some(number)) => {
                 self.openings.described(cx, namespaces, &mut self.sweeps, number, described);
@@ -120,7 +127,7 @@ impl Primary {
     pub fn finished(&mut self, cx: &mut Context, Finished { id, outcome }: Finished) {
         let Self { namespaces, sweeps, openings, .. } = self;
         match outcome {
-            Outcome::Merged { missing, unknown } => openings.merged(cx, namespaces, sweeps, id, missing, unknown),
+            Outcome::Merged(merged) => openings.merged(cx, namespaces, sweeps, id, merged),
             Outcome::Rebuilt(rebuilt) => {
                 openings.rebuilt(cx, namespaces, sweeps, rebuilt);
                 self.copies.trim_soon();
