@@ -348,11 +348,7 @@ impl Node {
                 self.trials.reported();
                 self.say_if_index_is_unread();
             }
-            let mut rest = self.copies.generations_from(ExtentGeneration(from));
-            let page = (page as usize).clamp(1, kvkeep_protocol::limits::REPORT_PAGE);
-            let copies = kvkeep_protocol::Generations(rest.by_ref().take(page).collect());
-            let next = { rest }.next().map(|next| next.0);
-            self.send(NodeMessage::Report { mount, from, copies, next });
+            self.send(report::page(mount, from, page, self.copies.generations_from(ExtentGeneration(from))));
         }
     }
 

@@ -14,8 +14,7 @@ use anyhow::Result;
 use kvkeep_cluster::Cluster;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Role};
 use kvkeep_protocol::{
-    Blocks, ConnectionId, Epoch, Extent, ExtentGeneration, Generations, Geometry, InstanceId, KeyDigest, NamespaceId,
-    RequestId,
+    Blocks, ConnectionId, Epoch, Extent, ExtentGeneration, Geometry, InstanceId, KeyDigest, NamespaceId, RequestId,
     control::{FromMaster, PrimaryFinder, ToMaster},
     footprint,
     limits::{BLOCK_BYTES, HEARTBEAT, MAX_BATCH},
@@ -356,10 +355,10 @@ impl Disk {
                 Some(NodeMessage::Fenced { epoch: mark.epoch, mount })
             }
             NodeOrder::SendReport { mount, from, page } => {
-                // With no bodies, a copy's generation stands in for its offset.
-                let mut rest = self.copies.range(ExtentGeneration(from)..).copied();
-                let copies = Generations(rest.by_ref().take(page as usize).collect());
-                Some(NodeMessage::Report { mount, from, copies, next: rest.next().map(|next| next.0) })
+                Some(mount::report::page(mount, from, page, self.copies.range(ExtentGeneration(from)..).copied()))
+            }
+            NodeOrder::ListRanges { token, ranges } => {
+                mount::report::listing(token, &ranges, |first| self.copies.range(first..).copied())
             }
             NodeOrder::Release(copies) => {
                 copies.0.iter().for_each(|copy| _ = self.copies.remove(copy));

@@ -222,9 +222,20 @@ impl Rig {
             let ([report_page] | [NodeMessage::IndexUnreadable { .. }, report_page]) = &self.sent()[..] else {
                 panic!("expected one page")
             };
-            let NodeMessage::Report { copies, next, .. } = report_page else { panic!("expected one page") };
-            report.extend(&copies.0);
-            let Some(next) = *next else { return report };
+            let next = match report_page {
+                NodeMessage::Report { copies, next: None, .. } => return copies.0.clone(),
+                NodeMessage::Digests { ranges, .. } => ranges.iter().try_fold(from, |first, range| {
+                    self.order(NodeOrder::ListRanges { token: 1, ranges: vec![(ExtentGeneration(first), range.last)] });
+                    let [NodeMessage::Listed { token: 1, copies }] = &self.sent()[..] else {
+                        panic!("expected a list")
+                    };
+                    assert_eq!(mount::report::RangeDigest::of(&copies.0, range.last), *range);
+                    report.extend(&copies.0);
+                    range.last.0.checked_add(1)
+                }),
+                _ => panic!("expected one page"),
+            };
+            let Some(next) = next else { return report };
             from = next;
         }
     }

@@ -101,6 +101,7 @@ impl<'a> Filler<'a> {
             address: "filler.invalid:1".into(),
             host: process.name.clone(),
             path: process.data.display().to_string(),
+            rack: None,
             write_budget: None,
             only_tenant: None,
         };

@@ -304,10 +304,10 @@ fn is_behind(catalog: &Catalog, number: NamespaceNumber, Mount { newest, .. }: &
     if newest.is_whole_through(disk.newest) && !missed_adoptions || probe::broken(Guard::BehindIsAnotherDisk) {
         return false;
     }
-    let frozen = catalog.freeze(number);
-    let counts = |slot, record| !frozen.is_dead(record) && catalog.absence(slot) != Some(Absence::Lacking);
+    let first = newest.whole_through.filter(|_| !missed_adoptions).unwrap_or_default();
+    let counts = |slot| !catalog.is_dead(catalog.record(slot)) && catalog.absence(slot) != Some(Absence::Lacking);
     let may_lack = |record: &Record| !newest.includes(record.generation) || missed_adoptions && record.is_adopted();
-    frozen.records().any(|(slot, record)| may_lack(record) && counts(slot, record))
+    catalog.slots_from(number, first).any(|slot| may_lack(catalog.record(slot)) && counts(slot))
 }
 
 fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {

@@ -120,7 +120,7 @@ impl Openings {
         }
         // One that went silent mid-report gives up its turn.
         let link_of = |number: &NamespaceNumber| namespaces[*number].link.filter(|_| !namespaces[*number].silent);
-        let (mut active, mut links) = (0, Report::default());
+        let (mut active, mut links) = (0, Vec::new());
         for (number, stage) in &self.stages {
             match *stage {
                 Stage::Receiving(link, ..) | Stage::Listing(link, ..) if link_of(number) == Some(link) => {
@@ -135,7 +135,7 @@ impl Openings {
                 && active + links.len() < CONCURRENT_REPORTS
                 && links.iter().filter(|&&busy| busy == link).count() < REPORTS_PER_LINK
             {
-                *stage = Stage::Receiving(link, 0, Vec::new());
+                *stage = Stage::Receiving(link, 0, Report::default());
                 links.push(link);
                 let &Mounted { id, mount, .. } = &cx.catalog.namespace(*number).mounted;
                 cx.out.order(link, id, NodeOrder::SendReport { mount, from: 0, page: cx.config.report_page });
