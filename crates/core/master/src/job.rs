@@ -20,7 +20,7 @@ pub struct Job {
 pub(crate) enum Work {
     Merge(Box<Merge>),
     Rebuild(Rebuild),
-    Scan(Frozen, Filter),
+    Scan(Box<Frozen>, Filter),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

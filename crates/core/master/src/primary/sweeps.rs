@@ -190,7 +190,7 @@ impl Sweeps {
             Purpose::Audit if mounted.draining => Filter::All,
             Purpose::Audit => Filter::Replicated,
         };
-        self.scanning = Some((cx.out.run(Work::Scan(cx.catalog.freeze(number), filter)), id, purpose));
+        self.scanning = Some((cx.out.run(Work::Scan(Box::new(cx.catalog.freeze(number)), filter)), id, purpose));
     }
 
     /// Calls `check` with each key that an audit lists.

@@ -132,7 +132,7 @@ impl<'a> Filler<'a> {
         let saved: u64 = self
             .saved
             .iter()
-            .map(|object| Shape { block_size: self.args.block_size, blocks: object.blocks }.footprint())
+            .map(|object| Shape { block_size: self.args.block_size, blocks: object.blocks }.bytes())
             .sum();
         let held =
             status.tenants.iter().find(|it| it.id == TenantId::of(TENANT)).map_or(0, |tenant| tenant.uncompressed);
