@@ -1,5 +1,7 @@
 //! Drives the production [`Node`], as the real server does.
 
+mod reports;
+
 use std::{cell::Cell, collections::BTreeMap, io, rc::Rc, time::Duration};
 
 use kvkeep_node::{Config, Disk, Effect, MemoryDisk, Node, WriteId};
@@ -65,6 +67,8 @@ pub struct NodeHost {
     pub node: Option<Node>,
     /// The last fence that it answered.
     pub fenced: (Epoch, MountGeneration),
+    /// Until the disk opens.
+    report: Option<reports::WholeReport>,
     /// Writes that wait for a sync.
     pub unsynced: BTreeMap<WriteId, TransferId>,
 }
@@ -183,6 +187,7 @@ impl World {
             }
             self.oracle.took_new_id(former, id, &unproven);
         }
+        self.check_report_once_open(host);
         self.carry_out_for_node(host, now);
         result
     }
@@ -211,8 +216,12 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::Send(connection, message) => {
-                    if let ToMaster::Node(namespace, NodeMessage::Report { mount, copies, .. }) = &message {
-                        self.oracle.reported(*namespace, *mount, copies);
+                    if let ToMaster::Node(
+                        namespace,
+                        NodeMessage::Report { mount, .. } | NodeMessage::Digests { mount, .. },
+                    ) = message
+                    {
+                        self.reporting(host, namespace, mount);
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Fenced { epoch, mount }) = message {
                         self.clusters.fenced(namespace);
