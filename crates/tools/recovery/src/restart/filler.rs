@@ -4,7 +4,7 @@
 use std::{
     collections::HashMap,
     fs::File,
-    io,
+    io::{self, Write as _},
     os::unix::fs::FileExt,
     sync::mpsc::{Receiver, channel},
     time::{Duration, Instant},
@@ -26,6 +26,8 @@ use kvkeep_protocol::{
 use super::Args;
 
 const TENANT: &str = "filler";
+/// Enough that the masters, and not their round trips, set the pace.
+const KEYS_IN_FLIGHT: usize = 8 * MAX_BATCH;
 
 struct Sparse(File);
 
@@ -117,6 +119,7 @@ impl<'a> Filler<'a> {
         let mut filler = Self { args, node, client, finder, events, began: Instant::now(), requests, saved };
 
         filler.save_until_full()?;
+        writeln!(io::stderr(), "filled the disk in {:.0?}", filler.began.elapsed())?;
         // A full cache evicts a little at a time too.
         let step = args.objects.div_ceil(500);
         for _ in 0..u64::from(args.objects) * u64::from(args.aged) / 100 / u64::from(step) {
@@ -159,7 +162,7 @@ impl<'a> Filler<'a> {
     fn save_until_full(&mut self) -> Result<()> {
         let mut progressed = Instant::now();
         while let left @ 1.. = self.args.objects as usize - self.saved.len() {
-            if self.save(left.min(MAX_BATCH))? > 0 {
+            if self.save(left.min(2 * KEYS_IN_FLIGHT))? > 0 {
                 progressed = Instant::now();
             }
             ensure!(progressed.elapsed() < PATIENCE, "the disk takes no more than {} objects", self.saved.len());
@@ -179,8 +182,8 @@ impl<'a> Filler<'a> {
             Wanted::new(&run, if run.shape().is_footprint(footprint) { footprint } else { most }, None)
         };
         let reserve = |objects: &[Object]| Request::Reserve(Reserve::new(objects.iter().map(wanted).collect(), 30_000));
-        let mut answers = Vec::new();
-        for reply in self.ask(objects.chunks(MAX_BATCH / usize::from(2 * blocks)).map(reserve).collect())? {
+        let (mut answers, batch) = (Vec::new(), MAX_BATCH / usize::from(2 * blocks));
+        for reply in self.ask(objects.chunks(batch).map(reserve).collect())? {
             let Reply::Reserved(reserved) = reply else { bail!("a reserve got {reply:?}") };
             answers.extend(reserved);
         }
@@ -194,11 +197,10 @@ impl<'a> Filler<'a> {
             written.push(Written::new(write.blocks.identity(0), &write.grant));
             granted.push(object);
         }
-        let before = self.saved.len();
-        if let [Reply::Committed(verdicts)] =
-            &self.ask(Vec::from_iter((!written.is_empty()).then_some(Request::Commit(written))))?[..]
-        {
-            let saved = granted.into_iter().zip(verdicts).filter(|(_, verdict)| **verdict == Committed::Saved);
+        let (before, commits) = (self.saved.len(), written.chunks(batch).map(|it| Request::Commit(it.to_vec())));
+        for (objects, reply) in granted.chunks(batch).zip(self.ask(commits.collect())?) {
+            let Reply::Committed(verdicts) = reply else { bail!("a commit got {reply:?}") };
+            let saved = objects.iter().zip(verdicts).filter(|(_, verdict)| *verdict == Committed::Saved);
             self.saved.extend(saved.map(|(object, _)| object));
         }
         Ok(self.saved.len() - before)
@@ -217,10 +219,10 @@ impl<'a> Filler<'a> {
             ensure!(!kvkeep_cluster::interrupted(), "interrupted");
             ensure!(heard.elapsed() < PATIENCE, "the masters do not answer");
             self.drive_node()?;
-            let is_ready = self.node.as_ref().is_none_or(|(node, ..)| node.is_open()) && keys <= MAX_BATCH / 2;
+            let is_ready = self.node.as_ref().is_none_or(|(node, ..)| node.is_open()) && keys <= KEYS_IN_FLIGHT / 2;
             if let Some((primary, _)) = self.finder.primary().filter(|_| is_ready && !unsent.is_empty()) {
                 let mut messages = Vec::new();
-                while let Some(at) = unsent.pop_if(|_| keys < MAX_BATCH) {
+                while let Some(at) = unsent.pop_if(|_| keys < KEYS_IN_FLIGHT) {
                     (self.requests, keys) = (self.requests + 1, keys + requests[at].batch_len());
                     asked.insert(RequestId(self.requests), at);
                     messages.push((primary, ToMaster::Request(RequestId(self.requests), requests[at].clone())));
