@@ -43,22 +43,9 @@ pub struct Frozen {
 /// Each one's id and latest purge.
 pub(crate) type FrozenTenants = Arc<[(TenantId, ExtentGeneration)]>;
 
-impl Catalog {
-    /// A disk's records from this generation up. Those of its latest writes are found without a walk over all.
-    pub fn slots_from(&self, number: crate::NamespaceNumber, first: ExtentGeneration) -> impl Iterator<Item = Slot> {
-        self.pages.slots_from(&self.namespace(number).list, first)
-    }
-}
-
 impl Frozen {
     pub fn records(&self) -> impl Iterator<Item = (Slot, &Record)> {
         self.pages.iter().flat_map(|page| page.records())
-    }
-
-    /// Its records, in enough parts to keep a few threads busy if they are many.
-    pub fn shares(&self) -> impl Iterator<Item = impl Iterator<Item = &Record>> {
-        let shares = self.pages.chunks((self.pages.len() / 32).max(512));
-        shares.map(|pages| pages.iter().flat_map(|page| page.records()).map(|(_, record)| record))
     }
 
     pub fn extents(&self) -> impl Iterator<Item = (Slot, Extent)> + Clone {

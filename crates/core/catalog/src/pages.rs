@@ -9,7 +9,7 @@ use std::sync::Arc;
 use kvkeep_protocol::{Extent, ExtentGeneration, limits::BLOCK_BYTES, prefetch, prefetch_whole};
 
 use crate::{
-    NamespaceNumber, Paged, Record, Slot,
+    Catalog, Frozen, NamespaceNumber, Paged, Record, Slot,
     command::total_length,
     freezing::FrozenSoFar,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
@@ -406,6 +406,21 @@ impl Pages {
     fn prefetch_freeze(&self, list: &PageList) {
         list.pages.iter().for_each(|&page| prefetch_whole(&self.live[page]));
         list.pages.iter().for_each(|&page| self.pages[page].rows.prefetch());
+    }
+}
+
+impl Catalog {
+    /// A disk's records from this generation up. Those of its latest writes are found without a walk over all.
+    pub fn slots_from(&self, number: NamespaceNumber, first: ExtentGeneration) -> impl Iterator<Item = Slot> {
+        self.pages.slots_from(&self.namespace(number).list, first)
+    }
+}
+
+impl Frozen {
+    /// Its records, in enough parts to keep a few threads busy if they are many.
+    pub fn shares(&self) -> impl Iterator<Item = impl Iterator<Item = &Record>> {
+        let shares = self.pages.chunks((self.pages.len() / 32).max(512));
+        shares.map(|pages| pages.iter().flat_map(|page| page.records()).map(|(_, record)| record))
     }
 }
 
