@@ -177,7 +177,10 @@ impl Load {
                     continue;
                 }
                 // The writer skips blocks when it is behind. That costs a load little, but a prefetch has to keep to its pace.
-                if self.is_prefetch && !self.writer.would_admit_after(fetching.iter().map(|(_, bytes)| bytes).sum()) {
+                // These blocks count too, since they may arrive before a shorter range that was begun earlier.
+                let under_way: u64 = fetching.iter().map(|(_, bytes)| bytes).sum();
+                let own = if under_way > 0 { range.len() as u64 * part.blocks.block_size } else { 0 };
+                if self.is_prefetch && !self.writer.would_admit_after(under_way + own) {
                     waiting.push((part, range));
                     break;
                 }

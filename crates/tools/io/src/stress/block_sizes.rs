@@ -32,7 +32,7 @@ pub fn block_sizes(args: &Args) -> Result<()> {
         let keys = kinds[kind].keys(prefix);
         ensure!(
             args.deployment.local_cache_size.is_none() || client.prefetch(&keys)? == keys.len(),
-            "the local cache is too small"
+            "the local cache did not take every block"
         );
     }
     prefixes().try_for_each(|(kind, prefix)| time_load(&kinds[kind], &client, prefix).map(drop))?;
