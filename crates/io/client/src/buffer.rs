@@ -7,7 +7,7 @@ use kvkeep_codec::Damaged;
 
 use crate::uncached;
 
-/// A smaller buffer fits a core's cache, where its reader would like to find it.
+/// A smaller load fits a core's cache, where its reader would like to find it.
 const UNCACHED_FROM_BYTES: usize = 1 << 20;
 
 /// Slices taken as their concatenation. It borrows nothing: whoever holds it must know that the memory is still there.
@@ -17,6 +17,8 @@ pub(crate) struct Spans {
     slices: Vec<(*mut u8, Range<usize>)>,
     /// It has no memory, and takes an object of any size.
     discards: bool,
+    /// Of all the buffers of its call.
+    call_bytes: usize,
 }
 
 // SAFETY: these are only addresses, and the methods that follow them are unsafe.
@@ -32,7 +34,11 @@ impl Spans {
             end = end.saturating_add(length);
             (start, from..end)
         });
-        Self { slices: slices.collect(), discards: false }
+        Self { slices: slices.collect(), discards: false, call_bytes: end }
+    }
+
+    pub fn in_call_of(self, call_bytes: usize) -> Self {
+        Self { call_bytes, ..self }
     }
 
     pub fn len(&self) -> usize {
@@ -57,7 +63,7 @@ impl Spans {
         if self.discards {
             return Ok(());
         }
-        if stored.len() == range.len() && self.len() >= UNCACHED_FROM_BYTES {
+        if stored.len() == range.len() && self.call_bytes >= UNCACHED_FROM_BYTES {
             for (to, length) in self.parts(range) {
                 // SAFETY: `parts` stays inside one slice, for which the caller vouches.
                 unsafe { uncached::copy(stored.split_off(..length).expect("the parts add up to the range"), to) };
@@ -94,7 +100,7 @@ pub(crate) struct Buffer {
 impl Buffer {
     /// For a read whose bytes are wanted only in the local cache.
     pub fn discarding() -> Self {
-        Self { spans: Spans { slices: Vec::new(), discards: true }, owner: Owner::Caller }
+        Self { spans: Spans { discards: true, ..Spans::default() }, owner: Owner::Caller }
     }
 }
 

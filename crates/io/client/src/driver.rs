@@ -182,7 +182,9 @@ impl Driver {
         on_done: OnDone,
     ) -> Result<CallId, Error> {
         let origins = vec![Origin::Node; buffers.len()];
-        let buffers = buffers.into_iter().map(|buffer| (Arc::new(buffer.spans), buffer.owner)).collect();
+        let bytes = buffers.iter().map(|buffer| buffer.spans.len()).fold(0, usize::saturating_add);
+        let buffers =
+            buffers.into_iter().map(|buffer| (Arc::new(buffer.spans.in_call_of(bytes)), buffer.owner)).collect();
         let mut state = self.lock();
         if state.closed {
             return Err(Error::Closed);
