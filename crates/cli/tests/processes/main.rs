@@ -28,6 +28,7 @@ mod parted;
 mod peers;
 mod placement;
 mod purges;
+mod racks;
 mod recoveries;
 mod replay;
 mod replicas;
