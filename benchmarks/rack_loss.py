@@ -17,7 +17,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
-from kvkeep import Client
+from kvkeep import Client, Status
 from kvkeep._local_cluster import LocalCluster
 
 WORKERS = 16
@@ -47,7 +47,7 @@ class RackedCluster(LocalCluster):
 
 class Worker:
     def __init__(self, client: Client, options: argparse.Namespace) -> None:
-        self.client, self.options = client, options
+        self.client, self.options, self.unsaved = client, options, 0
 
     def body(self, key: str) -> bytes:
         return hashlib.sha256(key.encode()).digest() * int(self.options.block_size // 32)
@@ -57,7 +57,8 @@ class Worker:
             saved, first_turn = 0, sum("system" in key for key in keys) + 4
             for end in [*range(first_turn, len(keys), 8), len(keys)]:
                 bodies = [self.body(key) for key in keys[saved:end]]
-                self.client.save_prefix(keys[:end], bodies, copies=self.options.copies)
+                statuses = self.client.save_prefix(keys[:end], bodies, copies=self.options.copies)
+                self.unsaved += sum(status in (Status.UNAVAILABLE, Status.DECLINED) for status in statuses)
                 saved = end
 
     def load(self, prompts: list[list[str]]) -> int:
@@ -105,7 +106,8 @@ def measure(options: argparse.Namespace, stack: ExitStack) -> str:
         wait_until_serving(cluster, len(nodes))
     return (
         f"worst rack {min(shares):.1%}, mean {sum(shares) / len(shares):.1%}, "
-        f"of the {whole / sum(map(len, prompts)):.1%} that load with every rack up"
+        f"of the {whole / sum(map(len, prompts)):.1%} that load with every rack up; "
+        f"{sum(worker.unsaved for worker in workers)} blocks were not saved"
     )
 
 
