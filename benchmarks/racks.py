@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""The scale model in racks, at a fraction of its sizes and speeds. The runs go side by side.
+"""The scale model in racks. The runs go side by side.
 
     benchmarks/racks.py -- --rate=70 "--rate=70 --no-rack-labels" "--rate=40 --fault=kill-rack --return-after=12s"
 
-Each argument is one run's flags for `kvkeep bench replay`, in place of those of the same name here. At a sixteenth, a
-run takes about 3 GB of memory. Each rack's uplink carries three quarters of what its nodes can send.
+Each argument is one run's flags for `kvkeep bench replay`, in place of those of the same name here. Each rack's uplink
+carries three quarters of what its nodes can send. A run takes about 40 GB of memory. `--divide` divides all sizes and
+speeds, but blocks under 1 MiB are packed into runs, which then no longer stripe as the full model's blocks do.
 """
 
 import argparse
@@ -56,7 +57,7 @@ def main() -> None:
         formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     parser.add_argument("runs", nargs="+")
-    parser.add_argument("--divide", type=int, default=16)
+    parser.add_argument("--divide", type=int, default=1)
     parser.add_argument("--duration", default="60s")
     parser.add_argument("--seed", default="1")
     parser.add_argument("--kvkeep", default="target/release/kvkeep")

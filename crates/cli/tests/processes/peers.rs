@@ -107,7 +107,7 @@ fn origin_when_referred(rig: &Rig, key: &str, peer: &Address) -> Result<Origin> 
         object: rig.locate(key)?.object,
         first: 0,
         count: 1,
-        holding: vec![peer.clone()],
+        holding: vec![peer.clone().into()],
         gone: Vec::new(),
     };
     let mut teller = dial(node, TENANT)?;

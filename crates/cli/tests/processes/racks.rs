@@ -90,7 +90,8 @@ fn a_lent_disk_has_its_workers_rack_and_a_bad_label_is_refused() -> Result<()> {
     let unused = rig.path("unused");
     for label in ["a\nb", " a", &"a".repeat(256)] {
         assert!(Client::new(config(label)).is_err_and(|error| error.to_string().contains("rack's label")));
-        kvkeep(["node", "--disk", unused.to_str().unwrap(), "--masters", &rig.masters_flag(), "--rack", label]).fails(2, "rack's label");
+        kvkeep(["node", "--disk", unused.to_str().unwrap(), "--masters", &rig.masters_flag(), "--rack", label])
+            .fails(2, "rack's label");
     }
     rig.finish()
 }

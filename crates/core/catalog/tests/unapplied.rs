@@ -37,7 +37,7 @@ fn drop_from(disk: u128, cause: Cause) -> Command {
 }
 
 fn copy_at(namespace: NamespaceId, generation: ExtentGeneration) -> CopyAt {
-    CopyAt { namespace, address: "node:1".parse().unwrap(), generation }
+    CopyAt { namespace, address: "node:1".parse().unwrap(), generation, rack: Default::default() }
 }
 
 fn hit(copies: &[(u128, u8)], has_hidden_copies: bool) -> Found {

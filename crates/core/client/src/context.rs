@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kvkeep_protocol::{
-    Address, ClusterId, NamespaceId, ObjectId, RequestId, Time,
+    Address, ClusterId, NamespaceId, ObjectId, RackId, RequestId, Time,
     data::{Backlog, DataRequest, TransferId},
     objects::Reply,
 };
@@ -25,6 +25,7 @@ pub(crate) struct Context {
     pub tally: Tally,
     pub effects: Vec<Effect>,
     pub own_disk: Option<NamespaceId>,
+    pub rack: RackId,
     pub has_local_cache: bool,
     pub random: blake3::OutputReader,
 }

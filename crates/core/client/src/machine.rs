@@ -6,9 +6,9 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, NamespaceId, Time,
+    Address, ClusterId, ConnectionId, NamespaceId, RackId, Time,
     control::FromMaster,
-    data::{Backlog, HolderNews, MAX_PEERS, Refusal, TransferId},
+    data::{Backlog, Holder, HolderNews, MAX_PEERS, Refusal, TransferId},
     key_spaces::KeySpace,
     limits::BULK_BYTES,
     objects::{Reply, Request},
@@ -77,6 +77,7 @@ impl Machine {
             transfers: Transfers::new(settings.streams),
             effects: Vec::new(),
             own_disk: None,
+            rack: RackId::NONE,
             has_local_cache: false,
             random,
         };
@@ -109,6 +110,10 @@ impl Machine {
     /// Has the client tell nodes that its local cache is served at this address, so that they can name it to other readers.
     pub fn serve_peers_at(&mut self, address: Address) {
         self.cx.peers.own_address = Some(address);
+    }
+
+    pub fn set_rack(&mut self, label: Option<&str>) {
+        self.cx.rack = RackId::of(label);
     }
 
     pub fn start(&mut self, now: Time, call: Call, timeout: Duration) -> Result<CallId, CallError> {
@@ -299,7 +304,7 @@ impl Machine {
     }
 
     /// A busy node has ended a read, and named peers that may have its object.
-    pub fn referred(&mut self, now: Time, id: TransferId, backlog: Backlog, mut peers: Vec<Address>) {
+    pub fn referred(&mut self, now: Time, id: TransferId, backlog: Backlog, mut peers: Vec<Holder>) {
         if self.cx.transfers.get(id).is_some_and(|job| !job.begin.may_refer) {
             return self.transferred(now, id, Err(Failure::Refused(Refusal::Malformed)));
         }
@@ -307,6 +312,7 @@ impl Machine {
         let Some((call, buffer)) = self.cx.transfers.queued(now, id, backlog) else { return };
         let Some(active) = self.calls.get_mut(&call) else { return };
         peers.truncate(MAX_PEERS);
+        let peers = peers.into_iter().map(|holder| self.cx.peers.note_rack(holder, self.cx.rack)).collect();
         active.task.referred(&mut self.cx, buffer, peers);
         self.advance(call);
     }
@@ -343,7 +349,11 @@ impl Machine {
             && begin.request.namespace().is_some()
             && begin.request.blocks().bytes() >= BULK_BYTES
         {
-            let news = HolderNews::new(begin.request.blocks(), vec![own_address.clone()], Vec::new());
+            let news = HolderNews::new(
+                begin.request.blocks(),
+                vec![Holder { address: own_address.clone(), rack: self.cx.rack }],
+                Vec::new(),
+            );
             self.cx.effects.push(Effect::Tell(node.clone(), news));
         }
     }

@@ -3,9 +3,12 @@
 //! A peer only ever saves a node some work, so the client risks little on one. A peer that fails costs one short wait.
 //! It is then passed over for a while, and after that until it has answered a ping, which no read waits for.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use kvkeep_protocol::{Address, Time, probe};
+use kvkeep_protocol::{Address, RackId, Time, data::Holder, probe};
 
 use crate::{Effect, nodes::Nodes};
 
@@ -17,11 +20,15 @@ const IDLE_AFTER: Duration = Duration::from_secs(10);
 /// After this many new peers in a row have failed, new peers must answer a ping first. Otherwise a firewall between
 /// all workers would cost one wait for each of them.
 const MOST_FAILED_STRANGERS: u32 = 3;
+/// Far more than a rack holds. Each referral names its near ones again.
+const MOST_NEAR: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Peers {
     /// Where this client serves its own local cache.
     pub own_address: Option<Address>,
+    /// Those that have been named as standing in this client's rack.
+    near: BTreeSet<Address>,
     known: BTreeMap<Address, Peer>,
     failed_strangers: u32,
     next_tidying: Time,
@@ -47,6 +54,19 @@ impl Peer {
 }
 
 impl Peers {
+    pub fn note_rack(&mut self, Holder { address, rack }: Holder, own: RackId) -> Address {
+        if !rack.is_near(own) {
+            self.near.remove(&address);
+        } else if self.near.insert(address.clone()) && self.near.len() > MOST_NEAR {
+            self.near = BTreeSet::from([address.clone()]);
+        }
+        address
+    }
+
+    pub fn is_near(&self, address: &Address) -> bool {
+        self.near.contains(address)
+    }
+
     /// Whether a peer may be asked for an object now.
     pub fn is_usable(&self, address: &Address) -> bool {
         match self.known.get(address) {

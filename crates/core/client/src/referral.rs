@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvkeep_protocol::{
     Address, Blocks, Time,
-    data::{Backlog, DataRequest, HolderNews, Refusal, TransferId},
+    data::{Backlog, DataRequest, Holder, HolderNews, Refusal, TransferId},
     limits::TRANSFER_TICK,
     probe,
 };
@@ -59,7 +59,9 @@ impl Referral {
             .enumerate()
             .filter(|(_, peer)| cx.peers.is_usable(peer) && !self.has_its_share(cx, peer));
         let waits = usable.map(|(place, peer)| (place, peer, cx.transfers.nodes.backlog(cx.now, peer)));
-        let best = waits.min_by_key(|(_, peer, wait)| (wait.as_millis() / TIE_MILLIS, !cx.peers.has_session(peer)));
+        let best = waits.min_by_key(|(_, peer, wait)| {
+            (wait.as_millis() / TIE_MILLIS, !cx.peers.is_near(peer), !cx.peers.has_session(peer))
+        });
         best.map(|(place, _, wait)| (place, wait))
     }
 
@@ -103,7 +105,8 @@ impl Referral {
                 // Having been read, the peer's copy is protected from eviction. This client's would be too if it were
                 // offered and read, and so would take room from another object. That pays only if peers are busy.
                 let own = cx.peers.own_address.clone().filter(|_| self.met_busy_peer);
-                let holding = [peer].into_iter().chain(own).collect();
+                let holding =
+                    [peer.into()].into_iter().chain(own.map(|address| Holder { address, rack: cx.rack })).collect();
                 self.tell_node(cx, holding);
             }
             Err(Failure::Refused(Refusal::Overloaded)) => self.met_busy_peer = true,
@@ -153,7 +156,7 @@ impl Referral {
         }
     }
 
-    fn tell_node(&mut self, cx: &mut Context, holding: Vec<Address>) {
+    fn tell_node(&mut self, cx: &mut Context, holding: Vec<Holder>) {
         let news = HolderNews::new(&self.blocks, holding, std::mem::take(&mut self.gone));
         if !news.holding.is_empty() || !news.gone.is_empty() {
             cx.effects.push(Effect::Tell(self.node.clone(), news));

@@ -65,12 +65,17 @@ impl Slot {
     }
 
     /// Of the copies that have not failed and are not being read: the client's own disk, or else the one that should be
-    /// quickest. Ties go differently for each `salt`, which spreads the readers of a hot object.
+    /// quickest. Ties go to its own rack, and then differently for each `salt`, which spreads the readers of a hot object.
     pub fn best_copy(&self, cx: &Context, salt: u64) -> Option<&CopyAt> {
         let (nodes, size) = (&cx.transfers.nodes, self.bytes()?);
         self.untried_copies().min_by_key(|copy| {
             let wait = nodes.expected(&copy.address, size).max(nodes.backlog(cx.now, &copy.address));
-            (Some(copy.namespace) != cx.own_disk, wait.as_millis() / TIE_MILLIS, shuffled(copy, salt))
+            (
+                Some(copy.namespace) != cx.own_disk,
+                wait.as_millis() / TIE_MILLIS,
+                !copy.rack.is_near(cx.rack),
+                shuffled(copy, salt),
+            )
         })
     }
 

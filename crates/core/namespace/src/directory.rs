@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{Allocation, Catalog, NamespaceNumber, Slot, Trust};
 use kvkeep_protocol::{
-    Address, MountGeneration, NamespaceId,
+    Address, MountGeneration, NamespaceId, RackId,
     mount::Health,
     objects::{CopyAt, Found, Stored},
     probe::{self, Guard},
@@ -129,7 +129,12 @@ impl DirectoryCopy {
         let home = catalog.namespace_number(place.namespace)?;
         let (namespace, address) = self.access(catalog, home).ok()?;
         let is_same_mount = catalog.namespace(home).mounted.mount == place.mount;
-        is_same_mount.then(|| CopyAt { namespace, address: address.clone(), generation: place.generation })
+        is_same_mount.then(|| CopyAt {
+            namespace,
+            address: address.clone(),
+            generation: place.generation,
+            rack: rack_of(catalog, home),
+        })
     }
 
     fn access<'a>(&self, catalog: &'a Catalog, home: NamespaceNumber) -> Access<'a> {
@@ -147,13 +152,22 @@ impl DirectoryCopy {
     }
 }
 
+fn rack_of(catalog: &Catalog, disk: NamespaceNumber) -> RackId {
+    RackId::of(catalog.namespace(disk).mounted.rack())
+}
+
 /// Where a namespace is read, or else the answer for a key that has no other copy.
 type Access<'a> = Result<(NamespaceId, &'a Address), Found>;
 
 fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumber) -> Access<'a>) -> Found {
     let mut located = Vec::new();
     let locate = |slot, (namespace, address): (_, &Address)| {
-        located.push(CopyAt { namespace, address: address.clone(), generation: catalog.record(slot).generation });
+        located.push(CopyAt {
+            namespace,
+            address: address.clone(),
+            generation: catalog.record(slot).generation,
+            rack: rack_of(catalog, catalog.namespace_of(slot)),
+        });
     };
     each_readable(catalog, copies, access, locate).err().unwrap_or_else(|| {
         let record = catalog.record(copies[0]);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use kvkeep_catalog::{Allocation, Catalog, Name, Namespace as Logged, NamespaceNumber, Record};
 use kvkeep_protocol::{
-    Address, Blocks, Extent, ExtentGeneration, MountGeneration, NamespaceId,
+    Address, Blocks, Extent, ExtentGeneration, MountGeneration, NamespaceId, RackId,
     data::{Grant, GrantKey},
     limits::MAX_EXTENTS,
     objects::CopyAt,
@@ -44,8 +44,14 @@ impl Serving {
         Self { free, aside: None, site, last_grant, number, mount, key, grants, granted_extents: 0 }
     }
 
+    /// For a node that is to copy it, and takes no heed of racks.
     pub fn locate(&self, record: &Record) -> CopyAt {
-        CopyAt { namespace: self.site.namespace, address: self.site.address.clone(), generation: record.generation }
+        CopyAt {
+            namespace: self.site.namespace,
+            address: self.site.address.clone(),
+            generation: record.generation,
+            rack: RackId::NONE,
+        }
     }
 
     pub fn mount(&self) -> MountGeneration {

@@ -6,8 +6,8 @@
 use std::{mem, ops::Range, time::Duration};
 
 use kvkeep_protocol::{
-    Address, KeyedHash, KeyedMap, ObjectId, TenantId, Time,
-    data::{HolderNews, MAX_PEERS},
+    KeyedHash, KeyedMap, ObjectId, RackId, TenantId, Time,
+    data::{Holder, HolderNews, MAX_PEERS},
 };
 
 /// Objects in each of the two generations, which then take about 30 MB together. When local caches hold an eighth of
@@ -23,7 +23,7 @@ const BUSY_FOR: Duration = Duration::from_millis(200);
 const MOST_HOLDERS: usize = 2 * MAX_PEERS;
 
 /// Each holder has the places of its blocks in the run.
-type Table = KeyedMap<(TenantId, ObjectId), Vec<(Address, Range<u16>)>>;
+type Table = KeyedMap<(TenantId, ObjectId), Vec<(Holder, Range<u16>)>>;
 
 fn covers(held: &Range<u16>, wanted: &Range<u16>) -> bool {
     held.start <= wanted.start && wanted.end <= held.end
@@ -50,25 +50,30 @@ impl Holders {
     }
 
     /// Those that hold all of these blocks. The likeliest to hold them still come first.
-    pub fn of(&self, tenant: TenantId, object: ObjectId, places: Range<u16>) -> Vec<Address> {
+    pub fn of(&self, tenant: TenantId, object: ObjectId, places: Range<u16>) -> Vec<Holder> {
         let name = (tenant, object);
         let known = self.recent.get(&name).or(self.older.get(&name)).into_iter().flatten();
-        known.filter(|(_, held)| covers(held, &places)).map(|(address, _)| address.clone()).take(MAX_PEERS).collect()
+        known.filter(|(_, held)| covers(held, &places)).map(|(holder, _)| holder.clone()).take(MAX_PEERS).collect()
     }
 
     pub fn hear(&mut self, tenant: TenantId, news: HolderNews) {
         let (name, places) = ((tenant, news.object), news.first..news.first.saturating_add(news.count));
         let known = self.recent.remove(&name).or_else(|| self.older.remove(&name)).unwrap_or_default();
-        let all = news.holding.into_iter().map(|address| (address, places.clone())).chain(known);
-        let mut holders: Vec<(Address, Range<u16>)> = Vec::with_capacity(MAX_PEERS);
-        for (address, more) in all.filter(|(address, _)| !news.gone.contains(address)) {
+        let all = news.holding.into_iter().map(|holder| (holder, places.clone())).chain(known);
+        let mut holders: Vec<(Holder, Range<u16>)> = Vec::with_capacity(MAX_PEERS);
+        for (named, more) in all.filter(|(holder, _)| !news.gone.contains(&holder.address)) {
             let is_needed = holders.len() < MAX_PEERS || !holders.iter().any(|(_, held)| covers(held, &more));
             let has_room = holders.len() < MOST_HOLDERS;
-            match holders.iter_mut().find(|(holder, _)| *holder == address) {
-                Some((_, held)) if held.start <= more.end && more.start <= held.end => {
-                    *held = held.start.min(more.start)..held.end.max(more.end);
+            match holders.iter_mut().find(|(holder, _)| holder.address == named.address) {
+                Some((holder, held)) => {
+                    if holder.rack == RackId::NONE {
+                        holder.rack = named.rack;
+                    }
+                    if held.start <= more.end && more.start <= held.end {
+                        *held = held.start.min(more.start)..held.end.max(more.end);
+                    }
                 }
-                None if is_needed && has_room => holders.push((address, more)),
+                None if is_needed && has_room => holders.push((named, more)),
                 _ => {}
             }
         }
@@ -87,9 +92,23 @@ impl Holders {
 mod tests {
     use super::*;
 
+    fn holder(address: &str) -> Holder {
+        Holder { address: address.into(), rack: RackId::NONE }
+    }
+
+    #[test]
+    fn a_holder_keeps_its_rack_when_another_worker_names_it() {
+        let (mut holders, tenant) = (Holders::new(1), TenantId::of("acme"));
+        let own = Holder { rack: RackId::of(Some("r1")), ..holder("a:1") };
+        holders.hear(tenant, HolderNews { holding: vec![own.clone()], ..news(7, &[], &[]) });
+        holders.hear(tenant, news(7, &["a:1"], &[]));
+        assert_eq!(holders.of(tenant, 7.into(), 0..1), [own]);
+    }
+
     fn news(object: u128, holding: &[&str], gone: &[&str]) -> HolderNews {
-        let addresses = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
-        HolderNews { object: object.into(), first: 0, count: 1, holding: addresses(holding), gone: addresses(gone) }
+        let (holding, gone) =
+            (holding.iter().copied().map(holder).collect(), gone.iter().map(|&it| it.into()).collect());
+        HolderNews { object: object.into(), first: 0, count: 1, holding, gone }
     }
 
     #[test]
@@ -100,7 +119,7 @@ mod tests {
         }
         holders.hear(tenant, news(7, &[], &["d:1"]));
         holders.hear(TenantId::of("rival"), news(7, &["z:1"], &["e:1"]));
-        assert_eq!(holders.of(tenant, 7.into(), 0..1), ["c:1", "e:1", "b:1"].map(Address::from));
+        assert_eq!(holders.of(tenant, 7.into(), 0..1), ["c:1", "e:1", "b:1"].map(holder));
     }
 
     #[test]
@@ -110,8 +129,8 @@ mod tests {
         for (name, first, count) in [("a:1", 0, 10), ("a:1", 10, 14)].into_iter().chain(heads) {
             holders.hear(tenant, HolderNews { first, count, ..news(7, &[name], &[]) });
         }
-        assert_eq!(holders.of(tenant, 7.into(), 0..2), ["f:1", "e:1", "d:1", "c:1"].map(Address::from));
-        assert_eq!(holders.of(tenant, 7.into(), 1..24), ["a:1".into()]);
+        assert_eq!(holders.of(tenant, 7.into(), 0..2), ["f:1", "e:1", "d:1", "c:1"].map(holder));
+        assert_eq!(holders.of(tenant, 7.into(), 1..24), [holder("a:1")]);
         assert_eq!(holders.of(tenant, 7.into(), 20..25), []);
     }
 

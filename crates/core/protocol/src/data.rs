@@ -20,7 +20,7 @@ use std::hash::Hasher;
 use siphasher::sip128::{Hasher128, SipHasher24};
 
 use crate::{
-    Address, Blocks, Extent, ExtentGeneration, Few, MountGeneration, NamespaceId, ObjectId, TenantId,
+    Address, Blocks, Extent, ExtentGeneration, Few, MountGeneration, NamespaceId, ObjectId, RackId, TenantId,
     limits::MAX_OBJECT_BYTES,
     wire::{self, Reader, Wire, Writer},
 };
@@ -90,19 +90,34 @@ pub struct HolderNews {
     pub first: u16,
     pub count: u16,
     /// Where they are served. The likeliest to keep the object comes first.
-    pub holding: Vec<Address>,
+    pub holding: Vec<Holder>,
     /// Peers that were asked for it in vain.
     pub gone: Vec<Address>,
 }
 
+/// A worker that serves its local cache.
+#[derive(Clone, Debug, PartialEq, Eq, Wire)]
+pub struct Holder {
+    pub address: Address,
+    /// Only the holder itself says.
+    pub rack: RackId,
+}
+
+impl From<Address> for Holder {
+    fn from(address: Address) -> Self {
+        Self { address, rack: RackId::NONE }
+    }
+}
+
 impl HolderNews {
-    pub fn new(blocks: &Blocks, holding: Vec<Address>, gone: Vec<Address>) -> Self {
+    pub fn new(blocks: &Blocks, holding: Vec<Holder>, gone: Vec<Address>) -> Self {
         Self { object: blocks.object, first: blocks.first, count: blocks.count() as u16, holding, gone }
     }
 
     /// A node keeps these addresses and passes them on, so it takes only a few, and only real ones.
     pub fn is_well_formed(&self) -> bool {
-        let is_address = |address: &Address| address.as_str().parse().is_ok_and(|parsed: Address| parsed == *address);
+        let is_address =
+            |Holder { address, .. }: &Holder| address.as_str().parse().is_ok_and(|parsed: Address| parsed == *address);
         self.holding.len() <= MAX_PEERS && self.gone.len() <= MAX_PEERS && self.holding.iter().all(is_address)
     }
 }
@@ -127,7 +142,7 @@ pub enum FromNode {
     /// [`PING_PADDING`] follows the frame.
     Pong,
     /// Ends a read that [may be referred](Begin::may_refer). With how long it would have waited here.
-    Referred(TransferId, Backlog, Vec<Address>),
+    Referred(TransferId, Backlog, Vec<Holder>),
 }
 
 /// The reads that a drive or its node's link has yet to serve, whichever will take longer.

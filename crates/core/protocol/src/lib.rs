@@ -42,7 +42,7 @@ pub use keyed_hash::{KeyedHash, KeyedMap};
 pub use naming::{BadList, ClusterName, MasterList};
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
-pub use rack::{BadRack, parse_rack};
+pub use rack::{BadRack, RackId, parse_rack};
 pub use run::*;
 pub use time::{Time, time_for};
 

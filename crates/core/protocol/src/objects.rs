@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use crate::{
-    Address, Blocks, ExtentGeneration, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, NamespaceId, ObjectId, Shape,
+    Address, Blocks, ExtentGeneration, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, NamespaceId, ObjectId, RackId, Shape,
     data::Grant,
     key_spaces::{KeySpace, Matches},
     outcomes::Outcomes,
@@ -174,6 +174,7 @@ pub struct CopyAt {
     pub namespace: NamespaceId,
     pub address: Address,
     pub generation: ExtentGeneration,
+    pub rack: RackId,
 }
 
 #[derive(Clone, Debug, PartialEq, Wire)]

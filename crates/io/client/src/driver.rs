@@ -133,6 +133,7 @@ impl Driver {
             getrandom(bytes, GetRandomFlags::empty()).map_err(std::io::Error::from)?;
         }
         let mut machine = Machine::new(config.settings, seed);
+        machine.set_rack(config.rack.as_deref());
         if local.is_some() {
             machine.use_local_cache();
         }

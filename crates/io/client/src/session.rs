@@ -19,7 +19,7 @@ use kvkeep_client_core::{Failure, Sign};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     Address,
-    data::{Backlog, Begin, FromNode, HolderNews, PING_PADDING, ToNode, TransferId},
+    data::{Backlog, Begin, FromNode, Holder, HolderNews, PING_PADDING, ToNode, TransferId},
     limits::CHUNK_BYTES,
 };
 use tokio::sync::Notify;
@@ -32,7 +32,7 @@ pub(crate) enum Event {
     /// Not for a transfer that was stopped first.
     Ended(TransferId, Result<(), Failure>),
     Queued(TransferId, Backlog),
-    Referred(TransferId, Backlog, Vec<Address>),
+    Referred(TransferId, Backlog, Vec<Holder>),
     Ponged,
 }
 

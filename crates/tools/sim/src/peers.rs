@@ -44,8 +44,8 @@ impl World {
         }
         let mut peers = self.server(node).holders.of(tenant, read.blocks.object, read.blocks.places());
         let anyone = self.node_hosts().chain(self.client_hosts()).choose(&mut self.rng).expect("there are hosts");
-        if !peers.contains(&address(anyone)) {
-            peers.insert(self.rng.random_range(0..=peers.len()), address(anyone));
+        if peers.iter().all(|peer| peer.address != address(anyone)) {
+            peers.insert(self.rng.random_range(0..=peers.len()), address(anyone).into());
         }
         let backlog = Backlog { micros: self.rng.random_range(0..100_000), own_micros: 1000 };
         self.say_referred(begin.id, node, backlog, peers);

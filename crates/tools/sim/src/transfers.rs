@@ -15,7 +15,7 @@ use kvkeep_client_core::{
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
     Address, Blocks, Principal,
-    data::{Backlog, Begin, ChunkHeader, DataRequest, Read, Refusal, TransferId, Write},
+    data::{Backlog, Begin, ChunkHeader, DataRequest, Holder, Read, Refusal, TransferId, Write},
     limits::{CHUNK_BYTES, MAX_RESERVATION},
     probe,
 };
@@ -158,7 +158,7 @@ impl World {
         self.send(node, client, Duration::ZERO, hear);
     }
 
-    pub fn say_referred(&mut self, id: TransferId, node: HostId, backlog: Backlog, peers: Vec<Address>) {
+    pub fn say_referred(&mut self, id: TransferId, node: HostId, backlog: Backlog, peers: Vec<Holder>) {
         let Some(Transfer { from, purpose: Purpose::Job(job), .. }) = self.transfers.wanted.get(&id) else { return };
         let (client, id) = (*from, job.begin.id);
         let hear = move |world: &mut World| {

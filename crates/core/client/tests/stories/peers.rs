@@ -5,7 +5,7 @@ use std::time::Duration;
 use kvkeep_client_core::*;
 use kvkeep_protocol::{
     Address,
-    data::{Backlog, DataRequest, HolderNews, Refusal},
+    data::{Backlog, DataRequest, Holder, HolderNews, Refusal},
     objects::Reply,
 };
 
@@ -18,8 +18,10 @@ fn peer(number: u32) -> Address {
 }
 
 fn news(holding: &[u32], gone: &[u32]) -> (Address, HolderNews) {
-    let peers = |numbers: &[u32]| numbers.iter().copied().map(peer).collect();
-    (node(1), HolderNews { object: 7.into(), first: 0, count: 1, holding: peers(holding), gone: peers(gone) })
+    let holder =
+        |&number: &u32| Holder { address: peer(number), rack: if number == 0 { rack(NEAR) } else { <_>::default() } };
+    let (holding, gone) = (holding.iter().map(holder).collect(), gone.iter().copied().map(peer).collect());
+    (node(1), HolderNews { object: 7.into(), first: 0, count: 1, holding, gone })
 }
 
 /// Begins a get of one object, which node 1 refers to these peers.
@@ -30,7 +32,12 @@ fn referred(stage: &mut Stage, peers: &[u32]) -> CallId {
     let job = stage.running.remove(0);
     assert!(job.begin.may_refer);
     let backlog = Backlog { micros: 20_000, own_micros: 1000 };
-    stage.machine.referred(stage.now, job.begin.id, backlog, peers.iter().copied().map(peer).collect());
+    stage.machine.referred(
+        stage.now,
+        job.begin.id,
+        backlog,
+        peers.iter().map(|&number| Holder { address: peer(number), rack: rack(number.into()) }).collect(),
+    );
     stage.collect();
     call
 }
@@ -157,7 +164,7 @@ fn one_peer_that_holds_a_whole_prefix_gets_only_a_share_of_it() {
     stage.get(&[MIB; 64], true);
     stage.answer(Reply::Found((0..64).map(|block| hit(block, MIB, &[block % 4])).collect()));
     for job in std::mem::take(&mut stage.running) {
-        stage.machine.referred(stage.now, job.begin.id, Backlog { micros: 0, own_micros: 0 }, vec![peer(1)]);
+        stage.machine.referred(stage.now, job.begin.id, Backlog { micros: 0, own_micros: 0 }, vec![peer(1).into()]);
         stage.collect();
     }
     let at_peer = stage.running.iter().filter(|job| job.node == Some(peer(1))).count();
@@ -189,4 +196,38 @@ fn a_session_with_a_peer_is_closed_once_it_goes_unused() {
         stage.wait_ms(11_000);
     }
     assert_eq!(stage.disconnected, [peer(1)]);
+}
+
+const LONG_QUEUE: Backlog = Backlog { micros: 200_000, own_micros: 1000 };
+
+#[test]
+fn a_peer_in_the_readers_rack_is_asked_first_unless_it_is_busier() {
+    let (mut stage, near) = (Stage::new(), NEAR as u32);
+    referred(&mut stage, &[1, near]);
+    assert_eq!(asked(&stage), peer(near));
+    stage.machine.queued(stage.now, stage.running[0].begin.id, LONG_QUEUE);
+    stage.collect();
+    stage.end(0, Ok(()));
+    referred(&mut stage, &[1, near]);
+    assert_eq!(asked(&stage), peer(1));
+}
+
+#[test]
+fn a_copy_in_the_readers_rack_is_read_unless_it_is_busier() {
+    let mut stage = Stage::new();
+    let begin = |stage: &mut Stage| {
+        stage.sent.clear();
+        stage.get(&[MIB], false);
+        stage.answer(Reply::Found(vec![hit(7, MIB, &[1, NEAR, 2])]));
+        stage.running[0].node.clone().unwrap()
+    };
+    for _ in 0..20 {
+        assert_eq!(begin(&mut stage), node(NEAR));
+        stage.end(0, Ok(()));
+    }
+    begin(&mut stage);
+    stage.machine.queued(stage.now, stage.running[0].begin.id, LONG_QUEUE);
+    stage.collect();
+    stage.end(0, Ok(()));
+    assert_ne!(begin(&mut stage), node(NEAR));
 }

@@ -40,13 +40,24 @@ pub fn keys(count: usize) -> Vec<KeyDigest> {
     (0..count as u128).map(KeyDigest::from).collect()
 }
 
+/// That of the node or peer with this number. The client stands in [`NEAR`].
+pub fn rack(number: u128) -> kvkeep_protocol::RackId {
+    kvkeep_protocol::RackId::of(Some(&number.to_string()))
+}
+
+pub const NEAR: u128 = 5000;
+
 pub fn node(number: u128) -> Address {
     format!("node{number}:1").as_str().into()
 }
 
 pub fn hit(object: u128, size: u64, nodes: &[u128]) -> Found {
-    let copy =
-        |number: &u128| CopyAt { namespace: (*number).into(), address: node(*number), generation: <_>::default() };
+    let copy = |number: &u128| CopyAt {
+        namespace: (*number).into(),
+        address: node(*number),
+        generation: <_>::default(),
+        rack: rack(*number),
+    };
     Found::Hit(Stored {
         first: 0,
         count: 1,
@@ -79,7 +90,8 @@ impl Stage {
     }
 
     pub fn with_seed(seed: u8) -> Self {
-        let machine = Machine::new(Settings::default(), [seed; 32]);
+        let mut machine = Machine::new(Settings::default(), [seed; 32]);
+        machine.set_rack(Some(&NEAR.to_string()));
         let (now, sent, running, pinged, disconnected, told, sizes, done) = Default::default();
         let mut stage = Self {
             machine,

@@ -81,6 +81,7 @@ fn a_run_is_copied_to_another_node_and_moved_within_its_disk() {
             let grant_for_copy = sealed(blocks, rig.grant_run(8 << 20, shape).grant);
             let copy = Write { blocks: blocks.clone(), grant: grant_for_copy.clone() };
             let sources = vec![CopyAt {
+                rack: Default::default(),
                 namespace: grant.namespace,
                 address: grant.address.clone(),
                 generation: grant.generation,

@@ -101,6 +101,7 @@ fn a_copy_order_skips_a_source_that_lacks_the_object() {
     let [one, other] = both_kinds();
     let (mut source, mut target) = (Rig::open(&one.path().join("disk")), Rig::open(&other.path().join("disk")));
     let at = |Write { grant, .. }: &Write| CopyAt {
+        rack: Default::default(),
         namespace: grant.namespace,
         address: grant.address.clone(),
         generation: grant.generation,
@@ -148,7 +149,7 @@ fn copies_share_a_connection_and_replace_it_once_it_is_closed() {
             let (offset, is_there) = ((10 * round + number) * 2 * CHUNK, number != 5);
             let original = if is_there { source.put(offset, CHUNK + 1) } else { source.grant(offset, CHUNK + 1) };
             let Grant { namespace, generation, .. } = original.grant;
-            let sources = vec![CopyAt { namespace, address: address.clone(), generation }];
+            let sources = vec![CopyAt { rack: Default::default(), namespace, address: address.clone(), generation }];
             let copy = target.grant(offset, CHUNK + 1);
             let grant = copy.grant.clone();
             target.order(NodeOrder::Copy { tenant: tenant(), blocks: copy.blocks.clone(), sources, grant });
@@ -173,7 +174,7 @@ fn a_move_within_the_disk_waits_for_no_copy_from_another_node() {
         assert_eq!(rig.connect().write(&original, &body(&original)), Ok(()));
         let Grant { namespace, generation, ref address, .. } = original.grant;
         let order = |rig: &Rig, write: Write, address: &Address| {
-            let sources = vec![CopyAt { namespace, address: address.clone(), generation }];
+            let sources = vec![CopyAt { rack: Default::default(), namespace, address: address.clone(), generation }];
             let grant = sealed(&write.blocks, write.grant);
             rig.order(NodeOrder::Copy { tenant: tenant(), blocks: write.blocks.clone(), sources, grant });
         };
