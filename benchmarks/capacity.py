@@ -75,7 +75,7 @@ AGENTS = SCALE_MODEL | {
     "--bodies": "fp8",
     "--block-size": "6450",
     "--max-blocks": "2000",
-    "--prefill": "20000",
+    "--prefill": "30000",
 }
 SETUPS = {"scale-model": SCALE_MODEL, "agents": AGENTS, "shared-link": SHARED_LINK}
 PEER = [f"--peer={sys.executable}", f"--peer={Path(__file__).with_name('peer.py')}"]
@@ -90,6 +90,9 @@ SYSTEMS: dict[str, tuple[list[str], list[str]]] = {
     # Its failover takes 10 s, so it has no capacity through one.
     "mooncake": (["--fault"], PEER),
     "mooncake-pool": (["--fault"], [*PEER, "--peer=pool"]),
+    "mooncake-pieces": (["--fault"], [*PEER, "--peer=--piece-seconds=0.3"]),
+    "mooncake-hints": (["--fault"], [*PEER, "--peer=--prefix-hints"]),
+    "mooncake-copies": (["--fault"], [*PEER, "--peer=--master-flag=--dynamic_replication_mode=enforce"]),
     "mooncake-failover": ([], PEER),
 }
 LABELS = {

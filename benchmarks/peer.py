@@ -20,6 +20,7 @@ import importlib
 import importlib.resources
 import itertools
 import json
+import math
 import mmap
 import multiprocessing
 import os
@@ -49,8 +50,6 @@ HIGH_WATERMARK = 0.9
 CALLS_AT_ONCE = 8
 #: A load is on time within this many seconds, plus its bytes at the recompute rate.
 ALLOWANCE = 0.1
-#: Hot objects get a second copy, and each round of eviction leaves the memory nearly full.
-REPLAY_MASTER_FLAGS = ["--dynamic_replication_mode=enforce", "--eviction_ratio=0.01"]
 SETTINGS = {
     "MC_FORCE_TCP": "1",
     "MC_TCP_ENABLE_CONNECTION_POOL": "1",
@@ -214,7 +213,7 @@ class Worker:
         return [True] * loaded + [False] * (found - loaded)
 
     def _read(self, request: dict[str, Any], due: list[float]) -> int:
-        """Mooncake's gets take no deadline. So get a piece at a time, and stop before one that would be late."""
+        """Mooncake's gets take no deadline. So a load can stop only before a piece that would be late."""
         loaded, pace = 0, 0.0
         while loaded < len(due):
             end = bisect.bisect_right(due, due[loaded] + self._setup["piece_seconds"])
@@ -233,9 +232,9 @@ class Worker:
         if not self._saving.acquire(timeout=self._setup["timeout_s"]):
             return [False] * count
         try:
-            # With these it evicts a prefix's tail before its head.
             config = importlib.import_module("mooncake.store").ReplicateConfig()
-            config.prefix_positions = list(range(first, first + count))
+            if self._setup["prefix_hints"]:
+                config.prefix_positions = list(range(first, first + count))
             return [code == 0 for code in self._store.batch_put_from(*self._buffers(request, slice(None)), config)]
         finally:
             self._saving.release()
@@ -296,7 +295,10 @@ def main() -> None:
         return lend(*sys.argv[2:])
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("pool", nargs="?", choices=["pool"])
-    parser.add_argument("--piece-seconds", type=float, default=0.3, help="the recompute time of each get, or inf")
+    # These two are off because near its capacity they gained nothing (journal/mooncake.md). Try pieces past its
+    # capacity, where they keep a head on time, and hints where eviction leaves gaps in long prefixes.
+    parser.add_argument("--piece-seconds", type=float, default=math.inf, help="the recompute time of each get")
+    parser.add_argument("--prefix-hints", action="store_true", help="have it evict a prefix's tail before its head")
     parser.add_argument("--master-flag", action="append", default=[], help="added to mooncake_master's command line")
     setup = vars(parser.parse_args()) | json.loads(sys.stdin.readline())
     with ExitStack() as stack:
@@ -308,7 +310,7 @@ def main() -> None:
         machines, folder = setup["machines"], Path(setup["dir"])
         memory = int(setup["node_size"] / HIGH_WATERMARK)
         # The default lease would hold all of so small a cache, and a shorter one fails loads that are on time.
-        standby, flags = setup["fault"] is not None, REPLAY_MASTER_FLAGS + setup["master_flag"]
+        standby, flags = setup["fault"] is not None, setup["master_flag"]
         servers = Servers(stack, machines, folder, memory, lease="5s", standby=standby, more_flags=flags)
         start_workers(stack, machines["workers"], servers.address, folder, setup)
         for line in sys.stdin:

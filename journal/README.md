@@ -76,6 +76,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
 | | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |
 | | [Yardstick](yardstick.md) | How is a deployment measured on one machine? |
+| | [Mooncake](mooncake.md) | Which of its settings make a fair comparison? |
+| | [The fall since c63b927](fall-since-c63b927.md) | Which commit deepened the collapse past capacity? |
 | | [Audit](audit.md) | Do recorded histories bear the promises out? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |
 | | [Bugs](bugs.md) | What did the tests and runs find, and what guards each fix? |

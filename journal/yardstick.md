@@ -60,3 +60,53 @@ cores for each side they reached 93 to 106 and 40 to 43. The ratio hardly moved,
 
 Mooncake's share stays near 95% over a wide range, with a p99 near 260 ms, so its capacity is the noisier one. With one seed it
 had 93.9% at 42 requests a second, and 94.8% at 50.
+
+## Found bytes are what the lookup found
+
+The score divided on-time bytes by delivered bytes, so a load that was cut to its head seemed all on time. The replay now calls `locate_prefix` and then `read_prefix`, as the
+adapters do, and counts the first. A `match_prefix` before each load would have doubled the lookups and could disagree with the load's own. A head earns time only for its own bytes.
+Giving it the whole prefix's time would reward a load that waits until its deadline and then returns little.
+
+The baseline is bdd0a97d, which is the product of 23ba8564 with this score. It ran the full scale model through a failover, on 32 cores with nothing else running. Each cell is one run,
+and gives the share of LRU's hits and of found bytes.
+
+| Requests a second | Seed 101 | Seed 102 | Seed 103 | Cores |
+|---|---|---|---|---|
+| 75 | 99.1%, 99.0% | | 98.9%, 99.3% | 18 |
+| 82 | 53.3%, 54.8% | 97.5%, 98.6% | 95.0%, 95.9% | 20 |
+| 89 | | 86.2%, 88.0% | | 22 |
+
+In the run of 53% the virtual cores waited 225 s for the host, against 1 or 2 s in the others. So the capacity is 75 for certain, and about 82.
+
+## The benchmark's own CPU
+
+It was thought that the checks fill the cores. Timed on each thread's own clock, they and the rest of the harness took 7 to 10% of all CPU at 30 a second on 4 nodes, and 14% at 80.
+The largest part of that was the first touch of buffers, since only a quarter of `--memory` was touched beforehand. Those faults also delayed the start of loads, and so counted against the store.
+
+| Seconds for a GB in RAM, median of five | Make | Check |
+|---|---|---|
+| Make each page again, then compare | 0.070 | 0.121 |
+| **Compare in one pass** | 0.073 | 0.064 |
+| The same with AVX2 (2925ad71), and with AVX-512 | 0.073, 0.079 | 0.076, 0.079 |
+| The floor: fill the memory, or read it | 0.056 | 0.051 |
+
+The loops wait for memory, so wider vectors gained nothing and were dropped. Spoiling the buffers costs 0.008 s a GB. Every byte is still compared, and the bodies are the same.
+The replay now also touches as many buffers as one timeout's requests need, before its clock starts. The one pass explains about 0.04 s a GB of the gain below, and that the rest.
+
+| 4 nodes at 30 a second, three runs each in turn, on a busy machine | Before | After |
+|---|---|---|
+| The harness's seconds for a GB of prompts | 0.237, 0.193, 0.157 | 0.065, 0.064, 0.068 |
+| Its share of all CPU | 10%, 9%, 7% | 3%, 3%, 3% |
+| The p99 delay before a load starts, ms | 270, 276, 108 | 7, 8, 2 |
+
+Far past capacity the replay's own buffers run out: at 80 a second on 4 nodes with 4 GiB, loads started 12 s late. Dropping requests that find no buffer was considered and refused.
+It would be admission control in the benchmark, and would hide a store's collapse. The report shows the delay instead.
+
+## Tenants and agents
+
+A client for each of 64 tenants on each of 32 machines would be 2,048 in one process. One for each tenant would put a heavy tenant behind one link. So a tenant gets clients by its share
+of the bytes. Tenants of a trace that use the same id use the same key with different bodies, so a leak between tenants shows as wrong bytes.
+
+At 630 KiB a block, a median agent's prompt would have 14 s in the scale model, and 400 sessions would need 280 GB. So those blocks shrink a hundredfold with the links, to 6,450 bytes.
+That keeps the load times and each node's blocks a second as in the fleet. It overstates whatever a block costs in padding and headers.
+The first sessions are met midway, since one takes 80 turns to grow.
