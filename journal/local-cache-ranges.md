@@ -20,6 +20,7 @@ keeps its old name and layout, so old folders open whole.
   written and read 256 KiB at a time. The time that this saves was not measured.
 - A read of two blocks protects their whole entry, and a fetch that is cut short keeps nothing of its range.
 
-A prefetch held too few blocks in two of five runs of the benchmark, on a busy machine. Its pace counted only the ranges already
+A prefetch held too few blocks in three of eight runs of the benchmark, on a busy machine. Its pace counted only the ranges already
 under way. With ranges of unequal sizes a long one could then fill the writer's backlog before a short one began, and the writer
-skipped the short one. The pace now counts the new range too. That this was the cause of those two failures is not proven.
+skipped the short one. The pace now counts the new range too. Four later runs passed, which does not prove
+that this was the cause.

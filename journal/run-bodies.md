@@ -49,6 +49,19 @@ Most rows are one run, so treat differences of 0.1 as noise.
 | | Packed, two runs | 10.8, 14.4 ms | 1.06, 1.14 | 1.48, 1.37 |
 | Local cache, bfloat16 | Packed | 5.6 ms | 1.06 | 1.33 |
 
+Copies into the caller's memory bypassed the processor's caches only for buffers of 1 MiB or more, so never for these blocks.
+They now go by the size of the whole call. The table is from before that change, and its gain is unknown. It could be timed only
+at a load of over 400, where three alternating runs from the local cache showed none. Other changes lay between the two builds.
+
+| Build | 630 KiB | 112 KiB |
+|---|---|---|
+| Before | 1.09, 1.16, and a run whose prefetch fell short | 1.22, 1.21 |
+| After | 1.45, 0.98, 1.04 | 1.43, 1.25, 1.22 |
+| After, one run through Python, from nodes | 1.07 | 1.29 |
+| The same, from the local cache | 1.39 | 1.63 |
+
+Repeat all of these on an idle machine before relying on them.
+
 ## What is left
 
 Blocks of 112 KiB miss the target. These costs remain for each block, by reading the code. None has been timed by itself.
