@@ -1,5 +1,6 @@
 """A full quota holds lone keys that nobody has read. Prompts of 1,000 blocks are saved side by side, in calls of 334 blocks, and lose their heads.
 A sixth of the quota is saved between two calls for one prompt.
+Neighbouring blocks differ in size, so that they are not packed, as large ones are not.
 
 --control: the quota is empty.
 """
@@ -20,9 +21,10 @@ def scene():
         for first in range(0, 0 if CONTROL else 7500, 100):
             client.put_many([f"lone-{first + n}" for n in range(100)], [block] * 100)
         prompts = [[f"prompt-{at}-{n}" for n in range(1000)] for at in range(3)]
+        blocks = [block, block[1:]] * 500
         for first in range(0, 1000, STEP):
             for keys in prompts:
-                saw = tally(client.save_prefix(keys[: first + STEP], [block] * len(keys[first : first + STEP])))
+                saw = tally(client.save_prefix(keys[: first + STEP], blocks[first : first + STEP]))
                 need(set(saw) == {"SAVED"}, f"a save gave {saw}")
         counts = [(client.match_prefix(keys), sum(client.exists(keys))) for keys in prompts]
         return any(loads < stored for loads, stored in counts), f"blocks that load, and that are stored: {counts}"
