@@ -87,6 +87,8 @@ impl Waste {
         let is_late = now > terms.due(loaded) && answers.iter().any(|answer| answer.status == Status::Unavailable);
         self.loaded = self.loaded - self.loaded / Self::LOADS_REMEMBERED + loaded;
         self.late = self.late - self.late / Self::LOADS_REMEMBERED + if is_late { loaded } else { 0 };
+        // However bad an overload was, about ten good loads end it.
+        self.late = self.late.min(2 * self.loaded / Self::LATE_PART);
     }
 
     pub fn shows_overload(&self) -> bool {
