@@ -2,12 +2,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
     rc::Rc,
     time::Duration,
 };
 
 use kvkeep_catalog::Name;
-use kvkeep_client_core::{Answer, Call, CallId, Effect, Location, Machine, Outcome, PutOptions, Settings, Status};
+use kvkeep_client_core::{
+    Answer, Call, CallId, Effect, Location, Machine, Outcome, PutOptions, Recompute, Settings, Status,
+};
 use kvkeep_protocol::{KeyDigest, ObjectId, TenantId, Time, data::DataRequest, probe};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -40,6 +43,8 @@ struct Pending {
     call: Call,
     began: Moment,
     began_at: Duration,
+    /// For a load whose caller could recompute it, by its client's clock.
+    due: Option<Time>,
     /// One for each answer.
     names: Vec<Name>,
     /// A put's sources.
@@ -211,9 +216,18 @@ impl World {
         // As in the real client, a disk that has stopped is no longer its own.
         let own_disk = lent.filter(|node| node.stopped().is_none()).map(|node| node.namespace());
         let now = self.clock(host);
+        let rate =
+            (self.plan.recomputes && self.stormy).then(|| self.plan.max_object_bytes << self.rng.random_range(2..10));
+        let due = match (&call, rate) {
+            (Call::Get { capacities, .. }, Some(rate)) => {
+                Some(now + Duration::from_millis(101 + capacities.iter().sum::<u64>() * 1000 / rate))
+            }
+            _ => None,
+        };
+        let recompute = rate.and_then(NonZeroU64::new).map(Recompute::at);
         let client = self.clients.get_mut(&host).expect("it is up");
         client.machine.set_own_disk(own_disk);
-        let id = client.machine.start(now, call.clone(), timeout).expect("the call is well formed");
+        let id = client.machine.start_against(now, call.clone(), timeout, recompute).expect("the call is well formed");
         tracing::debug!(?id, ?call);
         client.calls.insert(
             id,
@@ -221,6 +235,7 @@ impl World {
                 call,
                 began,
                 began_at: self.now,
+                due,
                 names,
                 values,
                 filled: BTreeMap::new(),
@@ -275,6 +290,11 @@ impl World {
                 Effect::Stop(job) => self.stop_job(host, job),
                 Effect::Done(id, outcome) => self.done(host, id, outcome.expect("no call here is a mistake")),
             }
+        }
+        if let Some(client) = self.clients.get(&host)
+            && let Some(due) = client.calls.values().filter_map(|pending| pending.due).min()
+        {
+            assert!(client.machine.wake_at().is_some_and(|at| at <= due), "a load would sleep past its time");
         }
     }
 

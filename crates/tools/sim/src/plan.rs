@@ -24,6 +24,8 @@ pub struct Plan {
     pub local_cache: bool,
     /// Whether nodes refer reads to clients.
     pub peers: bool,
+    /// Whether callers say how fast they could recompute, while faults strike.
+    pub recomputes: bool,
     /// A few objects' worth, so that every range is reused constantly.
     pub disk_bytes: u64,
     /// The first disk is then large enough for every key, and each put asks for one copy. Nothing need be evicted.
@@ -132,6 +134,7 @@ impl Plan {
             wrong_clock: any(rng, &[Some(0), Some(0), Some(1), None]),
             removes: rng.random_ratio(4, 5),
             peers: seed % 4 == 1,
+            recomputes: false,
             link_queue: 200,
             shared_link_time: Duration::ZERO,
             lookup_time: us(any(rng, &[10, 10, 2000])),
