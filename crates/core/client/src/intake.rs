@@ -61,7 +61,7 @@ impl Intake {
     /// A read has ended whole.
     pub fn arrived(&mut self, now: Time, bytes: u64) {
         if now >= self.period_ends {
-            self.period_ends = now + Duration::from_millis({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_WIN").map_or(70, |v| v.parse().unwrap())); *V });
+            self.period_ends = now + PERIOD;
             self.arrived_in_period = 0;
             self.window -= self.window / FADING;
         }

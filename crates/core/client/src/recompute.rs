@@ -50,7 +50,7 @@ impl Recompute {
 
     /// When a read that ends at so many bytes is no longer worth a node's time.
     pub(crate) fn expiry(&self, began: Time, bytes: u64) -> Time {
-        self.due(began, bytes) + if self.may_lag { Duration::from_millis({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_G").map_or(400, |v| v.parse().unwrap())); *V }) } else { ON_TIME }
+        self.due(began, bytes) + if self.may_lag { MOST_LAG } else { ON_TIME }
     }
 
     /// When a call that wants so many bytes is of no more use.
@@ -62,8 +62,8 @@ impl Recompute {
     /// lose, and its load may yet catch up.
     pub(crate) fn cut(&self, began: Time, now: Time, head: u64, wanted: u64) -> Option<Time> {
         let rest = (wanted - head).saturating_add(self.bytes_after);
-        let at = Time(self.due(began, head).0.saturating_sub(Duration::from_millis({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_RET").map_or(10, |v| v.parse().unwrap())); *V })));
-        let short = if self.may_lag { rest * ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_CUT").map_or(50, |v| v.parse().unwrap())); *V }) / 100 } else { 0 };
+        let at = Time(self.due(began, head).0.saturating_sub(TIME_TO_RETURN));
+        let short = if self.may_lag { rest / 2 } else { 0 };
         (now <= at && self.bytes_before + head > short).then_some(at)
     }
 }
@@ -92,6 +92,6 @@ impl Waste {
     }
 
     pub fn shows_overload(&self) -> bool {
-        self.late > self.loaded / ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_LP").map_or(20, |v| v.parse().unwrap())); *V })
+        self.late > self.loaded / Self::LATE_PART
     }
 }

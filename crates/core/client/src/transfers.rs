@@ -113,7 +113,7 @@ impl Transfers {
     pub fn begin(&mut self, now: Time, terms: &Terms, job: Job, out: &mut Vec<Effect>) -> TransferId {
         let (id, call, priority) = (job.begin.id, job.call, job.begin.request.priority());
         let mut transfer = Transfer { job, running: None, keeps_turn: false, in_intake: None };
-        if transfer.needs_turn() && (terms.recompute.is_some() || transfer.direction() == 0 && ({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_ALL").map_or(0, |v| v.parse().unwrap())); *V }) == 1) {
+        if transfer.needs_turn() && terms.recompute.is_some() {
             let place = *transfer.in_intake.insert((terms.due(transfer.job.begin.bytes_ahead), id));
             self.intake.add(place, transfer.bytes(), *terms);
             self.all.insert(id, transfer);

@@ -54,7 +54,7 @@ impl Drive {
 
     /// Takes account of a transfer that has ended. Says whether it would have run faster with fewer peers beside it.
     pub fn learn(&mut self, now: Time, lesson: &Lesson) -> Crowding {
-        let fills_a_window_in_time = lesson.rate * TARGET.as_secs_f64() >= (*MIN_WINDOW) as f64;
+        let fills_a_window_in_time = lesson.rate * TARGET.as_secs_f64() >= MIN_WINDOW as f64;
         if !fills_a_window_in_time {
             self.best_slow_rate = self.best_slow_rate.max(lesson.rate);
         }

@@ -11,7 +11,7 @@ use kvkeep_protocol::{Time, data::TransferId, time_for};
 use super::{Owner, TARGET, drive::Drive};
 
 /// Two of the smallest blocks that engines save, so that one moves while the other's end is on its way.
-pub(super) static MIN_WINDOW: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_MW").map_or(4096, |v| v.parse().unwrap()) << 10);
+pub(super) const MIN_WINDOW: u64 = 4 << 20;
 
 /// A fast peer counts as slow once it has stayed late for this long while others were quick. The way back leads through the
 /// slow peers' queue, which hardly moves unless some peer is fast. So peers that are all late together must not go there.
@@ -140,7 +140,7 @@ impl Flow {
             typical_bytes: 0,
             transfers: BTreeMap::new(),
             waiting: BTreeSet::new(),
-            window: (*MIN_WINDOW),
+            window: MIN_WINDOW,
             turn: None,
             demoted_at: None,
         }
@@ -267,7 +267,7 @@ impl Flow {
     /// What it has running goes on, but keeps nobody else waiting.
     pub fn lose_turn(&mut self, now: Time, node_had_room: bool) {
         self.turn = None;
-        self.window = (*MIN_WINDOW);
+        self.window = MIN_WINDOW;
         self.demote(now, node_had_room);
         self.change_queue();
     }
@@ -307,13 +307,13 @@ impl Flow {
 
         // As in TCP's slow start, the window doubles or halves with each window of bytes.
         if took > allowed {
-            self.window = self.window.saturating_sub(transfer.bytes / 2).max((*MIN_WINDOW));
+            self.window = self.window.saturating_sub(transfer.bytes / 2).max(MIN_WINDOW);
         } else if !self.waiting.is_empty() {
             self.window += transfer.bytes;
         }
 
         // Time spent behind the flow's own transfers says nothing of others, so judge it as if at the smallest window.
-        let least_running = start.bytes_running.min(transfer.bytes.max((*MIN_WINDOW))) as f64;
+        let least_running = start.bytes_running.min(transfer.bytes.max(MIN_WINDOW)) as f64;
         let least_time = took.mul_f64(least_running / start.bytes_running as f64);
         let was_quick = least_time <= allowed && is_whole;
         if was_quick {

@@ -33,7 +33,7 @@ impl Turns {
     /// Any number of peers may share as few bytes as one may have running. A few more turns are kept for light tenants, which
     /// so need not wait for a heavy one's transfers to end.
     pub fn has_room_beside(&self, running: Running, is_light: bool) -> bool {
-        running.flows < self.limit + if is_light { MIN_TURNS } else { 0 } || running.bytes < (*MIN_WINDOW)
+        running.flows < self.limit + if is_light { MIN_TURNS } else { 0 } || running.bytes < MIN_WINDOW
     }
 
     /// How long a transfer would wait behind so many bytes and then take, by Little's law.
@@ -55,7 +55,7 @@ impl Turns {
     /// So many flows were too many. Both steps go from the number that a transfer ran beside: going from the present limit
     /// would count one round's lesson many times over, and overshoot.
     pub fn shrink_from(&mut self, flows: usize) {
-        self.limit = self.limit.min(flows * 2 / 3).max(({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_MT").map_or(3, |v| v.parse().unwrap())); *V }) as usize);
+        self.limit = self.limit.min(flows * 2 / 3).max(MIN_TURNS);
     }
 
     /// So many flows did not hold each other up, and more are waiting.
