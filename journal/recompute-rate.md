@@ -54,8 +54,9 @@ Real processes at half size and 110 a second, with no failover, two runs of 16 s
 | No rate, at 89 a second | 94.8%, with a p99 of 1.85 s |
 | The same, with the window | 98.7%, and 1.25 s. It would replace `streams` for reads, and is not done |
 
-A load no longer waits for room in the local cache. That queue was an accidental window, and kept every fetch cached for peers. With neither it nor the new
-window, peers gave 31% of the bytes. They now give 42%, since a block that found no room claims some at its first chunk.
+A load no longer waits for room in the local cache. That queue was an accidental window, and kept every fetch cached for peers. A block that finds no room now claims
+some at its first chunk. With only that, peers gave 31% of the bytes. With the window, more patience for peers and no limit on one peer's share, they give 42%.
+Those three were not measured apart.
 
 ## Wrong guesses
 
