@@ -213,3 +213,18 @@ fn a_start_without_the_masters_folders_forgets_nothing() -> Result<()> {
     assert_eq!(objects.hits(&up.client()?)?, objects);
     up.end(Signal::TERM).map(drop)
 }
+
+#[test]
+fn up_deals_its_processes_out_to_racks_and_remembers_them() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    for flags in [&[&SMALL[..], &["--racks", "2"]].concat()[..], &[]] {
+        let up = Up::start(dir.path(), flags)?;
+        let masters = serde_json::from_value::<Vec<String>>(up.description["masters"].clone())?.join(",");
+        let status = kvkeep(["status", "--json", "--timeout", "60s", "--masters", &masters]).json();
+        let mut racks = Vec::from_iter(status["namespaces"].as_array().unwrap().iter().map(|it| it["rack"].as_str()));
+        racks.sort();
+        assert_eq!(racks, [Some("rack-0"), Some("rack-1")]);
+        assert_eq!(up.end(Signal::TERM)?, Some(0));
+    }
+    Ok(())
+}
