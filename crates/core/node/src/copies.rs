@@ -47,7 +47,7 @@ pub(crate) struct Held {
 pub(crate) struct Copies {
     first_id: NamespaceId,
     rows: Rows,
-    by_generation: SortedSlots<12>,
+    by_generation: SortedSlots<10>,
     /// By the first block of each extent. An array covers 128 MiB.
     by_block: SortedSlots<15>,
     count: usize,
@@ -275,7 +275,6 @@ impl Copies {
         // A new slot is written with the next flush, whether or not its copy is, so that the used ones have no gap.
         self.dirty.extend((used..self.free.used()).map(|slot| (slot, CLEARED)));
         if !self.insert(&entry, &slots) {
-            slots.iter().for_each(|&slot| self.rows.clear(slot));
             self.clear(slots);
             return false;
         }

@@ -1,6 +1,6 @@
-//! Reads the used part of an index into rows, a segment to a task, and verifies every slot.
+//! Reads the used part of an index into rows, in several tasks, and verifies every slot.
 
-use std::{ops::Range, sync::Mutex};
+use std::sync::Mutex;
 
 use kvkeep_protocol::limits::BLOCK_BYTES;
 use rustc_hash::FxHashMap;
@@ -9,15 +9,15 @@ use crate::{
     Disk,
     index::{
         BLOCK_SLOTS, CLEARED, Entry, Unread,
-        rows::{Rows, Segment, Tenants},
+        rows::{Rows, RowsMut, Tenants},
         slot_offset,
     },
     salvage,
     superblock::{SEGMENT_SLOTS, SLOT_BYTES, Superblock},
 };
 
-/// A task reads this many segments through one buffer.
-const SEGMENTS_PER_TASK: u32 = 4;
+/// Each has a buffer of one segment.
+const MOST_TASKS: usize = 16;
 
 /// What a disk's index holds, beside its entries.
 #[derive(Default)]
@@ -35,7 +35,6 @@ pub(crate) struct Scan {
 }
 
 pub(crate) struct ScannedSegment {
-    rows: Segment,
     scan: Scan,
     is_untouched: bool,
 }
@@ -44,29 +43,27 @@ pub(crate) struct ScannedSegment {
 pub(crate) struct ScanTask<'a> {
     superblock: &'a Superblock,
     tenants: &'a Mutex<Tenants>,
-    segments: Range<u32>,
+    rows: RowsMut<'a>,
+    buffer: &'a mut [u8],
 }
 
 impl ScanTask<'_> {
-    pub fn run(self, disk: &impl Disk) -> Vec<ScannedSegment> {
-        let mut memory = vec![0; SEGMENT_SLOTS.min(self.superblock.slots) as usize * SLOT_BYTES + BLOCK_BYTES as usize];
-        // As direct I/O needs.
-        let padding = memory.as_ptr().align_offset(BLOCK_BYTES as usize);
-        self.segments.clone().map(|segment| self.read(disk, segment * SEGMENT_SLOTS, &mut memory[padding..])).collect()
+    pub fn run(mut self, disk: &impl Disk) -> Vec<ScannedSegment> {
+        (self.rows.first..self.rows.end()).step_by(SEGMENT_SLOTS as usize).map(|first| self.read(disk, first)).collect()
     }
 
-    fn read(&self, disk: &impl Disk, first: u32, buffer: &mut [u8]) -> ScannedSegment {
+    fn read(&mut self, disk: &impl Disk, first: u32) -> ScannedSegment {
         let (superblock, index_offset) = (self.superblock, self.superblock.index_offset());
-        let bytes = &mut buffer[..SEGMENT_SLOTS.min(superblock.slots - first) as usize * SLOT_BYTES];
+        let bytes = &mut self.buffer[..SEGMENT_SLOTS.min(superblock.slots - first) as usize * SLOT_BYTES];
         let unread = salvage::read(disk, index_offset + slot_offset(first), bytes).err().map_or(Vec::new(), |it| it.0);
         let mut scan = Scan { used_slots: first, ..Scan::default() };
         scan.unread.blocks.extend(unread.iter().map(|offset| ((offset - index_offset) / SLOT_BYTES as u64) as u32));
 
-        let (mut rows, mut numbers) = (Segment::vacant(first, superblock.slots), FxHashMap::default());
+        let mut numbers = FxHashMap::default();
         let mut keep = |entry: Entry, slots: &[u32]| {
             let number = || self.tenants.lock().expect("no holder panics").number(entry.tenant);
             if let Some(tenant) = *numbers.entry(entry.tenant).or_insert_with(number) {
-                rows.set(&entry, tenant, slots);
+                self.rows.set(&entry, tenant, slots);
                 scan.entries += 1;
             }
         };
@@ -86,19 +83,24 @@ impl ScanTask<'_> {
                 scan.torn += usize::from(*bytes == [0; SLOT_BYTES] && number >= superblock.recent.synced_slots);
             }
         }
-        ScannedSegment { rows, scan, is_untouched }
+        ScannedSegment { scan, is_untouched }
     }
 }
 
 /// `run` gives each task's result, in order.
 pub(crate) fn scan(superblock: &Superblock, run: impl Fn(Vec<ScanTask>) -> Vec<Vec<ScannedSegment>>) -> (Rows, Scan) {
-    let (tenants, mut segments, mut scan) = (Mutex::default(), Vec::new(), Scan::default());
-    let mut wanted = superblock.used_slots.div_ceil(SEGMENT_SLOTS).max(1);
-    while (segments.len() as u32) < wanted.min(superblock.slots.div_ceil(SEGMENT_SLOTS)) {
-        let task = |at| ScanTask { superblock, tenants: &tenants, segments: at..wanted.min(at + SEGMENTS_PER_TASK) };
-        let tasks = (segments.len() as u32..wanted).step_by(SEGMENTS_PER_TASK as usize).map(task).collect();
-        for ScannedSegment { rows, scan: part, is_untouched } in run(tasks).into_iter().flatten() {
-            let first = segments.len() as u32 * SEGMENT_SLOTS;
+    let (tenants, mut rows, mut scan) = (Mutex::default(), Rows::vacant(superblock.slots), Scan::default());
+    let (mut read, mut wanted) = (0, superblock.used_slots.div_ceil(SEGMENT_SLOTS).max(1) as usize);
+    let buffer_bytes = SEGMENT_SLOTS.min(superblock.slots) as usize * SLOT_BYTES;
+    let mut buffers = vec![0; wanted.min(MOST_TASKS) * buffer_bytes + BLOCK_BYTES as usize];
+    // As direct I/O needs.
+    let padding = buffers.as_ptr().align_offset(BLOCK_BYTES as usize);
+    while read < wanted.min(superblock.slots.div_ceil(SEGMENT_SLOTS) as usize) {
+        let parts = rows.split(read..wanted, (wanted - read).div_ceil(MOST_TASKS));
+        let tasks = parts.zip(buffers[padding..].chunks_mut(buffer_bytes));
+        let tasks = tasks.map(|(rows, buffer)| ScanTask { superblock, tenants: &tenants, rows, buffer });
+        for ScannedSegment { scan: part, is_untouched } in run(tasks.collect()).into_iter().flatten() {
+            let first = read as u32 * SEGMENT_SLOTS;
             if part.used_slots > first {
                 scan.skipped.extend((scan.used_slots..first).chain(part.skipped));
                 scan.used_slots = part.used_slots;
@@ -108,12 +110,12 @@ pub(crate) fn scan(superblock: &Superblock, run: impl Fn(Vec<ScanTask>) -> Vec<V
             scan.entries += part.entries;
             scan.unread.blocks.extend(part.unread.blocks);
             scan.unread.parts.extend(part.unread.parts);
-            segments.push(rows);
+            read += 1;
             // Slots are taken lowest first, so only an untouched segment is the end, if the superblock is behind.
-            wanted += u32::from(segments.len() as u32 == wanted && !is_untouched);
+            wanted += usize::from(read == wanted && !is_untouched);
         }
     }
-    let mut rows = Rows::new(segments, tenants.into_inner().expect("no holder panics"), superblock.slots);
+    rows.tenants = tenants.into_inner().expect("no holder panics");
     let lone_parts = scan.unread.join_parts(superblock.slot_bounds(), &mut |entry, slots| {
         if let Some(tenant) = rows.tenants.number(entry.tenant) {
             rows.set(&entry, tenant, slots);

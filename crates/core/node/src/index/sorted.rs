@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 
 use kvkeep_protocol::tasks::{RunAll, map_all};
 
-/// The arrays are built in this many tasks, each of which then sorts within a core's cache.
-const PARTS: usize = 256;
+/// The arrays are built in this many parts, each of which is sorted within a core's cache.
+const PARTS: usize = 512;
+const PARTS_PER_TASK: usize = 32;
 
 /// A key's low bits, and then the halves of its slot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,24 +43,38 @@ impl<const LOW_BITS: u32> SortedSlots<LOW_BITS> {
         let parts = if slots > SLOTS_PER_TASK { PARTS } else { 1 };
         let part_of = |key: u64| (key >> LOW_BITS) as usize & (parts - 1);
         // Only the slots are dealt out. With their keys, a start would need a quarter more memory than the node keeps.
-        let dealt = map_all(run_all, (0..slots).step_by(SLOTS_PER_TASK as usize), |first| {
-            let mut dealt = vec![Vec::new(); parts];
-            for slot in first..slots.min(first + SLOTS_PER_TASK) {
-                key_of(slot).into_iter().for_each(|key| dealt[part_of(key)].push(slot));
+        // Scratch space comes in large pieces from this thread, since an allocator keeps what many threads take in small ones.
+        let mut all_dealt = vec![0; slots as usize];
+        let tasks = all_dealt.chunks_mut(SLOTS_PER_TASK as usize).zip((0..).step_by(SLOTS_PER_TASK as usize));
+        let dealt = map_all(run_all, tasks, |(dealt, first): (&mut [u32], u32)| {
+            let keyed = (first..first + dealt.len() as u32).filter_map(|slot| Some((part_of(key_of(slot)?), slot)));
+            let mut starts = vec![0; parts + 1];
+            keyed.clone().for_each(|(part, _)| starts[part + 1] += 1);
+            (0..parts).for_each(|part| starts[part + 1] += starts[part]);
+            let mut next: Vec<usize> = starts.clone();
+            for (part, slot) in keyed {
+                dealt[next[part]] = slot;
+                next[part] += 1;
             }
-            dealt
+            (&*dealt, starts)
         });
-        let mut entries = vec![Vec::new(); parts];
-        further.for_each(|(key, slot)| entries[part_of(key)].push((key, slot)));
-        let arrays = map_all(run_all, entries.into_iter().enumerate(), |(part, mut entries)| {
-            entries.reserve_exact(dealt.iter().map(|dealt| dealt[part].len()).sum());
-            for &slot in dealt.iter().flat_map(|dealt| &dealt[part]) {
-                entries.extend(key_of(slot).map(|key| (key, slot)));
+        let slots_in = |part: usize| dealt.iter().map(move |(dealt, starts)| &dealt[starts[part]..starts[part + 1]]);
+        let mut further_in = vec![Vec::new(); parts];
+        further.for_each(|(key, slot)| further_in[part_of(key)].push((key, slot)));
+        let size = |part: usize| slots_in(part).map(<[_]>::len).sum::<usize>() + further_in[part].len();
+        let tasks = (0..parts).step_by(PARTS_PER_TASK).map(|first| first..parts.min(first + PARTS_PER_TASK));
+        let tasks = tasks.map(|parts| (Vec::with_capacity(parts.clone().map(size).max().unwrap_or(0)), parts));
+        let arrays = map_all(run_all, tasks, |(mut entries, parts)| {
+            let mut built = Vec::new();
+            for part in parts {
+                entries.clone_from(&further_in[part]);
+                slots_in(part).flatten().for_each(|&slot| entries.extend(key_of(slot).map(|key| (key, slot))));
+                entries.sort_unstable_by_key(|&(key, slot)| u128::from(key) << 32 | u128::from(slot));
+                let arrays = entries.chunk_by(|one, next| one.0 >> LOW_BITS == next.0 >> LOW_BITS);
+                let items = |array: &[_]| Vec::from_iter(array.iter().map(|&(key, slot)| Self::item(key, slot)));
+                built.extend(arrays.map(|array| (array[0].0 >> LOW_BITS, items(array))));
             }
-            entries.sort_unstable_by_key(|&(key, slot)| u128::from(key) << 32 | u128::from(slot));
-            let arrays = entries.chunk_by(|one, next| one.0 >> LOW_BITS == next.0 >> LOW_BITS);
-            let items = |array: &[_]| Vec::from_iter(array.iter().map(|&(key, slot)| Self::item(key, slot)));
-            Vec::from_iter(arrays.map(|array| (array[0].0 >> LOW_BITS, items(array))))
+            built
         });
         Self { arrays: arrays.into_iter().flatten().collect() }
     }
