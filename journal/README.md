@@ -48,6 +48,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Peers](peers.md) | Who tells a reader which workers hold a block? |
 | | [Large packets](large-packets.md) | How does a client tell a busy node from a path that drops its bodies? |
 | Nodes | [Disk index](disk-index.md) | How does a restart find its objects, and what holds off an overwrite? |
+| | [Node restart](node-restart.md) | How does a disk of millions of objects open quickly, in little memory? |
+| | [Large disks](large-disks.md) | What does a disk of over 16 TiB take? |
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |
 | | [Drive queues](drive-queues.md) | How do slow workers, slow drives and saves stay out of each other's way? |
 | | [A node's CPU](node-cpu.md) | What does a gigabyte cost, and what is the least that it could? |

@@ -459,3 +459,16 @@ fn a_node_serves_its_good_disk_while_anothers_folder_is_missing_and_says_so() ->
     rig.all_hit(&old)?;
     rig.finish()
 }
+
+/// Its real objects come to lie beyond 16 TiB, and it has too many to list in one page of a report.
+#[test]
+fn a_sparse_disk_of_64_tb_fills_and_keeps_every_object_through_restarts() -> Result<()> {
+    let sizes = "--disk-size 64TB --objects 61000 --block-size 1GB --stored 100 --aged 0 --removed 20";
+    let line = format!("bench restart {sizes} --masters 1 --repeats 2 --dir /dev/shm --json");
+    let output = command(line.split(' ')).output()?;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let rows = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<serde_json::Value>();
+    let rows = rows.collect::<Result<Vec<_>, _>>()?;
+    assert!(rows.len() == 2 && rows.iter().all(|row| row["used_percent"].as_f64() > Some(95.0)), "{rows:?}");
+    Ok(())
+}

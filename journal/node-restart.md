@@ -1,0 +1,60 @@
+# A node's restart
+
+**Chosen:** rows in flat arrays, two sorted maps of six bytes an entry, a load on up to 16 threads with direct I/O, and reports that send digests.
+
+## The problem
+
+A node with 5 million objects took 3.8 to 5.0 s from a kill until its disk was open, and 1.3 GB. Of that, 2.7 to 3.3 s went to a box, a hash entry and a tree entry
+for each object, on one thread. The report took the other 1.0 to 1.6 s. With half of the nodes away nearly every prefix is cut, so the targets were 0.5 s and 400 MB.
+
+## The roofline
+
+The slots are 640 MB. That is 0.11 s from a drive of 6 GB/s. This machine's shared virtual drive took 0.51 s for 16 direct readers, so no load could meet the target there.
+The load now takes 1.3 s of user CPU, which is 0.08 s on 16 cores. A drive is therefore the limit, and only a smaller slot would move it: half of a slot is for extents that few objects have.
+
+Memory is 56 bytes for a row and 12 for the maps, so 340 MB, beside 32 MB for an empty node.
+
+## The index
+
+| Option | Outcome |
+|---|---|
+| Map the file, and serve from its slots | Not built. It takes 128 bytes an object, and a bad sector would be a signal under the node's lock |
+| Keep only a hash of each name | Not built. It saves 24 bytes, but the node must name keys to the primary without reading its disk |
+| A hash table by generation | Not built. It is rebuilt whole when it grows, and reports would need a sort |
+| **Sorted arrays under a small tree, by generation and by block** | One structure serves both. Its arrays are built apart, and an insert moves part of one |
+
+Entries that overlap or share a generation are found in one pass over each map. Only those go through the old rule, latest first.
+
+The first version gave each segment its own arrays, and each task its own scratch space (7db97a78). The guess was 375 MB, and it peaked at 583. The allocator keeps what many threads
+take in small pieces, in huge pages. With one allocation for each column and for the scratch space, the peak is 438 to 450 MB. With huge pages off it was 400, so the rest is still the allocator's.
+
+Nodes with no masters read one file of 5 million entries on ext4, a fifth of them replaced at random. The builds ran alternately, three times each. The machine's load average was over 300,
+so only CPU time and memory say much.
+
+| | Trees | Flat |
+|---|---|---|
+| CPU, user and system | 6.0 to 7.3 s | 1.55 to 1.74 s |
+| Peak memory | 1,353 to 1,354 MB | 443 to 449 MB |
+| Elapsed | 17 to 34 s | 1.7 to 2.3 s |
+
+## The report
+
+Ranges are of generations, not offsets, since a generation alone names a copy, and the primary can sort 8 bytes a record. The node cuts a range every 256 copies.
+Fixed bounds would give an old disk a digest for nearly every copy. A digest is 128 bits of BLAKE3. A sum of hashes would spare the primary its sort, but is not collision resistant at that width.
+A disk that fits one page lists it, which saves a round trip.
+
+The primary freezes the records once, and compares digests and then lists with that same view, in jobs. So the outcome is a whole report's. A model test holds it to that, and so does the simulator
+(`nodes/reports.rs`). That oracle at first objected to a copy that had been adopted and had no record by the time that its disk opened. It now skips that one check for a mount that adopts.
+
+Judging a file's age also walked all of its disk's records, twice, on the core thread, after any kill under load. Each page of records now knows its highest generation, and only the latest pages are read.
+
+## From a kill until the disk is open
+
+`kvkeep bench restart --masters 1 --dir /dev/shm`, with 1,000 removals that the node has missed. These runs were before the change to large allocations.
+
+| Disk | Load average of 32 cores | Open, ms |
+|---|---|---|
+| Filled once | About 150 | 547, 411, 348, 428, 410 |
+| 40% replaced at random | About 150 | 1,068, 890, 920, 646, 901 |
+
+An aged disk costs more, since its slots and records are in no order. A run on an idle machine gave nothing: with three masters on a drive the fill outlasted its time limit.
