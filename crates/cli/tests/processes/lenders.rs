@@ -26,7 +26,13 @@ fn behind_a_switchboard() -> Result<(Rig, Switchboard)> {
 }
 
 fn hold_last_page(board: &Switchboard, disk: NamespaceId) {
-    board.hold(move |from, message| from == disk && matches!(message, NodeMessage::Report { next: None, .. }));
+    board.hold(move |from, message| {
+        from == disk
+            && match message {
+                NodeMessage::Digests { ranges, .. } => ranges.last().is_some_and(|range| range.last.0 == u64::MAX),
+                _ => matches!(message, NodeMessage::Report { next: None, .. }),
+            }
+    });
 }
 
 #[test]
