@@ -91,8 +91,7 @@ def test_says_that_the_default_policy_would_fail_requests(server):
 
 
 def test_primary_killed(cluster, server):
-    prompt, expected, objects = save(cluster, server)
-    assert len({run for run, _ in objects}) < CHUNKS
+    prompt, expected, _ = save(cluster, server)
     cluster.signal(cluster.status()["primary"], signal.SIGKILL)
     assert_same(server.complete(prompt), expected)
     assert_recovers(server, prompt, expected)
@@ -187,3 +186,15 @@ def test_a_hit_behind_a_slow_link_is_recomputed_and_a_local_one_is_not(slow_clus
 def test_no_block_stays_held(server):
     server.complete(prompt_of(2))
     wait_for(lambda: server.metric("kv_cache_usage_perc") == 0, "the blocks to be freed")
+
+
+def test_packed_state_hits_through_a_failover(cluster, options, tmp_path):
+    """The other tests' model has objects too large to pack."""
+    flags, model = (*FLAGS, "--skip-tokenizer-init"), models.llama(tmp_path / "model")
+    with Vllm(tmp_path / "vllm.log", options, *flags, model=model) as small:
+        prompt, expected, objects = save(cluster, small)
+        assert len({run for run, _ in objects}) < CHUNKS
+        cluster.signal(cluster.status()["primary"], signal.SIGKILL)
+        assert_recovers(small, prompt, expected)
+        cluster.restart()
+        assert_recovers(small, prompt, expected)
