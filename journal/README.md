@@ -55,6 +55,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [A node's CPU](node-cpu.md) | What does a gigabyte cost, and what is the least that it could? |
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
 | Data path | [Node scheduler](node-scheduler.md) | Who decides what moves when links are full? |
+| | [Recompute rate](recompute-rate.md) | What should a load do when it falls behind? |
+| | [Tenants' turns](tenants-turns.md) | How do tenants share a node's link? |
 | | [Lanes](lanes.md) | How do bytes get between a client and 400 nodes? |
 | | [Encrypting bodies](encrypting-bodies.md) | TLS on every body, or bodies encrypted once? |
 | Fewer bytes | [Codec](codec.md) | A library's entropy coder, or our own vector code? |
