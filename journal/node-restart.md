@@ -58,3 +58,14 @@ Judging a file's age also walked all of its disk's records, twice, on the core t
 | 40% replaced at random | About 150 | 1,068, 890, 920, 646, 901 |
 
 An aged disk costs more, since its slots and records are in no order. A run on an idle machine gave nothing: with three masters on a drive the fill outlasted its time limit.
+
+The final code was then run with one part switched off at a time, in turn, on a disk with 20% replaced. The load average was over 500.
+
+| | Index load, ms | Mount to open, ms | Kill to open, ms |
+|---|---|---|---|
+| Everything | 548 to 742 | 209 to 385 | 851, 1,181, 874, 829 |
+| A whole report | 523 to 926 | 479 to 1,453 | 1,052, 2,409, 1,079 |
+| One thread | 1,300 to 3,618 | 221 to 332 | 2,809, 3,920, 1,600 |
+| No direct I/O, which gains nothing on tmpfs | 499 to 736 | 161 to 352 | 789, 1,145, 831 |
+
+The node then held 407 to 454 MB. So neither target has been shown on an aged disk. The time needs an idle machine, and the memory a smaller row.
