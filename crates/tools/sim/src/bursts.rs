@@ -13,6 +13,8 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 const START_UP: Duration = Duration::from_secs(2);
 const PREFIX: u128 = 32;
 const KEYS_PER_PUT: u32 = 8;
+/// Of a fleet's calls: 80,000 keys put for 300,000 got.
+const PUT_SHARE: f64 = 8.0 / 38.0;
 
 /// A spell of load.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +31,8 @@ pub struct Spell {
 pub enum Calls {
     Lookups,
     Puts,
+    /// Lookups of a stored prefix, and puts, in a fleet's proportion. The load is of messages, of which a put takes two.
+    Fleet,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +77,10 @@ pub fn run_spells(plan: Plan, spells: &[Spell]) -> Result<Vec<Goodput>, Violatio
     world.stormy = false;
     world.start_all();
     world.run_for(START_UP);
+    if spells.iter().any(|spell| matches!(spell.calls, Calls::Fleet)) {
+        world.call(world.client_hosts().start, put(0..PREFIX), TIMEOUT);
+        world.run_for(TIMEOUT);
+    }
     for spell in spells {
         world.run_spell(spell);
     }
@@ -92,8 +100,10 @@ impl World {
                 Loss::Frozen => self.hosts[primary].frozen = true,
             }
         }
+        let message_gap = self.plan.lookup_time.max(self.plan.shared_link_time) / self.plan.masters as u32;
         let best_gap = match spell.calls {
-            Calls::Lookups => self.plan.lookup_time.max(self.plan.shared_link_time) / self.plan.masters as u32,
+            Calls::Lookups => message_gap,
+            Calls::Fleet => message_gap.mul_f64(1.0 + PUT_SHARE),
             // A reserve and a commit.
             Calls::Puts => 2 * KEYS_PER_PUT * self.plan.core_time,
         };
@@ -105,18 +115,20 @@ impl World {
             // A few clients make most of the calls.
             let client = clients.start + (clients.len() as f64 * self.rng.random::<f64>().powi(2)) as usize;
             let call = match spell.calls {
-                Calls::Lookups => Call::Exists { keys: (0..PREFIX).map(Into::into).collect(), prefix: true },
-                Calls::Puts => Call::Put {
-                    keys: (0..KEYS_PER_PUT).map(|_| self.rng.random::<u128>().into()).collect(),
-                    skipped: 0,
-                    sizes: vec![64; KEYS_PER_PUT as usize],
-                    prefix: false,
-                    options: PutOptions::default(),
-                },
+                Calls::Puts => put((0..KEYS_PER_PUT).map(|_| self.rng.random())),
+                Calls::Fleet if self.rng.random_bool(PUT_SHARE) => put([self.rng.random()]),
+                Calls::Lookups | Calls::Fleet => {
+                    Call::Exists { keys: (0..PREFIX).map(Into::into).collect(), prefix: true }
+                }
             };
             let wait = self.up_to(spell.lasts) - Duration::from_micros(1);
             self.later(wait, move |world| world.call(client, call, TIMEOUT));
         }
         self.run_for(spell.lasts);
     }
+}
+
+fn put(keys: impl IntoIterator<Item = u128>) -> Call {
+    let keys = Vec::from_iter(keys.into_iter().map(Into::into));
+    Call::Put { sizes: vec![64; keys.len()], keys, skipped: 0, prefix: false, options: PutOptions::default() }
 }

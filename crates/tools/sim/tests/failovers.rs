@@ -9,7 +9,7 @@ fn crowd(clients: usize) -> Plan {
         masters: 3,
         nodes: 8,
         disks_per_node: 1,
-        disk_bytes: 1 << 30,
+        disk_bytes: 24 << 20,
         clients,
         lender: false,
         local_cache: false,
