@@ -89,26 +89,22 @@ pub(crate) struct Established<S> {
 }
 
 pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Target) -> Result<Established<S>, Error> {
-    exchange_preambles(own, &mut socket).await?;
-    let configs = own.keyring.as_ref().map(|keyring| keyring.current());
-    let mut transport = match &configs {
-        None => Either::Left(socket),
-        Some(configs) => {
-            let unused = Holder::Node.server_name();
-            let stream = TlsConnector::from(configs.client.clone()).connect(unused, socket).await;
-            Either::Right(Box::new(stream.map_err(classify)?.into()))
-        }
-    };
     let service = match target {
         Target::Master => Service::Master,
         Target::Data(_) => Service::Data,
         Target::Tunnel => Service::Tunnel,
     };
     let hello = Hello { service, role: own.role.clone(), cluster: own.cluster(), name: own.cluster_name() };
-    let sent = send(&mut transport, &hello).await;
-    // A listener that refused our certificate may have closed already, and its alert says more than a broken pipe.
+    let configs = own.keyring.as_ref().map(|keyring| keyring.current());
+    let mut transport = match &configs {
+        None => {
+            exchange_preambles(own, &mut socket, &[]).await?;
+            send(&mut socket, &hello).await?;
+            Either::Left(socket)
+        }
+        Some(configs) => Either::Right(Box::new(dial_tls(own, configs, socket, &hello).await?)),
+    };
     let welcome = receive::<Result<Welcome, Rejection>>(&mut transport).await??;
-    sent?;
     let (trust, peer) = (authenticate(own, configs, &transport, &welcome.role)?, welcome.role.principal());
     match (target, &peer) {
         (Target::Master | Target::Tunnel, Principal::Master(_)) | (Target::Data(_), Principal::Node) => {}
@@ -116,6 +112,27 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         _ => return Err(Rejection::WrongPeer(format!("{} may not serve this connection", welcome.role)).into()),
     }
     Ok(Established { trust, transport, service, peer, role: welcome.role, plaintext_bodies: welcome.plaintext_bodies })
+}
+
+/// Each packet costs both ends a wake-up. So TLS's first message leaves with the preamble, and `hello` with its last.
+async fn dial_tls<S: Socket>(
+    own: &Endpoint,
+    configs: &Configs,
+    socket: S,
+    hello: &Hello,
+) -> Result<TlsStream<S>, Error> {
+    let (mut first_flight, mut hello_frame) = (Vec::new(), Vec::new());
+    frame::encode(hello, &mut hello_frame);
+    let (unused, mut queued) = (Holder::Node.server_name(), Ok(()));
+    let mut connecting = TlsConnector::from(configs.client.clone()).connect_with(unused, socket, |tls| {
+        // This is not early data: rustls holds it until it has verified the listener.
+        queued = tls.write_tls(&mut first_flight).and_then(|_| io::Write::write_all(&mut tls.writer(), &hello_frame));
+    });
+    queued?;
+    if let Some(socket) = connecting.get_mut() {
+        exchange_preambles(own, socket, &first_flight).await?;
+    }
+    Ok(connecting.await.map_err(classify)?.into())
 }
 
 pub(crate) async fn accept<S: Socket>(
@@ -141,7 +158,7 @@ async fn answer<S: Socket>(
     service: Service,
     has_room: impl FnOnce(&Principal) -> bool,
 ) -> Result<Established<S>, Error> {
-    exchange_preambles(own, &mut socket).await?;
+    exchange_preambles(own, &mut socket, &[]).await?;
     let configs = own.keyring.as_ref().map(|keyring| keyring.current());
     let mut transport = match &configs {
         None => Either::Left(socket),
@@ -214,9 +231,9 @@ pub(crate) fn preamble(mode: u8) -> [u8; 9] {
 }
 
 /// The mode never selects anything: it only lets both ends name a mismatch. So it can't be used to downgrade.
-async fn exchange_preambles(own: &Endpoint, socket: &mut impl Socket) -> Result<(), Error> {
+async fn exchange_preambles(own: &Endpoint, socket: &mut impl Socket, then_send: &[u8]) -> Result<(), Error> {
     let mode = if own.keyring.is_some() { TLS } else { PLAIN };
-    let sent = socket.write_all(&preamble(mode)).await;
+    let sent = socket.write_all(&[&preamble(mode), then_send].concat()).await;
     let mut theirs = [0; 9];
     socket.read_exact(&mut theirs).await?;
     let version = u16::from_le_bytes([theirs[6], theirs[7]]);

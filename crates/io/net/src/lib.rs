@@ -30,6 +30,7 @@ mod threads;
 mod tls;
 mod trust;
 mod tunnel;
+mod verified;
 mod web;
 
 pub use admin::{Admin, AdminError, ConnectArgs};

@@ -11,7 +11,7 @@ use std::{
 
 use kvkeep_protocol::ClusterName;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
+    ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
     client::{
         Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -24,7 +24,10 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::{Error, Holder, Role};
+use crate::{
+    Error, Holder, Role,
+    verified::{DiallerVerifier, Verified, expiry},
+};
 
 /// The first line of every credential file, before its version.
 pub(crate) const FILE_HEADER: &str = "kvkeep credential version ";
@@ -174,8 +177,8 @@ fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Problem> {
     let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
     let kx_groups = vec![aws_lc_rs::kx_group::X25519MLKEM768, aws_lc_rs::kx_group::X25519];
     let provider = Arc::new(CryptoProvider { cipher_suites, kx_groups, ..aws_lc_rs::default_provider() });
-    let chain =
-        Arc::new(ChainVerifier { roots: roots.clone(), algorithms: provider.signature_verification_algorithms });
+    let algorithms = provider.signature_verification_algorithms;
+    let chain = Arc::new(ChainVerifier { roots: roots.clone(), algorithms, verified: Verified::default() });
     chain.verify(own, UnixTime::now()).map_err(|error| format!("its own certificate is not valid: {error}"))?;
 
     // No resumption, so every connection is checked against the authorities trusted now.
@@ -189,7 +192,7 @@ fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Problem> {
     let server = |verifier: ClientCertVerifierBuilder| -> Result<_, Problem> {
         let mut server = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier.build()?)
+            .with_client_cert_verifier(Arc::new(DiallerVerifier::new(verifier.build()?)))
             .with_single_cert(vec![own.clone()], key.clone_key())?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
@@ -214,20 +217,19 @@ fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Problem> {
 pub(crate) struct ChainVerifier {
     roots: Arc<RootCertStore>,
     algorithms: WebPkiSupportedAlgorithms,
+    verified: Verified,
 }
 
 impl ChainVerifier {
-    /// The certificate's last valid moment, which only the error of a later one tells. `None` if it is never valid.
     pub fn expiry(&self, certificate: &CertificateDer<'_>) -> Option<UnixTime> {
-        match self.verify(certificate, UnixTime::since_unix_epoch(Duration::MAX)) {
-            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { not_after, .. })) => {
-                Some(not_after)
-            }
-            _ => None,
-        }
+        expiry(|at| self.verify_afresh(certificate, at))
     }
 
     pub fn verify(&self, certificate: &CertificateDer<'_>, now: UnixTime) -> Result<(), rustls::Error> {
+        self.verified.or_else(certificate, now, |at| self.verify_afresh(certificate, at))
+    }
+
+    fn verify_afresh(&self, certificate: &CertificateDer<'_>, now: UnixTime) -> Result<(), rustls::Error> {
         let parsed = ParsedCertificate::try_from(certificate)?;
         verify_server_cert_signed_by_trust_anchor(&parsed, &self.roots, &[], now, self.algorithms.all)
     }
