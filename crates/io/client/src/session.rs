@@ -36,6 +36,10 @@ pub(crate) enum Event {
     Ponged,
 }
 
+/// A dial costs the two ends about as much CPU as moving 2 MB. So each further lane is earned by this many bytes of large
+/// objects, and when thousands of clients return to a restarted node, it first gets only the dials that calls wait for.
+const BYTES_TO_EARN_A_LANE: u64 = 16 << 20;
+
 pub(crate) type OnEvent<'a> = &'a (dyn Fn(Event) + Sync);
 
 /// Those likeliest to be read go first, and then the oldest.
@@ -63,6 +67,8 @@ struct State {
     /// Each open lane's signal that there may be something for it to send.
     lanes: BTreeMap<u8, Arc<Notify>>,
     width: u8,
+    /// Of all the large transfers that it has been given.
+    bulk_bytes: u64,
     /// The lanes on which the last ping has yet to be answered.
     unproven: BTreeSet<u8>,
     /// The further lanes on which it has yet to be sent.
@@ -70,6 +76,11 @@ struct State {
 }
 
 impl State {
+    /// A write earns the first further lane at once, to keep off lane 0.
+    fn add_bulk(&mut self, bytes: u64, is_write: bool) {
+        self.bulk_bytes = (self.bulk_bytes + bytes).max(if is_write { BYTES_TO_EARN_A_LANE } else { 0 });
+    }
+
     /// Large writes keep off lane 0 if they can, since requests would wait behind them.
     fn bulk_lanes(&self) -> RangeInclusive<u8> {
         let lanes = 1..=self.width.max(1);
@@ -101,6 +112,11 @@ impl Session {
         self.state().transfers.is_empty()
     }
 
+    /// How many lanes beside the first are worth their dials so far.
+    pub fn earned_lanes(&self) -> u8 {
+        (self.state().bulk_bytes / BYTES_TO_EARN_A_LANE).try_into().unwrap_or(u8::MAX)
+    }
+
     /// The best that has come from the node since the last call.
     pub fn take_sign(&self) -> Option<Sign> {
         let signs = [(&*self.heard, Sign::Bytes), (&self.said_alive, Sign::Idle), (&self.has_moved, Sign::Progress)];
@@ -128,6 +144,9 @@ impl Session {
         if state.transfers.is_empty() {
             // Nobody takes an idle session's signs, and they say nothing of this transfer.
             self.take_sign();
+        }
+        if transfer.is_bulk() {
+            state.add_bulk(transfer.blocks().bytes(), matches!(transfer.body, Body::Write { .. }));
         }
         state.transfers.insert(transfer.id, transfer);
         state.unsent.push(ToNode::Begin(begin));
@@ -255,5 +274,26 @@ impl Session {
             }
             writing = (index + 1 < transfer.blocks().chunks()).then_some((transfer, index + 1));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sessions::Sessions;
+
+    #[test]
+    fn a_new_session_dials_further_lanes_only_as_its_transfers_earn_them() {
+        let (mut sessions, node) = (Sessions::new(8, 0), Address::from("node:1"));
+        let dialled_for = |sessions: &mut Sessions, mebibytes: u64, is_write| {
+            sessions.to(&node).state().add_bulk(mebibytes << 20, is_write);
+            sessions.widen(&node, 4);
+            Vec::from_iter(sessions.to_dial.drain(..).map(|(_, lane)| lane))
+        };
+        assert_eq!(dialled_for(&mut sessions, 2, false), [0]);
+        assert_eq!(dialled_for(&mut sessions, 14, false), [1]);
+        assert_eq!(dialled_for(&mut sessions, 256, false), [2, 3, 4]);
+        sessions.close(&node);
+        assert_eq!(dialled_for(&mut sessions, 2, true), [0, 1]);
     }
 }

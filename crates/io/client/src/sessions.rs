@@ -44,12 +44,12 @@ impl Sessions {
         session
     }
 
-    /// Adds lanes for large objects, up to a quarter of the descriptors. One that fails to open is not tried again.
+    /// Adds the lanes that large objects have earned, up to a quarter of the descriptors. One that fails to open is not tried again.
     pub fn widen(&mut self, node: &Address, width: usize) {
         let Some((session, lanes)) = self.open.get_mut(node) else { return };
         let width = width.min(self.lanes_per_node).try_into().unwrap_or(u8::MAX);
         session.set_width(width);
-        while *lanes < width && self.lanes < self.descriptors / 4 {
+        while *lanes < width.min(session.earned_lanes()) && self.lanes < self.descriptors / 4 {
             *lanes += 1;
             self.lanes += 1;
             self.to_dial.push((session.clone(), *lanes));
