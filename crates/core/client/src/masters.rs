@@ -208,8 +208,12 @@ impl Masters {
     }
 
     fn choose_route(&mut self) {
-        let may_relay = |&link: &ConnectionId| !self.is_primary(link) && !self.is_behind(link);
-        let standby = self.ranked().into_iter().filter(may_relay).nth(self.slow_relays);
+        let fit = Vec::from_iter(self.ranked().into_iter().filter(|&link| !self.is_behind(link)));
+        let standby = match fit[..] {
+            // The log needs a sole standby's link as much as the primary's, so that one carries only its own clients' puts.
+            [own, _] if self.is_primary(own) => None,
+            _ => fit.into_iter().filter(|&link| !self.is_primary(link)).nth(self.slow_relays),
+        };
         let route = Route::choose(&self.finder, standby);
         if self.route == route {
             return;
