@@ -37,6 +37,8 @@ use crate::{
 /// So a primary that refuses everything hears from each client about twice a second.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
 const SLOW_HINT_PERIOD: Duration = Duration::from_secs(5);
+/// By then a new primary has had its fences answered, and the puts that piled up have drained.
+const SETTLES_AFTER: Duration = Duration::from_millis(500);
 /// The two queues.
 const OTHERS: usize = 0;
 const NEW_PUTS: usize = 1;
@@ -47,6 +49,8 @@ pub(crate) struct Masters {
     salt: [u8; 32],
     finder: PrimaryFinder,
     route: Option<Route>,
+    /// Set from a change among the masters until [`SETTLES_AFTER`] has passed, and no request is under way.
+    settles_at: Option<Time>,
     /// How many standbys have been slow to relay, and until when they are passed over.
     slow_relays: usize,
     detour: Suspicion,
@@ -200,8 +204,12 @@ impl Masters {
             self.pace.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
         }
         self.lookups.follow(&self.preference(), changed);
-        if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
+        let is_new_primary = self.route.as_ref().map(|route| route.primary) != self.finder.primary();
+        if is_new_primary {
             self.slow_relays = 0;
+        }
+        if is_new_primary || self.route.as_ref().is_some_and(Route::is_relayed) {
+            self.settles_at = Some(now + SETTLES_AFTER);
         }
         self.choose_route();
         self.send_due(now, out);
@@ -211,7 +219,7 @@ impl Masters {
         let fit = Vec::from_iter(self.ranked().into_iter().filter(|&link| !self.is_behind(link)));
         let standby = match fit[..] {
             // The log needs a sole standby's link as much as the primary's, so that one carries only its own clients' puts.
-            [own, _] if self.is_primary(own) => None,
+            [own, _] if self.settles_at.is_none() && self.is_primary(own) => None,
             _ => fit.into_iter().filter(|&link| !self.is_primary(link)).nth(self.slow_relays),
         };
         let route = Route::choose(&self.finder, standby);
@@ -250,6 +258,8 @@ impl Masters {
             self.choose_route();
         } else if self.slow_relays > 0 && self.sendings.is_empty() && !self.detour.lasts_at(now) {
             self.slow_relays = 0;
+            self.choose_route();
+        } else if self.sendings.is_empty() && self.settles_at.take_if(|at| *at <= now).is_some() {
             self.choose_route();
         }
     }
