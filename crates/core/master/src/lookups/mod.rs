@@ -31,6 +31,9 @@ use crate::{briefing::Briefed, clock::Reading, misses::Missed};
 /// How long a standby keeps a lookup that it would answer with [`Found::Later`]. Mostly it is only a commit or a briefing
 /// behind the primary, and that is on its way.
 const CATCH_UP_TIME: Duration = Duration::from_millis(10);
+/// How long any master keeps a lookup for which it has nothing but [`Found::Later`], as all are after a promotion. Asking
+/// again and again would fill the link that the fences need. A crowded cluster's client turns to another master after 40 ms.
+const OPENING_TIME: Duration = Duration::from_millis(25);
 
 /// A handle on a master's applied state, for the threads that serve its connections.
 #[derive(Clone)]
@@ -65,6 +68,18 @@ impl Lookups {
     ///
     /// `unix_s` is the caller's wall clock, since a master that wakes from a pause may answer before its next tick.
     pub fn answer(&self, tenant: TenantId, lookup: &Lookup, waited: Duration, unix_s: u32) -> Option<Reply> {
+        let may_await_opening = waited < OPENING_TIME.min(Duration::from_millis(lookup.wait_ms.into()) / 4);
+        self.answer_or_keep(tenant, lookup, waited, may_await_opening, unix_s)
+    }
+
+    fn answer_or_keep(
+        &self,
+        tenant: TenantId,
+        lookup: &Lookup,
+        waited: Duration,
+        may_await_opening: bool,
+        unix_s: u32,
+    ) -> Option<Reply> {
         // In this order, so that what was published fits the catalog.
         let catalog = self.read();
         let published = self.published();
@@ -75,6 +90,9 @@ impl Lookups {
 
         let is_standby = matches!(published.source, Source::Standby(_));
         if is_standby && waited < CATCH_UP_TIME && found.contains(&Found::Later) && !found.ends_with(&Found::EXPECTED) {
+            return None;
+        }
+        if may_await_opening && !found.is_empty() && found.iter().all(|found| *found == Found::Later) {
             return None;
         }
         self.0.usage.lock().count(tenant, lookup, &found, &used, &missed, waited);
@@ -88,7 +106,7 @@ impl Lookups {
     /// Answers at once if this master is the only voter, and so has no one to poll.
     pub(crate) fn answer_alone(&self, tenant: TenantId, lookup: &Lookup, unix_s: u32) -> Option<Reply> {
         self.published().log.as_ref().filter(|log| log.is_sole_voter())?;
-        self.answer(tenant, lookup, Duration::ZERO, unix_s)
+        self.answer_or_keep(tenant, lookup, Duration::ZERO, false, unix_s)
     }
 
     /// On the primary, counts what a standby's lookups have found as if its own had. It waits for the catalog's lock.
