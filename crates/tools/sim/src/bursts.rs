@@ -46,6 +46,9 @@ pub enum Loss {
 pub struct Goodput {
     pub offered: u64,
     pub on_time: u64,
+    /// The lookups among them, and those that found every key on time.
+    pub lookups: u64,
+    pub hits_on_time: u64,
     /// Lookups that the masters were sent during it.
     pub sent: u64,
     /// Calls that succeeded during it, whenever they began.
@@ -65,8 +68,11 @@ impl Spells {
         self.at(now).into_iter().for_each(|goodput| goodput.sent += 1);
     }
 
-    pub fn answered(&mut self, began: Duration, now: Duration) {
-        self.at(began).into_iter().for_each(|goodput| goodput.on_time += u64::from(now - began <= ON_TIME));
+    pub fn answered(&mut self, began: Duration, now: Duration, is_hit: bool) {
+        if let Some(goodput) = self.at(began).filter(|_| now - began <= ON_TIME) {
+            goodput.on_time += 1;
+            goodput.hits_on_time += u64::from(is_hit);
+        }
         self.at(now).into_iter().for_each(|goodput| goodput.finished += 1);
     }
 }
@@ -78,7 +84,8 @@ pub fn run_spells(plan: Plan, spells: &[Spell]) -> Result<Vec<Goodput>, Violatio
     world.start_all();
     world.run_for(START_UP);
     if spells.iter().any(|spell| matches!(spell.calls, Calls::Fleet)) {
-        world.call(world.client_hosts().start, put(0..PREFIX), TIMEOUT);
+        // These are of every tenant.
+        world.client_hosts().take(6).for_each(|client| world.call(client, put(0..PREFIX), TIMEOUT));
         world.run_for(TIMEOUT);
     }
     for spell in spells {
@@ -121,6 +128,7 @@ impl World {
                     Call::Exists { keys: (0..PREFIX).map(Into::into).collect(), prefix: true }
                 }
             };
+            self.spells.at(self.now).expect("just added").lookups += u64::from(matches!(call, Call::Exists { .. }));
             let wait = self.up_to(spell.lasts) - Duration::from_micros(1);
             self.later(wait, move |world| world.call(client, call, TIMEOUT));
         }

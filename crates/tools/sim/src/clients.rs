@@ -338,7 +338,7 @@ impl World {
         };
         assert_eq!(answers.len(), pending.names.len(), "one answer for each key");
         if answers.iter().all(|answer| answer.status != Status::Unavailable) {
-            self.spells.answered(pending.began_at, self.now);
+            self.spells.answered(pending.began_at, self.now, answers.iter().all(|answer| answer.status == Status::Hit));
         }
         if !self.stormy {
             client.audited.extend(pending.names.iter().zip(&answers).map(|(&name, answer)| (name, answer.status)));
