@@ -39,6 +39,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
 const SLOW_HINT_PERIOD: Duration = Duration::from_secs(5);
 /// By then a new primary has had its fences answered, and the puts that piled up have drained.
 const SETTLES_AFTER: Duration = Duration::from_millis(500);
+/// By then a frozen primary has a successor. Saying so sooner would fill the link that its fences need.
+const PROBABLY_FROZEN_AFTER: Duration = Duration::from_millis(500);
 /// The two queues.
 const OTHERS: usize = 0;
 const NEW_PUTS: usize = 1;
@@ -138,7 +140,7 @@ impl Masters {
         }
         let held_up_at = match &self.route {
             None => self.asks.values().next().map(|ask| ask.began),
-            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + self.pace.patience()),
+            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + PROBABLY_FROZEN_AFTER),
         };
         Some(held_up_at?.max(self.said_waiting_until))
     }
