@@ -7,7 +7,7 @@
 
 mod slots;
 
-use std::{collections::BTreeSet, mem, ops::Range, time::Duration};
+use std::{collections::BTreeSet, mem, ops::Range};
 
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
@@ -30,9 +30,6 @@ use crate::{
 
 /// A longer range of a run is read in parts, so that several copies and peers can share it.
 const MAX_READ_BYTES: u64 = 4 << 20;
-
-/// How long a prefix waits for the disk of its first block, as all do after a promotion. It has no head to make late.
-const HEADLESS_WAIT: Duration = ON_TIME.saturating_sub(Duration::from_millis(10));
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Goal {
@@ -242,8 +239,7 @@ impl Load {
         let keys = indexes.iter().map(|index| self.slots.keys[*index]).collect();
         let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].stored.is_some());
         let wait_ms = self.terms.millis_left(cx.now);
-        let timely_for = if self.slots[0].is_quarantined { HEADLESS_WAIT } else { ON_TIME / 2 };
-        let yields = first == self.len() && cx.now - self.terms.began >= timely_for;
+        let yields = first == self.len() && cx.now - self.terms.began >= ON_TIME / 2;
         let asked = if self.goal == (Goal::Identity { readers: 0 }) { 0 } else { asked as u32 };
         let lookup = Lookup { keys, prefix: self.prefix, probe, asked, wait_ms, yields };
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
@@ -337,9 +333,7 @@ impl Load {
         // The head need not wait for the keys behind this one.
         self.to_look_up.extend(self.slots.from(self.unasked_from).iter().map(|slot| slot.buffers.start));
         self.unasked_from = self.len();
-        let is_all_quarantined = index == 0 && self.slots[index].is_quarantined;
-        let wait = if is_all_quarantined { HEADLESS_WAIT } else { ON_TIME / 2 + time_for(self.bytes_ahead[index]) };
-        let wait = wait.min(self.terms.timeout() / 2);
+        let wait = (ON_TIME / 2 + time_for(self.bytes_ahead[index])).min(self.terms.timeout() / 2);
         if self.awaited.is_none_or(|(awaited, ..)| index <= awaited) {
             self.awaited = otherwise.map(|answer| (index, self.terms.began + wait, answer));
         }

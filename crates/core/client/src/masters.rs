@@ -37,10 +37,6 @@ use crate::{
 /// So a primary that refuses everything hears from each client about twice a second.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
 const SLOW_HINT_PERIOD: Duration = Duration::from_secs(5);
-/// By then a new primary has had its fences answered, and the puts that piled up have drained.
-const SETTLES_AFTER: Duration = Duration::from_millis(500);
-/// By then a frozen primary has a successor. Saying so sooner would fill the link that its fences need.
-const PROBABLY_FROZEN_AFTER: Duration = Duration::from_millis(500);
 /// The two queues.
 const OTHERS: usize = 0;
 const NEW_PUTS: usize = 1;
@@ -51,8 +47,6 @@ pub(crate) struct Masters {
     salt: [u8; 32],
     finder: PrimaryFinder,
     route: Option<Route>,
-    /// Set from a change among the masters until [`SETTLES_AFTER`] has passed, and no request is under way.
-    settles_at: Option<Time>,
     /// How many standbys have been slow to relay, and until when they are passed over.
     slow_relays: usize,
     detour: Suspicion,
@@ -140,7 +134,7 @@ impl Masters {
         }
         let held_up_at = match &self.route {
             None => self.asks.values().next().map(|ask| ask.began),
-            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + PROBABLY_FROZEN_AFTER),
+            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + self.pace.patience()),
         };
         Some(held_up_at?.max(self.said_waiting_until))
     }
@@ -206,24 +200,16 @@ impl Masters {
             self.pace.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
         }
         self.lookups.follow(&self.preference(), changed);
-        let is_new_primary = self.route.as_ref().map(|route| route.primary) != self.finder.primary();
-        if is_new_primary {
+        if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
             self.slow_relays = 0;
-        }
-        if is_new_primary || self.route.as_ref().is_some_and(Route::is_relayed) {
-            self.settles_at = Some(now + SETTLES_AFTER);
         }
         self.choose_route();
         self.send_due(now, out);
     }
 
     fn choose_route(&mut self) {
-        let fit = Vec::from_iter(self.ranked().into_iter().filter(|&link| !self.is_behind(link)));
-        let standby = match fit[..] {
-            // The log needs a sole standby's link as much as the primary's, so that one carries only its own clients' puts.
-            [own, _] if self.settles_at.is_none() && self.is_primary(own) => None,
-            _ => fit.into_iter().filter(|&link| !self.is_primary(link)).nth(self.slow_relays),
-        };
+        let may_relay = |&link: &ConnectionId| !self.is_primary(link) && !self.is_behind(link);
+        let standby = self.ranked().into_iter().filter(may_relay).nth(self.slow_relays);
         let route = Route::choose(&self.finder, standby);
         if self.route == route {
             return;
@@ -260,8 +246,6 @@ impl Masters {
             self.choose_route();
         } else if self.slow_relays > 0 && self.sendings.is_empty() && !self.detour.lasts_at(now) {
             self.slow_relays = 0;
-            self.choose_route();
-        } else if self.sendings.is_empty() && self.settles_at.take_if(|at| *at <= now).is_some() {
             self.choose_route();
         }
     }
