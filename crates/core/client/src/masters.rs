@@ -37,6 +37,8 @@ use crate::{
 /// So a primary that refuses everything hears from each client about twice a second.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(512);
 const SLOW_HINT_PERIOD: Duration = Duration::from_secs(5);
+/// Just short of an election. If clients said so sooner, their words would queue on the link that the fences need.
+const PROBABLY_FROZEN_AFTER: Duration = Duration::from_millis(250);
 /// The two queues.
 const OTHERS: usize = 0;
 const NEW_PUTS: usize = 1;
@@ -134,7 +136,7 @@ impl Masters {
         }
         let held_up_at = match &self.route {
             None => self.asks.values().next().map(|ask| ask.began),
-            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + self.pace.patience()),
+            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + PROBABLY_FROZEN_AFTER),
         };
         Some(held_up_at?.max(self.said_waiting_until))
     }

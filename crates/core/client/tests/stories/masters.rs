@@ -271,7 +271,7 @@ fn a_primary_that_was_replaced_unawares_is_sent_neither_puts_nor_lookups() {
 
 #[test]
 fn standbys_hear_that_a_put_waits_at_once_if_the_primary_is_gone_and_soon_if_it_is_silent() {
-    for (is_gone, after_ms) in [(true, 0), (false, 40)] {
+    for (is_gone, after_ms) in [(true, 0), (false, 250)] {
         let mut stage = group(true);
         stage.put(&[1]);
         stage.answer(Reply::Reserved(vec![Reserved::Exists]));

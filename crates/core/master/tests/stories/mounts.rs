@@ -487,3 +487,22 @@ fn a_recovery_that_an_empty_master_began_and_never_finished_costs_no_disk() {
     stage.pass_ms(1000);
     assert_eq!(stage.hits(0..4), 4);
 }
+
+#[test]
+fn a_lookup_that_meets_only_quarantine_is_kept_for_a_moment_unless_its_caller_has_no_time() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.hold_jobs = true;
+    stage.restart_node(0.into());
+    let lookups = stage.master.lookups();
+    let answer = |wait_ms, waited_ms| {
+        let lookup = Lookup { keys: vec![0.into()], prefix: true, probe: true, asked: 0, wait_ms, yields: false };
+        lookups.answer(tenant(), &lookup, std::time::Duration::from_millis(waited_ms), 0)
+    };
+    assert_eq!(answer(1000, 20), None);
+    for (wait_ms, waited_ms) in [(1000, 25), (20, 5)] {
+        assert_eq!(answer(wait_ms, waited_ms), Some(Reply::Found(vec![Found::Later])));
+    }
+    stage.release_jobs();
+    assert!(matches!(answer(1000, 20), Some(Reply::Found(found)) if matches!(found[..], [Found::Hit(_)])));
+}
