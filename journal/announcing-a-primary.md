@@ -15,7 +15,7 @@ so 400 of them added 30 ms to the quarantine, and 2,000 would add 150.
 | Larger batches | Not built. The time still grows with the clients, nearly all of which have no put at that moment |
 | Standbys pass requests on to whoever leads | Not built. A relayed request needs a ticket, and only the announcement gives one |
 | A client with no primary sends its put to every master | Not built. It does nothing for a frozen primary, and a commit that is sent twice may not learn what it did |
-| **A client whose put or remove is held up says `Waiting` to the standbys** | Kept. It does so at once if the primary's link has closed, and after 40 ms without an answer otherwise. That covers calls that begin before the promotion and after it |
+| **A client whose put or remove is held up says `Waiting` to the standbys** | Kept. It does so at once if the primary's link has closed, and after 250 ms without an answer otherwise. At first that was 40 ms, which [made lookups late](frozen-primary.md). That covers calls that begin before the promotion and after it |
 | The same for a lookup that is late at the primary | Removed before it was committed by itself. Lookups already move to another master. With the two masters' links 90% full, the extra messages took the third quarter of a second after a freeze from 100% on time to none |
 
 A standby remembers the word for 3 s, and a client repeats it at most every 2 s. So an overload, in which every put is late, costs a standby no more than the
@@ -33,7 +33,7 @@ In the simulator, with one node and 1,250 puts in the second after a kill. "Befo
 The first test asked for all of them. But the simulator reorders frames between masters, so now and then a relayed commit is overtaken, and is sent again after
 a second. That happens with no fault too, so the test asks for 99%.
 
-Behind a frozen primary, with 3,000 clients, the share within 100 ms by when the put began:
+Behind a frozen primary, with 3,000 clients and the first wait of 40 ms, the share within 100 ms by when the put began:
 
 | ms after the freeze | 200 to 300 | to 400 | to 500 | to 600 | to 700 |
 |---|---|---|---|---|---|

@@ -58,7 +58,8 @@ fn nor_for_tens_of_thousands() {
 /// Fifteen seconds at 99% allow 15% of one.
 #[test]
 fn a_frozen_primary_costs_stored_prefixes_under_a_tenth_of_one_second() {
-    let plan = Plan { shared_link_time: Duration::from_micros(400), ..crowd(300) };
+    let plan =
+        Plan { shared_link_time: Duration::from_micros(400), lookup_time: Duration::from_micros(10), ..crowd(300) };
     let spell = |loss| Spell { calls: Calls::Fleet, load: 0.3, lasts: Duration::from_secs(1), loss };
     let goodput = run_spells(plan, &[spell(None), spell(Some(Loss::Frozen))]).unwrap()[1];
     assert!(goodput.lookups > 1000 && goodput.hits_on_time * 10 > goodput.lookups * 9, "{goodput:?}");

@@ -77,7 +77,9 @@ fn a_master_that_wakes_from_a_pause_offers_nothing_that_expired_meanwhile() {
     let brief = Reserve { ttl_s: 30, ..stage.wanted(0, SMALL) };
     stage.save(CLIENT, &brief);
     let lookup = Lookup { keys: vec![0.into()], prefix: false, probe: false, asked: 1, wait_ms: 1000, yields: false };
-    let answer = |unix_s| stage.master.lookups().answer(tenant(), &lookup, Default::default(), unix_s).unwrap();
+    let answer = |unix_s| {
+        stage.master.lookups().answer(tenant(), &lookup, std::time::Duration::from_millis(25), unix_s).unwrap()
+    };
     assert!(matches!(answer(20), Reply::Found(found) if matches!(found[..], [Found::Hit(_)])));
     assert_eq!(answer(60), Reply::Found(vec![Found::Later]));
 }
