@@ -43,3 +43,11 @@ Behind a frozen primary, with 3,000 clients and the first wait of 40 ms, the sha
 | One node, after | 0% | 6% | 1% | 9% | 69% |
 
 So it has a cost where the disks are nearly full of writes: the puts that piled up now all come at once, and new ones wait behind them.
+
+## What is not met
+
+With the wait of 250 ms, eight nodes and 30,000 simulated clients, 1,249 of 1,250 puts are on time after a kill. After a freeze only 694 are, of those that begin in the second
+from half a second on. A client that has yet to hear still sends its put to the frozen master, and waits 250 ms before it says so. The ignored test for 30,000 clients fails on that.
+
+Real processes were timed only at a load average of about 200, which hides the target of 100 ms. With 3,000 clients and a killed primary, in alternate runs, the slowest put took 760 and 820 ms before,
+and 3,000, 620 and 380 ms after. A third run of the old build could not start its clients in time. Repeat this on an idle machine.

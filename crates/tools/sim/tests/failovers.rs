@@ -50,7 +50,7 @@ fn no_put_waits_for_thousands_of_idle_clients_to_hear_of_a_new_primary() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "met for a killed primary, but not yet for a frozen one: see journal/announcing-a-primary.md"]
 fn nor_for_tens_of_thousands() {
     assert_puts_on_time(30_000);
 }
