@@ -37,12 +37,12 @@ mod taken;
 mod unapplied;
 mod unwitnessed;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::fast::FixedState;
 use kvkeep_protocol::{
-    Epoch, Extent, ExtentGeneration, InstanceId, KeyDigest, MountGeneration, NamespaceId, TenantId,
+    Epoch, Extent, ExtentGeneration, InstanceId, KeyDigest, KeyedHash, KeyedMap, MountGeneration, NamespaceId,
+    TenantId,
     mount::{Disk, Mark},
 };
 use kvkeep_space::Occupied;
@@ -204,7 +204,7 @@ pub struct Catalog {
     last_purge: ExtentGeneration,
     /// By number. A forgotten namespace leaves a hole for the next.
     namespaces: Vec<Option<Namespace>>,
-    namespace_numbers: HashMap<NamespaceId, NamespaceNumber, FixedState>,
+    namespace_numbers: KeyedMap<NamespaceId, NamespaceNumber>,
     /// The same, in order.
     namespaces_by_id: BTreeMap<NamespaceId, NamespaceNumber>,
     tenants: Vec<Tenant>,
@@ -238,7 +238,7 @@ impl Catalog {
             times_forced: None,
             last_purge: ExtentGeneration(0),
             namespaces: Vec::new(),
-            namespace_numbers: HashMap::with_hasher(FixedState::with_seed(hash_seed)),
+            namespace_numbers: KeyedHash::map(hash_seed),
             namespaces_by_id: BTreeMap::new(),
             tenants: Vec::new(),
             tenant_numbers: FxHashMap::default(),
@@ -256,6 +256,11 @@ impl Catalog {
             pins: Pins::new(hash_seed),
             old_pins: OldPins::default(),
         }
+    }
+
+    /// The secret for tables whose keys a client chooses.
+    pub fn hash_seed(&self) -> u64 {
+        self.hash_seed
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -6,15 +6,14 @@
 //! tail's. No pin follows itself, however far back one looks, so each of them can end.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     io::{self, Write},
     iter,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::fast::FixedState;
-use kvkeep_protocol::{Few, KeyDigest, TenantId};
+use kvkeep_protocol::{Few, KeyDigest, KeyedHash, KeyedMap, TenantId};
 
 use crate::{Catalog, Change, Name, Record, TenantNumber, table_records};
 
@@ -70,7 +69,7 @@ impl Pinned {
 
 /// An image shares these with the catalog, and a change copies only the one that it is in.
 #[derive(Clone, Debug)]
-pub(crate) struct Shards(Vec<Arc<HashMap<Name, Pin, FixedState>>>);
+pub(crate) struct Shards(Vec<Arc<KeyedMap<Name, Pin>>>);
 
 /// Pins as they are stored: all of them in a snapshot, and those that have changed in an increment.
 pub(crate) type StoredPins = Vec<(Name, Option<Pin>)>;
@@ -94,10 +93,14 @@ impl Shards {
         self.0.iter().flat_map(|shard| shard.iter())
     }
 
-    /// Writes them as [`StoredPins`].
+    /// Writes them as [`StoredPins`], in an order that tells nothing of the secret.
     pub fn write(&self, out: &mut impl Write) -> io::Result<()> {
         (self.0.iter().map(|shard| shard.len()).sum::<usize>() as u32).serialize(out)?;
-        self.iter().try_for_each(|(name, pin)| (name, Some(pin)).serialize(out))
+        self.0.iter().try_for_each(|shard| {
+            let mut pins = Vec::from_iter(shard.iter());
+            pins.sort_unstable_by_key(|&(name, _)| name);
+            pins.into_iter().try_for_each(|(name, pin)| (name, Some(pin)).serialize(out))
+        })
     }
 }
 
@@ -105,9 +108,9 @@ impl Shards {
 pub struct Pins {
     pub(crate) shards: Shards,
     /// How many pinned blocks follow each key, which need not be stored.
-    followers: HashMap<Name, u32, FixedState>,
+    followers: KeyedMap<Name, u32>,
     /// Those of these keys that are live in a run of several, each with its name and the followers that it has from the key.
-    in_runs: HashMap<Name, (KeyDigest, u32), FixedState>,
+    in_runs: KeyedMap<Name, (KeyDigest, u32)>,
     tenants: BTreeMap<TenantId, TenantPins>,
     all: Pinned,
 }
@@ -121,9 +124,8 @@ struct TenantPins {
 
 impl Pins {
     pub(crate) fn new(hash_seed: u64) -> Self {
-        let hasher = FixedState::with_seed(hash_seed);
-        let shards = Shards((0..=u8::MAX).map(|_| Arc::new(HashMap::with_hasher(hasher.clone()))).collect());
-        let (followers, in_runs) = (HashMap::with_hasher(hasher.clone()), HashMap::with_hasher(hasher));
+        let shards = Shards((0..=u8::MAX).map(|_| Arc::new(KeyedHash::map(hash_seed))).collect());
+        let (followers, in_runs) = (KeyedHash::map(hash_seed), KeyedHash::map(hash_seed));
         Self { shards, followers, in_runs, tenants: BTreeMap::new(), all: Pinned::default() }
     }
 
@@ -297,5 +299,39 @@ impl Catalog {
         for (&name, pin) in shards.iter().filter(|(name, _)| !self.pins.followers.contains_key(name)) {
             self.pins.tenants.entry(name.tenant).or_default().tails.insert((pin.end_unix_s, name.key));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use super::*;
+
+    /// They all collide under foldhash, whatever its seed.
+    fn crafted() -> impl Iterator<Item = Name> {
+        let key = |low: u128| KeyDigest((0xc0ac_29b7_c97c_50dd << 64 | low).to_le_bytes());
+        (0..1000).map(move |low| Name { tenant: 1.into(), key: key(low) })
+    }
+
+    #[test]
+    fn a_tenant_cannot_make_its_pins_collide() {
+        let pins = Pins::new(7);
+        for state in [pins.shards.0[0].hasher(), pins.followers.hasher(), pins.in_runs.hasher()] {
+            assert_eq!(BTreeSet::from_iter(crafted().map(|name| state.hash_one(name))).len(), 1000);
+        }
+    }
+
+    #[test]
+    fn stored_pins_do_not_depend_on_the_secret() {
+        let [one, other] = [1, 2].map(|secret| {
+            let (mut shards, mut stored) = (Pins::new(secret).shards, Vec::new());
+            let pin = Pin { end_unix_s: 1, follows: None, footprint: 4096, copies: 1, blocks: 1 };
+            crafted().for_each(|name| _ = shards.set(name, Some(pin)));
+            shards.write(&mut stored).unwrap();
+            stored
+        });
+        assert!(one == other);
+        assert_eq!(StoredPins::try_from_slice(&one).unwrap().len(), 1000);
     }
 }

@@ -7,7 +7,6 @@ use kvkeep_protocol::{
     objects::{CopyAt, Found, Stored},
 };
 use rustc_hash::FxHashSet;
-use twox_hash::XxHash3_64;
 
 use crate::{
     Allocation, Catalog, Cause, ClockCommand, Command, DiskCommand, LegacyCommand, Name, ObjectCommand, Slot,
@@ -41,11 +40,9 @@ pub struct Unapplied {
 
 impl Unapplied {
     /// `None` if it can't be decoded.
-    pub fn of_entry(entry: &[u8]) -> Option<Self> {
+    pub fn of_entry(entry: &[u8], hash_seed: u64) -> Option<Self> {
         let commands = Command::decode_entry(entry).ok()?;
-        // The secret follows from all of the keys, so nobody can choose them to suit it.
-        let (keys, hash) =
-            (commands.iter().map(|it| it.weight() + 1).sum(), KeyedHash::new(XxHash3_64::oneshot(entry)));
+        let (keys, hash) = (commands.iter().map(|it| it.weight() + 1).sum(), KeyedHash::new(hash_seed));
         let mut unapplied = Self { names: HashSet::with_capacity_and_hasher(keys, hash), ..Self::default() };
         commands.iter().for_each(|command| unapplied.add(command));
         Some(unapplied)

@@ -36,8 +36,8 @@ struct Backlog {
 }
 
 impl Backlog {
-    fn new(hash_seed: u64) -> Self {
-        Self { latest: 0, emptied: Positions::new(hash_seed), unlisted: None, withheld: BTreeMap::new() }
+    fn new() -> Self {
+        Self { latest: 0, emptied: Positions::new(), unlisted: None, withheld: BTreeMap::new() }
     }
 }
 
@@ -81,7 +81,7 @@ impl Unwitnessed {
         if keys.is_empty() {
             return;
         }
-        let backlog = self.tenants.entry(tenant).or_insert_with(|| Backlog::new(hash_seed));
+        let backlog = self.tenants.entry(tenant).or_insert_with(Backlog::new);
         backlog.latest = position;
         // A run is dropped by its name, so nobody has read ahead for its keys.
         if keys.len() > 1 {
@@ -89,7 +89,7 @@ impl Unwitnessed {
         }
         for &key in keys {
             if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
-                self.emptied += u64::from(backlog.emptied.set(key, position));
+                self.emptied += u64::from(backlog.emptied.set(key, position, hash_seed));
             } else {
                 backlog.unlisted = Some(position);
             }
@@ -104,10 +104,10 @@ impl Unwitnessed {
     }
 
     /// Lists the keys that `other` lists for the tenant, as if they had been emptied at this position. Only old logs do this.
-    pub(crate) fn copy_from(&mut self, other: &Self, tenant: TenantId, position: u64) {
+    pub(crate) fn copy_from(&mut self, other: &Self, tenant: TenantId, position: u64, hash_seed: u64) {
         let Some(theirs) = other.tenants.get(&tenant) else { return };
-        theirs.emptied.in_order().keys().for_each(|&key| self.emptied(tenant, &[key], position, position));
-        let ours = self.tenants.entry(tenant).or_insert_with(|| Backlog::new(position));
+        theirs.emptied.in_order().keys().for_each(|&key| self.emptied(tenant, &[key], position, hash_seed));
+        let ours = self.tenants.entry(tenant).or_insert_with(Backlog::new);
         ours.latest = position;
         ours.unlisted = theirs.unlisted.map(|_| position).or(ours.unlisted);
         theirs.withheld.keys().for_each(|&key| self.saved(Name { tenant, key }, &[key]));

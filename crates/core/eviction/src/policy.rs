@@ -57,7 +57,7 @@ impl Policy {
             table: Table::default(),
             ghosts: Ghosts::default(),
             model: Model::new(),
-            shadow: ShadowLru::new(),
+            shadow: ShadowLru::new(seed),
             rng: SmallRng::seed_from_u64(seed),
             tick: 0,
             refitted: 0,

@@ -3,9 +3,8 @@
 //! The model learns slowly, so after a change in traffic it can be wrong for several turnovers of the cache. This
 //! follows a sample of the keys, as in SHARDS (Waldspurger et al., FAST '15), and notices within a tenth of a turnover.
 
-use kvkeep_protocol::KeyDigest;
+use kvkeep_protocol::{KeyDigest, KeyedHash};
 use lru::LruCache;
-use rustc_hash::FxBuildHasher;
 
 /// A larger cache is sampled down to between this many keys and twice as many.
 const SAMPLED_KEYS: usize = 4096;
@@ -16,7 +15,7 @@ const MIN_LAG_HITS: f64 = 4.0;
 const TOLERANCE: f64 = 0.015;
 
 pub struct ShadowLru {
-    keys: LruCache<u64, (), FxBuildHasher>,
+    keys: LruCache<u64, (), KeyedHash>,
     /// The real cache's hits less LRU's, on the sampled keys. It is never positive: an old lead must not hide a new loss.
     lead: f64,
     is_winning: bool,
@@ -27,8 +26,8 @@ fn hash(key: &KeyDigest) -> u64 {
 }
 
 impl ShadowLru {
-    pub fn new() -> Self {
-        Self { keys: LruCache::unbounded_with_hasher(FxBuildHasher), lead: 0.0, is_winning: false }
+    pub fn new(secret: u64) -> Self {
+        Self { keys: LruCache::unbounded_with_hasher(KeyedHash::new(secret)), lead: 0.0, is_winning: false }
     }
 
     pub fn is_winning(&self) -> bool {

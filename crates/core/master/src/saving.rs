@@ -10,9 +10,8 @@ use std::{
     },
 };
 
-use foldhash::fast::FixedState;
 use kvkeep_catalog::Name;
-use kvkeep_protocol::wire::Wire;
+use kvkeep_protocol::{KeyedHash, wire::Wire};
 
 /// Sixteen times the puts that are under way at 80,000 a second and 50 ms each.
 const CELLS: usize = 1 << 16;
@@ -30,7 +29,7 @@ impl Saving {
     }
 
     fn hash(&self, name: Name) -> u64 {
-        FixedState::with_seed(self.seed).hash_one(name) | 1
+        KeyedHash::new(self.seed).hash_one(name) | 1
     }
 
     fn cell(&self, hash: u64) -> &AtomicU64 {
@@ -88,5 +87,20 @@ impl SavingChanges {
     /// Hints that have none of these changes yet.
     pub fn start_copy(&self) -> Saving {
         Saving::new(self.seed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kvkeep_protocol::KeyDigest;
+
+    use super::*;
+
+    #[test]
+    fn digests_that_collide_under_every_seed_of_a_fast_hash_share_no_hint() {
+        let key = |low: u128| KeyDigest((0xc0ac_29b7_c97c_50dd << 64 | low).to_le_bytes());
+        let (name, mut log) = (|low| Name { tenant: 1.into(), key: key(low) }, SavingLog::new(7));
+        log.set(name(0), true);
+        assert_eq!((0..1000).filter(|&low| log.hints.has(name(low))).count(), 1);
     }
 }

@@ -6,8 +6,10 @@
 
 use std::{collections::VecDeque, hash::BuildHasher};
 
-use kvkeep_protocol::{ExtentGeneration, KeyDigest, NamespaceId, ObjectId, data::Read, limits::CHUNK_BYTES};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use kvkeep_protocol::{
+    ExtentGeneration, KeyDigest, KeyedHash, KeyedMap, NamespaceId, ObjectId, data::Read, limits::CHUNK_BYTES,
+};
+use rustc_hash::FxBuildHasher;
 
 /// A client picks its object ids, so one alone could name another tenant's chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,7 +35,7 @@ impl ChunkKey {
 pub struct Cache<V> {
     capacity: u64,
     bytes: u64,
-    entries: FxHashMap<ChunkKey, Entry<V>>,
+    entries: KeyedMap<ChunkKey, Entry<V>>,
     clock: VecDeque<ChunkKey>,
     /// The hashes of chunks read lately and not kept, with their reads. A new one replaces whichever has its place.
     ghosts: Vec<(u64, u8)>,
@@ -46,9 +48,9 @@ struct Entry<V> {
 }
 
 impl<V: Clone> Cache<V> {
-    pub fn new(capacity: u64) -> Self {
+    pub fn new(capacity: u64, secret: u64) -> Self {
         let ghosts = vec![(0, 0); (capacity / CHUNK_BYTES as u64 / 2).clamp(1, 1 << 20) as usize];
-        Self { capacity, bytes: 0, entries: FxHashMap::default(), clock: VecDeque::new(), ghosts }
+        Self { capacity, bytes: 0, entries: KeyedHash::map(secret), clock: VecDeque::new(), ghosts }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -107,7 +109,7 @@ mod tests {
 
     #[test]
     fn a_scan_displaces_nothing_hot_and_stays_in_bounds() {
-        let cache = &mut Cache::new(100 * CHUNK);
+        let cache = &mut Cache::new(100 * CHUNK, 1);
         assert!((0..50).all(|hot| [(); 3].map(|()| hits(cache, hot, CHUNK)) == [false, false, true]));
         assert!((1000..9000).all(|cold| !hits(cache, cold, CHUNK)));
         assert!((0..50).all(|hot| hits(cache, hot, CHUNK)));
@@ -119,14 +121,14 @@ mod tests {
 
     #[test]
     fn compressed_chunks_take_only_their_own_room() {
-        let cache = &mut Cache::new(100 * CHUNK);
+        let cache = &mut Cache::new(100 * CHUNK, 1);
         (0..280).for_each(|number| _ = hits(cache, number / 2, CHUNK * 7 / 10));
         assert!((0..140).all(|number| hits(cache, number, 0)));
     }
 
     #[test]
     fn no_cache_keeps_nothing() {
-        let cache = &mut Cache::new(0);
+        let cache = &mut Cache::new(0, 1);
         assert!((0..9).all(|_| !hits(cache, 1, CHUNK)));
     }
 }

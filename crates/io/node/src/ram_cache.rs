@@ -37,10 +37,10 @@ pub(crate) struct RamCache {
 }
 
 impl RamCache {
-    pub fn new(bytes: u64) -> Self {
+    pub fn new(bytes: u64, secret: u64) -> Self {
         let (hits, misses) = (counter!("kvkeep_node_cache_hits_total"), counter!("kvkeep_node_cache_misses_total"));
         let pools = (SIZE_STEP..=CHUNK_BYTES).step_by(SIZE_STEP).map(Pool::new).collect();
-        Self { chunks: Mutex::new(Cache::new(bytes)), pools, hits, misses }
+        Self { chunks: Mutex::new(Cache::new(bytes, secret)), pools, hits, misses }
     }
 
     pub fn bytes(&self) -> u64 {

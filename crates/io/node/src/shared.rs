@@ -40,7 +40,7 @@ impl Shared {
             peer_cache: config.local_cache.clone().map(PeerCache::start).transpose()?,
             holders: Holders::new(random_id::<u128>()? as u64).into(),
             buffers: Arc::new(Buffers::new()),
-            cache: Arc::new(RamCache::new(config.cache_bytes)),
+            cache: Arc::new(RamCache::new(config.cache_bytes, random_id::<u128>()? as u64)),
             read_seconds: histogram!("kvkeep_node_read_seconds"),
             write_seconds: histogram!("kvkeep_node_write_seconds"),
             sending: Pacer::new(config.bandwidth, counter!("kvkeep_node_read_bytes_total")),

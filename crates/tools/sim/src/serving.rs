@@ -72,7 +72,7 @@ impl World {
             let (served, drive) = Default::default();
             Server {
                 schedulers,
-                cache: Cache::new(1 << 20),
+                cache: Cache::new(1 << 20, 0),
                 served,
                 drive,
                 is_ticking: false,

@@ -109,7 +109,7 @@ impl Catalog {
                 positions.iter().for_each(|&(tenant, at)| self.doubts.unwitnessed.witnessed_for(tenant, at));
             }
             LegacyCommand::NarrowV7 { tenant, below } => {
-                self.replay(|it, old| old.narrow(tenant, below, &it.doubts.unwitnessed, it.position));
+                self.replay(|it, old| old.narrow(tenant, below, &it.doubts.unwitnessed, it.position, it.hash_seed));
             }
             LegacyCommand::AwareV7(ref disks) => self.replay(|_, old| old.make_aware(disks)),
             LegacyCommand::UpgradedV7 => self.replay(|it, old| it.old_await_holders(old, |_| true)),

@@ -73,10 +73,17 @@ impl OldDoubts {
         }
     }
 
-    pub(super) fn narrow(&mut self, tenant: TenantId, below: ExtentGeneration, unwitnessed: &Unwitnessed, at: u64) {
+    pub(super) fn narrow(
+        &mut self,
+        tenant: TenantId,
+        below: ExtentGeneration,
+        unwitnessed: &Unwitnessed,
+        at: u64,
+        hash_seed: u64,
+    ) {
         if self.both_sit(tenant) && !self.early_bounds.contains_key(&tenant) {
             self.early_bounds.insert(tenant, below);
-            self.early_ended.copy_from(unwitnessed, tenant, at);
+            self.early_ended.copy_from(unwitnessed, tenant, at, hash_seed);
         }
     }
 
@@ -159,7 +166,7 @@ impl Catalog {
         }
         for tenant in Vec::from_iter(old.early_bounds.keys().copied().filter(|&tenant| !old.both_sit(tenant))) {
             if old.seats.contains_key(&Some(tenant)) {
-                self.doubts.unwitnessed.copy_from(&old.early_ended, tenant, self.position);
+                self.doubts.unwitnessed.copy_from(&old.early_ended, tenant, self.position, self.hash_seed);
             }
             old.early_bounds.remove(&tenant);
             old.early_ended.witnessed_for(tenant, u64::MAX);

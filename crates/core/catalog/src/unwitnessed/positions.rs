@@ -11,12 +11,13 @@ use twox_hash::XxHash3_64;
 pub(super) struct Positions {
     entries: Vec<(KeyDigest, u64)>,
     index: HashIndex,
-    hash_seed: u64,
+    /// `None` until a change brings the secret, which is not stored. Until then `entries` is in order, and `index` is empty.
+    hash_seed: Option<u64>,
 }
 
 impl Positions {
-    pub fn new(hash_seed: u64) -> Self {
-        Self { entries: Vec::new(), index: HashIndex::with_capacity(0), hash_seed }
+    pub fn new() -> Self {
+        Self { entries: Vec::new(), index: HashIndex::with_capacity(0), hash_seed: None }
     }
 
     pub fn len(&self) -> usize {
@@ -29,7 +30,7 @@ impl Positions {
 
     #[inline]
     fn hash(&self, key: KeyDigest) -> u64 {
-        XxHash3_64::oneshot_with_seed(self.hash_seed, &key.0)
+        XxHash3_64::oneshot_with_seed(self.hash_seed.unwrap_or_default(), &key.0)
     }
 
     #[inline]
@@ -44,12 +45,20 @@ impl Positions {
 
     #[inline]
     pub fn get(&self, key: KeyDigest) -> Option<u64> {
-        self.find(self.hash(key), key).map(|at| self.entries[at].1)
+        let at = match self.hash_seed {
+            Some(_) => self.find(self.hash(key), key),
+            None => self.entries.binary_search_by_key(&key, |entry| entry.0).ok(),
+        };
+        at.map(|at| self.entries[at].1)
     }
 
     /// Says whether the key is new.
     #[inline]
-    pub fn set(&mut self, key: KeyDigest, position: u64) -> bool {
+    pub fn set(&mut self, key: KeyDigest, position: u64, hash_seed: u64) -> bool {
+        if self.hash_seed.is_none() {
+            self.hash_seed = Some(hash_seed);
+            self.fill_index();
+        }
         let hash = self.hash(key);
         if let Some(at) = self.find(hash, key) {
             self.entries[at].1 = position;
@@ -65,6 +74,12 @@ impl Positions {
         self.index.clear();
         self.entries.shrink_to(4 * self.len());
         self.entries.retain(|&(_, own)| own > position);
+        if self.hash_seed.is_some() {
+            self.fill_index();
+        }
+    }
+
+    fn fill_index(&mut self) {
         for (at, &(key, _)) in (0..).zip(&self.entries) {
             self.index.insert(self.hash(key), at);
         }
@@ -86,10 +101,25 @@ impl BorshSerialize for Positions {
 impl BorshDeserialize for Positions {
     fn deserialize_reader<R: io::Read>(input: &mut R) -> io::Result<Self> {
         let listed = Vec::<(KeyDigest, u64)>::deserialize_reader(input)?;
-        // The seed follows from all of the keys, so nobody can choose them to suit it.
-        let mut positions =
-            Self::new(listed.iter().fold(0, |seed, (key, at)| XxHash3_64::oneshot_with_seed(seed ^ at, &key.0)));
-        listed.into_iter().for_each(|(key, position)| _ = positions.set(key, position));
-        Ok(positions)
+        Ok(Self { entries: BTreeMap::from_iter(listed).into_iter().collect(), ..Self::new() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_keys_are_found_before_and_after_the_secret_comes() {
+        let listed = Vec::from_iter((0..1000u64).rev().map(|key| (KeyDigest::from(u128::from(key)), key)));
+        let mut positions = Positions::try_from_slice(&borsh::to_vec(&listed).unwrap()).unwrap();
+        let found = |it: &Positions| Vec::from_iter((0..2000u128).filter_map(|key| it.get(key.into())));
+        assert_eq!(found(&positions), Vec::from_iter(0..1000));
+        positions.keep_after(99);
+        assert_eq!(found(&positions), Vec::from_iter(100..1000));
+        assert!(!positions.set(500.into(), 500, 7) && positions.set(1000.into(), 1000, 7));
+        assert_eq!((found(&positions), positions.hash_seed), (Vec::from_iter(100..=1000), Some(7)));
+        positions.keep_after(199);
+        assert_eq!(found(&positions), Vec::from_iter(200..=1000));
     }
 }

@@ -37,6 +37,7 @@ pub(crate) struct Standby {
 
 struct Entry {
     bytes: Bytes,
+    hash_seed: u64,
     /// Decoded by the first lookup that needs it. `None` if it can't be.
     decoded: OnceLock<Option<Unapplied>>,
 }
@@ -58,7 +59,9 @@ impl Source {
                 return Self::Abstaining;
             }
             let entry = known.find(|entry| std::ptr::eq(&*entry.bytes, &**bytes)).cloned();
-            backlog.push(entry.unwrap_or_else(|| Arc::new(Entry { bytes: bytes.clone(), decoded: OnceLock::new() })));
+            backlog.push(entry.unwrap_or_else(|| {
+                Arc::new(Entry { bytes: bytes.clone(), hash_seed: catalog.hash_seed(), decoded: OnceLock::new() })
+            }));
         }
         Self::Standby(Standby { briefed: briefed.clone(), backlog })
     }
@@ -141,7 +144,7 @@ impl Standby {
 
 impl Entry {
     fn decoded(&self) -> Option<&Unapplied> {
-        self.decoded.get_or_init(|| Unapplied::of_entry(&self.bytes)).as_ref()
+        self.decoded.get_or_init(|| Unapplied::of_entry(&self.bytes, self.hash_seed)).as_ref()
     }
 }
 
@@ -185,7 +188,7 @@ mod tests {
         let (mut briefed, mut bytes) = (None, Vec::new());
         wire::from_slice::<Briefing>(&briefing).unwrap().add_to(&mut briefed);
         unapplied.iter().for_each(|command| command.append_to(&mut bytes));
-        let entry = Entry { bytes: bytes.into(), decoded: OnceLock::new() };
+        let entry = Entry { bytes: bytes.into(), hash_seed: 1, decoded: OnceLock::new() };
         assert!(entry.decoded().is_some());
         Standby { briefed: briefed.unwrap(), backlog: vec![Arc::new(entry)] }
     }

@@ -14,9 +14,8 @@ use std::{
 };
 
 use kvkeep_catalog::{Catalog, Cause, Change, Removal};
-use kvkeep_protocol::{KeyDigest, TenantId, Time, outcomes::Misses};
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time, outcomes::Misses};
 use lru::LruCache;
-use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub(crate) use self::sample::Missed;
 use self::sample::{Fingerprint, SAMPLED_OBJECTS, Sample, State};
@@ -45,25 +44,18 @@ struct LastUse {
 
 /// What a second set of disks would hold: the latest blocks to be evicted that have not come back, oldest first.
 /// That is exact for LRU. journal/explaining-misses.md has how it does for the real policy.
-struct Spared(LruCache<Fingerprint, (), FxBuildHasher>);
+struct Spared(LruCache<Fingerprint, (), KeyedHash>);
 
-impl Default for Spared {
-    fn default() -> Self {
-        Self(LruCache::unbounded_with_hasher(FxBuildHasher))
-    }
-}
-
-#[derive(Default)]
 pub(crate) struct MissTracker {
     /// It only gets sparser, since nothing is known of the keys that a denser one would add.
     sample: Sample,
     now: Time,
     is_primary: bool,
     /// A run's first block stands for it here. Lacks what came from a snapshot.
-    stored: FxHashMap<Fingerprint, LastUse>,
+    stored: KeyedMap<Fingerprint, LastUse>,
     /// How each key last went. It is not cleared by a save, and is only asked about a key that was absent.
-    fates: FxHashMap<Fingerprint, Fate>,
-    earlier_fates: FxHashMap<Fingerprint, Fate>,
+    fates: KeyedMap<Fingerprint, Fate>,
+    earlier_fates: KeyedMap<Fingerprint, Fate>,
     just_declined: VecDeque<(Time, Fingerprint)>,
     spared: Spared,
     total: Misses,
@@ -72,6 +64,21 @@ pub(crate) struct MissTracker {
 }
 
 impl MissTracker {
+    pub fn new(secret: u64) -> Self {
+        Self {
+            sample: Sample::default(),
+            now: Time::default(),
+            is_primary: false,
+            stored: KeyedHash::map(secret),
+            fates: KeyedHash::map(secret),
+            earlier_fates: KeyedHash::map(secret),
+            just_declined: VecDeque::new(),
+            spared: Spared(LruCache::unbounded_with_hasher(KeyedHash::new(secret))),
+            total: Misses::default(),
+            by_tenant: BTreeMap::new(),
+        }
+    }
+
     pub fn tick(&mut self, now: Time, catalog: &Catalog, is_primary: bool) {
         self.now = now;
         self.is_primary = is_primary;
@@ -163,7 +170,8 @@ impl MissTracker {
     fn remember(&mut self, key: Fingerprint, fate: Fate) {
         self.spared.0.pop(&key);
         if self.fates.len() >= REMEMBERED {
-            self.earlier_fates = mem::take(&mut self.fates);
+            mem::swap(&mut self.earlier_fates, &mut self.fates);
+            self.fates.clear();
         }
         self.fates.insert(key, fate);
     }

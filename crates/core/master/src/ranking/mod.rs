@@ -67,7 +67,7 @@ impl Ranking {
         ranker.load(catalog, ranks, run_all);
         Self {
             view: ranker.policy.view(),
-            misses: MissTracker::default(),
+            misses: MissTracker::new(seed),
             ranker: Some(ranker),
             notes: Notes::default(),
             spare_notes: Notes::default(),
