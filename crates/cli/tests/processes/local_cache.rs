@@ -1,8 +1,9 @@
 //! A local cache whose file system hangs or is full costs only its own hits, and comes back unaided.
 
-use std::{fs, path::Path, time::Duration};
+use std::{fs, path::Path, thread, time::Duration};
 
 use kvkeep::{Client, Config, LocalCache, Operation, Queue};
+use kvkeep_local_cache::Claim;
 use kvkeep_protocol::TenantId;
 
 use crate::{
@@ -47,6 +48,33 @@ fn a_load_does_not_wait_out_its_deadline_for_a_neighbours_fetch() -> Result<()> 
         objects.keys().iter().map(|key| neighbour.fill(&rig.locate(key).unwrap().identity().into()).pop()).collect();
     assert!(fetches.iter().all(Option::is_some));
     load(&client, &objects)?;
+    rig.finish()
+}
+
+#[test]
+fn a_short_load_is_not_held_up_behind_a_long_one_that_has_all_of_the_room() -> Result<()> {
+    const SMALL_CACHE_BYTES: u64 = 4 << 20;
+    let (rig, drive) = (Rig::new(1)?, tempfile::tempdir()?);
+    let (long, short) = (rig.put("long", 16, &[600 * KB])?, rig.put("short", 1, &[600 * KB])?);
+    let folder = drive.path().join("cache");
+    // It would wait an hour for the folder, so no deadline frees the short load.
+    let (local_cache, timeout) = (Some(LocalCache::new(&folder, SMALL_CACHE_BYTES)), Duration::from_secs(8 * 3600));
+    let client = Client::new(Config { local_cache, timeout, ..Config::new(rig.addresses(), TENANT) })?;
+    let neighbour = kvkeep_local_cache::LocalCache::open(&folder, SMALL_CACHE_BYTES, TenantId::of(TENANT))?;
+    let claim = |key: &str| neighbour.claim(&rig.locate(key).unwrap().identity().into(), true).1;
+    let fetches = Vec::from_iter(long.keys().iter().map(|key| claim(key)));
+    assert!(matches!(fetches[..], [Claim::Fill(_), .., Claim::NoRoomYet]));
+    thread::scope(|scope| {
+        let long_load = scope.spawn(|| load(&client, &long));
+        // The later ones surely find the long load waiting.
+        let short_loads = scope.spawn(|| (0..20).try_for_each(|_| load(&client, &short)));
+        let overtook = eventually("the short loads to end", || Ok(short_loads.is_finished()));
+        let was_waiting = !long_load.is_finished();
+        drop(fetches);
+        overtook?;
+        assert!(was_waiting);
+        short_loads.join().unwrap().and(long_load.join().unwrap())
+    })?;
     rig.finish()
 }
 

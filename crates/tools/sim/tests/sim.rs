@@ -141,19 +141,28 @@ fn pinning(seed: u64) -> Plan {
 
 #[test]
 fn with_half_of_the_puts_pinned_no_pin_is_evicted_or_passes_its_bound() {
-    // Few seeds fill the bound, so more are run until one has.
-    let mut reports = Vec::new();
-    for first in (0..1000).step_by(100) {
-        reports.par_extend((first..first + 100).into_par_iter().map(|seed| run(pinning(seed), &[])));
-        if reports.iter().any(|report| report.reached.contains_key("oracle: a pin was ended")) {
-            break;
-        }
+    // Many keys on small disks fill the bound. An operator's drains and quotas then shrink it, which ends pins.
+    let filling = |seed| Plan {
+        pins_often: true,
+        keys: 64,
+        roomy: false,
+        removes: false,
+        nodes: 4,
+        fault_gap: Duration::from_millis(250),
+        ..aimed(seed, &[Fault::Operate, Fault::Kill])
+    };
+    let [varied, filled] =
+        [pinning, filling].map(|plan| (0..100).into_par_iter().map(|seed| run(plan(seed), &[])).collect::<Vec<_>>());
+    for (seed, (varied, filled)) in varied.iter().zip(&filled).enumerate() {
+        assert_eq!(varied.violation, None, "kvkeep-sim --pins --replay {seed}");
+        assert_eq!(filled.violation, None, "seed {seed} of the plan that fills the bound");
     }
-    for (seed, report) in reports.iter().enumerate() {
-        assert_eq!(report.violation, None, "kvkeep-sim --pins --replay {seed}");
-    }
-    let count = |path| reports.iter().filter_map(|report| report.reached.get(path)).sum::<u64>();
-    assert!(count("oracle: an object was pinned") > 1000 && count("oracle: a pin was ended") > 0);
+    let pinned = varied.iter().filter_map(|report| report.reached.get("oracle: an object was pinned"));
+    assert!(pinned.sum::<u64>() > 1000);
+    let runs_with = |path| filled.iter().filter(|report| report.reached.contains_key(path)).count();
+    let (full, ended) = (runs_with("master: a pin did not fit its bound"), runs_with("oracle: a pin was ended"));
+    println!("{full} runs filled the bound, and {ended} ended a pin");
+    assert!(full > 80 && ended > 10);
 }
 
 #[test]

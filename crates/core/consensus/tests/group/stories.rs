@@ -683,6 +683,26 @@ fn a_master_that_is_loading_its_snapshot_shows_as_recovering_and_is_not_handed_o
 /// Raft trusts its peers, so a mangled message may cost history. It must not cost the process.
 #[test]
 fn mangled_messages_cause_no_panic() {
+    deliver_mangled(|world, step, bytes| {
+        let at = world.rng.random_range(0..bytes.len());
+        bytes[at] = [bytes[at].wrapping_add(1), bytes[at].wrapping_sub(1), 0, world.rng.random()][step % 4];
+        at
+    });
+}
+
+#[test]
+fn extreme_numbers_in_messages_cause_no_panic() {
+    deliver_mangled(|world, _, bytes| {
+        let mut numbers = wire::mangle::numbers(bytes);
+        let place = numbers.swap_remove(world.rng.random_range(0..numbers.len()));
+        let extreme = wire::mangle::EXTREMES[world.rng.random_range(0..wire::mangle::EXTREMES.len())];
+        wire::mangle::substitute(bytes, place.clone(), extreme);
+        place.start
+    });
+}
+
+/// `mangle` gives the offset of what it changed.
+fn deliver_mangled(mangle: impl Fn(&mut World, usize, &mut Vec<u8>) -> usize) {
     let mut delivered = 0;
     for seed in 0..60 {
         let mut world = World::new(3, seed);
@@ -694,10 +714,10 @@ fn mangled_messages_cause_no_panic() {
             }
             let sample: Vec<_> = world.in_flight().map(|(from, to, bytes)| (from, to, bytes.clone())).collect();
             for (from, to, mut bytes) in sample.into_iter().filter(|_| step > 300) {
-                let at = world.rng.random_range(0..bytes.len());
-                bytes[at] = [bytes[at].wrapping_add(1), bytes[at].wrapping_sub(1), 0, world.rng.random()][step % 4];
+                let term_end = wire::mangle::numbers(&bytes)[0].end;
+                let at = mangle(&mut world, step, &mut bytes);
                 // Mostly spare the term, or the group would do nothing but hold elections.
-                if (at > 25 || world.rng.random_bool(0.01))
+                if (at >= term_end || world.rng.random_bool(0.01))
                     && world.rng.random_bool(0.3)
                     && let Ok(message) = wire::from_slice::<PeerMessage>(&bytes)
                 {

@@ -285,6 +285,9 @@ impl Pins {
             bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
         };
         if !was_promised && (is_cut || !charges.0.iter().all(fits)) && !probe::broken(Guard::PinsFit) {
+            if !is_cut {
+                probe::reached("master: a pin did not fit its bound");
+            }
             return Outcome::Unpinned;
         }
         if let Some(record) = stored {

@@ -1,7 +1,13 @@
 //! A reservation ends exactly once, and nothing late changes what came after it.
 
-use kvkeep_protocol::{control::ToMaster, mount::*, objects::*, wire, *};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use kvkeep_protocol::{
+    control::ToMaster,
+    mount::*,
+    objects::*,
+    wire::{self, mangle},
+    *,
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use crate::stage::*;
 
@@ -129,6 +135,21 @@ fn a_put_that_can_never_fit_is_refused_by_name() {
 
 #[test]
 fn garbled_messages_from_one_tenant_harm_no_other() {
+    send_garbled(|rng, bytes| {
+        let at = rng.random_range(0..bytes.len());
+        bytes[at] = [0, 1, 0xff, rng.random()][rng.random_range(0..4)];
+    });
+}
+
+#[test]
+fn extreme_numbers_from_one_tenant_harm_no_other() {
+    send_garbled(|rng, bytes| {
+        let place = mangle::numbers(bytes).choose(rng).unwrap().clone();
+        mangle::substitute(bytes, place, *mangle::EXTREMES.choose(rng).unwrap());
+    });
+}
+
+fn send_garbled(garble: impl Fn(&mut SmallRng, &mut Vec<u8>)) {
     let (mut stage, rogue, rng) = (Stage::with_nodes(2), ConnectionId(5), &mut SmallRng::seed_from_u64(1));
     (0..8).for_each(|key| _ = stage.put(key));
     stage.master.connected(rogue, Principal::Tenant(TenantId::of("other")));
@@ -171,8 +192,7 @@ fn garbled_messages_from_one_tenant_harm_no_other() {
         };
         let mut bytes = wire::to_vec(&message);
         for _ in 0..rng.random_range(0..3) {
-            let at = rng.random_range(0..bytes.len());
-            bytes[at] = [0, 1, 0xff, rng.random()][rng.random_range(0..4)];
+            garble(rng, &mut bytes);
         }
         if let Ok(message) = frame::decode::<ToMaster>(&bytes) {
             // A large put would rightly evict.

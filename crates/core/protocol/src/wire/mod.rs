@@ -17,6 +17,8 @@
 //! 2. A message is ignored if it is a new kind of an enum marked `#[wire(ignore_unknown)]`, and sets no required field.
 //! 3. The connection ends, with an error that names what was not known.
 
+#[cfg(feature = "probes")]
+pub mod mangle;
 mod reader;
 mod shape;
 mod values;
