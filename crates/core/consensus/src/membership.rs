@@ -62,7 +62,10 @@ impl Membership {
     }
 
     pub fn is_valid(&self) -> bool {
-        !self.voters.is_empty() && self.voters.is_disjoint(&self.learners) && self.members().len() <= MAX_MASTERS
+        !self.voters.is_empty()
+            && self.voters.is_disjoint(&self.learners)
+            && self.members().len() <= MAX_MASTERS
+            && recovery::can_store(self.forced)
     }
 }
 

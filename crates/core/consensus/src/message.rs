@@ -7,7 +7,7 @@ use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES, mount::Reco
 
 use crate::{
     LogIndex, MAX_MASTERS, Order,
-    disk::recovery::HAS_ID,
+    disk::recovery::can_store,
     entry::{BootId, DiskState, Entry, MAX_NUMBER, Position, SnapshotMeta},
     replica::Stamp,
 };
@@ -133,7 +133,7 @@ impl PeerMessage {
                 Body::PollGranted { .. } => true,
                 Body::Poll { last, .. } => within_term(last),
                 Body::Force { survivors, order } => {
-                    (1..=MAX_MASTERS).contains(&survivors.len()) && order.recovery.number < HAS_ID
+                    (1..=MAX_MASTERS).contains(&survivors.len()) && can_store(order.recovery)
                 }
                 // The library takes a message of term 0 for one of its own.
                 _ if self.term == 0 => false,

@@ -10,6 +10,11 @@ pub(crate) const HAS_ID: u32 = 1 << 31;
 /// Earlier releases stored this, and then a list of past recoveries with their times. A number of zero has no id.
 const HAS_LIST: u32 = HAS_ID;
 
+/// Whether it would be read back as it was written. The wire can carry others.
+pub(crate) fn can_store(Recovery { number, id }: Recovery) -> bool {
+    number < HAS_ID && (number > 0 || id == 0)
+}
+
 pub(crate) fn write(&Recovery { number, id }: &Recovery, output: &mut impl Write) -> io::Result<()> {
     if id == 0 { number.serialize(output) } else { (number | HAS_ID, id).serialize(output) }
 }

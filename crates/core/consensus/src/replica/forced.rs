@@ -10,7 +10,10 @@ use rand::Rng;
 
 use super::Consensus;
 use crate::{
-    Keeps, LogIndex, MAX_MASTERS, Order, Refused, disk::recovery::HAS_ID, membership::Membership, message::Body,
+    Keeps, LogIndex, MAX_MASTERS, Order, Refused,
+    disk::recovery::{HAS_ID, can_store},
+    membership::Membership,
+    message::Body,
 };
 
 impl Consensus {
@@ -148,10 +151,7 @@ impl Consensus {
         if self.election.order().is_some_and(|order| order.recovery == recovery) {
             return;
         }
-        if recovery <= self.memo.superseded_by.max(self.me.forced)
-            || self.cluster.is_none()
-            || recovery.number >= HAS_ID
-        {
+        if recovery <= self.memo.superseded_by.max(self.me.forced) || self.cluster.is_none() || !can_store(recovery) {
             return;
         }
         tracing::warn!("the cluster was recovered without this master, which must catch up, or be added again");
