@@ -22,6 +22,10 @@ The list has a checksum of its own, so it outlives damage to the superblock's fi
 That is also the rule for older formats, which have no list. A mount carries stretches too, and claims less if they don't fit.
 At first the list relied on the first sector's watermark. The simulator tore a block between the two, and the file took a needless id, so the list now holds its own.
 
+**A third case,** which a reviewer (model-run) found: a snapshot held a flush's superblock without its slot, and another slot was damaged, so it claimed the whole list.
+The list now names the last flush's slots, as up to 32 spans. Damage excuses such a write only if each slot of its span is written or damaged. Never excusing the last flush would be simpler,
+but damage to the newest entry would then change the id. The test is `only_damage_to_its_own_slot_excuses_a_write_of_the_last_flush`.
+
 **What it costs.** Damage to an entry that no list covers now changes the id, which loses nothing. That takes a file of an earlier release, or a stop within seconds of the write
 together with damage to the list or 1,750 abandoned grants behind one slow put.
 

@@ -59,8 +59,8 @@ pub(crate) struct Copies {
     unread: Unread,
     /// Slots that were damaged, or could not be read.
     pub damaged_at_start: usize,
-    /// Those among them that a flush may have left, which was cut short.
-    pub torn_at_start: usize,
+    /// Those among them that no flush which was cut short can have left.
+    pub spoilt_at_start: BTreeSet<u32>,
 }
 
 impl Copies {
@@ -93,7 +93,7 @@ impl Copies {
             free,
             dirty: scan.damaged.iter().chain(&scan.skipped).map(|slot| (*slot, CLEARED)).collect(),
             damaged_at_start: scan.damaged.len() + scan.unread.slots().count(),
-            torn_at_start: scan.torn,
+            spoilt_at_start: scan.spoilt.into_iter().chain(scan.unread.slots()).collect(),
             unread: scan.unread,
         };
         copies.drop_overwritten(run_all);
@@ -191,6 +191,16 @@ impl Copies {
             (Stage::Durable, hash | 1 << 63)
         });
         Held { entry, stage, serial }
+    }
+
+    pub fn write_in(&self, slot: u32) -> Option<ExtentGeneration> {
+        (slot < self.used_slots())
+            .then(|| self.rows.generation(slot))
+            .filter(|&write| self.slots_of(write).any(|it| it == slot))
+    }
+
+    pub fn slots_of(&self, generation: ExtentGeneration) -> impl Iterator<Item = u32> {
+        self.slot_of(generation).into_iter().flat_map(|slot| self.rows.slots(slot))
     }
 
     pub fn get(&self, generation: ExtentGeneration) -> Option<Held> {

@@ -111,7 +111,8 @@ impl Node {
         self.superblock.used_slots = self.superblock.used_slots.max(used_slots);
         self.superblock.written_slots = self.copies.written_slots(self.superblock.written_slots);
         let generations = self.flusher.waiting.iter().map(|access| access.generation);
-        self.superblock.recent.add(generations.clone());
+        let slots = generations.clone().flat_map(|write| self.copies.slots_of(write).map(move |slot| (write, slot)));
+        self.superblock.recent.add_flush(slots.collect());
         self.superblock.newest = generations.fold(self.superblock.newest, Ord::max);
         let lazy_due = now >= self.flusher.lazy_due;
         if lazy_due {

@@ -18,12 +18,16 @@ pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
     let (mut whole_through, recent) = (superblock.whole_through, &mut superblock.recent);
     let entries = Vec::from_iter(copies.generations_from(whole_through).filter(|&entry| entry > whole_through));
     superblock.newest = copies.generations_from(superblock.newest).last().unwrap_or(superblock.newest);
-    let is_damaged = copies.damaged_at_start > copies.torn_at_start;
+    let flushed = Vec::from_iter(entries.iter().filter(|&&entry| recent.may_include(entry)).map(|&entry| [entry; 2]));
+    recent.doubt_last_flush(|slot, [first, last]| {
+        copies.write_in(slot).is_some_and(|write| (first..=last).contains(&write))
+            || copies.spoilt_at_start.contains(&slot)
+    });
+    let is_damaged = !copies.spoilt_at_start.is_empty();
     if is_damaged {
         recent.damaged_through = recent.damaged_through.max(recent.newest());
     }
-    let flushed = entries.iter().filter(|&&entry| recent.may_include(entry));
-    let mut later = recent::joined(flushed.map(|&entry| [entry; 2]).chain(recent.before_damage()));
+    let mut later = recent::joined(flushed.into_iter().chain(recent.before_damage()));
     let left_out = later.drain(..later.len().saturating_sub(REPORT_PAGE / 2)).next_back();
     // Before version 5 there is no watermark, and evictions have left more gaps than a message holds.
     if let (Some([_, last]), ExtentGeneration(0), false) = (left_out, whole_through, is_damaged) {

@@ -302,7 +302,7 @@ impl Node {
             (entry.tenant, entry.identity.key, CopyId { generation: entry.generation, object: entry.identity.object });
         probe::reached("node: a corrupt copy");
         tracing::warn!(namespace = %self.namespace(), object = %copy.object, "dropped a corrupt copy");
-        self.superblock.recent.damaged_through = self.superblock.recent.damaged_through.max(generation);
+        self.superblock.recent.lost_to_damage(generation);
         self.trials.found_corrupt(tenant, key, copy);
         self.drop_copy(copy.generation, Refusal::Corrupt);
         self.report_lost(tenant, key, copy, true);

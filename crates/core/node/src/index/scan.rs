@@ -24,8 +24,8 @@ const MOST_TASKS: usize = 16;
 pub(crate) struct Scan {
     /// Slots that hold neither a whole entry's part nor nothing.
     pub damaged: Vec<u32>,
-    /// How many of those may be no damage: zeros, or parts of entries, as a flush leaves that is cut short.
-    pub torn: usize,
+    /// The same, without the zeros and parts of entries that a flush leaves when it is cut short.
+    pub spoilt: Vec<u32>,
     /// Slots that are zeros, below one that is not. A crash leaves some, as did any stop before version 3.
     pub skipped: Vec<u32>,
     /// No slot from here on has been written.
@@ -80,7 +80,8 @@ impl ScanTask<'_> {
             is_untouched = false;
             if *bytes != CLEARED && !scan.unread.decode(bounds, (bytes, number), &mut keep) {
                 scan.damaged.push(number);
-                scan.torn += usize::from(*bytes == [0; SLOT_BYTES] && number >= superblock.recent.synced_slots);
+                let is_torn = *bytes == [0; SLOT_BYTES] && number >= superblock.recent.synced_slots;
+                scan.spoilt.extend((!is_torn).then_some(number));
             }
         }
         ScannedSegment { scan, is_untouched }
@@ -106,7 +107,7 @@ pub(crate) fn scan(superblock: &Superblock, run: impl Fn(Vec<ScanTask>) -> Vec<V
                 scan.used_slots = part.used_slots;
             }
             scan.damaged.extend(part.damaged);
-            scan.torn += part.torn;
+            scan.spoilt.extend(part.spoilt);
             scan.entries += part.entries;
             scan.unread.blocks.extend(part.unread.blocks);
             scan.unread.parts.extend(part.unread.parts);
@@ -122,7 +123,6 @@ pub(crate) fn scan(superblock: &Superblock, run: impl Fn(Vec<ScanTask>) -> Vec<V
             scan.entries += 1;
         }
     });
-    scan.torn += lone_parts.len();
     scan.damaged.extend(lone_parts);
     (rows, scan)
 }

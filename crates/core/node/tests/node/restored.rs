@@ -102,6 +102,22 @@ fn a_copy_with_half_of_a_flush_lacks_its_write() {
     }
 }
 
+/// B481.
+#[test]
+fn only_damage_to_its_own_slot_excuses_a_write_of_the_last_flush() {
+    let mut rig = Rig::open(1 << 20);
+    let (first, mut backup) = (rig.put(0, 100), rig.disk.image());
+    let writes = [first, rig.put(1, 100)];
+    backup[..INDEX as usize].copy_from_slice(&rig.disk.image()[..INDEX as usize]);
+    backup[INDEX as usize + 60] ^= 1;
+    assert_eq!(given(backup, &writes), [true, false]);
+    for slot in 0..2 {
+        let mut original = rig.disk.image();
+        original[INDEX as usize + slot * 128 + 60] ^= 1;
+        assert_eq!(given(original, &writes), [true; 2]);
+    }
+}
+
 #[test]
 fn a_torn_superblock_does_not_make_a_file_look_older() {
     for landed in [0..RECENT as usize, RECENT as usize..4096] {
