@@ -2,6 +2,68 @@
 
 Do recorded histories bear the promises out? Models that wrote none of the product's features checked each version from outside.
 
+## Packed prefixes, at 4145e8d6
+
+A model that wrote none of the code gave the next section's recorder prompts that pack. They have up to 300 blocks, of 64 bytes to 300 KB.
+They part inside runs, are saved by several workers at once and in other orders, and meet lone gets, puts and removes. All runs had TLS, local caches,
+peers, lenders, one and two copies, and two workers with a `recompute_rate`. Seven had racks. In the dumps of 4145e8d6, 44% of the extents were runs, of 8.7 blocks on average.
+
+Four runs used a release build of 5c577dfd, and seven a development build of 4145e8d6, which has the nodes' digests. The machine's load average reached 1,300.
+
+| Promised by the README and [packing.md](../docs/packing.md) | Checked by | Cases | Broken |
+|---|---|---|---|
+| A block is exactly a save's bytes | Every byte read | 2,753,184 | 0 |
+| A block has one value, and a removed one never returns | The order of each key's calls | 2,721,267 | 0 |
+| Each block gets its own status | No refused value is read, and no stored key is `SAVED` | 1,322,865 and 256,813 | 0 |
+| A reader gets only the blocks that it names | Marked buffers of failed reads. The wire was not watched | 1,126,572 | 0 |
+| A removal ends that block alone, and nothing goes without a cause | Each answer about a saved key | 1,950,298 | 0 |
+| Calls on lone keys find packed blocks | No miss between two hits of one value | 1,072,560 | 0 |
+| Pins hold, and times to live end | Each answer about such a key | 42,937 and 42,784 | 0 |
+| No overlap | Dumps under load | 915 | 0 |
+| Nothing is served after lost history | Calls while `status` says so | 7,248 | 0 |
+
+There were 7,976,371 answers and 2,722,767 hits under 1,133 faults and commands. Of those, 302 spoiled a local cache, 12 a node's disk and 11 a master's, and 5 lost history.
+There was **no wrong value, loss or overlap**. The checker raised 313 other flags:
+
+| Flags | Cause |
+|---|---|
+| 263 | Every node was cut off from the primary for under the [7 s](../docs/masters.md#faults) after which it goes through a standby |
+| 22 | A load with a `recompute_rate` ended early, which the checker does not know of |
+| 8 | On full disks, blocks with two copies were unavailable with one host down. [Eviction](../docs/eviction.md) may take one copy alone, but that it did so here was not shown |
+| 7 | A prefix gave up on a block after its short wait. Why the block was not ready is unexplained, as in the next section |
+| 4 | The schedule ran "everything down" as a single fault |
+| 3 | A remove found too few witnesses while the primary's connections were reset |
+| 2 | The key was replaced during the read |
+| 2 | A call returned 0.6 s late, at the highest load |
+| 1 | A master ended by SIGHUP. It was frozen when the shell that had started the run ended, which is the likely cause |
+| 1 | The recorder did not forget a restored disk's old id, and so ended that run early. It was mended, and a new seed was run |
+
+The checker can fail. It caught all 50 violations of its self-test, and 140 of 140 answers that were changed in the real records, 63 of them about packed blocks. In a control, one
+family's removes did nothing and another's took a neighbour along. That drew 24,858 flags for earlier values and 191 for losses. The checker's rules were not changed.
+
+These were tried by hand against an exact model, most with three clients, of which two had local caches. The model caught three planted errors.
+
+| Tried | Result |
+|---|---|
+| First and middle blocks are removed and saved with other bytes, through snapshots, a failover, restarts, drains and a purge, with one and two copies | Right. The purge also erased the dead blocks |
+| The same while a run's only disk is away, around old and empty disks, and while a backup runs before the original returns | Right. The last script first lost single copies by deleting the backup that held them, and then saved two |
+| Every master goes back to before a middle block's removal, which no node's index shows | `history_lost`, and the block never returned |
+| Times to live and pins that differ between a run and the blocks that replaced some of it; 400 random saves, pins and removes before a flood | Right |
+| A key twice in one save | The first is `SAVED`, and the others `BUSY` |
+| Compressible and mixed blocks of 1 byte to 1 MiB, prompts of 9,000 blocks, and damage to live and dead blocks | Right |
+| A store of 23ba8564 is extended with runs, and one of its old disk files comes back | Right |
+| 37,000 copies on each disk, so that nodes report digests, with removals while one is down and an old disk | One stall, below. Otherwise right |
+
+It found two things:
+
+- **A held location outlives a packed block's removal.** Nodes never hear of dead blocks. So 15 s after a remove and a new put, `read_into` without a local cache gave the
+  removed bytes, where a lone key gave `MISS`. That is "that very object", as promised, but the docs said that only one "just removed" may be read. They are corrected, and the code is not.
+  To end it, a location would have to say that its run has several blocks, and `Load::at` would then look its key up first.
+- **One get of 110,000 keys ran out its 60 s** a third of the way through, with one of three nodes down and a load average near 500. Of that run's answers 63,181 were not
+  the model's. Only 14 were kept, all `UNAVAILABLE`, so the rest are unjudged. The same scenario then took 2.6 s, and 200 similar gets all finished, the slowest in 14 s. The cause was not found.
+
+Not checked: later commits, among them the changes to dials and to lookups in a quarantine; power cuts, the engines, blocks over 3 MB and scale.
+
 ## After room, pins, restores, witnesses and `recover` were replaced, at 6e134474
 
 A model that wrote none of the code ran an earlier tester's recorder, which is not in this repository, against a development build with TLS.
