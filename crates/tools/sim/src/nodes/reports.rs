@@ -31,7 +31,9 @@ impl World {
         let (records, state) = (self.records_on(namespace), self.nodes.entry(host).or_default());
         let copies = Generations(state.node.iter().flat_map(|node| node.durable_copies()).collect());
         self.oracle.reported(namespace, mount, &copies);
-        if state.report.as_ref().is_none_or(|report| report.of != (namespace, mount)) {
+        // An open node that answers a deposed primary begins no report.
+        let is_open = state.node.as_ref().is_some_and(|node| node.is_open());
+        if !is_open && state.report.as_ref().is_none_or(|report| report.of != (namespace, mount)) {
             state.report =
                 Some(WholeReport { of: (namespace, mount), copies: copies.0.into_iter().collect(), records });
         }

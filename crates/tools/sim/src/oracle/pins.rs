@@ -42,8 +42,14 @@ impl Oracle {
             {
                 let name = catalog.name_of_object(name, object);
                 probe::reached("oracle: an object was pinned");
+                let object_of = |key| catalog.object_name(Name { key, ..name });
+                let closes_no_ring = |&key: &KeyDigest| {
+                    let before = std::iter::successors(Some(object_of(key)), |it| pins.held.get(it)?.1.map(object_of));
+                    before.take(pins.held.len() + 1).all(|it| it != name)
+                };
+                let follows = follows.filter(closes_no_ring);
                 let (_, earlier) = pins.held.entry(name).or_insert((object, None));
-                *earlier = earlier.or(follows.filter(|&key| catalog.object_name(Name { key, ..name }) != name));
+                *earlier = earlier.or(follows);
                 let (bytes, most) = (catalog.pinned().bytes, pins.most_bytes);
                 self.require(bytes <= most, Promise::Pinned, || {
                     format!("pins hold {bytes} bytes, and may hold {most}")
