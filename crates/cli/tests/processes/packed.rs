@@ -87,10 +87,10 @@ fn one_block_is_removed_and_replaced_alone_and_stays_so_through_a_restart() -> R
         assert_eq!(prompt.load(&rig.client)?, block);
         assert_eq!(rig.client.exists(&prompt.keys)?, Vec::from_iter((0..24).map(|other| other != block)));
 
-        let old = std::mem::replace(&mut prompt.bodies[block], vec![1; BLOCK]);
+        prompt.bodies[block] = vec![1; BLOCK];
         assert_eq!(rig.client.put(&key, &prompt.bodies[block])?.status, Status::Saved);
         let mut buffer = vec![MARKER; BLOCK];
-        assert!(!rig.client.read_into(&held, &mut buffer)?.is_hit() || buffer == old);
+        assert!(!rig.client.read_into(&held, &mut buffer)?.is_hit() && buffer == [MARKER; BLOCK]);
     }
     rig.masters.iter_mut().for_each(|master| master.kill());
     rig.nodes.iter_mut().for_each(|node| node.kill());

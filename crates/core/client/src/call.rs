@@ -135,6 +135,8 @@ pub struct Location {
     pub size: u64,
     /// Among the blocks that share the object.
     pub place: u16,
+    /// Whether other blocks share the object.
+    pub is_packed: bool,
     pub copies: Vec<CopyAt>,
 }
 
@@ -145,8 +147,8 @@ impl Location {
 
     /// This block, and so many after it in its run.
     pub(crate) fn with_next(self, more: usize) -> Stored {
-        let Self { object, size, place, copies, .. } = self;
-        Stored { object, size, first: place, count: 1 + more as u16, copies, has_hidden_copies: false }
+        let Self { object, size, place, is_packed, copies, .. } = self;
+        Stored { object, size, first: place, count: 1 + more as u16, copies, has_hidden_copies: false, is_packed }
     }
 
     pub fn blocks(&self) -> Blocks {

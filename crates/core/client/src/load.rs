@@ -132,12 +132,13 @@ impl Load {
 
     pub fn at(cx: &Context, terms: Terms, location: Location, capacity: u64, ends_a_get: bool) -> Self {
         let mut load = Self::new(terms, Goal::Bytes, false, vec![location.key], &[capacity]);
+        // Nodes let go of a removed object, but not of one block of a run. The local cache lets go of neither.
+        let must_look_up = cx.has_local_cache || location.is_packed && !ends_a_get;
         load.slots[0].stored = Some(location.with_next(0));
         load.unasked_from = 1;
         load.is_of_object = !ends_a_get;
-        // Nodes let go of a removed object. The local cache does not, so the key must still hold it.
-        load.is_fresh = cx.has_local_cache || probe::broken(Guard::PeersNeedLookup);
-        if cx.has_local_cache { &mut load.to_look_up } else { &mut load.to_read }.insert(0);
+        load.is_fresh = must_look_up || probe::broken(Guard::PeersNeedLookup);
+        if must_look_up { &mut load.to_look_up } else { &mut load.to_read }.insert(0);
         load
     }
 

@@ -172,8 +172,16 @@ fn answer<'a>(catalog: &Catalog, copies: &[Slot], access: impl Fn(NamespaceNumbe
     each_readable(catalog, copies, access, locate).err().unwrap_or_else(|| {
         let record = catalog.record(copies[0]);
         let has_hidden_copies = copies.iter().filter(|&&slot| catalog.is_live(slot)).nth(located.len()).is_some();
-        let size = record.shape().block_size;
-        Found::Hit(Stored { object: record.object, size, first: 0, count: 1, copies: located, has_hidden_copies })
+        let (size, is_packed) = (record.shape().block_size, record.shape().blocks > 1);
+        Found::Hit(Stored {
+            object: record.object,
+            size,
+            first: 0,
+            count: 1,
+            copies: located,
+            has_hidden_copies,
+            is_packed,
+        })
     })
 }
 

@@ -167,6 +167,8 @@ pub struct Stored {
     pub first: u16,
     /// So many of the lookup's keys, from this one on, are consecutive blocks of the run. At least one.
     pub count: u16,
+    /// The run has several blocks.
+    pub is_packed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Wire)]

@@ -65,6 +65,7 @@ pub fn hit(object: u128, size: u64, nodes: &[u128]) -> Found {
         size,
         copies: nodes.iter().map(copy).collect(),
         has_hidden_copies: false,
+        is_packed: false,
     })
 }
 
