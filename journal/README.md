@@ -69,12 +69,18 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Wake-ups](wake-ups.md) | Where does a transfer's time go? |
 | | [Slow nodes](slow-nodes.md) | How is a slow node found, and which loads give way? |
 | | [On time](on-time.md) | Where did the late and missed bytes go? |
+| | [Cutting saves into runs](cutting-runs.md) | Which blocks share an object, and how large may it be? |
+| | [The bytes of a run](run-bodies.md) | How is any range of its blocks stored, checked and sent? |
+| | [Ranges in the local cache](local-cache-ranges.md) | How does a machine keep part of a run? |
+| | [Racks](racks.md) | What keeps a lost rack to its own share? |
+| | [Spares on full disks](spares-on-full-disks.md) | Where does a hot prefix get room in a full cache? |
+| | [Overloaded small disks](overloaded-small-disks.md) | Why did puts collapse there? |
+| | [Wire encoding](wire-encoding.md) | How can messages gain fields and kinds? |
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
 | | [Inspect only to refuse](inspect-only-to-refuse.md) | What is done about the user's own code, and what splits a fleet's keys? |
 | | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store, and the engine moving? |
 | | [Saves and engine memory](saves-and-engine-memory.md) | What keeps a save from reading memory that the engine has taken back? |
 | | [Never hurt the engine](never-hurt-the-engine.md) | What happens under an unknown release or behind a slow link, and how does a prefetch keep its head? |
-| | [Loading what pays](loading-what-pays.md) | How much of a hit is loaded, and how long may a queued request take over it? |
 | | [Loading what pays](loading-what-pays.md) | How much of a hit is loaded, and how long may a queued request take over it? |
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
 | Operations | [Packaging](packaging.md) | How does one wheel carry an extension and a program? |

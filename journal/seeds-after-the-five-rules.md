@@ -84,3 +84,16 @@ A review (model-run, by reading) of the changed tests found none that checks ret
 - `test_lmcache_hit_rate` counts the server's one read of its own note as a miss.
 - `two_clusters_that_share_a_name_are_both_refused` failed once, by a race: it wanted a client to refuse both clusters before the second had answered, although most
   of its list was the first. It now demands that at once of an evenly split list. Of the other it demands our own bytes until the dispute, and none after.
+
+## With runs, racks and digests
+
+| Build | Mode | Failed |
+|---|---|---|
+| fe51fb1b, seeds from 1000000 | `--turn-back` | 1 of 10,000 |
+| | `--emptied` | 0 of 3,000 |
+| e741f49c, seeds from 2000000 | Plain, `--packed`, `--turn-back`, and `--pins --packed` | 0 of 4,000 each |
+| | `--turn-back --packed` | 2 of 4,000 |
+
+- In 1007579 an interrupted `recover` stopped the masters, and the simulated operator repeated it too late for the last check.
+- In 2000654 prompts formed a ring of pins. The catalog refuses the link that would close one, and the oracle now does too.
+- In 2001210 an open node answered a deposed primary's late request for a report, which the oracle took for a new mount's.
