@@ -6,7 +6,8 @@ use rayon::prelude::*;
 
 #[test]
 fn racks_that_are_killed_frozen_cut_off_or_relabelled_break_no_promise() {
-    let reports: Vec<_> = (0..80).into_par_iter().map(|seed| run(Plan::from_seed(seed).in_racks(), &[])).collect();
+    // Few runs share a head often enough to have it copied.
+    let reports: Vec<_> = (0..400).into_par_iter().map(|seed| run(Plan::from_seed(seed).in_racks(), &[])).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --racks --replay {seed}");
     }
