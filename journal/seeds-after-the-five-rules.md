@@ -97,3 +97,11 @@ A review (model-run, by reading) of the changed tests found none that checks ret
 - In 1007579 an interrupted `recover` stopped the masters, and the simulated operator repeated it too late for the last check.
 - In 2000654 prompts formed a ring of pins. The catalog refuses the link that would close one, and the oracle now does too.
 - In 2001210 an open node answered a deposed primary's late request for a report, which the oracle took for a new mount's.
+
+Two reviews (model-run, by reading) found these checks weaker than before, or missing. They are still to be mended:
+
+- `racks.rs` wanted a shared head copied in over 10 of 80 runs, and failed on that count as other changes moved its seeds. It now wants over 10 of 400, and needs a plan that shares more heads.
+- `failovers.rs` asks for 99% of puts on time where its draft asked for all. Its case of 30,000 clients fails through a frozen primary, and is ignored.
+- The reports' oracle does not look for copies without records on a mount that adopted any. The oracle also allows a held location to give a removed block.
+- `bench fleet` and B470's script use blocks that do not pack. The engines' harness counts a run's dead blocks. No fixture has live pins of version 8.
+- A master story bounds its link with paged reports, which nodes no longer send for large disks.

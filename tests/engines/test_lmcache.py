@@ -474,7 +474,7 @@ def test_the_clients_options_apply(cluster, options, tmp_path):
         assert (tmp_path / "lent.disk").stat().st_size == 32 << 20
         wait_for(lambda: finish(connector, connector.submit_batch_exists(["a"])) == (True, [False]), "it to expire")
     with contextlib.closing(Connector(**options, model_id="m@1", **ANY, copies=2)) as connector:
-        before = cluster.objects()
+        before = {run for run, _ in cluster.objects()}
         assert finish(connector, connector.submit_batch_set(["b"], [memoryview(b"chunk")])) == (True, [True])
         first, second = (extent["object"] for extent in cluster.extents() if extent["object"] not in before)
         assert first == second

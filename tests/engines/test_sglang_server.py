@@ -259,11 +259,15 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
         wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced again")
         assert router.holds("DISK") == first
 
-        seeds = itertools.count(1)
+        # The local cache protects what was read again, so the prompt that leaves is one that was only saved.
+        server.fill(tokens(1, LENGTH), pages=2 * LENGTH // PAGE)
+        wait_for(lambda: router.holds("DISK").keys() - first.keys(), "another prompt to be announced")
+        second, seeds = router.holds("DISK").keys() - first.keys(), itertools.count(2)
+        assert second
 
         def has_left():
             server.fill(tokens(next(seeds), LENGTH))
-            return not first.keys() <= router.holds("DISK").keys()
+            return not second <= router.holds("DISK").keys()
 
         wait_for(has_left, "other prompts to push it out")
 

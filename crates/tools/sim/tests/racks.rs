@@ -6,11 +6,11 @@ use rayon::prelude::*;
 
 #[test]
 fn racks_that_are_killed_frozen_cut_off_or_relabelled_break_no_promise() {
-    // Few runs share a head often enough to have it copied.
     let reports: Vec<_> = (0..400).into_par_iter().map(|seed| run(Plan::from_seed(seed).in_racks(), &[])).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --racks --replay {seed}");
     }
+    let runs_through = |path: &str| reports.iter().filter(|report| report.reached.contains_key(path)).count();
     for path in [
         "rack: killed",
         "rack: frozen",
@@ -18,10 +18,11 @@ fn racks_that_are_killed_frozen_cut_off_or_relabelled_break_no_promise() {
         "rack: a node moved to another",
         "rack: audited without one",
         "master: two copies shared a rack",
-        "master: copied a shared head to a second rack",
     ] {
-        assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 10, "{path}");
+        assert!(runs_through(path) > 50, "{path}");
     }
+    // Few runs share a head often enough to have it copied.
+    assert!(runs_through("master: copied a shared head to a second rack") > 10);
 }
 
 fn caught(guard: Guard, detail: &str) {
