@@ -90,6 +90,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |
 | | [Yardstick](yardstick.md) | How is a deployment measured on one machine? |
 | | [Mooncake](mooncake.md) | Which of its settings make a fair comparison? |
+| | [Capacity beside Mooncake](capacity-beside-mooncake.md) | What does each carry, and what is left past capacity? |
 | | [The fall since c63b927](fall-since-c63b927.md) | Which commit deepened the collapse past capacity? |
 | | [Audit](audit.md) | Do recorded histories bear the promises out? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |

@@ -24,6 +24,14 @@ their host during a run of about 100 s. All runs but those of the last section a
 
 The failure at 92 may be the host's, but it was not repeated, so it counts. Mooncake ran only with its [plain settings](mooncake.md) and its hot cache.
 
+Three more runs of kvkeep, at 7f6fb024, were on a different machine of 32 cores with nothing else running:
+
+| Requests a second | Seed | Of LRU's hits | Of found bytes | On time, GB/s | Cores | Nodes' links used |
+|---|---|---|---|---|---|---|
+| 92 | 301 | 95.8% | 97.7% | 4.12 | 14.1 | 69% |
+| 100 | 302 | 90.1% | 92.3% | 4.61 | 17.4 | 78% |
+| 100 | 303 | 92.2% | 94.8% | 4.51 | 16.9 | 76% |
+
 ## Past capacity
 
 A quarter of the model, with four runs side by side and at most 1 s stolen. The primary is killed halfway through each.
