@@ -18,7 +18,7 @@ use crate::support::*;
 
 /// A master's name is in its files. It is never dialled, since the address that leads to it is given.
 const MASTER: &str = "stored.invalid:7100";
-const VERSIONS: [&str; 6] = ["version-1", "version-2", "version-3", "version-6", "version-7", "version-8"];
+const VERSIONS: [&str; 7] = ["version-1", "version-2", "version-3", "version-6", "version-7", "version-8", "version-9"];
 
 pub fn unpack(fixture: &str, into: &Path) {
     let archive = format!("{}/tests/fixtures/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));

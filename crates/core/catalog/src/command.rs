@@ -14,9 +14,9 @@ use crate::{
     run_name,
 };
 
-/// The version of log entries and of the snapshot's contents. Releases have written 1, 2, 3, 7 and 8, and that of 7 marks
+/// The version of log entries and of the snapshot's contents. Releases have written 1, 2, 3, 7, 8 and 9, and that of 7 marks
 /// most of its entries as 6.
-pub const FORMAT_VERSION: u8 = 9;
+pub const FORMAT_VERSION: u8 = 10;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
