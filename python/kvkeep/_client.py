@@ -48,6 +48,8 @@ class Client:
         local_cache_size: The most that the folder holds for all of them, in bytes or as text.
         serve_peers: Whether the tenant's other workers may read the local cache, when a node is busy.
         rack: The label of this machine's rack. Near copies and peers are preferred. Defaults to `$KVKEEP_RACK`.
+        encrypt: Bodies rest only encrypted, and only a caller that knows a key can read its body. Encrypted objects
+            are a key space of their own, so clients that share objects must agree on this.
     """
 
     def __init__(
@@ -67,13 +69,15 @@ class Client:
         local_cache_size: int | str | None = None,
         serve_peers: bool = True,
         rack: str | None = None,
+        encrypt: bool = False,
     ) -> None:
         if disk is None and disk_size is not None:
             raise ConfigError("disk_size describes a lent disk, so it needs disk=")
         if disk is None and local_cache is None and (listen, advertise) != (None, None):
             raise ConfigError("listen and advertise say where a client serves, so they need disk= or local_cache=")
-        if not isinstance(serve_peers, bool):
-            raise ConfigError(f"serve_peers must be True or False, not {serve_peers!r}")
+        for name, switch in (("serve_peers", serve_peers), ("encrypt", encrypt)):
+            if not isinstance(switch, bool):
+                raise ConfigError(f"{name} must be True or False, not {switch!r}")
         rack = os.environ.get("KVKEEP_RACK", "") if rack is None else rack
         if not isinstance(rack, str):
             raise ConfigError(f"rack must be text, not {rack!r}")
@@ -92,7 +96,7 @@ class Client:
             local = (local_cache, local_size, serve_peers, listen, advertise)
         streams = _positive("streams", streams)
         self._native = _native.Client(
-            addresses, tenant, timeout, credentials, lent, streams, local, recompute_rate, rack
+            addresses, tenant, timeout, credentials, lent, streams, local, recompute_rate, rack, encrypt
         )
         self._timeout = timeout
 

@@ -27,6 +27,9 @@ pub struct KeyArgs {
     /// The deadline of the whole call
     #[arg(long, default_value = "5s", value_parser = parse_timeout)]
     timeout: Duration,
+    /// The body rests encrypted under its key. Such objects are found only with this flag
+    #[arg(long)]
+    encrypt: bool,
     /// Print the status as one JSON object
     #[arg(long)]
     json: bool,
@@ -69,6 +72,7 @@ impl KeyArgs {
     fn client(&self) -> anyhow::Result<Client> {
         let mut config = Config::from_list(self.connect.masters()?, &self.tenant);
         config.credentials = self.connect.security.credentials.clone();
+        config.encrypt = self.encrypt;
         Ok(Client::new(config)?.with_timeout(self.timeout))
     }
 

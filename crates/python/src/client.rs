@@ -116,6 +116,7 @@ impl Client {
         local_cache: Option<CacheFolder>,
         recompute_rate: &Bound<'_, PyAny>,
         rack: Option<String>,
+        encrypt: bool,
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
@@ -127,6 +128,7 @@ impl Client {
             recompute_rate: request::recompute_rate(recompute_rate)?,
             credentials,
             rack,
+            encrypt,
             ..Config::from_list(masters, tenant)
         };
         if let Some(streams) = streams {

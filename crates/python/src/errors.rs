@@ -23,7 +23,7 @@ pub fn raised(error: Error) -> PyErr {
         Error::Call(CallError::Counts { .. } | CallError::Copies | CallError::Skipped) => {
             ArgumentError::new_err(message)
         }
-        Error::Call(CallError::ObjectSize(_)) => ObjectSizeError::new_err(message),
+        Error::Call(CallError::ObjectSize(_) | CallError::EncryptedSize(_)) => ObjectSizeError::new_err(message),
         Error::Call(CallError::BufferSize { .. }) => BufferSizeError::new_err(message),
         Error::Call(CallError::Credential(_)) => CredentialError::new_err(message),
         Error::Call(CallError::Refused(_)) => RefusedError::new_err(message),

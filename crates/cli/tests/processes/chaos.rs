@@ -33,6 +33,11 @@ fn no_promise_breaks_while_whole_racks_are_away() {
 }
 
 #[test]
+fn no_promise_breaks_for_encrypted_objects() {
+    run(&["--seed", "5", "--encrypt"]);
+}
+
+#[test]
 fn stale_readers_get_no_foreign_byte_while_slots_are_reused() {
     let report = kvkeep(["chaos", "race", "--json", "--duration", "4s", "--writers", "2", "--readers", "2"]).json();
     assert!(report["wrong_buffers"] == 0 && report["stale_reads"].as_u64() > Some(0), "{report}");

@@ -10,6 +10,7 @@ mod commands;
 mod common;
 mod compressed;
 mod connections;
+mod encrypted;
 mod eviction;
 mod failing_disks;
 mod failover;

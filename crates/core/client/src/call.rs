@@ -9,6 +9,8 @@ use kvkeep_protocol::{
     objects::{CopyAt, NoRoom, Stored},
 };
 
+use crate::encryption::{self, MAX_ENCRYPTED_BYTES, Secret};
+
 /// A call, with the sizes of its buffers. The buffers stay with the driver.
 #[derive(Clone, Debug)]
 pub enum Call {
@@ -138,6 +140,8 @@ pub struct Location {
     /// Whether other blocks share the object.
     pub is_packed: bool,
     pub copies: Vec<CopyAt>,
+    /// If the object is encrypted. Whoever holds the location can read it.
+    pub secret: Option<Secret>,
 }
 
 impl Location {
@@ -155,8 +159,10 @@ impl Location {
         Blocks { first: self.place, ..self.identity().into() }
     }
 
+    /// As servers know it.
     pub fn identity(&self) -> Identity {
-        Identity { key: self.key, object: self.object, size: self.size }
+        let size = if self.secret.is_some() { encryption::stored_size(self.size) } else { self.size };
+        Identity { key: self.key, object: self.object, size }
     }
 }
 
@@ -282,6 +288,8 @@ pub enum CallError {
     Counts { keys: usize, buffers: usize },
     #[error("an object must be 1 to {MAX_OBJECT_BYTES} bytes, and this one is {0}")]
     ObjectSize(u64),
+    #[error("an encrypted object must be 1 to {MAX_ENCRYPTED_BYTES} bytes, and this one is {0}")]
+    EncryptedSize(u64),
     #[error("buffer {index} is {buffer} bytes, but its object is {object}")]
     BufferSize { index: usize, buffer: u64, object: u64 },
     #[error("copies must be 1 to {MAX_COPIES}")]

@@ -10,23 +10,37 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::Failure;
+use crate::{
+    Failure,
+    encryption::{Secret, TRAILER_BYTES},
+};
 
 /// How a block would be stored in a compressed run. It is planned before any space is reserved, and encoded only as it is
 /// sent, so a put holds no second copy of it.
 pub struct Encoding {
     plans: Vec<Plan>,
+    secret: Option<Secret>,
 }
 
 impl Encoding {
     /// `plans` has one for each chunk.
     pub fn new(plans: Vec<Plan>) -> Self {
-        Self { plans }
+        Self { plans, secret: None }
+    }
+
+    pub fn encrypted_with(self, secret: Option<Secret>) -> Self {
+        Self { secret, ..self }
+    }
+
+    /// What must [seal](Secret::seal) each chunk once it is encoded.
+    pub fn secret(&self) -> Option<&Secret> {
+        self.secret.as_ref()
     }
 
     /// For [`Shape::least_footprint`](kvkeep_protocol::Shape::least_footprint).
     pub fn stored_bytes(&self) -> u64 {
-        self.plans.iter().map(|plan| plan.encoded_len() as u64).sum()
+        let trailer = if self.secret.is_some() { TRAILER_BYTES } else { 0 };
+        self.plans.iter().map(|plan| (plan.encoded_len() + trailer) as u64).sum()
     }
 
     /// Puts one of the block's chunks, given as slices, at the start of `out` as it will be stored, and gives its length there.

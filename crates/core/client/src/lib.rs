@@ -7,6 +7,7 @@ mod call;
 pub mod chunks;
 mod context;
 mod effect;
+pub mod encryption;
 mod intake;
 mod load;
 mod machine;

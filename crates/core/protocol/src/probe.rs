@@ -45,6 +45,8 @@ pub enum Guard {
     NodeVerifies,
     /// Broken: a client copies chunks without checking them.
     ClientVerifies,
+    /// Broken: a client encrypts every chunk with the same nonce.
+    FreshNonces,
     /// Broken: each master expires objects by its own wall clock.
     LoggedClock,
     /// Broken: a promotion believes the fastest wall clock.

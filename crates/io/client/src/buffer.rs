@@ -3,6 +3,7 @@
 
 use std::{marker::PhantomData, ops::Range, slice};
 
+use kvkeep_client_core::encryption::{self, Secret};
 use kvkeep_codec::Damaged;
 
 use crate::uncached;
@@ -19,6 +20,8 @@ pub(crate) struct Spans {
     discards: bool,
     /// Of all the buffers of its call.
     call_bytes: usize,
+    /// If its object is encrypted.
+    secret: Option<Secret>,
 }
 
 // SAFETY: these are only addresses, and the methods that follow them are unsafe.
@@ -34,11 +37,25 @@ impl Spans {
             end = end.saturating_add(length);
             (start, from..end)
         });
-        Self { slices: slices.collect(), discards: false, call_bytes: end }
+        Self { slices: slices.collect(), discards: false, call_bytes: end, secret: None }
     }
 
     pub fn in_call_of(self, call_bytes: usize) -> Self {
         Self { call_bytes, ..self }
+    }
+
+    /// Bytes that are discarded are never decrypted.
+    pub fn encrypt_with(&mut self, secret: &Secret) {
+        self.secret = (!self.discards).then(|| secret.clone());
+    }
+
+    pub fn secret(&self) -> Option<&Secret> {
+        self.secret.as_ref()
+    }
+
+    /// The size that servers see of the object that fills it.
+    pub fn stored_size(&self) -> u64 {
+        if self.secret.is_some() { encryption::stored_size(self.len() as u64) } else { self.len() as u64 }
     }
 
     pub fn len(&self) -> usize {

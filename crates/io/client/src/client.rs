@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_client_core::{Answer, CallId, Location, PutOptions};
+use kvkeep_client_core::{Answer, CallId, Location, PutOptions, encryption::EncryptedKeys};
 use kvkeep_net::{Endpoint, MasterLinks, Role, Security, Threads};
 use kvkeep_node_server::Node;
 use kvkeep_protocol::{TenantId, key_spaces::KeySpace};
@@ -40,6 +40,7 @@ type Services = (MasterLinks, Option<Node>, Threads);
 struct Session {
     driver: Arc<Driver>,
     tenant: TenantId,
+    encrypted_keys: Option<EncryptedKeys>,
     /// A forked child has none of the threads, and any lock may be held for ever, so it must touch nothing here.
     process: u32,
     services: Arc<Mutex<Option<Services>>>,
@@ -94,7 +95,8 @@ impl Client {
                 _ => None,
             }));
         }
-        let session = Session { driver, tenant, process: process::id(), services };
+        let encrypted_keys = config.encrypt.then(|| EncryptedKeys::of(tenant));
+        let session = Session { driver, tenant, encrypted_keys, process: process::id(), services };
         let Config { timeout, recompute_rate, .. } = config;
         Ok(Self { session: Arc::new(session), timeout, recompute_rate, options: PutOptions::default() })
     }
@@ -293,8 +295,8 @@ impl Client {
         let driver = self.session.driver()?;
         let times = operation.times(self.timeout.min(LONGEST_TIMEOUT), self.recompute_rate);
         let question = operation.question(times);
-        let (call, buffers) = operation.into_call(self.session.tenant, self.options)?;
-        Ok(driver.submit(call, question, buffers, times, on_done)?.into())
+        let prepared = operation.prepare(self.session.tenant, self.session.encrypted_keys, self.options)?;
+        Ok(driver.submit(prepared, question, times, on_done)?.into())
     }
 
     /// Ends a submitted operation now, with what it has so far. Once this returns, nothing touches its buffers.

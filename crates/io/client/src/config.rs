@@ -21,6 +21,11 @@ pub struct Config {
     pub credentials: Option<PathBuf>,
     /// The label of this machine's rack, as its nodes have it. Of equally busy copies and peers, the client reads one there.
     pub rack: Option<String>,
+    /// Bodies rest only encrypted, and only a caller that knows a key can read its body. Encrypted objects are a key space of their own.
+    ///
+    /// It costs the client a pass of AES. It is off because it protects only keys that can't be guessed, and hides the objects of
+    /// clients without it. Turn it on for all of a tenant's clients, if keys hold a secret. See journal/encryption-at-rest.md.
+    pub encrypt: bool,
     pub disk: Option<Disk>,
     pub local_cache: Option<LocalCache>,
     pub settings: Settings,
@@ -38,6 +43,7 @@ impl Config {
             recompute_rate: None,
             credentials: None,
             rack: None,
+            encrypt: false,
             disk: None,
             local_cache: None,
             settings: Settings::default(),

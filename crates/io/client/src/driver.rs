@@ -16,6 +16,7 @@ use std::{
 use kvkeep_client_core::{
     Call, CallError, CallId, Effect, Failure, Job, Location, Machine, Origin, Outcome, Recompute, Settings, Sign,
     chunks::{Download, Encoding},
+    encryption::{self, Secret},
 };
 use kvkeep_local_cache::Purge;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
@@ -35,10 +36,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Completion, Config, Error,
-    buffer::{Buffer, Owner, Spans},
+    buffer::{Owner, Spans},
     completion::{Question, Times},
     gate::Gate,
     local_cache::{Local, Part, Parts, Patience, Tried},
+    operation::Prepared,
     planning::{Planning, Progress},
     session::{Event, Session},
     sessions::Sessions,
@@ -80,6 +82,7 @@ struct State {
 
 struct Pending {
     buffers: Vec<(Arc<Spans>, Owner)>,
+    secrets: Option<Vec<Secret>>,
     planning: Option<Arc<Planning>>,
     /// One for each buffer of a put, once it is planned.
     encodings: Vec<Arc<Encoding>>,
@@ -176,9 +179,8 @@ impl Driver {
     /// The buffers' memory must stay valid until `on_done` is called, or [`Driver::cancel`] has returned.
     pub fn submit(
         self: &Arc<Self>,
-        call: Call,
+        Prepared { call, buffers, secrets }: Prepared,
         question: Question,
-        buffers: Vec<Buffer>,
         times: Times,
         on_done: OnDone,
     ) -> Result<CallId, Error> {
@@ -209,6 +211,7 @@ impl Driver {
         let id = state.machine.start_against(self.now(), call, timeout - kept_back, recompute)?;
         let pending = Pending {
             buffers,
+            secrets,
             planning: None,
             encodings: Vec::new(),
             parts: Parts::default(),
@@ -501,9 +504,12 @@ impl State {
             Effect::Send(connection, message) => deferred.to_send.push((connection, message)),
             Effect::Plan(call) => {
                 let pending = self.calls.get_mut(&call).expect("the call is not done");
-                #[allow(unsafe_code)]
-                // SAFETY: the memory is valid until the call is done, which stops the planning. That only reads.
-                let open = |(spans, _): &(Arc<Spans>, _)| (unsafe { Gate::open([spans.clone()]) }, spans.len() as u64);
+                let open = |(spans, _): &(Arc<Spans>, _)| {
+                    #[allow(unsafe_code)]
+                    // SAFETY: the memory is valid until the call is done, which stops the planning. That only reads.
+                    let gate = unsafe { Gate::open([spans.clone()]) };
+                    (gate, spans.stored_size(), spans.secret().cloned())
+                };
                 let planning = Arc::new(Planning::new(pending.buffers.iter().map(open).collect()));
                 deferred.to_plan.push((call, pending.planning.insert(planning).clone()));
             }
@@ -604,6 +610,10 @@ impl Pending {
     }
 
     fn report(self, call: CallId, result: Result<Outcome, CallError>, origins: Vec<Origin>) {
+        let result = match self.secrets {
+            Some(secrets) => encryption::decrypted(result, secrets),
+            None => result,
+        };
         // The callback and a shared body's drop are the caller's code, and this thread serves every other call.
         _ = panic::catch_unwind(AssertUnwindSafe(|| {
             let vectors = self.buffers.into_iter().filter_map(|(_, owner)| match owner {

@@ -10,8 +10,9 @@ use std::{
     sync::{Arc, RwLock},
 };
 
-use kvkeep_client_core::Failure;
-use kvkeep_protocol::{ChunkPlace, Few, data::Refusal};
+use kvkeep_client_core::{Failure, encryption::plain_place};
+use kvkeep_net::Scratch;
+use kvkeep_protocol::{Blocks, ChunkPlace, Few, data::Refusal};
 
 use crate::buffer::Spans;
 
@@ -50,11 +51,19 @@ impl Gate {
         self.0.read().unwrap()[block].as_deref().map_or(Err(Failure::Broken), action)
     }
 
-    /// Fills a chunk's place from the chunk as it is stored.
-    pub fn decode(&self, place: ChunkPlace, stored: &[u8]) -> Result<(), Failure> {
+    /// Fills a chunk's place from the chunk as it is stored. An encrypted one is first opened in staging of its own.
+    pub fn decode(&self, blocks: &Blocks, place: ChunkPlace, stored: &[u8]) -> Result<(), Failure> {
         self.with(place.block, |buffer| {
+            let mut staging;
+            let (encoded, place) = match buffer.secret() {
+                Some(secret) => {
+                    staging = Scratch::take();
+                    (secret.open((blocks, &place), stored, &mut staging)?, plain_place(place))
+                }
+                None => (stored, place),
+            };
             // SAFETY: the gate is open, and stays so while it is locked.
-            unsafe { buffer.decode(place.bytes, stored) }.map_err(|_| Failure::Refused(Refusal::Corrupt))
+            unsafe { buffer.decode(place.bytes, encoded) }.map_err(|_| Failure::Refused(Refusal::Corrupt))
         })
     }
 
@@ -63,7 +72,10 @@ impl Gate {
         place: ChunkPlace,
         action: impl FnOnce(&[&[u8]]) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        // SAFETY: the gate is open, and stays so while it is locked.
-        self.with(place.block, |buffer| action(&unsafe { buffer.slices(place.bytes) }))
+        self.with(place.block, |buffer| {
+            let place = if buffer.secret().is_some() { plain_place(place) } else { place };
+            // SAFETY: the gate is open, and stays so while it is locked.
+            action(&unsafe { buffer.slices(place.bytes) })
+        })
     }
 }

@@ -7,7 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_client_core::{Call, CallId, Location, PutOptions, Recompute};
+use kvkeep_client_core::{
+    Call, CallId, Location, PutOptions, Recompute,
+    encryption::{EncryptedKeys, Secret},
+};
 use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES};
 
 use crate::{
@@ -38,6 +41,14 @@ enum Kind {
     Read { location: Location, ends_a_get: bool },
     Put { prefix: bool, skipped: usize },
     Remove,
+}
+
+/// An operation as the driver takes it.
+pub(crate) struct Prepared {
+    pub call: Call,
+    pub buffers: Vec<Buffer>,
+    /// If its objects are encrypted, one for each of the call's keys or locations.
+    pub secrets: Option<Vec<Secret>>,
 }
 
 fn sinks<'a>(buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Vec<Buffer> {
@@ -159,7 +170,12 @@ impl<'a> Operation<'a> {
         }
     }
 
-    pub(crate) fn into_call(self, tenant: TenantId, options: PutOptions) -> Result<(Call, Vec<Buffer>), Error> {
+    pub(crate) fn prepare(
+        mut self,
+        tenant: TenantId,
+        encrypted_keys: Option<EncryptedKeys>,
+        options: PutOptions,
+    ) -> Result<Prepared, Error> {
         if let Some(key) = self.keys.iter().find(|key| !(1..=MAX_KEY_BYTES).contains(&key.len())) {
             return Err(Error::Key(key.len()));
         }
@@ -168,8 +184,23 @@ impl<'a> Operation<'a> {
             Kind::Put { prefix: true, .. } if !options.pin => self.keys.len().saturating_sub(self.buffers.len() + 1),
             _ => 0,
         };
-        let keys =
-            Vec::from_iter(self.keys[unused..].iter().map(|key| KeyDigest::of(tenant, &self.key_bytes[key.clone()])));
+        let keys = self.keys[unused..].iter().map(|key| &self.key_bytes[key.clone()]);
+        // A location says itself whether its object is encrypted, whichever client reads it.
+        let (keys, secrets): (Vec<_>, Option<Vec<_>>) = match (&self.kind, encrypted_keys) {
+            (Kind::Read { location, .. }, _) => (Vec::new(), location.secret.clone().map(|secret| vec![secret])),
+            (Kind::ReadPrefix { locations, .. }, _) => {
+                (Vec::new(), locations.iter().map(|it| it.secret.clone()).collect())
+            }
+            (_, Some(encrypted)) => {
+                let (digests, secrets) = keys.map(|key| encrypted.derive(key)).unzip();
+                (digests, Some(secrets))
+            }
+            (_, None) => (keys.map(|key| KeyDigest::of(tenant, key)).collect(), None),
+        };
+        // A save's buffers go with its last keys.
+        for (buffer, secret) in self.buffers.iter_mut().rev().zip(secrets.iter().flatten().rev()) {
+            buffer.spans.encrypt_with(secret);
+        }
         let sizes: Vec<_> = self.buffers.iter().map(|buffer| buffer.spans.len() as u64).collect();
         let call = match self.kind {
             Kind::Exists { prefix } => Call::Exists { keys, prefix },
@@ -186,7 +217,8 @@ impl<'a> Operation<'a> {
             }
             Kind::Remove => Call::Remove { keys },
         };
-        Ok((call, self.buffers))
+        let call = if secrets.is_some() { call.encrypted()? } else { call };
+        Ok(Prepared { call, buffers: self.buffers, secrets })
     }
 }
 

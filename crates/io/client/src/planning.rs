@@ -6,7 +6,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use kvkeep_client_core::chunks::Encoding;
+use kvkeep_client_core::{chunks::Encoding, encryption::Secret};
 use kvkeep_codec::Plan;
 use kvkeep_protocol::{Shape, chunk_count};
 
@@ -15,9 +15,11 @@ use crate::gate::Gate;
 /// Worth waking another thread for.
 const BYTES_PER_THREAD: u64 = 1 << 20;
 
+/// A body, the size that servers see of it, and its secret if it is to be encrypted.
+type Body = (Gate, u64, Option<Secret>);
+
 pub(crate) struct Planning {
-    /// Each body, and its size.
-    bodies: Vec<(Gate, u64)>,
+    bodies: Vec<Body>,
     /// Every chunk of every body, in order.
     chunks: Vec<(usize, u32, OnceLock<Plan>)>,
     taken: AtomicUsize,
@@ -33,16 +35,16 @@ pub(crate) enum Progress {
 }
 
 impl Planning {
-    pub fn new(bodies: Vec<(Gate, u64)>) -> Self {
+    pub fn new(bodies: Vec<Body>) -> Self {
         let of_body =
-            |(body, (_, size)): (_, &(_, u64))| (0..chunk_count(*size)).map(move |at| (body, at, OnceLock::new()));
+            |(body, (_, size, _)): (_, &Body)| (0..chunk_count(*size)).map(move |at| (body, at, OnceLock::new()));
         let chunks = bodies.iter().enumerate().flat_map(of_body).collect();
         Self { bodies, chunks, taken: AtomicUsize::new(0), done: AtomicUsize::new(0) }
     }
 
     /// How many threads could use to help. With none, the caller's own will do.
     pub fn threads(&self) -> usize {
-        (self.bodies.iter().map(|(_, size)| size).sum::<u64>() / BYTES_PER_THREAD) as usize
+        (self.bodies.iter().map(|(_, size, _)| size).sum::<u64>() / BYTES_PER_THREAD) as usize
     }
 
     /// Plans one chunk.
@@ -50,7 +52,7 @@ impl Planning {
         let Some((body, index, plan)) = self.chunks.get(self.taken.fetch_add(1, Ordering::Relaxed)) else {
             return Progress::Idle;
         };
-        let (gate, size) = &self.bodies[*body];
+        let (gate, size, _) = &self.bodies[*body];
         let planned =
             gate.read(Shape::lone(*size).chunk(*index), |chunk| Ok(plan.set(kvkeep_codec::plan_slices(chunk))));
         if planned.is_err() {
@@ -59,11 +61,13 @@ impl Planning {
             return Progress::More;
         }
         let mut plans = self.chunks.iter().filter_map(|(.., plan)| plan.get().copied());
-        let encoding = |&(_, size): &(_, u64)| Encoding::new(plans.by_ref().take(chunk_count(size) as usize).collect());
+        let encoding = |(_, size, secret): &Body| {
+            Encoding::new(plans.by_ref().take(chunk_count(*size) as usize).collect()).encrypted_with(secret.clone())
+        };
         Progress::Done(self.bodies.iter().map(encoding).map(Arc::new).collect())
     }
 
     pub fn stop(&self) {
-        self.bodies.iter().for_each(|(gate, _)| gate.close());
+        self.bodies.iter().for_each(|(gate, ..)| gate.close());
     }
 }

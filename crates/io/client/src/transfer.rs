@@ -16,6 +16,7 @@ use kvkeep_protocol::{
     data::{ChunkHeader, Refusal, TransferId},
     limits::BULK_BYTES,
 };
+use rustix::rand::{GetRandomFlags, getrandom};
 
 use crate::{gate::Gate, local_cache::Filler};
 
@@ -39,6 +40,13 @@ pub(crate) enum Body {
     },
 }
 
+/// From the kernel each time. Workers that are restored from one checkpoint share every counter and seed, and so their object ids.
+fn random_nonce<const BYTES: usize>() -> [u8; BYTES] {
+    let mut nonce = [0; BYTES];
+    assert_eq!(getrandom(&mut nonce, GetRandomFlags::empty()), Ok(BYTES), "it gave this client its seed");
+    nonce
+}
+
 impl Transfer {
     pub fn blocks(&self) -> &Blocks {
         match &self.body {
@@ -54,8 +62,9 @@ impl Transfer {
     /// Verifies a chunk and decodes it into the caller's buffer. Gives the read's outcome, once it has one.
     pub fn deliver(&self, header: &ChunkHeader, stored: &[u8]) -> Option<Result<(), Failure>> {
         let Body::Read(download) = &self.body else { return Some(Err(Failure::Refused(Refusal::Malformed))) };
-        let is_whole = download
-            .deliver(header, stored, |place| self.gate.decode(place, stored).inspect(|()| self.keep(header, stored)));
+        let is_whole = download.deliver(header, stored, |place| {
+            self.gate.decode(download.blocks(), place, stored).inspect(|()| self.keep(header, stored))
+        });
         is_whole.map(|is_whole| is_whole.then_some(())).transpose()
     }
 
@@ -66,8 +75,12 @@ impl Transfer {
             return Err(Failure::Refused(Refusal::Malformed));
         };
         let place = run.shape().chunk(index);
-        let encode = |chunk: &[&[u8]]| encodings[place.block].encode(place.index, *is_compressed, chunk, staging);
-        let length = self.gate.read(place.clone(), encode)?;
+        let encoding = &encodings[place.block];
+        let mut length =
+            self.gate.read(place.clone(), |chunk| encoding.encode(place.index, *is_compressed, chunk, staging))?;
+        if let Some(secret) = encoding.secret() {
+            length = secret.seal((run, &place), *is_compressed, random_nonce(), staging, length);
+        }
         let header = ChunkHeader::new(self.id, run, index, &staging[..length]);
         self.keep(&header, &staging[..length]);
         Ok(header)

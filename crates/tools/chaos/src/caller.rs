@@ -56,8 +56,9 @@ impl<'a> Caller<'a> {
         let id = self.recorder.ids(keys.len());
         let labels: Vec<_> = keys.iter().copied().map(|key| self.label(key)).collect();
         let bodies = keys.iter().copied().zip(&labels).zip(id..);
-        let bodies: Vec<_> =
-            bodies.map(|((key, label), version)| body::make(label, version, self.prompts.size(key))).collect();
+        let bodies: Vec<_> = bodies
+            .map(|((key, label), version)| body::make(label, version, self.prompts.size(key), self.prompts.page_bytes))
+            .collect();
         let ttl = (ttl_s > 0).then(|| Duration::from_secs(ttl_s.into()));
         let client = self.client.with_options(PutOptions { copies, ttl, ..PutOptions::default() });
         self.recorder.record(&Event::Put { id, at: now(), call, keys: labels, copies, ttl_s })?;
@@ -184,7 +185,7 @@ impl<'a> Caller<'a> {
     fn inspect(&mut self, slot: usize, key: usize, status: Status) -> Found {
         let (label, size) = (self.label(key), self.prompts.size(key));
         let buffer = &mut self.buffers[slot][..size + SLACK];
-        let contents = body::inspect(&label, size, buffer);
+        let contents = body::inspect(&label, size, self.prompts.page_bytes, buffer);
         buffer.fill(MARKER);
         Found { key: label, status, buffer: Some(contents), homes: Vec::new(), object: None }
     }

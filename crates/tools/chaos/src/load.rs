@@ -54,6 +54,9 @@ pub struct Args {
     /// The keys may not all fit on one disk, so a miss is not to be judged a loss.
     #[arg(long)]
     pub evicting: bool,
+    /// Encrypt each body under its key. All recorders of one run must agree.
+    #[arg(long)]
+    encrypt: bool,
     /// The deadline of most calls. A read with under 300 ms is never referred to a peer.
     #[arg(long, value_name = "DURATION", default_value = "100ms", value_parser = parse_duration)]
     pub usual_timeout: Duration,
@@ -89,7 +92,7 @@ pub fn run(args: &Args) -> Result<()> {
     let clients: Vec<_> = (0..args.tenants.len()).map(|tenant| connect(args, tenant)).collect::<Result<_>>()?;
     let admin = args.dumps.then(|| args.connect.admin()).transpose()?;
     let recorder = Recorder::create(&args.out, args.evicting)?;
-    let prompts = Prompts::new(args.keys as usize, args.large_one_in);
+    let prompts = Prompts::new(args.keys as usize, args.large_one_in, args.encrypt);
     let caller =
         |tenant: usize| Caller::new(clients[tenant].clone(), &args.tenants[tenant], &args.name, prompts, &recorder);
     let mut seeds = SmallRng::seed_from_u64(args.seed.unwrap_or_else(now));
@@ -110,6 +113,7 @@ pub fn run(args: &Args) -> Result<()> {
 fn connect(args: &Args, tenant: usize) -> Result<Client> {
     let mut config = Config::from_list(args.connect.masters()?, &args.tenants[tenant]);
     config.timeout = TIMEOUT;
+    config.encrypt = args.encrypt;
     config.rack = args.rack.clone();
     config.credentials = args.connect.security.credentials.clone();
     config.disk = args.disk.as_ref().filter(|_| tenant == 0).map(|path| Disk {

@@ -27,6 +27,7 @@ pub struct Prompts {
     chains: usize,
     trees: usize,
     large_one_in: u8,
+    pub page_bytes: usize,
 }
 
 pub struct Prompt {
@@ -36,9 +37,10 @@ pub struct Prompt {
 }
 
 impl Prompts {
-    pub fn new(keys: usize, large_one_in: u8) -> Self {
+    pub fn new(keys: usize, large_one_in: u8, encrypt: bool) -> Self {
         let trees = keys / 2 / TREE;
-        Self { chains: (keys - trees * TREE) / CHAIN, trees, large_one_in }
+        let page_bytes = if encrypt { body::ENCRYPTED_PAGE } else { body::PAGE };
+        Self { chains: (keys - trees * TREE) / CHAIN, trees, large_one_in, page_bytes }
     }
 
     /// A few prompts are fought over, and most lie undisturbed through many faults.
@@ -72,7 +74,7 @@ impl Prompts {
             None => (draw(key), draw(key).is_multiple_of(one_in as u128).then_some(0..LARGEST - 64)),
         };
         let sizes = large.unwrap_or(0..16 << 10);
-        body::legal_size(sizes.start + (draw >> 64) as usize % sizes.len())
+        body::legal_size(sizes.start + (draw >> 64) as usize % sizes.len(), self.page_bytes)
     }
 }
 
@@ -86,7 +88,7 @@ mod tests {
 
     #[test]
     fn the_read_back_covers_every_prompt_and_some_runs_have_blocks_of_several_chunks() {
-        let (prompts, rng) = (Prompts::new(1024, 24), &mut SmallRng::seed_from_u64(0));
+        let (prompts, rng) = (Prompts::new(1024, 24, false), &mut SmallRng::seed_from_u64(0));
         let drawn = BTreeSet::from_iter((0..200_000).map(|_| prompts.draw(rng).keys));
         assert!(BTreeSet::from_iter(drawn.iter().flatten().copied()).into_iter().eq(prompts.batches().flatten()));
         let is_even = |keys: &&Vec<usize>| keys.iter().all(|&key| prompts.size(key) == prompts.size(keys[0]));

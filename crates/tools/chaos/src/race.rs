@@ -107,7 +107,8 @@ impl Race {
     fn write(&self, client: &Client) -> Result<()> {
         let first = self.issued.fetch_add(BATCH, SeqCst);
         let keys: Vec<_> = (first..first + BATCH).map(key).collect();
-        let bodies: Vec<_> = keys.iter().zip(first..).map(|(key, put)| body::make(key, put, OBJECT_BYTES)).collect();
+        let bodies: Vec<_> =
+            keys.iter().zip(first..).map(|(key, put)| body::make(key, put, OBJECT_BYTES, body::PAGE)).collect();
         let answers = client.put_many(&keys, &bodies)?;
         self.saved.fetch_add(answers.iter().filter(|answer| answer.status == Status::Saved).count() as u64, SeqCst);
         self.recent.store(first, SeqCst);
@@ -134,7 +135,7 @@ impl Race {
     fn read_held(&self, client: &Client, held: &mut Held) -> Result<()> {
         let mut buffer = [MARKER; OBJECT_BYTES + 64];
         let status = client.read_into(&held.location, &mut buffer)?.status;
-        let is_right = match body::inspect(&held.key, OBJECT_BYTES, &buffer) {
+        let is_right = match body::inspect(&held.key, OBJECT_BYTES, body::PAGE, &buffer) {
             Contents::Whole(version) => version < held.issued && *held.version.get_or_insert(version) == version,
             Contents::Untouched => status != Status::Hit,
             Contents::Part(_) | Contents::Foreign => false,

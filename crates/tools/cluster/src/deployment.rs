@@ -49,6 +49,9 @@ pub struct Deployment {
     /// Whether the clients serve their local caches to each other
     #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
     serve_peers: bool,
+    /// Have the clients encrypt each body under its key
+    #[arg(long)]
+    pub encrypt: bool,
 }
 
 /// Bits a second.
@@ -94,6 +97,7 @@ impl Deployment {
         }
         config.rack =
             cluster.and_then(|cluster| cluster.spec.rack_of(number % usize::from(self.machines))).or(config.rack);
+        config.encrypt = self.encrypt;
         Worker::new(config, cluster.and_then(|cluster| cluster.machine_of(number)))
     }
 

@@ -54,7 +54,16 @@ impl Slots {
     pub fn location(&self, slot: &Slot, index: usize, cluster: Option<ClusterId>) -> Option<Location> {
         let &Stored { object, size, first, ref copies, is_packed, .. } = slot.stored.as_ref()?;
         let place = first + (index - slot.buffers.start) as u16;
-        Some(Location { cluster, key: self.keys[index], object, size, place, is_packed, copies: copies.clone() })
+        Some(Location {
+            cluster,
+            key: self.keys[index],
+            object,
+            size,
+            place,
+            is_packed,
+            copies: copies.clone(),
+            secret: None,
+        })
     }
 }
 

@@ -285,7 +285,7 @@ impl Load {
         // A block for which the gate is closed gets no answer, and does not hold up the others.
         let is_done = !part.gate.is_open_for_any(place.block..place.block + 1) || {
             let mut staging = Scratch::take();
-            let decoded = hit.read(index, &mut staging).map(|stored| part.gate.decode(place, stored));
+            let decoded = hit.read(index, &mut staging).map(|stored| part.gate.decode(&part.blocks, place, stored));
             matches!(decoded, Some(Ok(()) | Err(Failure::Broken)))
         };
         if is_done && unread_chunks.fetch_sub(1, AcqRel) == 1 {

@@ -101,7 +101,12 @@ pub fn serve(args: &Args, order: &str) -> Result<()> {
     let Order { masters, credentials, cores, clients, call } = serde_json::from_str(order)?;
     run_on(&cores)?;
     let masters = Vec::from_iter(masters.iter().map(|master| Address::from(master.as_str())));
-    let config = Config { credentials, timeout: args.timeout, ..Config::new(masters, TENANTS[0]) };
+    let config = Config {
+        credentials,
+        timeout: args.timeout,
+        encrypt: args.deployment.encrypt,
+        ..Config::new(masters, TENANTS[0])
+    };
     let mut workers = Vec::new();
     for _ in 0..clients {
         let worker = Worker::new(config.clone(), None)?;

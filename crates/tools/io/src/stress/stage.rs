@@ -76,7 +76,8 @@ impl<'a> Stage<'a> {
     /// Stores the prefixes from 0 on, from a client that has no local cache.
     pub fn store(&self, tenant: &str, prefixes: u32) -> Result<()> {
         const SAVERS: usize = 4;
-        let worker = Worker::new(self.cluster.client_config(tenant), self.cluster.machine_of(0))?;
+        let config = Config { encrypt: self.args.deployment.encrypt, ..self.cluster.client_config(tenant) };
+        let worker = Worker::new(config, self.cluster.machine_of(0))?;
         let (blocks, turn) = (self.args.blocks.into(), self.args.turn.unwrap_or(self.args.blocks).into());
         let save_share = |saver: usize| {
             let client = worker.client()?.with_timeout(PATIENCE);
