@@ -356,9 +356,9 @@ impl Load {
 
     /// Reads a referred object from its next peer, or from a node once there is none.
     fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
-        let slot = &mut self.slots[index];
-        let referral = slot.referral.as_mut().expect("it was referred");
-        if referral.ask_next(cx, &self.terms, (index, self.bytes_ahead[index])) {
+        let blocks = self.slots.blocks(index);
+        let referral = self.slots[index].referral.as_mut().expect("it was referred");
+        if referral.ask_next(cx, &self.terms, (index, self.bytes_ahead[index]), blocks) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         } else {
             self.reading.remove(&index);
@@ -378,11 +378,12 @@ impl Load {
             else {
                 continue;
             };
-            if cx.transfers.is_overdue(cx.now, id, &other.address) {
+            if cx.transfers.is_overdue(cx.now, id, &other.address, slot.restarts) {
                 probe::reached("client: left a slow copy");
                 metrics::counter!("kvkeep_client_slow_reads_total").increment(1);
                 cx.stop(id);
                 slot.report_slow(cx, self.slots.keys[index]);
+                self.slots[index].restarts += 1;
                 self.read(cx, index, other);
             }
         }
@@ -507,7 +508,7 @@ impl Task for Load {
         let Some(index) = self.reader(buffers.start) else { return };
         // The last block is left for the read's end.
         let (slot, end) = (&self.slots[index], buffers.end.min(self.slots[index].buffers.end - 1));
-        if end > index && slot.read.is_some() {
+        if end > index {
             probe::reached("client: the head of a range arrived");
             let origin = if slot.read.is_some() { Origin::Node } else { Origin::Peer };
             self.split(end);

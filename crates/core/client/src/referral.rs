@@ -73,8 +73,9 @@ impl Referral {
         !self.is_windowed && nodes.has_transfers(peer) && nodes.expected(peer, self.blocks.bytes()) > 2 * at_node
     }
 
-    /// Starts a read from the next peer. If there is none, the caller goes back to the node.
-    pub fn ask_next(&mut self, cx: &mut Context, terms: &Terms, buffer: (usize, u64)) -> bool {
+    /// Asks the next peer for the blocks that are still `missing`. If there is none, the caller goes back to the node.
+    pub fn ask_next(&mut self, cx: &mut Context, terms: &Terms, buffer: (usize, u64), missing: Blocks) -> bool {
+        self.blocks = missing;
         let time_left = terms.deadline - cx.now;
         self.is_windowed = terms.recompute.is_some();
         let Some((place, _)) = self.best_peer(cx).filter(|_| time_left >= LEAST_TIME) else {

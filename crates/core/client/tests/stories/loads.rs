@@ -98,6 +98,28 @@ fn a_failed_or_slow_copy_gives_way_to_another() {
 }
 
 #[test]
+fn a_read_ends_though_every_copy_is_slower_than_expected() {
+    for (size, takes_ms) in [(100, 120), (100, 1000), (MIB, 1000)] {
+        let mut stage = Stage::new();
+        let call = stage.get(&[size], false);
+        stage.answer(Reply::Found(vec![hit(1, size, &[1, 2])]));
+        let mut reads = 0;
+        while let Some(read) = stage.running.first().map(|job| job.begin.id) {
+            reads += 1;
+            let is_left_to_run = |_| {
+                stage.trickle_ms(1);
+                stage.running.first().is_some_and(|job| job.begin.id == read)
+            };
+            if (0..takes_ms).all(is_left_to_run) {
+                stage.end(0, Ok(()));
+            }
+        }
+        assert_eq!(stage.statuses(call), [Hit], "after {reads} reads");
+        assert!(reads <= 6, "{reads}");
+    }
+}
+
+#[test]
 fn a_corrupt_copy_is_a_miss_only_if_no_other_is_hidden() {
     for (has_hidden_copies, expected) in [(false, Miss), (true, Unavailable)] {
         let (mut stage, Found::Hit(stored)) = (Stage::new(), hit(1, 100, &[1])) else { unreachable!() };

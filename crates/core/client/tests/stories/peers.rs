@@ -6,7 +6,7 @@ use kvkeep_client_core::*;
 use kvkeep_protocol::{
     Address,
     data::{Backlog, DataRequest, Holder, HolderNews, Refusal},
-    objects::Reply,
+    objects::{Found, Reply, Stored},
 };
 
 use crate::stage::*;
@@ -63,6 +63,25 @@ fn peers_are_asked_in_turn_and_the_node_hears_which_had_the_object() {
     stage.end(0, Ok(()));
     assert_eq!(stage.statuses(call), [Status::Hit]);
     assert_eq!(stage.told, [news(&[2], &[1])]);
+}
+
+#[test]
+fn the_blocks_that_a_peer_has_sent_are_kept_if_it_breaks_and_at_the_deadline() {
+    let (mut stage, Found::Hit(stored)) = (Stage::new(), hit(7, MIB / 8, &[1])) else { unreachable!() };
+    let call = stage.get(&[MIB / 8; 10], true);
+    stage.answer(Reply::Found(vec![Found::Hit(Stored { first: 5, count: 10, ..stored })]));
+    let (read, backlog) = (stage.running.remove(0).begin.id, Backlog { micros: 20_000, own_micros: 1000 });
+    stage.machine.referred(stage.now, read, backlog, vec![peer(1).into(), peer(2).into()]);
+    stage.collect();
+    for (next, buffer) in [(peer(2), 3), (node(1), 6)] {
+        stage.machine.progressed(stage.now, [(stage.running[0].begin.id, 3)]);
+        stage.end(0, Err(Failure::Broken));
+        let (job, blocks) = (&stage.running[0], stage.running[0].begin.request.blocks());
+        assert_eq!((asked(&stage), job.buffer, usize::from(blocks.first)), (next, buffer, 5 + buffer));
+        assert_eq!(blocks.keys[..], keys(10)[buffer..]);
+    }
+    stage.trickle_ms(5000);
+    assert_eq!(stage.statuses(call), [&[Status::Hit; 6][..], &[Status::Unavailable; 4]].concat());
 }
 
 #[test]
