@@ -139,6 +139,10 @@ impl World {
         // Low keys are the popular ones. Both tenants use the same digests, so only the tenant keeps them apart.
         let popular = self.rng.random_range(1..=self.plan.keys);
         let first = self.rng.random_range(0..popular);
+        if self.plan.shares_a_head {
+            let tail = (2..self.rng.random_range(3..8)).map(|depth| (1 + first) << 8 | depth);
+            return (0..2).chain(tail).map(|key| (key as u128).into()).collect();
+        }
         // A long prefix goes on to a second node.
         let longest = if self.rng.random_ratio(1, 16) { 20 } else { 3 };
         if !self.plan.packs {

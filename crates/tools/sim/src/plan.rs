@@ -82,6 +82,8 @@ pub struct Plan {
     pub pins_often: bool,
     /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
     pub packs: bool,
+    /// Whether every prompt begins with the same two blocks, as with a system prompt, and then goes its own way.
+    pub shares_a_head: bool,
     /// With none, no host has a label. With some, a third of the faults strike a whole rack.
     pub racks: usize,
 }
@@ -122,6 +124,7 @@ impl Plan {
             has_false_marks: false,
             pins_often: false,
             packs: false,
+            shares_a_head: false,
             racks: 0,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),

@@ -78,9 +78,14 @@ impl World {
         self.call(host, put, TIMEOUT);
         let answers = self.answers()?;
         let takes_objects = |host| !self.plan.has_witness || host != self.node_hosts().start;
-        let takes_it = |disk| open.contains(&disk) && !self.do_pins_keep_out(disk, self.size_of(key));
-        let has_room = self.live_disks().into_iter().any(|(host, disk)| takes_objects(host) && takes_it(disk));
-        if has_room && answers[0].1 != Status::Saved {
+        let mut disks = self.live_disks();
+        disks.retain(|&(host, disk)| takes_objects(host) && open.contains(&disk));
+        let is_right = match answers[0].1 {
+            Status::Saved => true,
+            Status::Unavailable => disks.iter().all(|&(_, disk)| self.do_pins_keep_out(disk, self.size_of(key))),
+            _ => disks.is_empty(),
+        };
+        if !is_right {
             self.oracle.violate(Promise::Recovery, format!("after the faults, a put was {}", answers[0].1));
         }
         Some(())

@@ -21,8 +21,18 @@ fn racks_that_are_killed_frozen_cut_off_or_relabelled_break_no_promise() {
     ] {
         assert!(runs_through(path) > 50, "{path}");
     }
-    // Few runs share a head often enough to have it copied.
-    assert!(runs_through("master: copied a shared head to a second rack") > 10);
+}
+
+#[test]
+fn a_shared_head_is_copied_while_racks_come_and_go() {
+    let plan = |seed| Plan { shares_a_head: true, ..Plan::from_seed(seed).in_racks() };
+    let is_copied = |&seed: &u64| {
+        let report = run(plan(seed), &[]);
+        assert_eq!(report.violation, None, "seed {seed}");
+        report.reached.contains_key("master: copied a shared head to a second rack")
+    };
+    let copied = (0..80).into_par_iter().filter(is_copied).count();
+    assert!(copied > 10, "{copied}");
 }
 
 fn caught(guard: Guard, detail: &str) {
