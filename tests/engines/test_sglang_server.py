@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import random
 import re
 import shutil
 import urllib.error
@@ -13,6 +14,8 @@ from harness import PATIENT, assert_feeds_the_dashboard, tiny_model, tokens, wai
 from hit_rate import assert_counted
 from router import Router
 from sglang_harness import HIT, LENGTH, PAGE, Sglang, running
+
+import kvkeep
 
 FLAGS = ["--enable-lora", "--max-lora-rank", "8", "--lora-target-modules", "o_proj", "--lora-backend", "torch_native"]
 FLAGS += ["--max-device-loras", "2", "--enable-streaming-session"]
@@ -259,17 +262,18 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
         wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced again")
         assert router.holds("DISK") == first
 
-        # The local cache protects what was read again, so the prompt that leaves is one that was only saved.
-        server.fill(tokens(1, LENGTH), pages=2 * LENGTH // PAGE)
-        wait_for(lambda: router.holds("DISK").keys() - first.keys(), "another prompt to be announced")
-        second, seeds = router.holds("DISK").keys() - first.keys(), itertools.count(2)
-        assert second
+        seeds = itertools.count(1)
 
         def has_left():
-            server.fill(tokens(next(seeds), LENGTH))
-            return not second <= router.holds("DISK").keys()
+            server.fill(tokens(seed := next(seeds), LENGTH))
+            # The local cache protects what was read again, so only objects that are read too can take its place.
+            assert neighbour.put(f"rival {seed}", value := random.randbytes(1 << 19)) == kvkeep.Status.SAVED
+            assert neighbour.get(f"rival {seed}") == neighbour.get(f"rival {seed}") == value
+            return not first.keys() <= router.holds("DISK").keys()
 
-        wait_for(has_left, "other prompts to push it out")
+        shared = {name: options[name] for name in ["masters", "tenant", "local_cache", "local_cache_size"]}
+        with kvkeep.Client(**shared) as neighbour:
+            wait_for(has_left, "other objects to push it out")
 
 
 def test_an_untested_release_runs_without_the_cache(cluster, options, tmp_path):
