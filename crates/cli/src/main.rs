@@ -17,6 +17,7 @@ mod settings;
 mod status;
 mod tenants;
 mod up;
+mod upgrade;
 mod watch;
 
 use std::{env, ffi::OsString, process::ExitCode};
@@ -68,6 +69,9 @@ enum Command {
     Masters(masters::Change),
     /// Go on when the masters wait for one that will not return, or have lost history
     Recover(recover::RecoverArgs),
+    /// See who runs which release, or finish a rolling upgrade
+    #[command(subcommand)]
+    Upgrade(upgrade::Step),
     /// Show or set how much a tenant may store
     Quota(tenants::QuotaArgs),
     /// Remove all of a tenant's objects
@@ -123,6 +127,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
         Command::Recover(args) => recover::run(args),
+        Command::Upgrade(step) => upgrade::run(step),
         Command::Quota(args) => tenants::quota(args),
         Command::Purge(args) => tenants::purge(args),
         Command::Credentials(args) => credentials::run(args),

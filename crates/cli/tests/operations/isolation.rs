@@ -158,7 +158,7 @@ fn a_tenant_is_no_operator_and_no_node() {
         path: String::new(),
         problems: Vec::new(),
         rack: None,
-        version: String::new(),
+        release: kvkeep_protocol::Release::current(),
     };
     let answer = rival.say(ToMaster::Node(before.id, NodeMessage::Mount(takeover)));
     assert_eq!(answer, FromMaster::Node(before.id, NodeOrder::Refused(MountRefusal::NotAllowed)));

@@ -38,6 +38,7 @@ pub enum Change {
     /// A `Save`, `AddCopy` or `MoveCopy` has been decided.
     Stored(Verdict),
     Barrier(u64),
+    LevelRaised,
 }
 
 /// A namespace's records, once its report has been merged. Only the catalog makes one, so none of them is missing.

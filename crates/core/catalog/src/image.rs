@@ -24,6 +24,7 @@ use crate::{
     former_tenants::FormerTenants,
     history::History,
     legacy::OldPins,
+    levels::Levels,
     pages::FrozenPage,
     pins::Shards,
     run_in_turn,
@@ -99,6 +100,7 @@ pub struct Image {
     given_up: Vec<u64>,
     old_pins: OldPins,
     former_tenants: FormerTenants,
+    levels: Levels,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
     pub(crate) runs: TablePages,
@@ -162,7 +164,8 @@ impl Image {
         (&self.absences.0, &self.given_up, &self.old_pins, &self.former_tenants).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| frozen.mounted.adopted_in)).serialize(out)?;
         (&self.header.history.signing, &self.header.history.forgiven).serialize(out)?;
-        Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)
+        Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)?;
+        self.levels.serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -224,6 +227,7 @@ impl Catalog {
             given_up: self.namespaces().map(|(_, namespace)| namespace.given_up_bytes).collect(),
             old_pins: self.old_pins.clone(),
             former_tenants: self.former_tenants.clone(),
+            levels: self.levels.clone(),
             pins: self.pins.shards.clone(),
             namespaces,
             runs: TablePages::default(),

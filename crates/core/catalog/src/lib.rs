@@ -20,6 +20,7 @@ mod increment;
 mod index;
 mod labels;
 mod legacy;
+mod levels;
 mod load;
 mod paged;
 mod pages;
@@ -81,6 +82,7 @@ use crate::{
     image::FrozenTenants,
     index::Index,
     legacy::OldPins,
+    levels::Levels,
     paged::Paged,
     pages::{PageList, Pages},
     runs::Runs,
@@ -196,6 +198,7 @@ pub struct Catalog {
     /// The index of the last entry applied.
     position: u64,
     history: History,
+    levels: Levels,
     doubts: Doubts,
     absences: Absences,
     clock_unix_s: u32,
@@ -231,6 +234,7 @@ impl Catalog {
         Self {
             position: 0,
             history: History::default(),
+            levels: Levels::default(),
             doubts: Doubts::default(),
             absences: Absences::default(),
             clock_unix_s: 0,

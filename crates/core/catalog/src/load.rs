@@ -29,6 +29,7 @@ use crate::{
     increment::DiskChanges,
     index::{Index, IndexPart},
     legacy::{self, OldPins, old_pin},
+    levels::Levels,
     pages::{FilledPage, PageFiller},
     pins::StoredPins,
     record::{ADOPTED, BEREFT},
@@ -82,6 +83,7 @@ pub(crate) struct Preamble {
     pub adopted_in: Vec<MountGeneration>,
     /// And these.
     pub labels: Vec<Labels>,
+    pub levels: Levels,
     pub old_pins: OldPins,
     pub former_tenants: FormerTenants,
     pub pins: StoredPins,
@@ -149,6 +151,7 @@ impl Preamble {
         header.history.signing = Option::deserialize_reader(input)?;
         header.history.forgiven = legacy::read_if(version >= 9, input)?;
         let labels = legacy::read_if(version >= 9, input)?;
+        let levels = legacy::read_if(version >= 10, input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
         Ok(Self {
@@ -162,6 +165,7 @@ impl Preamble {
             given_up,
             adopted_in,
             labels,
+            levels,
             old_pins,
             former_tenants,
             pins,
@@ -174,6 +178,7 @@ impl Preamble {
         let mut catalog = Catalog {
             position: header.position,
             history: header.history,
+            levels: self.levels,
             last_mount: header.last_mount,
             objects: header.objects,
             clock_unix_s: additions.clock_unix_s,

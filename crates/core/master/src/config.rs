@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{RunAll, run_in_turn};
-use kvkeep_protocol::limits;
+use kvkeep_protocol::{Release, limits};
 
 #[derive(Clone, Debug)]
 pub struct Config {
     pub consensus: kvkeep_consensus::Config,
     pub rack: Option<String>,
+    /// Only a test has a master pass for another.
+    pub release: Release,
     /// Past this many records, each put evicts. At 128 bytes each the default is 26 GB of memory.
     pub max_records: u64,
     /// Copies in one page of a report.
@@ -32,6 +34,7 @@ impl Config {
         Self {
             consensus,
             rack: None,
+            release: Release::current(),
             max_records: 200_000_000,
             report_page: limits::REPORT_PAGE as u32,
             lease: limits::LEASE,

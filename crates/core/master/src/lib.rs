@@ -40,6 +40,7 @@ mod status;
 mod succession;
 mod tenants;
 mod traffic;
+mod upgrade;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};
 
@@ -97,6 +98,7 @@ pub struct Master {
     begun_recovery: Option<Recovery>,
     slack: slack::Slack,
     master_racks: master_racks::MasterRacks,
+    releases: upgrade::Releases,
     traffic: traffic::Traffic,
     succession: succession::Succession,
     tenant_names: tenants::TenantNames,
@@ -149,6 +151,7 @@ impl Master {
             begun_recovery: None,
             slack: Default::default(),
             master_racks: Default::default(),
+            releases: Default::default(),
             traffic: Default::default(),
             succession: Default::default(),
             tenant_names: Default::default(),
@@ -188,6 +191,7 @@ impl Master {
         self.announcer.closed(connection);
         self.clock.closed(connection);
         self.key_spaces.closed(connection);
+        self.releases.closed(connection);
         if let Role::Primary(primary) = &mut self.role {
             primary.closed(connection);
         }
@@ -276,7 +280,7 @@ impl Master {
     /// Acts on the events since the last call, and returns what to do.
     ///
     /// # Errors
-    /// A committed entry can't be read, because a later version wrote it. The process must end.
+    /// A committed entry can't be read, or the cluster's level is above this release's. The process must end.
     pub fn flush(&mut self, now: Time) -> io::Result<vec::Drain<'_, Effect>> {
         self.flush_watching(now, &mut |_, _| {})
     }
@@ -287,6 +291,7 @@ impl Master {
         now: Time,
         watch: &mut impl FnMut(u64, &[u8]),
     ) -> io::Result<vec::Drain<'_, Effect>> {
+        self.check_level(&self.catalog())?;
         if let Role::Primary(_) = self.role {
             let hits = self.lookups.take_hits();
             self.as_primary(now, |primary, cx| primary.used(cx, &hits));

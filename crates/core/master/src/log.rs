@@ -94,7 +94,7 @@ impl Master {
                 primary.moved(&moves);
             }
         }
-        Ok(())
+        self.check_level(catalog)
     }
 
     fn apply_group(&mut self, now: Time, catalog: &mut Catalog, position: u64, group: &[Command]) {

@@ -12,7 +12,7 @@ use kvkeep_protocol::{
     objects::{Reply, Request},
 };
 
-use crate::{Master, context::Caller, primary::Primary};
+use crate::{Master, context::Caller, primary::Primary, role::Role};
 
 /// Requests are served once they name this many keys, or at the next flush. That is enough for their cache misses to
 /// overlap, and few enough for what was fetched to stay cached.
@@ -187,6 +187,12 @@ impl Master {
                 return self.out.answer(caller, reply);
             }
             (AdminRequest::StartNewCluster, _) => self.start_new_cluster(now),
+            (AdminRequest::UpgradeStatus, Role::Primary(_)) => {
+                return self.out.answer(caller, AdminReply::Upgrade(self.upgrade_status().into()));
+            }
+            (AdminRequest::FinishUpgrade { skip_dormant }, Role::Primary(_)) => {
+                return self.finish_upgrade(now, caller, skip_dormant);
+            }
             (body, _) => match self.as_primary(now, |primary, cx| primary.admin(cx, caller, body)) {
                 Some(()) => return,
                 None => Err(Refused::NotPrimary),

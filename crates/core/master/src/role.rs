@@ -66,6 +66,7 @@ impl Master {
         self.out.propose(&Command::Term(self.count_of_recoveries()));
         self.out.propose(&Command::Term(TermCommand::Sign(MarkKey(derive(&self.seed, "marks")))));
         self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least }));
+        self.founding_level().into_iter().for_each(|raise| self.out.propose(&Command::Term(raise)));
         self.role = Role::Promoting { nonce };
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    ClusterId, ConnectionId, Epoch, ExtentGeneration, InstanceId, MountGeneration, Time,
+    ClusterId, ConnectionId, Epoch, ExtentGeneration, InstanceId, Level, MountGeneration, Release, Time,
     admin::Problem,
     control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     data::{GrantKey, Refusal, Write},
@@ -41,6 +41,7 @@ pub(crate) struct Session {
     next_wall_clock: Time,
     copying: usize,
     problems: Vec<Problem>,
+    level: Level,
 }
 
 impl Session {
@@ -61,6 +62,7 @@ impl Session {
             next_wall_clock: Time::default(),
             copying: 0,
             problems: Vec::new(),
+            level: Level::default(),
         }
     }
 }
@@ -142,6 +144,11 @@ impl Node {
         self.send(NodeMessage::Copied { tenant: order.tenant, key: identity.key, copy, durable });
     }
 
+    /// The cluster's, as the primary last said. Nothing of a higher one may be written or sent.
+    pub fn level(&self) -> Level {
+        self.session.level
+    }
+
     /// Whether another cluster has taken the place of the one that this disk is mounted in, and still waits for.
     pub fn is_displaced(&self) -> bool {
         self.session.is_displaced
@@ -209,7 +216,7 @@ impl Node {
             erased_below: self.superblock.erased_below,
             path,
             problems,
-            version: kvkeep_protocol::VERSION.into(),
+            release: Release::current(),
             rack: self.config.rack.clone(),
         }));
     }
@@ -240,7 +247,10 @@ impl Node {
     fn on_order(&mut self, now: Time, connection: ConnectionId, order: NodeOrder) {
         match order {
             NodeOrder::Describe { token, copies, verify } => self.describe(token, copies, verify),
-            NodeOrder::Fence { mark, mount, key } => self.on_fence(connection, mark, mount, key),
+            NodeOrder::Fence { mark, mount, key, level } => {
+                self.session.level = level;
+                self.on_fence(connection, mark, mount, key);
+            }
             NodeOrder::SendReport { mount, from, page } => self.report(mount, from, page),
             NodeOrder::ListRanges { token, ranges } => {
                 match report::listing(token, &ranges, |first| self.copies.generations_from(first)) {
@@ -249,6 +259,7 @@ impl Node {
                     None => self.mount(now),
                 }
             }
+            NodeOrder::Level(level) => self.session.level = level,
             NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {
                 let ready = self.fence_is_durable();
@@ -382,6 +393,7 @@ impl Node {
             (
                 MountRefusal::NotAllowed
                 | MountRefusal::FalseMark
+                | MountRefusal::TooOld(_)
                 | MountRefusal::Invalid
                 | MountRefusal::TooManyDisks
                 | MountRefusal::InUse,

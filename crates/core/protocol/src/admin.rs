@@ -10,6 +10,7 @@ use crate::{
     key_spaces::KeySpaceStatus,
     mount::{Disk, Load},
     outcomes::{Misses, Outcomes},
+    release::UpgradeStatus,
     wire::Wire,
 };
 
@@ -73,6 +74,13 @@ pub enum AdminRequest {
     },
     /// The masters within reach, and the disks that have no other primary, go on as a new, empty cluster.
     StartNewCluster,
+    /// Answered by `Upgrade`.
+    UpgradeStatus,
+    /// Raises the cluster's level to its target. Refused while a server is behind.
+    FinishUpgrade {
+        /// Dormant disks may be behind. They are refused until they return with the later release.
+        skip_dormant: bool,
+    },
     /// What a request from a later release is read as. It is refused in these words.
     #[wire(unknown)]
     Unknown(String),
@@ -92,6 +100,7 @@ pub enum AdminReply {
     /// What a reply from a later release is read as.
     #[wire(unknown)]
     Unknown(String),
+    Upgrade(Box<UpgradeStatus>),
 }
 
 /// One master's view. Only the primary's is current.

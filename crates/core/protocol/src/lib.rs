@@ -27,6 +27,7 @@ pub mod probe;
 mod problem;
 mod rack;
 pub mod relay;
+pub mod release;
 mod run;
 pub mod tasks;
 mod time;
@@ -43,8 +44,6 @@ pub use naming::{BadList, ClusterName, MasterList};
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
 pub use rack::{BadRack, RackId, parse_rack};
+pub use release::{Level, Release, VERSION};
 pub use run::*;
 pub use time::{Time, time_for};
-
-/// This release. Releases that share a version of the wire may run together.
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -20,6 +20,7 @@ use crate::{
     data::{Grant, GrantKey},
     objects::CopyAt,
     problem::Problem,
+    release::{Level, Release, TooOld},
     wire::Wire,
 };
 
@@ -149,6 +150,8 @@ pub enum NodeOrder {
         mark: Mark,
         mount: MountGeneration,
         key: GrantKey,
+        /// What the log has committed.
+        level: Level,
     },
     /// Send a page of the report. The primary asks for each, so no report can flood a link.
     SendReport {
@@ -220,6 +223,8 @@ pub enum NodeOrder {
         token: u64,
         ranges: Vec<(ExtentGeneration, ExtentGeneration)>,
     },
+    /// The cluster's level has risen since the fence.
+    Level(Level),
 }
 
 /// An idempotent compare-and-swap. It succeeds if `instance` is the current one, or the namespace is unknown, or
@@ -241,8 +246,7 @@ pub struct Mount {
     pub path: String,
     /// What is wrong with the node's other disks, which can't speak for themselves.
     pub problems: Vec<Problem>,
-    /// The release that the node runs.
-    pub version: String,
+    pub release: Release,
     pub rack: Option<String>,
 }
 
@@ -331,6 +335,9 @@ pub enum MountRefusal {
     /// Take a new id, and mount again.
     #[error("it is an older copy: another file of this disk has saved objects since")]
     OlderCopy,
+    /// Stop for good.
+    #[error(transparent)]
+    TooOld(TooOld),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Wire)]

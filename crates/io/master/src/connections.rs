@@ -76,6 +76,9 @@ impl Connections {
         if let Role::Tenant(name) = accepted.role() {
             self.events.urgent(Event::TenantName(name.clone()));
         }
+        if let Some(release) = accepted.release() {
+            self.events.urgent(Event::Release(id, accepted.peer().clone(), release));
+        }
         let Link { peer, mut reader, sender } = accepted.into_link()?;
         let window = Arc::new(Semaphore::new(MAX_MESSAGE_WORK as usize));
         let large_replies = LargeReplies::new();

@@ -94,6 +94,7 @@ impl Driver {
     fn handle(&mut self, now: Time, event: Event) {
         match event {
             Event::TenantName(name) => self.master.learn_tenant_name(name),
+            Event::Release(connection, peer, release) => self.master.learn_release(connection, peer, release),
             Event::Connected(connection, principal) => self.master.connected(connection, principal),
             Event::Message(Received { connection, from, message, arrived, .. }) => {
                 let waited = now - Time(arrived - self.started);

@@ -8,7 +8,7 @@ use std::{
 use kvkeep_consensus::{Stored, TransferDone};
 use kvkeep_master::{Finished, PolicyTurnDone, SnapshotWritten, State, ToPeer};
 use kvkeep_protocol::{
-    Address, ConnectionId, Principal,
+    Address, ConnectionId, Principal, Release,
     admin::{Busy, ClusterStatus},
     control::ToMaster,
 };
@@ -22,6 +22,7 @@ pub type Events = Arc<SharedInbox>;
 #[expect(clippy::large_enum_variant, reason = "nearly all are messages, and a box would cost each a cache miss")]
 pub enum Event {
     Connected(ConnectionId, Principal),
+    Release(ConnectionId, Principal, Release),
     TenantName(String),
     Message(Received),
     Closed(ConnectionId),

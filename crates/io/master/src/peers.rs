@@ -247,6 +247,9 @@ impl Receiver {
         from: Address,
         accepted: Accepted,
     ) -> io::Result<Infallible> {
+        if let Some(release) = accepted.release() {
+            self.events.urgent(Event::Release(connection, accepted.peer().clone(), release));
+        }
         let mut link = accepted.into_link()?;
         let window = Arc::new(Semaphore::new(WINDOW));
         let error = loop {

@@ -157,7 +157,7 @@ impl Admin {
         Ok(ClusterStatus { primary: None, ..view })
     }
 
-    /// Asks the primary, and gives its last reply: `Done` or `Status`.
+    /// Asks the primary, and gives its last reply.
     pub fn request(&mut self, request: AdminRequest, timeout: Duration) -> Result<AdminReply, AdminError> {
         self.stream(request, timeout, |_| {})
     }
@@ -171,8 +171,14 @@ impl Admin {
         mut page: impl FnMut(AdminReply),
     ) -> Result<AdminReply, AdminError> {
         let deadline = Instant::now() + timeout;
-        let may_repeat =
-            matches!(request, AdminRequest::Purge(_) | AdminRequest::Drain { .. } | AdminRequest::SetQuota { .. });
+        let may_repeat = matches!(
+            request,
+            AdminRequest::Purge(_)
+                | AdminRequest::Drain { .. }
+                | AdminRequest::SetQuota { .. }
+                | AdminRequest::UpgradeStatus
+                | AdminRequest::FinishUpgrade { .. }
+        );
         loop {
             let primary = self.find(deadline, |finder| Some(finder.primary()?.0))?;
             match self.exchange(primary, &request, timeout, &mut page) {

@@ -10,7 +10,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use kvkeep_protocol::{
-    ClusterId, ClusterName, Principal, TenantId,
+    ClusterId, ClusterName, Principal, Release, TenantId,
     frame::{self, FrameError, OLDEST_WIRE_VERSION, PREFIX_BYTES, WIRE_VERSION},
     wire::{self, Shape, Wire},
 };
@@ -19,7 +19,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use crate::{
-    Endpoint, Error, Holder, Rejection, Role,
+    Accepted, Endpoint, Error, Holder, Rejection, Role,
     error::bad_frame,
     tls::Configs,
     trust::{Renewal, Trust},
@@ -64,6 +64,9 @@ struct Hello {
     cluster: Option<ClusterId>,
     /// An end that has no cluster yet may know this much.
     name: Option<ClusterName>,
+    /// Only masters are told.
+    #[wire(added)]
+    release: Option<Release>,
 }
 
 #[derive(Wire)]
@@ -86,6 +89,14 @@ pub(crate) struct Established<S> {
     /// The listener's operator has chosen not to encrypt what follows.
     pub plaintext_bodies: bool,
     pub trust: Option<Trust>,
+    release: Option<Release>,
+}
+
+impl Accepted {
+    /// What the dialler says that it runs.
+    pub fn release(&self) -> Option<Release> {
+        self.established.release.clone().filter(Release::is_valid)
+    }
 }
 
 pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Target) -> Result<Established<S>, Error> {
@@ -94,7 +105,8 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         Target::Data(_) => Service::Data,
         Target::Tunnel => Service::Tunnel,
     };
-    let hello = Hello { service, role: own.role.clone(), cluster: own.cluster(), name: own.cluster_name() };
+    let release = (service == Service::Master).then(Release::current);
+    let hello = Hello { service, role: own.role.clone(), cluster: own.cluster(), name: own.cluster_name(), release };
     let configs = own.keyring.as_ref().map(|keyring| keyring.current());
     let mut transport = match &configs {
         None => {
@@ -111,7 +123,8 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         (Target::Data(tenant), Principal::Tenant(lender)) if tenant == *lender => {}
         _ => return Err(Rejection::WrongPeer(format!("{} may not serve this connection", welcome.role)).into()),
     }
-    Ok(Established { trust, transport, service, peer, role: welcome.role, plaintext_bodies: welcome.plaintext_bodies })
+    let Welcome { role, plaintext_bodies } = welcome;
+    Ok(Established { trust, transport, service, peer, role, plaintext_bodies, release: None })
 }
 
 /// Each packet costs both ends a wake-up. So TLS's first message leaves with the preamble, and `hello` with its last.
@@ -183,7 +196,8 @@ async fn answer<S: Socket>(
     let welcome =
         verdict.as_ref().map(|_| Welcome { role: own.role.clone(), plaintext_bodies }).map_err(Rejection::clone);
     send(&mut transport, &welcome).await?;
-    Ok(Established { trust: verdict?, transport, service: hello.service, peer, role: hello.role, plaintext_bodies })
+    let Hello { service, role, release, .. } = hello;
+    Ok(Established { trust: verdict?, transport, service, peer, role, plaintext_bodies, release })
 }
 
 fn admit(own: &Endpoint, service: Service, hello: &Hello) -> Result<(), Rejection> {

@@ -339,7 +339,7 @@ impl Disk {
             path,
             problems: Vec::new(),
             rack: None,
-            version: String::new(),
+            release: kvkeep_protocol::Release::current(),
         };
         Ok(Self { id: rand::random::<u128>().into(), mount, copies: BTreeSet::new() })
     }

@@ -110,7 +110,7 @@ impl Draw {
             path: self.of(&["", "/disk"]).into(),
             problems,
             rack: None,
-            version: String::new(),
+            release: kvkeep_protocol::Release::current(),
         }
     }
 

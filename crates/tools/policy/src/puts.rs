@@ -236,7 +236,7 @@ impl Bench {
                 path: "disk".into(),
                 problems: Vec::new(),
                 rack: None,
-                version: String::new(),
+                release: kvkeep_protocol::Release::current(),
             };
             bench.tell_as_node(id.into(), NodeMessage::Mount(mount));
         }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    ExtentGeneration, InstanceId, MountGeneration, NamespaceId, TenantId,
+    ExtentGeneration, InstanceId, MountGeneration, NamespaceId, Release, TenantId,
     mount::{Disk, HeldCopy},
     probe::{self, Guard},
 };
@@ -77,10 +77,16 @@ pub enum DiskCommand {
     } = 90,
     /// Another disk is up with this one's host label and path.
     HasNamesake(NamespaceId) = 91,
+    /// What this instance runs.
+    SetRelease {
+        namespace: NamespaceId,
+        instance: InstanceId,
+        release: Release,
+    } = 92,
 }
 
 impl DiskCommand {
-    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 41, 80, 81, 90, 91];
+    pub(crate) const TAGS: &[u8] = &[1, 2, 3, 5, 19, 32, 35, 41, 80, 81, 90, 91, 92];
 }
 
 impl Catalog {
@@ -139,6 +145,9 @@ impl Catalog {
                 {
                     mounted.labels.rack.clone_from(rack);
                 }
+            }
+            DiskCommand::SetRelease { namespace, instance, ref release } => {
+                self.set_release(namespace, instance, release)
             }
             DiskCommand::HasNamesake(namespace) => {
                 if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
@@ -230,6 +239,7 @@ impl Catalog {
         if let Some(namespace) = self.namespaces[number.0 as usize].take_if(empty) {
             self.namespace_numbers.remove(&namespace.mounted.id);
             self.namespaces_by_id.remove(&namespace.mounted.id);
+            self.levels.forget(namespace.mounted.id);
             self.pages.reclaim(namespace.list);
             changes.push(Change::Forgotten(number, namespace.mounted.id));
         }

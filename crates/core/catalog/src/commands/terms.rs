@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Epoch,
+    Epoch, Level,
     mount::Mark,
     probe::{self, Guard},
 };
@@ -37,12 +37,14 @@ pub enum TermCommand {
     } = 18,
     /// As [`TermCommand::Forced`], while some masters are absent. With the marks of the nodes' disks within reach.
     ForcedApart { times: u32, at_start: u32, shown: Vec<Mark> } = 144,
+    /// Void unless every disk is known to be served by a release that supports that level.
+    RaiseLevel { to: Level, skip_dormant: bool } = 145,
     /// The secret that signs marks, unless the log has one already. It comes before a `Promote`.
     Sign(MarkKey) = 159,
 }
 
 impl TermCommand {
-    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18, 144, 159];
+    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18, 144, 145, 159];
 }
 
 impl Catalog {
@@ -76,6 +78,7 @@ impl Catalog {
                 self.position = previous;
                 self.history.signing.get_or_insert(Signing { key, since: self.last_mount });
             }
+            TermCommand::RaiseLevel { to, skip_dormant } => self.raise_level(to, skip_dormant, changes),
             TermCommand::Barrier(token) => changes.push(Change::Barrier(token)),
         }
     }

@@ -35,7 +35,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
     let absences = Absences(std::sync::Arc::new(read_if(version >= 6, input)?));
     let given_up = read_if(version >= 6, input)?;
     let _awaits_upgrade: bool = read_if(version >= 7, input)?;
-    let (adopted_in, labels, old_pins, former_tenants, pins) = Default::default();
+    let (adopted_in, labels, levels, old_pins, former_tenants, pins) = Default::default();
     Ok(Preamble {
         version,
         header,
@@ -47,6 +47,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
         given_up,
         adopted_in,
         labels,
+        levels,
         old_pins,
         former_tenants,
         pins,

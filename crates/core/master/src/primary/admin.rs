@@ -1,9 +1,9 @@
 //! An operator's changes. Each is answered once it has taken effect.
 
-use kvkeep_catalog::{Catalog, Command, DiskCommand, MAX_TENANTS, TenantCommand, WitnessCommand};
+use kvkeep_catalog::{Catalog, Command, DiskCommand, MAX_TENANTS, TenantCommand, TermCommand, WitnessCommand};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    ExtentGeneration, NamespaceId, TenantId,
+    ExtentGeneration, Level, NamespaceId, TenantId,
     admin::{AdminReply, Choice},
 };
 
@@ -25,6 +25,7 @@ enum Until {
     Enrolled(TenantId),
     Forgotten(NamespaceId),
     Purged(TenantId, ExtentGeneration),
+    Raised(Level),
 }
 
 #[derive(Default)]
@@ -96,6 +97,11 @@ impl Admin {
         self.in_log.push(cx, (caller, Until::Purged(tenant, below)));
     }
 
+    pub fn raise_level(&mut self, cx: &mut Context, caller: Caller, to: Level, skip_dormant: bool) {
+        cx.out.propose(&Command::Term(TermCommand::RaiseLevel { to, skip_dormant }));
+        self.in_log.push(cx, (caller, Until::Raised(to)));
+    }
+
     pub fn apply(&mut self, cx: &mut Context, caller: Caller, command: &Command) {
         cx.out.propose(command);
         let until = if let Command::Tenant(TenantCommand::SetQuota { tenant, .. }) = *command {
@@ -123,6 +129,10 @@ impl Admin {
             {
                 refuse(cx, caller, format!("the cluster already has {MAX_TENANTS} other tenants"));
             }
+            // The next try names it, if it is behind.
+            Some((caller, Until::Raised(to))) if cx.catalog.level() < to => {
+                cx.out.answer(caller, AdminReply::Busy("a disk has just been mounted".into()));
+            }
             Some(waiter) => self.waiting.push(waiter),
         }
         true
@@ -138,7 +148,7 @@ impl Admin {
         let catalog = cx.catalog;
         let seating = Seating { catalog, namespaces };
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
-            Until::Applied | Until::Enrolled(_) => true,
+            Until::Applied | Until::Enrolled(_) | Until::Raised(_) => true,
             // The masters may be stopped as soon as this is answered, and vacant seats would then need an operator.
             Until::Forgotten(id) => is_condemned(catalog, id) != Some(true) && !seating.is_filling_seats(),
             Until::Purged(_, below) => purges.is_done(catalog, namespaces, below),
@@ -146,7 +156,9 @@ impl Admin {
         for (caller, until) in self.waiting.extract_if(.., is_due) {
             match until {
                 Until::Purged(..) => witnesses.hold(cx, caller, Answer::Purged),
-                Until::Applied | Until::Enrolled(_) | Until::Forgotten(_) => cx.out.answer(caller, AdminReply::Done),
+                Until::Applied | Until::Enrolled(_) | Until::Forgotten(_) | Until::Raised(_) => {
+                    cx.out.answer(caller, AdminReply::Done)
+                }
             }
         }
     }

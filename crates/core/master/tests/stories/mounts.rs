@@ -419,6 +419,10 @@ fn a_tenant_that_lends_disks_without_end_leaves_room_for_others() {
     }
     stage.settle();
     assert!(stage.unobeyed.contains(&((100 + ITS_SHARE).into(), NodeOrder::Refused(MountRefusal::TooManyDisks))));
+    // As the real driver does.
+    while stage.master.consensus().has_backlog() {
+        stage.pass_ms(10);
+    }
     stage.lent.push(1.into());
     [1, 2].into_iter().for_each(|disk: u128| stage.add_node(disk.into()));
     assert!([1, 2].into_iter().all(|disk| stage.namespace(disk).writable));

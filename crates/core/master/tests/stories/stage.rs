@@ -188,7 +188,7 @@ impl Stage {
             path: "disk".into(),
             problems: Vec::new(),
             rack: None,
-            version: String::new(),
+            release: kvkeep_protocol::Release::current(),
         };
         let link = ConnectionId(0);
         self.nodes.insert(

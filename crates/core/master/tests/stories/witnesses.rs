@@ -342,7 +342,7 @@ fn a_mount_that_is_refused_proves_no_lost_history() {
     let sound = Mount { seen: ahead[0], ..stage.node(0).mount.clone() };
     for mount in [
         Mount { cluster: Some(1.into()), ..sound.clone() },
-        Mount { version: "x".repeat(1000), ..sound.clone() },
+        Mount { release: kvkeep_protocol::Release { version: "x".repeat(1000), ..sound.release }, ..sound.clone() },
         Mount { seen: ahead[1], ..sound.clone() },
         Mount { seen: ahead[0].map(|mark| Mark { signature: 0, ..mark }), ..sound.clone() },
     ] {

@@ -239,7 +239,7 @@ fn a_new_id_lasts_from_its_first_fence_and_the_file_keeps_its_mark_and_its_copie
         assert!(rig.disk.image() == before, "a crash now leaves it as it was");
 
         let (mark, mount) = (rig.mark(), MountGeneration(round));
-        order(&mut rig, NodeOrder::Fence { mark, mount, key: data::GrantKey([0; 16]) });
+        order(&mut rig, NodeOrder::Fence { mark, mount, key: data::GrantKey([0; 16]), level: Default::default() });
         for (verify, expected) in [(false, &[0, 1, 2][..]), (true, &[0, 2])] {
             let copies = Generations(writes.iter().map(|write| write.grant.generation).collect());
             let answers = order(&mut rig, NodeOrder::Describe { token: 7, copies, verify });

@@ -175,7 +175,12 @@ impl Rig {
     }
 
     pub fn fence(&mut self) {
-        self.order(NodeOrder::Fence { mark: self.mark(), mount: self.mount, key: self.key() });
+        self.order(NodeOrder::Fence {
+            mark: self.mark(),
+            mount: self.mount,
+            key: self.key(),
+            level: Default::default(),
+        });
     }
 
     pub fn order(&mut self, order: NodeOrder) {

@@ -138,7 +138,12 @@ impl Rig {
     }
 
     pub fn fence_and_open(&self) {
-        self.order(NodeOrder::Fence { mark: self.mark, mount: MountGeneration(1), key: KEY });
+        self.order(NodeOrder::Fence {
+            mark: self.mark,
+            mount: MountGeneration(1),
+            key: KEY,
+            level: Default::default(),
+        });
         assert!(matches!(self.next_message(), NodeMessage::Fenced { .. }));
         self.order(NodeOrder::Open { epoch: self.mark.epoch, mount: MountGeneration(1) });
         self.order(NodeOrder::Ping(0));

@@ -37,7 +37,7 @@ impl Disk {
             path: "/disk".into(),
             problems: Vec::new(),
             rack: None,
-            version: String::new(),
+            release: kvkeep_protocol::Release::current(),
         };
         Self {
             id: number.into(),

@@ -17,10 +17,10 @@ use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, TenantId,
     admin::Problem,
     data::GrantKey,
-    limits::MAX_VERSION_BYTES,
     mount::{Mount, MountRefusal, NodeOrder},
     parse_rack,
     probe::{self, Guard},
+    release::TooOld,
 };
 use rand::Rng;
 
@@ -67,15 +67,13 @@ pub(crate) struct Mounts {
     ahead: BTreeMap<NamespaceId, MountRequest>,
     /// What each node says is wrong with its other disks.
     node_problems: BTreeMap<ConnectionId, Vec<Problem>>,
-    /// The release of each node and lender that has mounted.
-    versions: BTreeMap<ConnectionId, String>,
     secret: [u8; 32],
 }
 
 impl Mounts {
     pub fn new(secret: [u8; 32]) -> Self {
         let (undecided, contenders, in_log, ahead, node_problems) = Default::default();
-        Self { undecided, contenders, in_log, ahead, node_problems, versions: BTreeMap::new(), secret }
+        Self { undecided, contenders, in_log, ahead, node_problems, secret }
     }
 
     pub fn grant_key(&self, mounted: &Mounted) -> GrantKey {
@@ -214,9 +212,9 @@ impl Mounts {
     fn decided(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: MountRequest) {
         let MountRequest { connection, namespace: id, .. } = request;
         let still_connected = self.undecided.remove(&(connection, id));
-        // Another owner may have mounted this id since the request was checked.
-        if still_connected && is_anothers(cx.catalog, &request) {
-            return self.refuse(cx, &request, MountRefusal::NotAllowed);
+        // Since the request was checked, another owner may have mounted this id, or the level may have risen.
+        if still_connected && let Err(refusal) = check_sender(cx.catalog, &request) {
+            return self.refuse(cx, &request, refusal);
         }
         if still_connected && request.has_seen_lost_history(cx.catalog) {
             probe::reached("master: a disk has seen lost history");
@@ -248,6 +246,10 @@ impl Mounts {
             let (instance, rack) = (mounted.instance, request.mount.rack);
             cx.out.propose(&Command::Disk(DiskCommand::SetRack { namespace: id, instance, rack }));
         }
+        if cx.catalog.release_of(mounted) != Some(&request.mount.release) {
+            let (instance, release) = (mounted.instance, request.mount.release);
+            cx.out.propose(&Command::Disk(DiskCommand::SetRelease { namespace: id, instance, release }));
+        }
         // Not only if the catalog says otherwise: an earlier instance's erasure may still be in the log.
         if request.mount.erased_below < cx.catalog.last_purge(mounted) {
             cx.out.propose(&Command::Tenant(TenantCommand::ErasedOnly {
@@ -258,9 +260,13 @@ impl Mounts {
         if request.owner.is_none() {
             self.node_problems.insert(connection, request.mount.problems);
         }
-        self.versions.insert(connection, request.mount.version);
         namespaces.link(cx.now, number, connection);
-        let fence = NodeOrder::Fence { mark: cx.catalog.mark(), mount: mounted.mount, key: self.grant_key(mounted) };
+        let fence = NodeOrder::Fence {
+            mark: cx.catalog.mark(),
+            mount: mounted.mount,
+            key: self.grant_key(mounted),
+            level: cx.catalog.level(),
+        };
         cx.out.order(connection, id, fence);
     }
 
@@ -275,14 +281,9 @@ impl Mounts {
     pub fn closed(&mut self, closed: &BTreeSet<ConnectionId>) {
         self.undecided.retain(|(connection, _)| !closed.contains(connection));
         self.contenders.retain(|contender| !closed.contains(&contender.request.connection));
-        self.versions.retain(|connection, _| !closed.contains(connection));
         self.node_problems.retain(|connection, _| !closed.contains(connection));
         // That a node's disk is ahead stays true after the node has gone.
         self.ahead.retain(|_, ahead| ahead.owner.is_none() || !closed.contains(&ahead.connection));
-    }
-
-    pub fn version(&self, link: ConnectionId) -> Option<String> {
-        self.versions.get(&link).cloned()
     }
 
     pub fn is_ahead(&self, id: NamespaceId) -> bool {
@@ -310,19 +311,24 @@ fn is_behind(catalog: &Catalog, number: NamespaceNumber, Mount { newest, .. }: &
     catalog.slots_from(number, first).any(|slot| may_lack(catalog.record(slot)) && counts(slot))
 }
 
-fn is_anothers(catalog: &Catalog, request: &MountRequest) -> bool {
+fn check_sender(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {
     let known = catalog.namespace_number(request.namespace);
-    known.is_some_and(|number| catalog.namespace(number).mounted.owner != request.owner)
+    if known.is_some_and(|number| catalog.namespace(number).mounted.owner != request.owner) {
+        return Err(MountRefusal::NotAllowed);
+    }
+    if request.mount.release.level < catalog.level() {
+        probe::reached("master: refused a release that is too old");
+        return Err(MountRefusal::TooOld(TooOld(catalog.level())));
+    }
+    Ok(())
 }
 
 pub(crate) fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {
     let (Mount { disk, seen, path, problems, .. }, epoch) = (&request.mount, catalog.epoch());
-    if is_anothers(catalog, request) {
-        return Err(MountRefusal::NotAllowed);
-    }
+    check_sender(catalog, request)?;
     if !disk.geometry.is_valid()
         || disk.host.len().max(disk.address.as_str().len()) > MAX_LABEL_BYTES
-        || request.mount.version.len() > MAX_VERSION_BYTES
+        || !request.mount.release.is_valid()
         || request.mount.rack.as_ref().is_some_and(|rack| !matches!(parse_rack(rack), Ok(Some(_))))
         || path.len() > MAX_TEXT_BYTES
         || problems.len() > Problem::MOST_PER_NODE

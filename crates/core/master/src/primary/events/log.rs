@@ -2,7 +2,10 @@
 
 use kvkeep_catalog::{Change, Move, NamespaceNumber, Removal, Verdict};
 use kvkeep_consensus::ReadTicket;
-use kvkeep_protocol::probe::{self, Guard};
+use kvkeep_protocol::{
+    mount::NodeOrder,
+    probe::{self, Guard},
+};
 
 use crate::{
     context::Context,
@@ -37,7 +40,15 @@ impl Primary {
             Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
             Change::Pin(name) => self.pins.changed(cx, name),
+            Change::LevelRaised => self.level_raised(cx),
             Change::Promoted { .. } | Change::Inserted { .. } | Change::BlockEnded { .. } => {}
+        }
+    }
+
+    fn level_raised(&self, cx: &mut Context) {
+        tracing::info!("the cluster is now at {}", cx.catalog.level());
+        for (link, disk) in self.namespaces.iter().filter_map(|(_, it)| Some((it.link?, it.id))) {
+            cx.out.order(link, disk, NodeOrder::Level(cx.catalog.level()));
         }
     }
 

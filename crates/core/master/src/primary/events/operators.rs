@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
-    Address, Epoch, NamespaceId, TenantId,
+    Address, Epoch, Level, NamespaceId, TenantId,
     admin::{AdminRequest, NamespaceStatus, Problem},
     mount::Load,
 };
@@ -33,6 +33,10 @@ impl Primary {
         }
     }
 
+    pub fn raise_level(&mut self, cx: &mut Context, caller: Caller, to: Level, skip_dormant: bool) {
+        self.admin.raise_level(cx, caller, to, skip_dormant);
+    }
+
     pub fn due_handover(&mut self, cx: &mut Context) -> Option<(Caller, Option<Address>)> {
         self.handover.take_due(cx, self.reservations.len())
     }
@@ -51,7 +55,8 @@ impl Primary {
     pub fn describe(&self, catalog: &Catalog, number: NamespaceNumber, status: &mut NamespaceStatus) {
         let namespace = &self.namespaces[number];
         status.state = namespace.state();
-        status.version = namespace.link.and_then(|link| self.mounts.version(link));
+        let release = namespace.link.and(catalog.release_of(&catalog.namespace(number).mounted));
+        status.version = release.map(|release| release.version.clone());
         status.silent = namespace.silent || namespace.health.is_down();
         status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
         status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).average };

@@ -1,0 +1,54 @@
+//! The cluster's level, and the release that serves each disk.
+//!
+//! A mount and a raise are decided by their order in the log. A new instance's release is not known until it is logged, so
+//! a raise that follows its mount is void. A mount that follows the raise is judged by the new level, before it is fenced.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kvkeep_protocol::{InstanceId, Level, NamespaceId, Release, probe};
+
+use crate::{Catalog, Change, Mounted};
+
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Levels {
+    cluster: Level,
+    /// With the instance that said so.
+    releases: Arc<BTreeMap<NamespaceId, (InstanceId, Release)>>,
+}
+
+impl Levels {
+    pub fn forget(&mut self, disk: NamespaceId) {
+        Arc::make_mut(&mut self.releases).remove(&disk);
+    }
+}
+
+impl Catalog {
+    /// Nothing of a higher one may be logged, written to a disk or sent.
+    pub fn level(&self) -> Level {
+        self.levels.cluster
+    }
+
+    /// What the disk's latest instance runs, once it has said.
+    pub fn release_of(&self, mounted: &Mounted) -> Option<&Release> {
+        let (instance, release) = self.levels.releases.get(&mounted.id)?;
+        (*instance == mounted.instance).then_some(release)
+    }
+
+    pub(crate) fn set_release(&mut self, disk: NamespaceId, instance: InstanceId, release: &Release) {
+        if self.mounted_mut(disk, None).is_some_and(|(_, it)| it.instance == instance) {
+            Arc::make_mut(&mut self.levels.releases).insert(disk, (instance, release.clone()));
+        }
+    }
+
+    pub(crate) fn raise_level(&mut self, to: Level, skip_dormant: bool, changes: &mut Vec<Change>) {
+        let counts = |it: &&Mounted| !(it.forgetting || skip_dormant && it.is_dormant());
+        let is_behind = |it| self.release_of(it).is_none_or(|release| release.level < to);
+        if self.namespaces().map(|(_, namespace)| &namespace.mounted).filter(counts).any(is_behind) {
+            probe::reached("catalog: a mount overtook a raise of the level");
+        } else if to > self.level() {
+            self.levels.cluster = to;
+            changes.push(Change::LevelRaised);
+        }
+    }
+}
