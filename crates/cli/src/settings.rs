@@ -1,10 +1,10 @@
 //! Every flag of `master` and `node` is also an environment variable and a key in a TOML file. A flag beats the
 //! environment, which beats the file. All three go through the flag's own parser.
 
-use std::{ffi::OsString, fs, path::PathBuf};
+use std::{error::Error, ffi::OsString, fs, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use clap::{Arg, ArgAction, ArgMatches, Command, parser::ValueSource, value_parser};
+use clap::{Arg, ArgAction, ArgMatches, Command, error::ContextKind, parser::ValueSource, value_parser};
 use toml::{Table, Value};
 
 pub const SERVERS: [&str; 2] = ["master", "node"];
@@ -97,10 +97,25 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
         );
         for value in values {
             let text = text_of(value).with_context(|| format!("the setting {key:?} takes text or a number"))?;
+            check_value(flag, &text).with_context(|| format!("the setting {key:?}"))?;
             flags.push(format!("--{name}={text}").into());
         }
     }
     Ok(flags)
+}
+
+/// The real parse would blame a flag that nobody typed.
+fn check_value(flag: &Arg, value: &str) -> anyhow::Result<()> {
+    let alone = Arg::new("setting").value_parser(flag.get_value_parser().clone());
+    let alone = alone.value_delimiter(flag.get_value_delimiter()).ignore_case(flag.is_ignore_case_set());
+    let Err(error) = Command::new("kvkeep").arg(alone).try_get_matches_from(["kvkeep", "--", value]) else {
+        return Ok(());
+    };
+    match (error.source(), error.get(ContextKind::ValidValue).map(ToString::to_string)) {
+        (Some(cause), _) => bail!("{cause}"),
+        (_, Some(choices)) if !choices.is_empty() => bail!("{value:?} is not one of {choices}"),
+        _ => bail!("{value:?} is not a valid value"),
+    }
 }
 
 fn text_of(value: &Value) -> Option<String> {

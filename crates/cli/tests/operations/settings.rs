@@ -72,7 +72,8 @@ fn a_mistake_is_named_and_nothing_is_made() {
     for (text, named) in [
         ("lisen = '127.0.0.1:1'", "unknown setting \"lisen\""),
         ("[master]", "unknown setting \"master\""),
-        ("lease = 'soon'", "--lease"),
+        ("lease = 'soon'", "in settings.toml: the setting \"lease\": \"soon\" is not a duration"),
+        ("log-format = 'xml'", "in settings.toml: the setting \"log-format\": \"xml\" is not one of"),
         ("snapshot-after = '12 parsecs'", "not a size"),
         ("log = 'warning'", "\"warning\" is not a level"),
         ("log = 'kvkeep_net=trace,verbose'", "\"verbose\" is not a level"),

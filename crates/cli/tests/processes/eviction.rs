@@ -157,6 +157,33 @@ fn bench_policy_reads_a_windows_trace_and_names_a_bad_line() -> Result<()> {
 }
 
 #[test]
+fn bench_policy_sizes_nodes_from_a_trace_and_says_what_it_assumes() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let path = dir.path().join("trace.jsonl");
+    // Ten prompts a second share two blocks, and each has one of its own. Two replicas' files are joined.
+    let size = |time: &str, fields: &str, flags: &str| -> Result<_> {
+        let line = |turn| format!("{{\"{time}\": {}, {fields} \"block_ids\": [0, 1, {}]}}\n", turn * 100, turn + 2);
+        fs::write(&path, String::from_iter((0..300).step_by(2).chain((1..300).step_by(2)).map(line)))?;
+        let words = ["bench", "policy", "--trace", path.to_str().unwrap(), "--capacity-blocks=24", "--json"];
+        Ok(kvkeep(words.into_iter().chain(flags.split(' '))))
+    };
+    let ran = size("timestamp_ms", r#""block_bytes": 1000000,"#, "--node-speed=12MB")?;
+    assert!(ran.error.contains("have been sorted") && ran.error.lines().count() == 1, "{}", ran.error);
+    let row = ran.json();
+    let figures = ["disk_bytes", "peak_read_bytes_per_second", "peak_written_bytes_per_second", "nodes"];
+    assert_eq!(figures.map(|name| row[name].as_f64().unwrap()), [25e6, 20e6, 10e6, 5.0]);
+
+    for (fields, tokens) in [(r#""block_tokens": 128,"#, 128), (r#""input_length": 700,"#, 256), ("", 512)] {
+        let ran = size("timestamp", fields, "--model=llama-3-8b")?;
+        assert_eq!(ran.error.contains("512 is assumed"), fields.is_empty());
+        assert_eq!(ran.json()["block_bytes"], tokens * (128 << 10));
+    }
+    assert!(size("arrived", "", "--block-size=1MB")?.error.contains("give each line a `timestamp`"));
+    size("arrived", "", "--write-budget=3")?.fails(1, "give each line a `timestamp`");
+    Ok(())
+}
+
+#[test]
 fn bench_policy_plays_a_gzipped_traces_sessions_side_by_side() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let path = dir.path().join("trace.jsonl.gz");

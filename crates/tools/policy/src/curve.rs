@@ -5,7 +5,7 @@ use std::{
     ops::Range,
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use kvkeep_protocol::{
     Time,
     limits::{BLOCK_BYTES, MAX_EXTENTS},
@@ -18,11 +18,20 @@ use crate::{
     Args, baselines,
     cache::{Cache, Settings},
     share,
+    sizing::{self, Moved, Peak},
 };
 
 /// Thousandths of the distinct blocks.
 const DEFAULT_SIZES: [usize; 7] = [5, 10, 20, 50, 100, 200, 500];
 const PLOT_WIDTH: f64 = 40.0;
+
+pub struct Traffic {
+    pub requests: Vec<Request>,
+    /// The mean, where requests give their own.
+    pub block_bytes: Option<u64>,
+    /// Whether the requests' times are real ones.
+    pub is_timed: bool,
+}
 
 /// Shares of the block references in some run of requests.
 #[derive(Serialize)]
@@ -39,6 +48,9 @@ pub struct Bytes {
     pub capacity_bytes: u64,
     /// With the headroom that a master keeps free.
     pub disk_bytes: u64,
+    #[serde(flatten)]
+    pub peak: Option<Peak>,
+    pub nodes: u64,
 }
 
 #[derive(Serialize)]
@@ -58,11 +70,12 @@ pub struct Row {
     pub orphan_share: f64,
 }
 
-pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
-    let distinct = requests.iter().flat_map(|request| &request.blocks).collect::<FxHashSet<_>>().len();
+pub fn measure(traffic: &Traffic, args: &Args) -> anyhow::Result<Vec<Row>> {
+    let distinct = traffic.requests.iter().flat_map(|request| &request.blocks).collect::<FxHashSet<_>>().len();
     let defaults = DEFAULT_SIZES.map(|size| ((distinct * size / 1000) as u32).max(args.disks));
     let mut given = args.capacity_blocks.clone();
-    for (&bytes, block_bytes) in args.capacity.iter().zip(args.blocks.bytes().into_iter().cycle()) {
+    for &bytes in &args.capacity {
+        let block_bytes = traffic.block_bytes.context("--capacity needs --model or --block-size")?;
         let blocks = bytes / block_bytes;
         ensure!(
             (1..=1_000_000_000).contains(&blocks),
@@ -74,10 +87,11 @@ pub fn measure(requests: &[Request], args: &Args) -> anyhow::Result<Vec<Row>> {
     for &capacity in capacities {
         ensure!(capacity >= args.disks, "{} disks cannot share {capacity} blocks: lower --disks", args.disks);
     }
-    Ok(capacities.iter().map(|&capacity| measure_one(requests, args, capacity, distinct)).collect())
+    Ok(capacities.iter().map(|&capacity| measure_one(traffic, args, capacity, distinct)).collect())
 }
 
-fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
+fn measure_one(traffic: &Traffic, args: &Args, capacity_blocks: u32, distinct_blocks: usize) -> Row {
+    let requests = &traffic.requests;
     let Args { evict_ahead, drive_writes_per_day, seed, disks, .. } = *args;
     let mut cache = Cache::new(Settings {
         run_blocks: args.run_blocks.into(),
@@ -92,8 +106,11 @@ fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct
     for disk in 0..disks {
         cache.add_disk_with_spare(u64::from((capacity_blocks + disk) / disks) * BLOCK_BYTES, spare_bytes);
     }
-    let hits: Vec<_> =
-        requests.iter().map(|request| cache.request(Time(request.at), &request.blocks, BLOCK_BYTES)).collect();
+    let play = |request: &Request| {
+        let before = cache.counts.written;
+        (cache.request(Time(request.at), &request.blocks, BLOCK_BYTES), cache.counts.written - before)
+    };
+    let (hits, written): (Vec<_>, Vec<_>) = requests.iter().map(play).unzip();
     let lru = baselines::lru(requests, capacity_blocks as usize);
     let belady = baselines::belady(requests, capacity_blocks as usize);
     let rates = |range: Range<usize>| {
@@ -101,10 +118,15 @@ fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct
         let rate = |hits: &[usize]| share(hits[range.clone()].iter().sum::<usize>() as u64, references);
         Rates { hit_rate: rate(&hits), lru_hit_rate: rate(&lru.hits), belady_hit_rate: rate(&belady.hits) }
     };
-    let bytes = args.blocks.bytes().map(|block_bytes| {
+    let bytes = traffic.block_bytes.map(|block_bytes| {
         let capacity_bytes = block_bytes.saturating_mul(capacity_blocks.into());
         let disk_bytes = if evict_ahead { capacity_bytes } else { capacity_bytes.saturating_add(capacity_bytes / 24) };
-        Bytes { block_bytes, capacity_bytes, disk_bytes }
+        let moved = |(index, request): (usize, &Request)| {
+            let bytes = request.block_bytes.map_or(block_bytes, u64::from) as f64;
+            Moved { at: request.at, read: hits[index] as f64 * bytes, written: written[index] as f64 * bytes }
+        };
+        let peak = sizing::peak(&Vec::from_iter(requests.iter().enumerate().map(moved))).filter(|_| traffic.is_timed);
+        Bytes { block_bytes, capacity_bytes, disk_bytes, peak, nodes: args.node.count(disk_bytes, peak) }
     });
     Row {
         bytes,
@@ -120,15 +142,11 @@ fn measure_one(requests: &[Request], args: &Args, capacity_blocks: u32, distinct
     }
 }
 
-pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
-    // A column for the disk space comes first, if the model is known.
-    let block_bytes = rows[0].bytes.as_ref().map(|bytes| bytes.block_bytes);
-    let column = |text: &str| block_bytes.map_or(String::new(), |_| format!("{text:>10}"));
-    let (blank, disk) = (column(""), column("disk"));
-    writeln!(out, "{blank}       capacity          hit rate, %        kvkeep/LRU by half    writes")?;
+pub fn print(out: &mut impl Write, rows: &[Row], node: &sizing::Node) -> io::Result<()> {
+    writeln!(out, "       capacity          hit rate, %        kvkeep/LRU by half    writes")?;
     writeln!(
         out,
-        "{disk}    blocks       %   kvkeep   LRU  Belady     first     second    /LRU's  (= LRU, # gain, . Belady)"
+        "    blocks       %   kvkeep   LRU  Belady     first     second    /LRU's  (= LRU, # gain, . Belady)"
     )?;
     let best = rows.iter().map(|row| row.whole.belady_hit_rate).fold(f64::MIN_POSITIVE, f64::max);
     for row in rows {
@@ -139,8 +157,7 @@ pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
         let bar = format!("{bar:#<0$}", length(hit_rate));
         writeln!(
             out,
-            "{}{:>10} {:>7.1} {:>8.1} {:>5.1} {:>7.1} {:>11} {:>10} {:>7.2}   {bar:.<width$}",
-            column(&row.bytes.as_ref().map_or(String::new(), |bytes| size(bytes.disk_bytes))),
+            "{:>10} {:>7.1} {:>8.1} {:>5.1} {:>7.1} {:>11} {:>10} {:>7.2}   {bar:.<width$}",
             row.capacity_blocks,
             100.0 * share(row.capacity_blocks.into(), row.distinct_blocks as u64),
             100.0 * hit_rate,
@@ -152,9 +169,24 @@ pub fn print(out: &mut impl Write, rows: &[Row]) -> io::Result<()> {
             width = length(belady_hit_rate),
         )?;
     }
-    block_bytes.map_or(Ok(()), |bytes| {
-        writeln!(out, "A block is {}. Sizes are for one copy, before compression.", size(bytes))
-    })
+    print_sizing(out, rows, node)
+}
+
+fn print_sizing(out: &mut impl Write, rows: &[Row], node: &sizing::Node) -> io::Result<()> {
+    let Some(Bytes { block_bytes, peak, .. }) = rows[0].bytes else { return Ok(()) };
+    writeln!(out, "\n      disk  hit rate, %    peak reads   peak writes   nodes")?;
+    for (row, bytes) in rows.iter().filter_map(|row| Some((row, row.bytes.as_ref()?))) {
+        let rates = bytes.peak.map(|peak| [peak.peak_read_bytes_per_second, peak.peak_written_bytes_per_second]);
+        let [reads, writes] = [0, 1].map(|way| rates.map_or("-".into(), |rates| size(rates[way] as u64) + "/s"));
+        let (disk, hit_rate) = (size(bytes.disk_bytes), 100.0 * row.whole.hit_rate);
+        writeln!(out, "{disk:>10} {hit_rate:>12.1} {reads:>13} {writes:>13} {:>7}", bytes.nodes)?;
+    }
+    writeln!(out, "A block is {}. Sizes are for one copy, before compression.", size(block_bytes))?;
+    let (disk, speed) = (size(node.node_disk), size(node.node_speed));
+    match peak {
+        Some(_) => writeln!(out, "Each node has {disk}, and uses at most half of its {speed}/s in the busiest 10 s."),
+        None => writeln!(out, "Each node has {disk}. Bandwidth can be sized only from a trace with times."),
+    }
 }
 
 fn size(bytes: u64) -> String {
@@ -179,7 +211,8 @@ mod tests {
 
     fn rows(kind: Kind, flags: &str) -> anyhow::Result<Vec<Row>> {
         let requests: Vec<_> = Generator::new(Shape::new(kind, 9)).take(5000).collect();
-        measure(&requests, &Command::parse_from(["policy"].into_iter().chain(flags.split(' '))).args)
+        let args = Command::parse_from(["policy"].into_iter().chain(flags.split(' '))).args;
+        measure(&Traffic { requests, block_bytes: args.blocks.bytes(None), is_timed: false }, &args)
     }
 
     #[test]
@@ -242,7 +275,7 @@ mod tests {
     #[test]
     fn a_capacity_in_bytes_is_that_many_of_the_models_blocks() {
         let row = rows(Kind::Chat, "--model llama-3-8b --block-tokens 256 --capacity 48GiB").unwrap().remove(0);
-        let Bytes { block_bytes, capacity_bytes, disk_bytes } = row.bytes.unwrap();
+        let Bytes { block_bytes, capacity_bytes, disk_bytes, .. } = row.bytes.unwrap();
         assert_eq!(
             (row.capacity_blocks, block_bytes, capacity_bytes, disk_bytes),
             (1536, 32 << 20, 48 << 30, 50 << 30)

@@ -5,17 +5,18 @@ mod cache;
 mod curve;
 mod model;
 mod puts;
+mod sizing;
 mod space;
 mod speed;
 
 use std::{
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use clap::value_parser;
 use kvkeep_protocol::limits::MAX_EXTENTS;
-use kvkeep_traffic::{Generator, Kind, Shape, TimeUnit, read_trace, read_trace_order};
+use kvkeep_traffic::{Generator, Kind, Shape, TimeUnit, examine_trace};
 use kvkeep_units::parse_size;
 use serde::Serialize;
 
@@ -45,10 +46,12 @@ pub struct Args {
     capacity_blocks: Vec<u32>,
     /// The same in bytes, such as 500GB,2TB
     #[arg(long, value_name = "SIZE", value_delimiter = ',', value_parser = parse_size)]
-    #[arg(requires = "model", conflicts_with = "capacity_blocks")]
+    #[arg(conflicts_with = "capacity_blocks")]
     capacity: Vec<u64>,
     #[command(flatten)]
     blocks: model::Blocks,
+    #[command(flatten)]
+    node: sizing::Node,
     /// How many disks share that capacity
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=10_000))]
     disks: u32,
@@ -87,6 +90,10 @@ fn positive(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|rate: &f64| rate.is_finite() && *rate > 0.0).ok_or("expected a positive number")
 }
 
+fn positive_size(text: &str) -> Result<u64, String> {
+    parse_size(text).and_then(|size| if size > 0 { Ok(size) } else { Err("expected a size above 0".into()) })
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let out = &mut io::stdout().lock();
     if args.space {
@@ -98,25 +105,62 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(records) = args.puts {
         return print(out, args.json, &puts::measure(records, args.run_blocks.into(), args.seed)?, puts::print);
     }
-    let requests = match &args.trace {
-        // Only a write budget goes by the clock.
-        Some(path) if args.drive_writes_per_day.is_none() => read_trace_order(path, args.time_unit)?,
-        Some(path) => read_trace(path, args.time_unit)?,
+    let traffic = match &args.trace {
+        Some(path) => read(path, &args)?,
         None => {
             let max_blocks = args.max_blocks.map_or(args.traffic.max_blocks(), usize::from);
             let shape = Shape { sessions: args.sessions, max_blocks, ..Shape::new(args.traffic, args.seed) };
             shape.check(args.requests.into())?;
-            Generator::new(shape).take(args.requests as usize).collect()
+            let requests = Generator::new(shape).take(args.requests as usize).collect();
+            curve::Traffic { requests, block_bytes: args.blocks.bytes(None), is_timed: false }
         }
     };
-    print(out, args.json, &curve::measure(&requests, &args)?, curve::print)
+    print(out, args.json, &curve::measure(&traffic, &args)?, |out, rows| curve::print(out, rows, &args.node))
+}
+
+/// Whatever has to be assumed about the trace is said on standard error.
+fn read(path: &Path, args: &Args) -> anyhow::Result<curve::Traffic> {
+    let trace = examine_trace(path, args.time_unit)?;
+    let (mut requests, is_timed) = (trace.requests, trace.why_untimed.is_none());
+    let given_bytes = args.blocks.bytes(trace.block_tokens);
+    let stated_bytes = sizing::mean_block_bytes(&requests);
+    let block_bytes = given_bytes.or(stated_bytes);
+    let mut notes = Vec::from_iter(args.blocks.doubt(trace.block_tokens));
+    match trace.why_untimed {
+        Some(cause) if args.drive_writes_per_day.is_some() => return Err(cause.into()),
+        Some(cause) if block_bytes.is_some() => notes.push(format!("nodes are counted for space alone, since {cause}")),
+        Some(cause) => notes.push(cause.to_string()),
+        None => {}
+    }
+    if trace.was_out_of_order {
+        notes.push("the lines are not in the order of their times, and have been sorted".into());
+    }
+    if trace.unstamped_lines > 0 {
+        notes.push(format!("{} lines have no time, and are played with the line before", trace.unstamped_lines));
+    }
+    let has_one_size = requests.iter().all(|request| request.block_bytes == requests[0].block_bytes);
+    notes.extend(match (given_bytes, stated_bytes) {
+        (Some(given), Some(stated)) if given != stated => {
+            Some(format!("the flags make a block {given} bytes, but the trace's have {stated}"))
+        }
+        (None, Some(_)) if !has_one_size => {
+            Some("the blocks differ in size, and space is counted at their mean".into())
+        }
+        (None, None) if !has_one_size => Some("only some lines have block_bytes: set --model or --block-size".into()),
+        _ => None,
+    });
+    if given_bytes.is_some() {
+        requests.iter_mut().for_each(|request| request.block_bytes = None);
+    }
+    notes.iter().try_for_each(|note| writeln!(io::stderr(), "note: {note}"))?;
+    Ok(curve::Traffic { requests, block_bytes, is_timed })
 }
 
 fn print<W: Write, Row: Serialize>(
     out: &mut W,
     json: bool,
     rows: &[Row],
-    as_text: fn(&mut W, &[Row]) -> io::Result<()>,
+    as_text: impl FnOnce(&mut W, &[Row]) -> io::Result<()>,
 ) -> anyhow::Result<()> {
     if !json {
         return Ok(as_text(out, rows)?);

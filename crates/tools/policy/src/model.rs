@@ -5,6 +5,8 @@ use std::fs;
 use clap::value_parser;
 use serde_json::Value;
 
+use crate::positive_size;
+
 /// The values that each token leaves, over all layers: a key and a value for each KV head, or one latent vector.
 const MODELS: [(&str, u64); 11] = [
     ("llama-3-8b", 32 * 2 * 8 * 128),
@@ -19,20 +21,39 @@ const MODELS: [(&str, u64); 11] = [
     ("qwen3-235b", 94 * 2 * 4 * 128),
     ("deepseek-v3", 61 * (512 + 64)),
 ];
+/// Models whose state has a format of its own, in bytes a token, from their makers' sizes for a block. Checkpoints are extra.
+const FIXED_FORMATS: [(&str, u64); 4] = [
+    ("deepseek-v4-flash", (440 << 10) / 128),
+    ("deepseek-v4-pro", (630 << 10) / 128),
+    ("deepseek-v4.1-flash", (112 << 10) / 128),
+    ("glm-5.3", 3_100_000 / 64),
+];
 /// A hundred times any of those. It keeps the arithmetic in range.
 const MAX_VALUES: u64 = 1 << 25;
+const USUAL_BLOCK_TOKENS: u32 = 512;
+/// A configuration with one of these in a field's name or a layer's type has state that its heads don't account for.
+const OTHER_STATE: [&str; 7] = ["linear_", "mamba", "hybrid", "conv", "compress_ratio", "index_head", "kv_shared"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum PerToken {
+    Values(u64),
+    Bytes(u64),
+}
 
 #[derive(clap::Args)]
 pub struct Blocks {
     /// Answer in bytes for this model: a name such as llama-3-70b, its config.json, or LAYERSxKV_HEADSxHEAD_DIM
-    #[arg(long, value_parser = values_per_token)]
-    model: Option<u64>,
-    /// The tokens in each of the traffic's blocks
-    #[arg(long, requires = "model", default_value_t = 512, value_parser = value_parser!(u32).range(1..=1 << 20))]
-    block_tokens: u32,
-    /// The type of the model's KV cache
+    #[arg(long, value_parser = per_token)]
+    model: Option<PerToken>,
+    /// The tokens in each of the traffic's blocks [default: as the trace shows, or else 512]
+    #[arg(long, requires = "model", value_parser = value_parser!(u32).range(1..=1 << 20))]
+    block_tokens: Option<u32>,
+    /// The type of the model's KV cache, unless the model fixes it
     #[arg(long, requires = "model", value_enum, ignore_case = true, default_value = "bfloat16")]
     kv_dtype: Dtype,
+    /// The bytes in a block, over all ranks, in place of --model [default: as the trace says]
+    #[arg(long, value_name = "SIZE", conflicts_with = "model", value_parser = positive_size)]
+    block_size: Option<u64>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -47,19 +68,40 @@ enum Dtype {
 }
 
 impl Blocks {
-    /// Over all ranks, before compression.
-    pub fn bytes(&self) -> Option<u64> {
-        let value_bytes = match self.kv_dtype {
-            Dtype::Fp8 => 1,
-            Dtype::Bfloat16 | Dtype::Float16 => 2,
-            Dtype::Float32 => 4,
-        };
-        Some(self.model? * u64::from(self.block_tokens) * value_bytes)
+    /// Over all ranks, before compression. `shown_tokens` is what a trace shows of a block.
+    pub fn bytes(&self, shown_tokens: Option<u32>) -> Option<u64> {
+        let token_bytes = self.model.map(|model| match (model, self.kv_dtype) {
+            (PerToken::Bytes(bytes), _) | (PerToken::Values(bytes), Dtype::Fp8) => bytes,
+            (PerToken::Values(values), Dtype::Bfloat16 | Dtype::Float16) => 2 * values,
+            (PerToken::Values(values), Dtype::Float32) => 4 * values,
+        });
+        let tokens = self.block_tokens.or(shown_tokens).unwrap_or(USUAL_BLOCK_TOKENS);
+        token_bytes.map(|bytes| bytes * u64::from(tokens)).or(self.block_size)
+    }
+
+    /// A warning, unless the trace confirms the tokens in a block.
+    pub fn doubt(&self, shown_tokens: Option<u32>) -> Option<String> {
+        match (self.model?, self.block_tokens, shown_tokens) {
+            (_, None, None) => Some(format!(
+                "the trace does not show the tokens in a block, so {USUAL_BLOCK_TOKENS} is assumed. Set --block-tokens"
+            )),
+            (_, Some(given), Some(shown)) if given != shown => {
+                Some(format!("--block-tokens is {given}, but the trace's blocks have {shown}"))
+            }
+            _ => None,
+        }
     }
 }
 
 fn product(factors: &[u64]) -> Option<u64> {
     factors.iter().try_fold(1u64, |product, &factor| product.checked_mul(factor))
+}
+
+fn per_token(model: &str) -> Result<PerToken, String> {
+    match FIXED_FORMATS.iter().find(|known| known.0.eq_ignore_ascii_case(model.trim())) {
+        Some(&(_, bytes)) => Ok(PerToken::Bytes(bytes)),
+        None => values_per_token(model).map(PerToken::Values),
+    }
 }
 
 fn values_per_token(model: &str) -> Result<u64, String> {
@@ -70,14 +112,30 @@ fn values_per_token(model: &str) -> Result<u64, String> {
         (_, Some(&[layers, heads, dimension])) => product(&[layers, 2, heads, dimension]),
         _ if name.ends_with(".json") => {
             let text = fs::read_to_string(model).map_err(|error| format!("cannot read it: {error}"))?;
-            of_config(&serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| error.to_string())?)
+            let config =
+                serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| error.to_string())?;
+            if let Some(sign) = other_state(&config) {
+                return Err(format!(
+                    "{sign:?} shows that this model's state does not follow from its heads. \
+                     Give --block-size, or a trace that an engine's adapter recorded"
+                ));
+            }
+            of_config(&config)
         }
         _ => {
-            let names = MODELS.map(|known| known.0).join(", ");
+            let names = Vec::from_iter(MODELS.iter().chain(&FIXED_FORMATS).map(|known| known.0)).join(", ");
             return Err(format!("expected a config.json, a shape such as 32x8x128, or one of {names}"));
         }
     };
     values.filter(|values| (1..=MAX_VALUES).contains(values)).ok_or_else(|| "that is no model's shape".into())
+}
+
+fn other_state(config: &Value) -> Option<&str> {
+    let config = config.get("text_config").unwrap_or(config);
+    let is_set = |value: &Value| !value.is_null() && *value != 0 && *value != false;
+    let fields = config.as_object()?.iter().filter(|(_, value)| is_set(value)).map(|(name, _)| name.as_str());
+    let layer_types = config["layer_types"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    fields.chain(layer_types).find(|word| OTHER_STATE.iter().any(|sign| word.contains(sign)))
 }
 
 /// A Hugging Face configuration. Layers with a sliding window count in full, as their blocks are saved too.
@@ -109,6 +167,15 @@ mod tests {
         let latent =
             json!({"num_hidden_layers": 61, "num_attention_heads": 128, "kv_lora_rank": 512, "qk_rope_head_dim": 64});
         assert_eq!(of_config(&latent), values_per_token("deepseek-v3").ok());
+    }
+
+    #[test]
+    fn a_model_with_other_state_is_known_by_name_or_not_at_all() {
+        assert_eq!(per_token("DeepSeek-V4-Pro"), Ok(PerToken::Bytes(5040)));
+        let hybrid = json!({"text_config": {"layer_types": ["full_attention", "linear_attention"]}});
+        assert_eq!(other_state(&hybrid), Some("linear_attention"));
+        assert_eq!(other_state(&json!({"compress_ratios": [4, 128]})), Some("compress_ratios"));
+        assert_eq!(other_state(&json!({"layer_types": ["sliding_attention"], "num_kv_shared_layers": 0})), None);
     }
 
     #[test]

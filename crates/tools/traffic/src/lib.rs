@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use twox_hash::XxHash3_64;
 
 pub use generate::{Generator, Kind, Shape, TooMuchTraffic};
-pub use trace::{TimeUnit, TraceError, parse_trace, read_trace, read_trace_order};
+pub use trace::{TimeUnit, Trace, TraceError, examine_trace, parse_trace, read_trace};
 
 /// One prompt: load its longest cached prefix, then save the rest.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -16,14 +16,14 @@ pub(crate) struct Turn {
     pub block_bytes: Option<u32>,
 }
 
-/// A session's turns keep their order: one that is stamped earlier than the one before it is due with that one. A session
+/// A turn is due at its stamp, or else after the line before it in its session. A session
 /// without a stamp begins at the start. All of a tenant's lines that name no session count as one.
 pub(crate) fn schedule(turns: Vec<Turn>) -> Vec<Request> {
     let (mut last_due, mut turns_taken) = (HashMap::<_, Duration>::new(), HashMap::<_, u64>::new());
     let mut numbered = Vec::with_capacity(turns.len());
     for Turn { stamp, session, delay, blocks, tenant, block_bytes } in turns {
         let due = last_due.entry((tenant.clone(), session)).or_default();
-        let at = stamp.unwrap_or(due.saturating_add(delay)).max(*due);
+        let at = stamp.unwrap_or(due.saturating_add(delay));
         *due = at;
         // Lines that name no session keep the file's order among themselves, whatever their tenants.
         let taken = turns_taken.entry(session.map(|session| (tenant.clone(), session))).or_default();

@@ -1,32 +1,26 @@
 //! Traces in the Mooncake format: a JSON object a line, with `hash_ids` and a `timestamp`, or a `session_id` and a `delay`.
-//! A line may also give its `tenant`, and the size of its blocks as `block_bytes`.
+//! A line may also give its `tenant`, and the size of its blocks as `block_bytes` or `block_tokens`.
 //!
 //! Invariant: a trace is read whole or refused, with the number of its first bad line.
+
+mod line;
 
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read},
     path::Path,
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use flate2::bufread::MultiGzDecoder;
-use kvkeep_protocol::limits::MAX_OBJECT_BYTES;
-use serde::Deserialize;
-use serde_json::value::RawValue;
-use twox_hash::XxHash3_64;
 
+use self::line::{MAX_LINE_BYTES, Parsed, parse_line};
 use crate::{
     Request,
     schedule::{Turn, schedule},
-    tenant_salt,
 };
 
-/// Room for a chain of 700,000 blocks. It stops a file that is not a trace from filling memory.
-const MAX_LINE_BYTES: u64 = 16 << 20;
 const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 #[derive(Debug, thiserror::Error)]
 pub enum TraceError {
@@ -36,6 +30,8 @@ pub enum TraceError {
     BadLine { name: String, line: usize, problem: String },
     #[error("the trace {name} has no requests")]
     Empty { name: String },
+    #[error("{name} does not say when its requests came: give each line a `timestamp`")]
+    Untimed { name: String },
     #[error(
         "the unit of the timestamps in {name} is in doubt: as milliseconds, its {requests} requests would take {span:.3?}. \
          Name it with --time-unit s, ms, us or ns"
@@ -80,45 +76,60 @@ fn earliest(stamps: &[f64]) -> f64 {
     stamps.iter().copied().reduce(f64::min).unwrap_or(0.0)
 }
 
-#[derive(Deserialize)]
-#[serde(expecting = r#"an object such as {"timestamp": 0, "hash_ids": [1, 2]}"#)]
-struct Line<'a> {
-    #[serde(borrow)]
-    timestamp: Option<&'a RawValue>,
-    #[serde(borrow)]
-    hash_ids: Vec<&'a RawValue>,
-    #[serde(borrow)]
-    session_id: Option<&'a RawValue>,
-    #[serde(borrow, alias = "delay_ms")]
-    delay: Option<&'a RawValue>,
-    #[serde(borrow)]
-    tenant: Option<&'a RawValue>,
-    #[serde(borrow)]
-    block_bytes: Option<&'a RawValue>,
-}
-
-struct Parsed {
-    line: usize,
-    stamp: Option<f64>,
-    session: Option<u64>,
-    delay: Duration,
-    blocks: Vec<u64>,
-    tenant: Option<Arc<str>>,
-    block_bytes: Option<u32>,
-}
-
 /// Without a `unit`, the timestamps must show theirs. The file may be gzipped.
 pub fn read_trace(path: &Path, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
     let name = path.display().to_string();
     parse_trace(&name, open(path)?, unit)
 }
 
-/// For a caller that needs only the order of the requests. The unit then matters only if there are delays to add.
-pub fn read_trace_order(path: &Path, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
+/// A trace, with all that is needed to tell whether it has been understood.
+pub struct Trace {
+    pub requests: Vec<Request>,
+    /// With this, only the order of the requests is known.
+    pub why_untimed: Option<TraceError>,
+    /// The tokens in a block, if the lines agree on it.
+    pub block_tokens: Option<u32>,
+    pub was_out_of_order: bool,
+    /// Lines with neither a time nor a session, in a trace that has times. Each is due with the line before it.
+    pub unstamped_lines: usize,
+}
+
+/// For a caller that can do with only the order of the requests. The unit must then be known only if there are delays to add.
+pub fn examine_trace(path: &Path, unit: Option<TimeUnit>) -> Result<Trace, TraceError> {
     let name = path.display().to_string();
     let lines = parse_lines(&name, open(path)?, unit)?;
+    let stamps = Vec::from_iter(lines.iter().filter_map(|line| line.stamp));
     let has_delays = lines.iter().any(|line| !line.delay.is_zero());
-    into_requests(&name, lines, if has_delays { unit } else { Some(TimeUnit::Nanoseconds) })
+    let (unit, why_untimed) = match find_unit(&name, &lines, unit) {
+        Err(doubt @ TraceError::UnitInDoubt { .. }) if !has_delays => (TimeUnit::Seconds, Some(doubt)),
+        unit => (unit?, (span(&stamps) == 0.0 && !has_delays).then(|| TraceError::Untimed { name: name.clone() })),
+    };
+    let alone = || lines.iter().filter(|line| line.session.is_none());
+    Ok(Trace {
+        why_untimed,
+        block_tokens: find_block_tokens(&lines),
+        was_out_of_order: !alone().filter_map(|line| line.stamp).is_sorted(),
+        unstamped_lines: alone()
+            .filter(|line| !stamps.is_empty() && line.stamp.is_none() && line.delay.is_zero())
+            .count(),
+        requests: into_requests(&name, lines, unit)?,
+    })
+}
+
+/// As the lines state it. Or else the one power of two that cuts nearly every prompt into its number of blocks.
+fn find_block_tokens(lines: &[Parsed]) -> Option<u32> {
+    if let Some(stated) = lines.iter().find_map(|line| line.block_tokens) {
+        return lines.iter().all(|line| line.block_tokens == Some(stated)).then_some(stated);
+    }
+    let fits = |tokens: &u32| {
+        let is_cut_so = |line: &&Parsed| {
+            line.prompt_tokens
+                .is_some_and(|prompt| (prompt / f64::from(*tokens) - line.blocks.len() as f64).abs() <= 1.0)
+        };
+        lines.iter().filter(is_cut_so).count() * 20 >= lines.len() * 19
+    };
+    let mut fitting = (0..=20).map(|power| 1 << power).filter(fits);
+    fitting.next().filter(|_| fitting.next().is_none())
 }
 
 fn open(path: &Path) -> Result<Box<dyn BufRead>, TraceError> {
@@ -130,7 +141,9 @@ fn open(path: &Path) -> Result<Box<dyn BufRead>, TraceError> {
 
 /// The requests in the order in which they are due.
 pub fn parse_trace(name: &str, input: impl BufRead, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
-    into_requests(name, parse_lines(name, input, unit)?, unit)
+    let lines = parse_lines(name, input, unit)?;
+    let unit = find_unit(name, &lines, unit)?;
+    into_requests(name, lines, unit)
 }
 
 fn parse_lines(name: &str, mut input: impl BufRead, unit: Option<TimeUnit>) -> Result<Vec<Parsed>, TraceError> {
@@ -152,18 +165,26 @@ fn parse_lines(name: &str, mut input: impl BufRead, unit: Option<TimeUnit>) -> R
     Ok(lines)
 }
 
-fn into_requests(name: &str, lines: Vec<Parsed>, unit: Option<TimeUnit>) -> Result<Vec<Request>, TraceError> {
+/// The unit that is given, or that the time's field is named for, or that the times show.
+fn find_unit(name: &str, lines: &[Parsed], given: Option<TimeUnit>) -> Result<TimeUnit, TraceError> {
+    let stated = given.or_else(|| lines.iter().find_map(|line| line.named_unit));
+    if let Some(other) = lines.iter().find(|line| line.named_unit.is_some() && line.named_unit != stated) {
+        let problem = "its time has another unit than an earlier line or --time-unit".into();
+        return Err(TraceError::BadLine { name: name.into(), line: other.line, problem });
+    }
     let stamps: Vec<_> = lines.iter().filter_map(|line| line.stamp).collect();
-    let unit = unit.or_else(|| if stamps.is_empty() { Some(TimeUnit::Milliseconds) } else { TimeUnit::infer(&stamps) });
-    let unit = unit.ok_or_else(|| {
+    let unit =
+        stated.or_else(|| if stamps.is_empty() { Some(TimeUnit::Milliseconds) } else { TimeUnit::infer(&stamps) });
+    unit.ok_or_else(|| {
         let span = Duration::try_from_secs_f64(span(&stamps) / 1000.0).unwrap_or(Duration::MAX);
         TraceError::UnitInDoubt { name: name.into(), requests: lines.len(), span }
-    })?;
-    // A file that lists one session or tenant after another need not begin with the earliest.
-    let has_sessions = lines.iter().any(|line| line.session.is_some() || line.tenant.is_some());
-    let start = if has_sessions { earliest(&stamps) } else { stamps.first().copied().unwrap_or(0.0) };
-    let turn = |Parsed { line, stamp, session, delay, blocks, tenant, block_bytes }| {
-        let since_start = |stamp: f64| Duration::try_from_secs_f64((stamp - start).max(0.0) / unit.per_second());
+    })
+}
+
+fn into_requests(name: &str, lines: Vec<Parsed>, unit: TimeUnit) -> Result<Vec<Request>, TraceError> {
+    let start = earliest(&Vec::from_iter(lines.iter().filter_map(|line| line.stamp)));
+    let turn = |Parsed { line, stamp, session, delay, blocks, tenant, block_bytes, .. }| {
+        let since_start = |stamp: f64| Duration::try_from_secs_f64((stamp - start) / unit.per_second());
         let too_late =
             |_| TraceError::BadLine { name: name.into(), line, problem: "the timestamp is too large".into() };
         Ok(Turn {
@@ -176,102 +197,6 @@ fn into_requests(name: &str, lines: Vec<Parsed>, unit: Option<TimeUnit>) -> Resu
         })
     };
     lines.into_iter().map(turn).collect::<Result<_, _>>().map(schedule)
-}
-
-/// `None` for a blank line.
-fn parse_line(number: usize, bytes: &[u8], unit: Option<TimeUnit>) -> Result<Option<Parsed>, String> {
-    if bytes.len() as u64 > MAX_LINE_BYTES {
-        return Err(format!("longer than {} MiB", MAX_LINE_BYTES >> 20));
-    }
-    if bytes.starts_with(&[0xff, 0xfe]) || bytes.starts_with(&[0xfe, 0xff]) {
-        return Err("this is UTF-16: save the trace as UTF-8".into());
-    }
-    // Any line may have a mark, as traces get concatenated.
-    let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
-    if text.is_empty() {
-        return Ok(None);
-    }
-    let line: Line = serde_json::from_slice(text).map_err(|error| {
-        // The parser saw one line, so its own line number would mislead.
-        error.to_string().replace(" at line 1 column ", " at column ")
-    })?;
-    let tenant = line.tenant.map(parse_tenant).transpose()?;
-    let block_bytes = line.block_bytes.map(parse_block_bytes).transpose()?;
-    // An id names another block under another tenant, or at another size, which is another model's.
-    let salt =
-        tenant_salt(tenant.as_deref()) ^ block_bytes.map_or(0, |size| XxHash3_64::oneshot_with_seed(size.into(), &[]));
-    let block = |id| parse_id("block", id).map(|id| id ^ salt);
-    Ok(Some(Parsed {
-        line: number,
-        stamp: line.timestamp.map(|stamp| parse_stamp(stamp, unit)).transpose()?,
-        session: line.session_id.map(|id| parse_id("session", id)).transpose()?,
-        delay: line.delay.map(parse_delay).transpose()?.unwrap_or_default(),
-        blocks: line.hash_ids.into_iter().map(block).collect::<Result<_, _>>()?,
-        tenant,
-        block_bytes,
-    }))
-}
-
-fn parse_tenant(value: &RawValue) -> Result<Arc<str>, String> {
-    let name = scalar(value).filter(|name| !name.is_empty());
-    name.map(Arc::from).ok_or_else(|| format!("the tenant {:.40} is neither a number nor a name", value.get()))
-}
-
-fn parse_block_bytes(value: &RawValue) -> Result<u32, String> {
-    let is_size = |bytes: &f64| bytes.fract() == 0.0 && (1.0..=MAX_OBJECT_BYTES as f64).contains(bytes);
-    let bytes = scalar(value).and_then(|text| text.parse().ok()).filter(is_size).map(|bytes| bytes as u32);
-    bytes.ok_or_else(|| {
-        format!("block_bytes is {:.40}, and not a whole number from 1 to {MAX_OBJECT_BYTES}", value.get())
-    })
-}
-
-fn parse_delay(value: &RawValue) -> Result<Duration, String> {
-    let milliseconds = scalar(value).and_then(|text| text.parse::<f64>().ok());
-    milliseconds
-        .and_then(|milliseconds| Duration::try_from_secs_f64(milliseconds / 1000.0).ok())
-        .ok_or_else(|| format!("the delay {:.40} is not a number of milliseconds from 0 up", value.get()))
-}
-
-/// A number as it was written, or a string's contents.
-fn scalar(value: &RawValue) -> Option<String> {
-    match value.get().as_bytes()[0] {
-        b'"' => serde_json::from_str::<String>(value.get()).ok().map(|text| text.trim().into()),
-        b'-' | b'0'..=b'9' => Some(value.get().into()),
-        _ => None,
-    }
-}
-
-/// A date is counted from 1970, in `unit` or else in seconds.
-fn parse_stamp(value: &RawValue, unit: Option<TimeUnit>) -> Result<f64, String> {
-    let date = |text: &str| {
-        let since =
-            humantime::parse_rfc3339_weak(text.trim_end_matches("+00:00")).ok()?.duration_since(UNIX_EPOCH).ok()?;
-        Some(since.as_secs_f64() * unit.map_or(1.0, TimeUnit::per_second))
-    };
-    let stamp = scalar(value).and_then(|text| text.parse().ok().or_else(|| date(&text)));
-    stamp.filter(|stamp: &f64| stamp.is_finite() && *stamp >= 0.0).ok_or_else(|| {
-        format!(
-            "the timestamp {:.40} is neither a number from 0 up nor a UTC date such as 2025-01-31T12:00:00Z",
-            value.get()
-        )
-    })
-}
-
-/// `7`, `7.0` and `"7"` are one id. Any other text, or a number beyond 64 bits, stands for its hash.
-fn parse_id(kind: &str, value: &RawValue) -> Result<u64, String> {
-    const EXACT_IN_A_FLOAT: f64 = (1u64 << 53) as f64;
-    let refuse = |why| format!("the {kind} id {:.40} {why}", value.get());
-    let mut text =
-        scalar(value).filter(|text| !text.is_empty()).ok_or_else(|| refuse("is neither a number nor text"))?;
-    // Hexadecimal text such as "12e4" is no float.
-    let is_float = text.contains('.') || !value.get().starts_with('"') && text.contains(['e', 'E']);
-    match text.parse::<f64>().ok().filter(|_| is_float) {
-        Some(id) if id.fract() != 0.0 => return Err(refuse("is not whole")),
-        Some(id) if id.abs() >= EXACT_IN_A_FLOAT => return Err(refuse("has lost digits: write large ids as text")),
-        Some(id) => text = (id as i64).to_string(),
-        None => {}
-    }
-    Ok(text.parse().unwrap_or_else(|_| XxHash3_64::oneshot(text.as_bytes())))
 }
 
 #[cfg(test)]
@@ -400,8 +325,22 @@ mod tests {
     }
 
     #[test]
-    fn time_never_runs_backwards() {
-        let requests = parse(&format!("{FIRST}\n{SECOND}\n{FIRST}")).unwrap();
-        assert_eq!(requests[2].at, requests[1].at);
+    fn traces_that_were_joined_read_as_if_sorted() {
+        assert_eq!(
+            parse(&[SECOND, FIRST, SECOND, FIRST].join("\n")),
+            parse(&[FIRST, FIRST, SECOND, SECOND].join("\n"))
+        );
+        let lines = [
+            r#"{"session_id": 1, "timestamp": 900, "hash_ids": [2]}"#,
+            r#"{"session_id": 1, "timestamp": 0, "hash_ids": [1]}"#,
+        ];
+        assert_eq!(played(&lines), [(0, 1), (900, 2)]);
+    }
+
+    #[test]
+    fn a_fields_name_may_give_its_unit() {
+        let lines = [r#"{"timestamp_s": 0, "block_ids": [1]}"#, r#"{"timestamp_s": 2, "block_ids": [2]}"#];
+        assert_eq!(played(&lines), [(0, 1), (2000, 2)]);
+        assert!(parse(&lines.join("\n").replacen("_s", "_ms", 1)).unwrap_err().starts_with("t, line 2: "));
     }
 }
