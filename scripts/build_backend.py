@@ -6,7 +6,10 @@ Both builds get the same flags, from `MATURIN_PEP517_ARGS` or pip's `--config-se
 
 import base64
 import hashlib
+import io
+import subprocess
 import sys
+import tarfile
 import tempfile
 from collections.abc import Mapping
 from pathlib import Path
@@ -15,7 +18,6 @@ from zipfile import ZIP_DEFLATED, ZipFile
 
 import maturin
 from maturin import (  # noqa: F401
-    build_sdist,
     get_requires_for_build_editable,
     get_requires_for_build_sdist,
     get_requires_for_build_wheel,
@@ -36,6 +38,19 @@ def build_editable(
 ) -> str:
     name = maturin.build_editable(wheel_directory, config_settings, metadata_directory)
     return _add_program(Path(wheel_directory, name), config_settings)
+
+
+def build_sdist(sdist_directory: str, config_settings: Settings = None) -> str:
+    """Fills in the commit, as `git archive` would."""
+    path = Path(sdist_directory, maturin.build_sdist(sdist_directory, config_settings))
+    commit = subprocess.check_output(["git", "rev-parse", "HEAD"])
+    with tarfile.open(fileobj=io.BytesIO(path.read_bytes())) as built, tarfile.open(path, "w:gz") as archive:
+        for entry in built:
+            content = built.extractfile(entry)
+            if entry.name.endswith("/crates/io/version/commit.txt"):
+                content, entry.size = io.BytesIO(commit), len(commit)
+            archive.addfile(entry, content)
+    return path.name
 
 
 def _add_program(wheel: Path, settings: Settings) -> str:

@@ -18,7 +18,7 @@ from kvkeep._errors import (
     RefusedError,
     ResourceError,
 )
-from kvkeep._native import MAX_KEY_BYTES, MAX_OBJECT_BYTES, Location, Prefix, Span, __version__
+from kvkeep._native import MAX_KEY_BYTES, MAX_OBJECT_BYTES, Location, Prefix, Span, __commit__, __version__
 from kvkeep._queue import Completion, Queue
 from kvkeep._types import Buffer, Key, Origin, Result, Status, last_cause
 
@@ -51,6 +51,7 @@ __all__ = [
     "Result",
     "Span",
     "Status",
+    "__commit__",
     "__version__",
     "last_cause",
 ]

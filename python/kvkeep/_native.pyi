@@ -5,6 +5,7 @@ from typing import ClassVar, final
 from kvkeep._errors import Error
 from kvkeep._types import Buffer, Key, RawAnswer, Request
 
+__commit__: str
 __version__: str
 MAX_KEY_BYTES: int
 MAX_OBJECT_BYTES: int

@@ -68,7 +68,8 @@ def test_a_signal_interrupts_a_blocked_call(stack):
 
 
 def test_the_command_keeps_its_exit_codes_and_signals(start):
-    assert kvkeep.__version__ in subprocess.check_output([KVKEEP, "--version"], text=True)
+    said = subprocess.check_output([KVKEEP, "--version"], text=True)
+    assert said.startswith(f"kvkeep {kvkeep.__version__} (commit {kvkeep.__commit__}, level ")
     assert subprocess.run([KVKEEP, "no-such-command"], capture_output=True, check=False).returncode == 2
     cluster = start(nodes=1)
     cluster.up.send_signal(signal.SIGINT)

@@ -23,10 +23,11 @@ mod watch;
 use std::{env, ffi::OsString, process::ExitCode};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use kvkeep_protocol::{Level, VERSION};
 
 /// A distributed disk-backed cache for LLM attention state
 #[derive(Parser)]
-#[command(name = "kvkeep", bin_name = "kvkeep", version, after_help = exit::HELP)]
+#[command(name = "kvkeep", bin_name = "kvkeep", version = version(), after_help = exit::HELP)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -107,6 +108,10 @@ enum Bench {
     Stress(Box<kvkeep_bench_io::stress::Args>),
     /// Measure what plain TCP allows between machines
     Tcp(kvkeep_bench_io::tcp::Args),
+}
+
+fn version() -> String {
+    format!("{VERSION} (commit {}, {})", kvkeep_version::COMMIT, Level::SUPPORTED)
 }
 
 fn run(command: Command) -> anyhow::Result<()> {

@@ -28,6 +28,9 @@ mod _native {
     #[pymodule_export]
     #[allow(non_upper_case_globals)]
     const __version__: &str = env!("CARGO_PKG_VERSION");
+    #[pymodule_export]
+    #[allow(non_upper_case_globals)]
+    const __commit__: &str = kvkeep_version::COMMIT;
 
     /// Bytes, from a size as the command line takes it.
     #[pyfunction]
