@@ -35,6 +35,8 @@ pub(crate) struct Standing {
     pub loading: bool,
     /// A write to its log has stood still for too long. Its heartbeats go on, and it can acknowledge nothing.
     pub stuck: bool,
+    /// It has long lacked entries that the primary has stored, so a commit that needs it would wait as long.
+    pub lagging: bool,
     /// The last forced recovery in its log.
     pub forced: Recovery,
     /// The latest that it knows to have committed, in its own log or in another's.
@@ -70,9 +72,16 @@ pub(crate) enum Body {
     VoteGranted,
     Heartbeat {
         commit: LogIndex,
+        /// How far the leader has stored its log.
+        stored: LogIndex,
+        /// By the leader's clock.
+        sent_us: u64,
     },
     /// Also tells a leader of a later term.
-    HeartbeatReply,
+    HeartbeatReply {
+        /// That of the heartbeat which it answers, or zero.
+        sent_us: u64,
+    },
     Append {
         after: Position,
         entries: Vec<Entry>,
@@ -119,7 +128,7 @@ pub(crate) enum Body {
 impl PeerMessage {
     /// Whether it only shows that a leader, or its follower, is still there. Repeating it puts off an election.
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.body, Body::Heartbeat { .. } | Body::HeartbeatReply)
+        matches!(self.body, Body::Heartbeat { .. } | Body::HeartbeatReply { .. })
     }
 
     /// Whether an honest master could have sent it.

@@ -239,6 +239,10 @@ impl FrameReader {
         if since.frame >= IDLE_TICKS || self.dialled && since.byte >= DEAD_TICKS {
             return Err(timed_out("the peer fell silent"));
         }
+        // On a slow link a master's pings queue behind its log, so it is told that its bytes arrive.
+        if !self.dialled && self.budget.is_none() && since.byte == 0 {
+            self.sender.push(&PING, true);
+        }
         *since = TicksSince { byte: since.byte + 1, frame: since.frame + 1, ping: since.ping + 1 };
         if self.dialled && (since.byte > 1 || since.ping >= PING_TICKS) {
             since.ping = 0;

@@ -39,6 +39,8 @@ pub(super) struct Election {
     /// A better placed master is polling, so until then this one does not stand.
     defer_until: Duration,
     may_defer_again: Duration,
+    /// Until then this master stands only with every voter behind it, though a majority would do.
+    awaits_all_until: Duration,
     rounds: u64,
     /// Ballots that this master has seen since it last knew a leader.
     ballots_seen: u32,
@@ -121,6 +123,14 @@ impl Consensus {
         self.election.quiet_until = self.clock + 2 * self.config.timings.heartbeat;
     }
 
+    pub(super) fn await_every_voter(&mut self) {
+        self.election.awaits_all_until = self.clock + 2 * self.config.timings.election;
+    }
+
+    fn settles_for_majority(&self, votes: &Votes) -> bool {
+        self.clock >= self.election.awaits_all_until && self.is_majority(votes)
+    }
+
     pub(super) fn poll_now(&mut self) {
         self.election.due = self.clock;
     }
@@ -177,7 +187,7 @@ impl Consensus {
                 self.may_stand().then_some(Poll { granted, highest_term: 0, ask_again: self.clock, stand_at: None });
         }
         let Some(mut poll) = self.election.poll.take() else { return };
-        let won = self.is_majority(&poll.granted) || self.is_every_voter(&poll.granted);
+        let won = self.settles_for_majority(&poll.granted) || self.is_every_voter(&poll.granted);
         if won && poll.stand_at.is_none() {
             let pause = self.pause_before_standing();
             (poll.stand_at, self.election.due) = (Some(self.clock + pause), self.election.due + pause);
@@ -354,7 +364,7 @@ impl Consensus {
         let polled = |(who, vote): (&Address, &Standing)| ballot.polled.get(who).is_some_and(|at| at.boot == vote.boot);
         let every_voter = self.is_every_voter(&ballot.votes) && ballot.votes.iter().all(polled);
         let by_majority = self.is_majority(&ballot.votes);
-        if !every_voter && !by_majority {
+        if !every_voter && !self.settles_for_majority(&ballot.votes) {
             self.election.ballot = Some(ballot);
             return;
         }

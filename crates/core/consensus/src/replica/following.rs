@@ -1,5 +1,7 @@
 //! A standby's side of replication, and the end of its recovery.
 
+use std::time::Duration;
+
 use kvkeep_protocol::{Address, probe};
 use raft::eraftpb::{Message, MessageType};
 
@@ -15,10 +17,20 @@ pub(super) struct Release {
     needs_commit: bool,
 }
 
+/// A standby lags once it has lacked an entry for this many election timeouts, and until it gets one in half of that.
+const LAGS_AFTER: u32 = 7;
+
+/// How far the leader had stored its log at some time.
+#[derive(Default)]
+pub(super) struct Backlog {
+    through: LogIndex,
+    since: Duration,
+}
+
 impl Consensus {
     pub(super) fn on_leader_message(&mut self, from: &Address, term: u64, for_this_boot: bool, body: Body) {
         if term < self.raft.term {
-            return self.send(from, Body::HeartbeatReply);
+            return self.send(from, Body::HeartbeatReply { sent_us: 0 });
         }
         self.observe_term(term);
         // After fewer recoveries its term can still be the higher one. The next election here outbids it.
@@ -31,10 +43,12 @@ impl Consensus {
         self.leader_spoke(from);
         self.followed_in_term = term;
         match body {
-            Body::Heartbeat { commit } => {
+            Body::Heartbeat { commit, stored, sent_us } => {
                 // The index rests on what some boot acknowledged, and this one may hold less.
                 let commit = if for_this_boot { commit.min(self.log().last().index) } else { 0 };
                 self.step(Message { commit, ..message(MessageType::MsgHeartbeat, from, term) });
+                self.measure_lag(stored);
+                self.send(from, Body::HeartbeatReply { sent_us });
             }
             Body::Append { after, entries, commit } if entries.is_empty() || self.has_room().is_ok() => {
                 let entries = (after.index + 1..).zip(&entries).map(|(index, entry)| entry.to_raft(index)).collect();
@@ -45,6 +59,17 @@ impl Consensus {
             Body::TakeOver if for_this_boot => self.take_over(),
             Body::SnapshotChunk { meta, size, offset, bytes } => self.on_chunk(from, *meta, size, offset, bytes),
             _ => {}
+        }
+    }
+
+    fn measure_lag(&mut self, stored_by_leader: LogIndex) {
+        let (waited, limit) = (self.clock - self.backlog.since, LAGS_AFTER * self.config.timings.election);
+        if self.raft.raft_log.persisted >= self.backlog.through.min(stored_by_leader) {
+            self.me.lagging &= waited > limit / 2;
+            self.backlog = Backlog { through: stored_by_leader, since: self.clock };
+        } else if waited > limit {
+            probe::reached("consensus: a standby lags");
+            self.me.lagging = true;
         }
     }
 
@@ -80,7 +105,7 @@ impl Consensus {
             probe::reached(if needs_commit { "consensus: rejoined" } else { "consensus: recovered by voting" });
             self.stop_recovering();
             if let Some((leader, _)) = self.election.leader.clone() {
-                self.send(&leader, Body::HeartbeatReply);
+                self.send(&leader, Body::HeartbeatReply { sent_us: 0 });
             }
         }
     }

@@ -114,7 +114,7 @@ impl Consensus {
         }
         let has_loaded = |who: &Address| self.peers.get(who).is_some_and(|peer| !peer.standing.loading);
         let wanted = || self.members.voters.iter().filter(|who| to.is_none_or(|to| to == *who));
-        let fit = |who: &&Address| has_loaded(who) && self.is_live(who);
+        let fit = |who: &&Address| has_loaded(who) && self.keeps_up(who);
         let Some(best) = wanted().filter(fit).max_by_key(|who| self.matched(who)).cloned() else {
             // A standby that has just started says that it is ready a moment before the primary hears so.
             if wanted().any(|who| *who != self.config.me && self.is_reachable(who)) {
@@ -166,6 +166,15 @@ impl Consensus {
         self.counts(who) && self.is_reachable(who) && self.follower(who).is_none_or(answers)
     }
 
+    /// Whether a commit could rest on that master without waiting long.
+    pub(super) fn keeps_up(&self, who: &Address) -> bool {
+        self.is_live(who) && !self.lags(who)
+    }
+
+    fn lags(&self, who: &Address) -> bool {
+        self.peers.get(who).is_some_and(|peer| peer.standing.lagging)
+    }
+
     pub(super) fn matched(&self, who: &Address) -> LogIndex {
         self.progress(who).map_or(0, |progress| progress.matched)
     }
@@ -180,6 +189,7 @@ impl Consensus {
     ) {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
+        self.me.lagging = false;
         self.lead = Some(Leading { voted: voted.clone(), ..Leading::default() });
         self.settle();
         if let Some((make, is_copied)) = self.config.doubt.zip(doubt)
@@ -235,6 +245,11 @@ impl Consensus {
             probe::reached("consensus: leader stepped down");
             return self.step_down();
         }
+        if self.needs_every_voter() {
+            probe::reached("consensus: stepped down so as not to wait for a voter that lags");
+            self.await_every_voter();
+            return self.step_down();
+        }
         if (dropped || self.me.stuck) && !gave_up && self.lead.as_ref().is_some_and(|lead| lead.hand_over.is_none()) {
             // With no one fit to take over, this master is still the best there is.
             let _ = self.hand_over(None);
@@ -248,6 +263,16 @@ impl Consensus {
     /// Whether a quorum is answering and counts, or soon will. If not, only a new election can help.
     fn can_commit(&self) -> bool {
         self.can_commit_without(|_| false)
+    }
+
+    /// Whether commits wait for a voter that lags, while a restarted one has all that is committed. Its `Rejoin` would wait
+    /// too, but an election in which every voter takes part ends its recovery at once.
+    fn needs_every_voter(&self) -> bool {
+        let has_caught_up = |who: &Address| !self.lags(who) && self.matched(who) >= self.committed().max(1);
+        !self.can_commit_without(|who| self.lags(who))
+            && self.members.all_voters().all(|who| self.is_reachable(who) && !self.cannot_follow(who))
+            && self.members.all_voters().any(|who| !self.counts(who) && has_caught_up(who))
+            && self.members.has_quorum(has_caught_up)
     }
 
     pub(super) fn can_commit_without(&self, is_absent: impl Fn(&Address) -> bool) -> bool {
@@ -271,7 +296,26 @@ impl Consensus {
         let untold = lead.followers.iter().filter(|(who, it)| it.told_commit < commit && self.matched(who) == commit);
         for who in Vec::from_iter(untold.map(|(who, _)| who.clone())) {
             self.follower_mut(&who).expect("it was just listed").told_commit = commit;
-            self.send(&who, Body::Heartbeat { commit });
+            self.send(&who, self.heartbeat(commit));
+        }
+    }
+
+    pub(super) fn heartbeat(&self, commit: LogIndex) -> Body {
+        Body::Heartbeat { commit, stored: self.raft.raft_log.persisted, sent_us: self.clock.as_micros() as u64 }
+    }
+
+    fn on_heartbeat_reply(&mut self, from: &Address, sent: Duration) {
+        let appends = self.progress(from).map_or(0, |progress| progress.ins.count());
+        let chunks = self.follower(from).and_then(|it| it.transfer.as_ref()).map_or(0, Outgoing::pieces_in_flight);
+        let (clock, target) = (self.clock, self.config.timings.election / 4);
+        let window = self.window_mut(from);
+        window.answered(clock, sent, appends + chunks, target);
+        let (pieces, is_drained) = (window.pieces, window.is_drained());
+        let Some(progress) = self.progress_mut(from) else { return };
+        progress.ins.set_cap(pieces);
+        // The library takes each reply as leave to send one more piece, in case the others were lost.
+        if is_drained || !progress.is_paused() {
+            self.step(message(MessageType::MsgHeartbeatResponse, from, self.raft.term));
         }
     }
 
@@ -280,8 +324,7 @@ impl Consensus {
         let last = self.log().last().index;
         let Some(lead) = &mut self.lead else { return };
         if std::mem::replace(&mut lead.broadcast_through, last) != last {
-            self.raft.bcast_append();
-            self.settle();
+            self.broadcast();
         }
         let Some(HandOver { to, told: false, .. }) = self.lead.as_ref().and_then(|lead| lead.hand_over.as_ref()) else {
             return;
@@ -299,7 +342,7 @@ impl Consensus {
         }
         let reply = |kind| message(kind, from, term);
         match body {
-            Body::HeartbeatReply => self.step(reply(MessageType::MsgHeartbeatResponse)),
+            Body::HeartbeatReply { sent_us } => self.on_heartbeat_reply(from, Duration::from_micros(sent_us)),
             // It has matched this log since. A snapshot would draw no higher acknowledgement, so its sending would never end.
             Body::Appended { last } if self.contradicts_log(last) && self.has_matched_log(from) => {}
             Body::Appended { last } if self.contradicts_log(last) => self.on_diverged(from),

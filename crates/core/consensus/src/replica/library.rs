@@ -8,7 +8,10 @@ use raft::{
     eraftpb::{ConfChangeSingle, ConfChangeType, Message, MessageType},
 };
 
-use super::{Consensus, Peer};
+use super::{
+    Consensus, Peer,
+    window::{PIECE_BYTES, Window},
+};
 use crate::{
     disk::HardState,
     entry::{Entry, Payload, Position, SnapshotMeta},
@@ -17,9 +20,6 @@ use crate::{
     message::Body,
 };
 
-const APPEND_BYTES: u64 = 256 << 10;
-/// Appends sent to one follower and not yet stored by it: at most 8 MB, unless single entries are larger.
-const APPENDS_IN_FLIGHT: usize = 32;
 /// Marks the id of an empty seat. No master has such an id, so no acknowledgement ever comes from it.
 const EMPTY_SEAT: u64 = 1 << 63;
 
@@ -30,8 +30,8 @@ fn no_logger() -> slog::Logger {
 pub(super) fn start(me: &Address, log: Log, hard: &HardState) -> Raft<Log> {
     let config = raft::Config {
         id: raft_id(me),
-        max_size_per_msg: APPEND_BYTES,
-        max_inflight_msgs: APPENDS_IN_FLIGHT,
+        max_size_per_msg: PIECE_BYTES,
+        max_inflight_msgs: Window::default().pieces,
         // The next append or heartbeat carries the commit index.
         skip_bcast_commit: true,
         ..Default::default()
@@ -90,9 +90,9 @@ impl Consensus {
         let body = match message.msg_type {
             MessageType::MsgRequestVote => Body::Vote { last: position },
             MessageType::MsgRequestVoteResponse if !message.reject => Body::VoteGranted,
-            MessageType::MsgHeartbeat => Body::Heartbeat { commit },
-            MessageType::MsgHeartbeatResponse => Body::HeartbeatReply,
+            MessageType::MsgHeartbeat => self.heartbeat(commit),
             MessageType::MsgAppend => {
+                self.window_mut(&to).used_at = self.clock;
                 let entries = message.entries.iter().map(Entry::from_raft).collect();
                 Body::Append { after: position, entries, commit }
             }
@@ -131,10 +131,26 @@ impl Consensus {
 
     /// Forgets how much of the log a follower has.
     pub(super) fn reset_progress(&mut self, who: &Address) {
-        let next = self.log().last().index + 1;
+        let (next, pieces) = (self.log().last().index + 1, self.window_mut(who).pieces);
         if let Some(progress) = self.progress_mut(who) {
-            *progress = Progress::new(next, APPENDS_IN_FLIGHT);
+            *progress = Progress::new(next, pieces);
         }
+    }
+
+    pub(super) fn window_mut(&mut self, who: &Address) -> &mut Window {
+        &mut self.peers.get_mut(who).expect("a follower is a peer").window
+    }
+
+    /// Sends each follower what it lacks, as far as its window allows. The library would send only one piece.
+    pub(super) fn broadcast(&mut self) {
+        let sent = |raft: &Raft<Log>| raft.prs().iter().fold(0, |sum, (_, it)| it.next_idx.wrapping_add(sum));
+        self.raft.bcast_append();
+        let (mut before, last) = (0, self.log().last().index);
+        while std::mem::replace(&mut before, sent(&self.raft)) != before {
+            let unfinished = self.raft.prs().iter().filter(|(id, it)| **id != self.raft.id && it.next_idx <= last);
+            Vec::from_iter(unfinished.map(|(&id, _)| id)).into_iter().for_each(|id| self.raft.send_append(id));
+        }
+        self.settle();
     }
 
     /// Works out the membership in force, and tells the library.
@@ -192,7 +208,7 @@ fn build_tracker(
     let change = |change_type| move |id: &u64| ConfChangeSingle { change_type, node_id: *id, ..Default::default() };
     let (add, remove) = (change(ConfChangeType::AddNode), change(ConfChangeType::RemoveNode));
     let first = if outgoing.is_empty() { voters } else { outgoing };
-    let mut tracker = ProgressTracker::new(APPENDS_IN_FLIGHT);
+    let mut tracker = ProgressTracker::new(Window::default().pieces);
     for single in first.iter().map(add).chain(learners.iter().map(change(ConfChangeType::AddLearnerNode))) {
         let (conf, changes) = Changer::new(&tracker).simple(&[single])?;
         tracker.apply_conf(conf, changes, next);

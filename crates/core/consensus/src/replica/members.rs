@@ -37,7 +37,7 @@ impl Consensus {
         if next.voters.is_empty() || (next.is_joint() && next.voters.len() == 1 && !next.learners.is_empty()) {
             return invalid("too few voters would be left");
         }
-        if !next.has_quorum(|who| self.is_live(who)) {
+        if !next.has_quorum(|who| self.keeps_up(who)) {
             return invalid("too few of the other masters are reachable and have caught up");
         }
         self.change_to(next);
@@ -113,7 +113,7 @@ impl Consensus {
             return;
         }
         let next = self.members.towards(voters);
-        if next.has_quorum(|who| self.is_live(who)) {
+        if next.has_quorum(|who| self.keeps_up(who)) {
             probe::reached(if next.voters.len() < next.outgoing.len() {
                 "consensus: demoted"
             } else {

@@ -17,6 +17,7 @@ mod snapshots;
 mod status;
 mod transfer;
 mod wall_clocks;
+mod window;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -35,10 +36,11 @@ pub use self::wall_clocks::WallClock;
 use self::{
     durable::Durable,
     election::Election,
-    following::Release,
+    following::{Backlog, Release},
     leading::Leading,
     snapshots::Snapshots,
     wall_clocks::{Heard, OwnClock},
+    window::Window,
 };
 use crate::{
     Config, LogIndex, Output, PeerMessage, Restored,
@@ -79,6 +81,7 @@ pub struct Consensus {
     reading_back: Option<Duration>,
     /// The entry that will end this boot's recovery.
     release: Option<Release>,
+    backlog: Backlog,
     /// The latest in which another master has led this boot.
     followed_in_term: u64,
     last_ticket: u64,
@@ -95,6 +98,7 @@ struct Peer {
     standing: Standing,
     heard: Option<Duration>,
     wall_clock: Heard,
+    window: Window,
     /// Its link closed, and nothing has come since.
     closed: bool,
     /// It was still answering when its link closed, as when a process ends. A link also closes after long silence.
@@ -117,6 +121,7 @@ impl Peer {
             standing,
             heard: None,
             wall_clock: Heard::default(),
+            window: Window::default(),
             closed: false,
             hung_up: false,
             has_diverged: false,
@@ -138,6 +143,7 @@ impl Consensus {
             disk: hard.disk,
             loading: false,
             stuck: false,
+            lagging: false,
             forced: log.recovery_at(LogIndex::MAX),
             prevailing: Default::default(),
             owner: None,
@@ -161,6 +167,7 @@ impl Consensus {
             apply_budget: APPLY_BYTES,
             reading_back: None,
             release: None,
+            backlog: Backlog::default(),
             followed_in_term: 0,
             last_ticket: 0,
             election: Election::default(),

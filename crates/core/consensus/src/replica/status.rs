@@ -24,10 +24,10 @@ impl Consensus {
         }
     }
 
-    /// Whether it leads, or it and the primary hear each other.
+    /// Whether it leads, or it and the primary hear each other and it keeps up.
     pub fn is_in_touch(&self) -> bool {
         let hears_me = |who| self.peers.get(who).is_none_or(|peer| !peer.unheard.contains(&self.config.me));
-        self.primary().is_some_and(|primary| self.is_reachable(primary) && hears_me(primary))
+        !self.me.lagging && self.primary().is_some_and(|primary| self.is_reachable(primary) && hears_me(primary))
     }
 
     /// Whether the state has yet to be loaded, or has committed entries to take in.
@@ -107,6 +107,7 @@ impl Consensus {
                 .filter_map(|(kind, message)| Some(Problem::new(kind, &self.config.me, message?)))
                 .chain(self.diverged_masters())
                 .chain(self.stuck_masters())
+                .chain(self.lagging_masters())
                 .collect(),
             waiting_for,
         }
@@ -128,6 +129,16 @@ impl Consensus {
         let stuck = self.members.members().into_iter().filter(|who| self.standing(who).is_some_and(|it| it.stuck));
         stuck.map(|who| {
             Problem::new("master_log_stuck", who, format!("{who} cannot finish a write to its log. Check its drive."))
+        })
+    }
+
+    fn lagging_masters(&self) -> impl Iterator<Item = Problem> {
+        let lags = |who: &&Address| self.standing(who).is_some_and(|it| it.lagging && !it.stuck && !it.recovering);
+        self.members.members().into_iter().filter(lags).map(|who| {
+            let message = format!(
+                "{who} cannot keep up with the log. Check its link and drive before you restart another master."
+            );
+            Problem::new("master_lagging", who, message)
         })
     }
 
@@ -160,7 +171,7 @@ impl Consensus {
             Some(_) if self.primary() == Some(who) => Role::Primary,
             Some(standing) if standing.recovering || !self.has_settled_as_voter(who) => Role::Recovering,
             // An operator goes on to the next master when this one says so.
-            Some(standing) if standing.loading || standing.stuck => Role::Recovering,
+            Some(standing) if standing.loading || standing.stuck || standing.lagging => Role::Recovering,
             Some(_) if *who == self.config.me && self.durable.is_storing_disk_state(self.me.disk) => Role::Recovering,
             Some(_) => Role::Standby,
         }
@@ -173,7 +184,7 @@ impl Consensus {
         let hears = |one: &Address, other: &Address| self.peers.get(one).is_some_and(|it| !it.unheard.contains(other));
         let backs = |candidate: &Address, who: &Address| {
             let linked = who == candidate || hears(candidate, who) && hears(who, candidate);
-            who != me && linked && self.standing(who).is_some_and(|standing| !standing.recovering && !standing.stuck)
+            who != me && linked && self.standing(who).is_some_and(|it| !it.recovering && !it.stuck && !it.lagging)
         };
         let could_win = |candidate: &&Address| self.members.has_quorum(|who| backs(candidate, who));
         if self.primary() != Some(me) || standbys.len() < 2 || standbys.iter().any(could_win) {
@@ -183,6 +194,7 @@ impl Consensus {
             None => Some(format!("{who} is unreachable")),
             Some(standing) if standing.recovering => Some(format!("{who} is recovering")),
             Some(standing) if standing.stuck => Some(format!("{who} cannot write its log")),
+            Some(standing) if standing.lagging => Some(format!("{who} cannot keep up with the log")),
             Some(_) => {
                 let unheard = standbys.iter().find(|other| self.is_reachable(other) && !hears(who, other))?;
                 Some(format!("{who} does not hear {unheard}"))

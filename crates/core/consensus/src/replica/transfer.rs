@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kvkeep_protocol::{Address, Time, probe};
 use raft::{ProgressState, StateRole};
 
-use super::Consensus;
+use super::{Consensus, window::PIECE_BYTES};
 use crate::RETRY_AFTER;
 use crate::{
     Output, SnapshotMeta, TransferDone, TransferJob,
@@ -16,9 +16,9 @@ use crate::{
     message::Body,
 };
 
-const CHUNK_BYTES: u64 = 512 << 10;
-/// Heartbeats queue behind this much: 35 ms on a 1 Gbit/s link.
-const WINDOW_BYTES: u64 = 8 * CHUNK_BYTES;
+/// The most, however large the link's window is.
+const WINDOW_BYTES: u64 = 4 << 20;
+const CHUNKS_TO_A_WINDOW: u64 = 8;
 
 pub(super) struct Outgoing {
     transfer: u64,
@@ -28,6 +28,12 @@ pub(super) struct Outgoing {
     next: u64,
     reads_pending: u32,
     moved_at: Duration,
+}
+
+impl Outgoing {
+    pub fn pieces_in_flight(&self) -> usize {
+        (self.next - self.acknowledged).div_ceil(PIECE_BYTES) as usize
+    }
 }
 
 pub(super) struct Incoming {
@@ -95,8 +101,10 @@ impl Consensus {
     }
 
     fn fill_window(&mut self, to: &Address) {
-        while let Some(it) = self.outgoing(to).filter(|it| it.next < it.size.min(it.acknowledged + WINDOW_BYTES)) {
-            let (offset, length) = (it.next, CHUNK_BYTES.min(it.size - it.next));
+        let window = WINDOW_BYTES.min(self.window_mut(to).pieces as u64 * PIECE_BYTES);
+        let chunk = PIECE_BYTES.max(window / CHUNKS_TO_A_WINDOW);
+        while let Some(it) = self.outgoing(to).filter(|it| it.next < it.size.min(it.acknowledged + window)) {
+            let (offset, length) = (it.next, chunk.min(it.size - it.next));
             (it.next, it.reads_pending) = (offset + length, it.reads_pending + 1);
             let (transfer, last) = (it.transfer, it.meta.last);
             let job = Job::Read { transfer, to: to.clone(), last, offset, length: length as usize };
@@ -113,7 +121,8 @@ impl Consensus {
                 self.follower_mut(&to).expect("listed above").transfer = None;
             } else if clock - heard > timings.stuck {
                 self.abandon_transfer(&to);
-            } else if let Some(it) = self.outgoing(&to)
+            } else if self.window_mut(&to).is_drained()
+                && let Some(it) = self.outgoing(&to)
                 && it.reads_pending == 0
                 && clock - it.moved_at > timings.election
             {
@@ -127,6 +136,7 @@ impl Consensus {
         let Some(it) = self.outgoing(to).filter(|it| it.transfer == transfer) else { return };
         it.reads_pending -= 1;
         let (meta, size) = (Box::new(it.meta.clone()), it.size);
+        self.window_mut(to).used_at = self.clock;
         match bytes {
             Ok(bytes) => self.send(to, Body::SnapshotChunk { meta, size, offset, bytes }),
             Err(error) => {

@@ -63,6 +63,8 @@ pub struct World {
     /// Directed links that lose everything.
     pub cut: BTreeSet<(usize, usize)>,
     pub delay_ms: RangeInclusive<u64>,
+    /// Directed links that carry only so many bytes a millisecond, each with the microsecond until which it is busy.
+    pub narrow: BTreeMap<(usize, usize), (u64, u64)>,
     /// The share of messages that are lost, that are repeated, and that are held for seconds.
     pub mischief: f64,
     pub snapshot_after_bytes: u64,
@@ -94,6 +96,7 @@ impl World {
             listed: (0..masters).map(address).collect(),
             cut: BTreeSet::new(),
             delay_ms: 1..=1,
+            narrow: BTreeMap::new(),
             mischief: 0.0,
             snapshot_after_bytes: 20_000,
             timings: Timings::default(),
@@ -273,7 +276,12 @@ impl World {
             })
     }
 
-    fn post(&mut self, delay: u64, from: usize, to: usize, bytes: Option<Vec<u8>>) {
+    fn post(&mut self, mut delay: u64, from: usize, to: usize, bytes: Option<Vec<u8>>) {
+        if let Some((speed, busy_until)) = self.narrow.get_mut(&(from, to)) {
+            let length = bytes.as_ref().map_or(0, Vec::len) as u64;
+            *busy_until = (1000 * self.now_ms).max(*busy_until) + 1000 * length / *speed;
+            delay += *busy_until / 1000 - self.now_ms;
+        }
         if to < self.masters.len() && !self.cut.contains(&(from, to)) {
             self.sent += 1;
             self.wire.insert((self.now_ms + delay, self.sent), (from, to, bytes));

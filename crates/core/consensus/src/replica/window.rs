@@ -1,0 +1,58 @@
+//! How much of the log, or of a snapshot, may be on its way to one master.
+//!
+//! Heartbeats, votes and lookups' polls share that link. So the window shrinks as soon as heartbeats queue, and a master behind
+//! a slow link falls behind without falling silent. See journal/slow-voters.md.
+
+use std::time::Duration;
+
+/// The most in one append, unless a single entry is larger. It crosses a link of 1 Mbit/s in 130 ms.
+pub(super) const PIECE_BYTES: u64 = 16 << 10;
+const FIRST_PIECES: usize = 32;
+/// 8 MiB.
+const MOST_PIECES: usize = 512;
+
+pub(super) struct Window {
+    pub pieces: usize,
+    /// When the last piece was sent.
+    pub used_at: Duration,
+    resized_at: Duration,
+    /// When the latest heartbeat to be answered was sent.
+    echo: Duration,
+    /// With nothing queued.
+    round_trip: Duration,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let (used_at, resized_at, echo) = Default::default();
+        Self { pieces: FIRST_PIECES, used_at, resized_at, echo, round_trip: Duration::MAX }
+    }
+}
+
+impl Window {
+    /// Whether every piece has arrived or been lost. Until then, sending one again would only lengthen the queue.
+    pub fn is_drained(&self) -> bool {
+        self.echo > self.used_at
+    }
+
+    /// The heartbeat of time `sent` has been answered, while `in_flight` pieces have not. It should queue for at most `target`.
+    pub fn answered(&mut self, now: Duration, sent: Duration, in_flight: usize, target: Duration) {
+        if sent <= self.echo || sent > now {
+            return;
+        }
+        self.echo = sent;
+        // Behind one piece or none, a long trip is the path's or the peer's own, and a smaller window would not shorten it.
+        self.round_trip = if in_flight <= 1 && self.is_drained() { now - sent } else { self.round_trip.min(now - sent) };
+        let queued = now - sent - self.round_trip;
+        if sent < self.resized_at {
+            return;
+        }
+        if queued > target && in_flight > 1 {
+            self.pieces = ((in_flight as f64 * target.div_duration_f64(queued)) as usize).clamp(1, self.pieces);
+            self.resized_at = now;
+        } else if queued < target / 2 && in_flight >= self.pieces {
+            self.pieces = MOST_PIECES.min(2 * self.pieces);
+            self.resized_at = now;
+        }
+    }
+}

@@ -1,0 +1,45 @@
+# A voter that can't keep up
+
+**Chosen:** each link between masters has a window that follows its heartbeats' delay. A standby says when it lags. If commits then wait
+for it while a restarted master is ready, the primary calls an election of every voter. The rules for votes and quorums have not changed.
+
+## The problem
+
+One standby's link was slowed to 2.5 Mbit/s under a log of 7. After a minute it was 4,000 entries behind, and `status` named no problem. Then the other standby
+rebooted, and every get and put failed. There were three causes.
+
+- **Heartbeats queued behind the log.** 8 MB could be in flight, and Raft's library sent 256 KiB more at each heartbeat's reply. A snapshot's 4 MB were sent again
+  every 300 ms. So the slow master seemed dead, the primary stepped down, and the link was dropped every 6 s because its pings were late.
+- **Nothing measured lag.**
+- **A restarted master counts only once its `Rejoin` has committed,** and that commit waited for the slow one's whole backlog.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Demote a voter that lags | Not built. Two voters are left, so the other's reboot would stop lookups as well. As a voter it still answers their polls |
+| Hold puts to the slowest voter's pace | Not built. The backlog would stay short, but one bad link would then slow every save, with no second fault |
+| A second connection for heartbeats | Not built. The first would still fill the path's queue, and the simulator could not test it |
+| End a recovery without a committed `Rejoin` | Not built. The models lose an entry that way |
+| **A window by delay** | Kept. Pieces are 16 KiB. The window shrinks when a heartbeat queues for 75 ms, and doubles while it is full and none does. Nothing is sent again until a later heartbeat has been answered |
+| **The standby judges its own lag** | Kept. A heartbeat says how far the primary has stored, and the standby lags if it lacks that 2 s later. So the verdict outlives an election |
+| **An election of every voter** | Kept. That already ends its voters' recovery, and the models cover it. A majority would win first, so for 600 ms the candidate does not settle for one |
+
+No dead voter is demoted while the rest would need one that lags, and the primary does not hand over to it. It also tells clients to send their lookups elsewhere.
+
+## Measured
+
+Real masters, with the slow one behind a token bucket. One run each. Packing had shrunk the first test's log to under the link's speed, so its blocks now differ in size.
+
+| | Before | After |
+|---|---|---|
+| `status` names the voter, of six looks | 0 | 6 |
+| It says that it is ready | 3 | 0 |
+| Its link is dropped, in a minute | 9 times | Never |
+| Gets that hit while the other standby is away | 0 of 10 | 16 of 16 |
+| Puts that are saved meanwhile | None | None |
+| From the other's start until a put is saved | 1 s here, and once over 100 | Under 0.5 s |
+| An empty master behind 10 Mbit/s is ready after | 38 s and 47 MB | 20 s and 25 MB |
+
+Puts can't go on while the other is away, since a commit needs two logs. They wait for its return, or until the slow one has drained its backlog.
+The stories are in `core/consensus/tests/group/lagging.rs`.
