@@ -23,7 +23,7 @@ use tempfile::TempDir;
 use crate::{
     Worker,
     ballast::{self, Ballast},
-    ledger::Ledger,
+    ledger::{Ledger, Names},
 };
 
 pub const TENANT: &str = "fleet";
@@ -145,7 +145,7 @@ impl Fleet {
             disk: Some(Disk::new(self.cluster.dir().join(format!("lender-{number}.disk")), disk_bytes)),
             ..self.cluster.client_config(TENANT)
         };
-        let ledger = Ledger { worker: 1, ..Ledger::default() };
+        let ledger = Ledger::new(Names { worker: 1, turns: None });
         self.lenders = Some(Worker::new((0..count).map(config).collect(), ledger)?);
         Ok(())
     }

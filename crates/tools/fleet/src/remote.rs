@@ -14,7 +14,7 @@ use kvkeep_protocol::Address;
 use kvkeep_units::{parse_duration, parse_size};
 use serde_json::Value;
 
-use crate::{Kind, Step, Steps, Stream, Tally, Worker, count, ledger::Ledger, rate, report::Report};
+use crate::{Kind, Step, Steps, Stream, Tally, Worker, count, ledger::{Ledger, Names}, rate, report::Report};
 
 /// It fills, offers traffic and verifies, in that order, each if asked to.
 #[derive(Debug, clap::Args)]
@@ -34,6 +34,16 @@ pub struct LoadArgs {
     ledger: PathBuf,
     #[arg(long, default_value_t = 4, value_parser = count())]
     clients: usize,
+    /// The rack that these clients stand in.
+    #[arg(long, value_name = "LABEL")]
+    rack: Option<String>,
+    /// Of each block that is saved.
+    #[arg(long, default_value_t = 1)]
+    copies: u8,
+    /// Play agents: each save of 32 small blocks continues a conversation of up to this many, and a load reads all of
+    /// one so far. With 68, a load has 1,100 blocks on average.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..), conflicts_with = "lone")]
+    turns: Option<u8>,
     /// Each client lends a disk file in this folder, which takes its puts.
     #[arg(long, value_name = "DIR")]
     lend: Option<PathBuf>,
@@ -113,13 +123,16 @@ pub fn load(args: LoadArgs) -> Result<()> {
     let config = |client| Config {
         timeout: args.timeout,
         credentials: args.credentials.clone(),
+        rack: args.rack.clone(),
         disk: args.lend.as_ref().map(|dir| Disk {
             listen: args.listen.clone(),
             ..Disk::new(dir.join(format!("{}-{client}.disk", args.worker)), args.lend_size)
         }),
         ..Config::from_list(masters.clone(), &args.tenant)
     };
-    let mut worker = Worker::new((0..args.clients).map(config).collect(), Ledger::read(&args.ledger, args.worker)?)?;
+    let ledger = Ledger::read(&args.ledger, Names { worker: args.worker, turns: args.turns })?;
+    let mut worker = Worker::new((0..args.clients).map(config).collect(), ledger)?;
+    worker.set_copies(args.copies);
     worker.working_set = args.working_set.unwrap_or(u64::MAX);
     worker.in_flight = args.in_flight;
     worker.wait_connected()?;

@@ -75,11 +75,13 @@ impl Report {
             self.measured(&key("on_time_gets_per_s"), gets.on_time as f64 / tally.step_s as f64)?;
             self.measured(&key("puts_per_s"), puts.done() as f64 / tally.step_s as f64)?;
             self.measured(&key("on_time_share"), gets.on_time_share())?;
+            self.measured(&key("put_on_time_share"), puts.on_time_share())?;
             self.measured(&key("worst_second"), seconds(Kind::Get).map(Keys::on_time_share).fold(1.0, f64::min))?;
             for (kind, label) in KINDS {
                 let Some(latencies) = tally.of(kind).micros_by_step.get(&step) else { continue };
                 self.measured(&key(&format!("{label}_p50_ms")), latencies.quantile_ms(0.5))?;
                 self.measured(&key(&format!("{label}_p99_ms")), latencies.quantile_ms(0.99))?;
+                self.measured(&key(&format!("{label}_max_ms")), latencies.quantile_ms(1.0))?;
             }
         }
         Ok(())

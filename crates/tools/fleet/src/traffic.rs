@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Steps, Worker,
-    ledger::{self, Key, Ledger, PREFIX},
+    ledger::{self, Key, Ledger, Names, PREFIX},
     tally::{Keys, Kind, ON_TIME, Tally},
 };
 
@@ -68,6 +68,7 @@ pub struct Traffic {
 struct Shared {
     clients: Vec<Client>,
     ledger: Arc<Mutex<Ledger>>,
+    names: Names,
     working_set: u64,
     steps: Steps,
     /// Each with its requests in flight.
@@ -89,6 +90,7 @@ impl Traffic {
         let shared = Arc::new(Shared {
             clients: worker.clients.clone(),
             ledger: worker.ledger.clone(),
+            names: worker.ledger.lock().names,
             working_set: worker.working_set,
             steps: worker.steps.clone(),
             streams: streams.iter().map(|&stream| (stream, AtomicUsize::new(0))).collect(),
@@ -157,7 +159,8 @@ impl Shared {
     /// One thread's share of every stream. What was due before the stop is still sent, or counted as failed.
     fn offer(self: Arc<Self>, thread: usize) {
         let after = |due: Instant, stream: Stream, keys_per_s: f64| {
-            let requests_per_s = keys_per_s / (stream.blocks() * self.tallies.len()) as f64;
+            let blocks = if stream.lone || stream.kind == Kind::Put { stream.blocks() } else { self.names.mean_blocks() };
+            let requests_per_s = keys_per_s / (blocks * self.tallies.len()) as f64;
             self.began + self.steps.next_request(due - self.began, requests_per_s, stream.lone)
         };
         let first = |&(stream, _): &(Stream, _)| match stream.pace {
@@ -210,9 +213,11 @@ impl Shared {
         } else {
             (ledger.pick(self.working_set, rand::random())?, rand::random_range(0..=PREFIX - blocks))
         };
-        let worker = ledger.worker;
+        let chain = ledger.chain(save);
         drop(ledger);
-        let keys: Vec<_> = (head..head + blocks).map(|depth| ledger::key(worker, save, depth)).collect();
+        let saves = if stream.lone || stream.kind == Kind::Put { &chain[..1] } else { &chain };
+        let keys_of = |&save| (head..head + blocks).map(move |depth| self.names.key(save, depth));
+        let keys = Vec::from_iter(saves.iter().rev().flat_map(keys_of));
         let call = Call { stream: at, thread, due, save, keys };
         in_flight.fetch_add(1, Relaxed);
         let Some(time_left) = client.timeout().checked_sub(due.elapsed()) else {
@@ -228,7 +233,11 @@ impl Shared {
             (Kind::Get, true) => Operation::get_many_into(keys, buffers()),
             (Kind::Get, false) => Operation::load_prefix(keys, buffers()),
             (Kind::Put, true) => Operation::put_many(keys, bodies()),
-            (Kind::Put, false) => Operation::save_prefix(keys, bodies()),
+            (Kind::Put, false) => {
+                let parent = chain.get(1).map(|&parent| self.names.key(parent, PREFIX - 1));
+                let skipped = ((chain.len() - 1) * PREFIX).saturating_sub(1);
+                Operation::save_prefix_skipping(skipped, &[parent.as_slice(), keys].concat(), bodies())
+            }
         };
         let shared = self.clone();
         let on_done = move |Completion { answers, buffers, .. }| {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kvkeep::{Client, Config, Operation, Status};
+use kvkeep::{Client, Config, Operation, PutOptions, Status};
 use kvkeep_cluster::{MARKER, PATIENCE, interrupted};
 use kvkeep_host::open_file_limit;
 use parking_lot::Mutex;
@@ -83,6 +83,12 @@ impl Worker {
         Ok(())
     }
 
+    /// For each later put, until the next restart.
+    pub(crate) fn set_copies(&mut self, copies: u8) {
+        let options = PutOptions { copies, ..PutOptions::default() };
+        self.clients.iter_mut().for_each(|client| *client = client.with_options(options));
+    }
+
     /// Waits until every client has reached the masters.
     pub fn wait_connected(&self) -> Result<()> {
         self.clients.par_iter().try_for_each(|client| {
@@ -95,9 +101,9 @@ impl Worker {
     /// Has every client read one block from each node that holds this worker's newest prefixes. A fleet's clients have long
     /// been connected, and hundreds on one machine can't all dial every node in their first seconds of traffic.
     pub fn connect_to_nodes(&self) -> Result<()> {
-        let Ledger { worker, prefixes, .. } = &*self.ledger.lock();
+        let Ledger { names, prefixes, .. } = &*self.ledger.lock();
         let mut key_on_node = BTreeMap::new();
-        let any_block = |&save: &u32| ledger::key(*worker, save, rand::random_range(0..PREFIX));
+        let any_block = |&save: &u32| names.key(save, rand::random_range(0..PREFIX));
         let sample = Vec::from_iter(prefixes.iter().rev().cycle().take(SAMPLED_BLOCKS).map(any_block));
         for keys in sample.chunks(256) {
             let found = self.clients[0].run(Operation::locate_prefix(keys))?.prefix;
@@ -148,11 +154,11 @@ impl Worker {
     /// A slow sync hides a disk for a moment, so unavailable keys get one call's timeout, in all, to come back.
     /// A key that misses on any try is missing.
     pub fn check(&self, read: bool) -> Result<Checked> {
-        let Ledger { worker, stored, .. } = &mut *self.ledger.lock();
+        let Ledger { names, stored, .. } = &mut *self.ledger.lock();
         let first_unavailable = OnceLock::new();
         let check = |(number, saves): (usize, &mut [u32])| {
             let blocks = (0..saves.len() * PREFIX).filter(|at| saves[at / PREFIX] >> (at % PREFIX) & 1 == 1);
-            let key = |at: usize| ledger::key(*worker, (number * CHECKED_SAVES + at / PREFIX) as u32, at % PREFIX);
+            let key = |at: usize| names.key((number * CHECKED_SAVES + at / PREFIX) as u32, at % PREFIX);
             let (blocks, keys): (Vec<_>, Vec<_>) = blocks.map(|at| (at, key(at))).unzip();
             let operation = || match read {
                 true => Operation::get_many_into(&keys, keys.iter().map(|key| vec![MARKER; ledger::size(key)])),

@@ -1,0 +1,274 @@
+#!/usr/bin/env python3
+"""A fleet's rates through failovers, a wave of restarts and a lost rack, on one machine or many.
+
+    benchmarks/full_scale.py rehearse --nodes 40 --clients 600 --load 0.1
+
+On many machines, copy one folder of `kvkeep credentials create --tenant fleet` to all. Then run each of these on every
+machine, with the same flags but for --host, and let it end everywhere before the next begins:
+
+    start                 starts this machine's masters and nodes, and waits until every disk is open
+    fill                  saves the keys that --traffic reads
+    run --start-at TIME   offers --traffic, and strikes this machine's servers at their moments. Clocks must agree
+    verify                reads back every key that was ever acknowledged
+    stop
+
+`report` then adds up the files that each machine left in --out. Keep the cluster until it shows nothing lost.
+"""
+
+import argparse
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+
+@dataclass
+class Traffic:
+    gets: int
+    puts: int
+    flags: str = ""
+    blocks_to_a_record: int = 1
+
+
+TRAFFIC = {
+    "peak": Traffic(300_000, 80_000),
+    "two-copies": Traffic(300_000, 80_000, "--copies 2"),
+    "agents": Traffic(3_700_000, 156_000, "--turns 68", 32),
+}
+# What is killed or frozen for the middle third of a step. A wave's nodes start again at once.
+STEPS = ["quiet", "kill", "freeze", "wave", "kill-rack", "freeze-rack"]
+WARM_UP_S = 5
+
+
+@dataclass
+class Server:
+    folder: Path
+    address: str
+    flags: str
+    rack: int
+    is_in_wave: bool = False
+
+    def signal(self, number: int) -> None:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            pid = int((self.folder / "pid").read_text())
+            # The number may have gone to another process since.
+            if str(self.folder) in Path(f"/proc/{pid}/cmdline").read_text():
+                os.kill(pid, number)
+
+
+def sleep_until(unix_s: float) -> None:
+    time.sleep(max(0, unix_s - time.time()))
+
+
+def cpu_ticks() -> tuple[int, int]:
+    """This machine's: idle, and in all."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[3] + ticks[4], sum(ticks)
+
+
+class Machine:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.addresses = [f"{host}:{options.port + number}" for number, host in enumerate(options.master_hosts)]
+        self.env = os.environ | {"KVKEEP_MASTERS": ",".join(self.addresses), "KVKEEP_CREDENTIALS": options.credentials}
+        self.masters = [self.master(number) for number in self.own(len(self.addresses), options.master_hosts)]
+        self.nodes = [self.node(number) for number in self.own(options.nodes, options.node_hosts)]
+        self.all_workers = -(-options.clients // options.clients_per_worker)
+        options.out.mkdir(parents=True, exist_ok=True)
+
+    def own(self, count: int, hosts: list[str]) -> list[int]:
+        return [number for number in range(count) if hosts[number % len(hosts)] == self.options.host]
+
+    def master(self, number: int) -> Server:
+        folder = self.options.dir / f"master-{number}"
+        flags = f"master --dir {folder}/state --max-records 500000000"
+        return Server(folder, self.addresses[number], flags, number % self.options.racks)
+
+    def node(self, number: int) -> Server:
+        options, folder = self.options, self.options.dir / f"node-{number}"
+        flags = f"node --disk {folder}/disk --disk-size {options.disk_size} --host host-{number}"
+        place, rack = divmod(number, options.racks)
+        return Server(folder, f"{options.host}:{options.port + 10 + number}", flags, rack, (place + rack) % 2 == 0)
+
+    def kvkeep(self, words: str, log: str, **how: Any) -> subprocess.Popen[bytes]:
+        with (self.options.out / f"{log}.log").open("a") as errors:
+            return subprocess.Popen([self.options.kvkeep, *words.split()], env=self.env, stderr=errors, **how)
+
+    def launch(self, server: Server) -> None:
+        server.folder.mkdir(parents=True, exist_ok=True)
+        listen = f"{self.options.listen or self.options.host}:{server.address.rpartition(':')[2]}"
+        words = f"{server.flags} --listen {listen} --advertise {server.address} --rack rack-{server.rack}"
+        process = self.kvkeep(words, server.folder.name, stdout=subprocess.DEVNULL, start_new_session=True)
+        (server.folder / "pid").write_text(str(process.pid))
+
+    def status(self) -> Any:
+        return json.loads(self.kvkeep("status --json", "status", stdout=subprocess.PIPE).communicate()[0] or "{}")
+
+    def start(self) -> None:
+        for server in self.masters + self.nodes:
+            self.launch(server)
+        deadline = time.time() + 120
+        while sum(disk["state"] == "open" for disk in self.status().get("namespaces", [])) < self.options.nodes:
+            if time.time() > deadline:
+                sys.exit(f"not every disk has opened: see the logs in {self.options.out}")
+            time.sleep(0.5)
+
+    def stop(self) -> None:
+        for server in self.masters + self.nodes:
+            server.signal(signal.SIGKILL)
+
+    def begin_workers(self, traffic: str, name: str, flags: str) -> list[subprocess.Popen[bytes]]:
+        options, workers = self.options, []
+        options.dir.mkdir(parents=True, exist_ok=True)
+        for number in self.own(self.all_workers, options.client_hosts):
+            worker = number * len(TRAFFIC) + list(TRAFFIC).index(traffic)
+            words = f"bench fleet load --json --worker {worker} --ledger {options.dir}/{traffic}.{number}.ledger"
+            words += f" --rack rack-{number % options.racks} {TRAFFIC[traffic].flags} {flags}"
+            with (options.out / f"{traffic}-{name}.{number}.json").open("w") as figures:
+                workers.append(self.kvkeep(words, f"worker-{number}", stdout=figures))
+        return workers
+
+    def finish(self, workers: list[subprocess.Popen[bytes]]) -> None:
+        if failed := sum(worker.wait() != 0 for worker in workers):
+            sys.exit(f"{failed} workers failed: see the logs in {self.options.out}")
+
+    def fill(self) -> None:
+        keys = self.options.records * TRAFFIC[self.options.traffic].blocks_to_a_record // self.all_workers
+        flags = f"--fill {keys} --in-flight {-(-256 // self.all_workers)}"
+        self.finish(self.begin_workers(self.options.traffic, "fill", flags))
+
+    def verify(self) -> None:
+        for traffic in TRAFFIC:
+            if any(self.options.dir.glob(f"{traffic}.*.ledger")):
+                self.finish(self.begin_workers(traffic, "verify", "--verify --clients 1 --log kvkeep_fleet=debug"))
+
+    def run(self) -> None:
+        options, rates = self.options, TRAFFIC[self.options.traffic]
+        share = options.load / self.all_workers
+        flags = (
+            f"--clients {options.clients // self.all_workers} --gets {rates.gets * share} --puts {rates.puts * share}"
+            f" --steps {','.join('1' * len(options.steps))} --duration {options.step_seconds}s"
+            f" --warmup {WARM_UP_S}s --start-at {options.start_at}"
+        )
+        workers = self.begin_workers(options.traffic, f"{options.start_at}-{'+'.join(options.steps)}", flags)
+        busy = []
+        for number, step in enumerate(options.steps):
+            busy.append(f"{step} {self.play(step, options.start_at + number * options.step_seconds):.0%}")
+        print("CPU in use here during each fault:", ", ".join(busy))
+        self.finish(workers)
+
+    def victims(self, step: str) -> list[Server]:
+        if step.endswith("rack"):
+            return [server for server in self.masters + self.nodes if server.rack == 0]
+        primary = self.status()["primary"] if self.masters and step != "quiet" else None
+        return [master for master in self.masters if master.address == primary]
+
+    def play(self, step: str, begins: float) -> float:
+        """Gives the share of this machine's CPU that was in use while the fault lasted."""
+        third, freezes = self.options.step_seconds / 3, step.startswith("freeze")
+        sleep_until(begins + third * 0.75)
+        victims, wave = self.victims(step), [node for node in self.nodes if step == "wave" and node.is_in_wave]
+        sleep_until(begins + third)
+        before = cpu_ticks()
+        for server in victims + wave:
+            server.signal(signal.SIGSTOP if freezes else signal.SIGKILL)
+        for node in wave:
+            self.launch(node)
+        sleep_until(begins + 2 * third)
+        after = cpu_ticks()
+        for server in victims:
+            if freezes:
+                server.signal(signal.SIGCONT)
+            else:
+                self.launch(server)
+        return 1 - (after[0] - before[0]) / max(1, after[1] - before[1])
+
+    def report(self) -> None:
+        files = sorted(self.options.out.rglob("*.*.json"))
+        for name in sorted({file.name.split(".")[0] for file in files}):
+            own = " ".join(str(file) for file in files if file.name.startswith(f"{name}."))
+            line = self.kvkeep(f"bench fleet merge --json {own}", "merge", stdout=subprocess.PIPE).communicate()[0]
+            (self.options.out / f"{name}.json").write_bytes(line)
+            merged = json.loads(line)
+            totals = ["workers", "filled_keys", "verified_keys", "lost", "wrong_bytes"]
+            print(f"{name}:", ", ".join(f"{key} {merged[key]}" for key in totals if key in merged))
+            for number in range(1, name.count("+") + 2) if "step_1_on_time_share" in merged else []:
+                step = {key.removeprefix(f"step_{number}_"): value for key, value in merged.items()}
+                print(
+                    "  gets {on_time_share:.1%} on time, worst second {worst_second:.0%}, {on_time_gets_per_s:.0f}/s; "
+                    "puts {put_on_time_share:.1%}, slowest {put_max_ms:.0f} ms".format(**step)
+                )
+
+
+def rehearse(options: argparse.Namespace) -> None:
+    options.dir = Path(tempfile.mkdtemp(prefix="kvkeep-", dir=options.dir))
+    options.credentials = str(options.dir / "credentials")
+    options.out = options.out or options.dir / "out"
+    machine = Machine(options)
+    try:
+        words = f"credentials create --dir {options.credentials} --tenant fleet"
+        machine.kvkeep(words, "credentials", stdout=subprocess.DEVNULL).wait()
+        machine.start()
+        machine.fill()
+        options.start_at = int(time.time()) + options.lead_seconds + WARM_UP_S
+        machine.run()
+        machine.verify()
+    finally:
+        machine.stop()
+        machine.report()
+        shutil.rmtree(options.dir, ignore_errors=True)
+
+
+def parse() -> argparse.Namespace:
+    def listed(text: str) -> list[str]:
+        return text.split(",")
+
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    add = parser.add_argument
+    add("command", choices=["rehearse", "start", "fill", "run", "verify", "stop", "report"])
+    add("--host", default="127.0.0.1", help="this machine, as the lists name it")
+    add("--listen", help="the address that servers listen on, if it is not --host")
+    add("--master-hosts", type=listed, default="127.0.0.1,127.0.0.1,127.0.0.1")
+    add("--node-hosts", type=listed, default="127.0.0.1", help="with as many as racks, each is one rack")
+    add("--client-hosts", type=listed, default="127.0.0.1")
+    numbers = {"nodes": 400, "racks": 20, "clients": 6000, "clients-per-worker": 30, "port": 7100, "step-seconds": 15}
+    for name, default in numbers.items():
+        add(f"--{name}", type=int, default=default)
+    add("--records", type=int, default=1_000_000, help="how many `fill` saves")
+    add("--disk-size", default="1GiB", help="nothing may be evicted, so allow 5 KB for each copy of each record")
+    add("--traffic", choices=TRAFFIC, default="peak")
+    add("--load", type=float, default=1, help="a share of its rates")
+    add("--steps", type=listed, default="quiet,kill,freeze,wave", help=f"of {', '.join(STEPS)}")
+    add("--start-at", type=int, help="a Unix time, late enough for every client to connect to every node")
+    add("--lead-seconds", type=int, default=15, help="how long a rehearsal gives them")
+    add("--dir", type=Path, default="/dev/shm", help="for the masters' folders, the disks and the workers' ledgers")
+    add("--out", type=Path, help="for logs and figures")
+    add("--credentials")
+    add("--kvkeep", default="target/release/kvkeep")
+    options = parser.parse_args()
+    needed = {"rehearse": [], "run": ["out", "credentials", "start_at"]}.get(options.command, ["out", "credentials"])
+    if missing := [name for name in needed if not getattr(options, name)]:
+        parser.error(f"{options.command} needs --{missing[0].replace('_', '-')}")
+    if unknown := set(options.steps) - set(STEPS):
+        parser.error(f"there is no step {unknown.pop()}")
+    return options
+
+
+def main() -> None:
+    options = parse()
+    if options.command == "rehearse":
+        rehearse(options)
+    else:
+        getattr(Machine(options), options.command)()
+
+
+if __name__ == "__main__":
+    main()
