@@ -14,6 +14,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Restored disks](restored-disks.md) | What is a backup of a disk, once its original has moved on? |
 | | [Importing occupancy](importing-occupancy.md) | How does a new primary know which space is free? |
 | | [Master rejoin](master-rejoin.md) | When may a restarted master vote? |
+| | [Slow voters](slow-voters.md) | What if a standby's link is slower than the log? |
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
 | | [One panel](one-panel.md) | Who may be a witness, and what happens where none can vouch? |
 | | [`recover`](recover.md) | How can masters go on alone, and the others not? |

@@ -14,7 +14,12 @@ use kvkeep_protocol::Address;
 use kvkeep_units::{parse_duration, parse_size};
 use serde_json::Value;
 
-use crate::{Kind, Step, Steps, Stream, Tally, Worker, count, ledger::{Ledger, Names}, rate, report::Report};
+use crate::{
+    Kind, Step, Steps, Stream, Tally, Worker, count,
+    ledger::{Ledger, Names},
+    rate,
+    report::Report,
+};
 
 /// It fills, offers traffic and verifies, in that order, each if asked to.
 #[derive(Debug, clap::Args)]

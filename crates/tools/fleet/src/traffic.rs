@@ -159,7 +159,8 @@ impl Shared {
     /// One thread's share of every stream. What was due before the stop is still sent, or counted as failed.
     fn offer(self: Arc<Self>, thread: usize) {
         let after = |due: Instant, stream: Stream, keys_per_s: f64| {
-            let blocks = if stream.lone || stream.kind == Kind::Put { stream.blocks() } else { self.names.mean_blocks() };
+            let blocks =
+                if stream.lone || stream.kind == Kind::Put { stream.blocks() } else { self.names.mean_blocks() };
             let requests_per_s = keys_per_s / (blocks * self.tallies.len()) as f64;
             self.began + self.steps.next_request(due - self.began, requests_per_s, stream.lone)
         };

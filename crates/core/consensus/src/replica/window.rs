@@ -42,7 +42,8 @@ impl Window {
         }
         self.echo = sent;
         // Behind one piece or none, a long trip is the path's or the peer's own, and a smaller window would not shorten it.
-        self.round_trip = if in_flight <= 1 && self.is_drained() { now - sent } else { self.round_trip.min(now - sent) };
+        self.round_trip =
+            if in_flight <= 1 && self.is_drained() { now - sent } else { self.round_trip.min(now - sent) };
         let queued = now - sent - self.round_trip;
         if sent < self.resized_at {
             return;
