@@ -2,7 +2,7 @@
 {{- $self := list . "master" }}
 {{- $records := mul (sub (include "kvkeep.mebibytes" $master.memory) 1024) 8192 }}
 {{- if le $records 0 }}{{ fail "master.memory must be over 1Gi." }}{{ end }}
-{{- $settings := dict "max-records" (min $records 2000000000) "log-format" "json" }}
+{{- $settings := dict "max-records" (min $records 4000000000) "log-format" "json" }}
 {{- /* A master is ready only while it is in the group, and deleting several of those at once can stop the rest. */}}
 {{- range $index := untilStep (int $master.replicas) 5 1 }}
 {{- $pod := printf "%s-master-%d" $.Release.Name $index }}

@@ -12,7 +12,7 @@ use victims::{Shortlist, Value};
 
 use crate::{
     Hint, Queue, Rank, Save, Slot, Used,
-    age::MAX_AGE,
+    age::{Clock, MAX_AGE, events_per_tick},
     ghosts::{Ghost, Ghosts},
     history::History,
     model::Model,
@@ -27,7 +27,7 @@ use crate::{
 const BLOCK_WEIGHT: f64 = 1.0 / 128.0;
 /// The same for their ghosts, of which only a sample is kept.
 const GHOST_WEIGHT: f64 = 0.5;
-/// The model forgets over this many ticks for each record, but never faster than it can gather evidence.
+/// The model forgets over this many events for each record, but never faster than it can gather evidence.
 const MEMORY_PER_RECORD: f64 = 16.0;
 const LEAST_MEMORY: f64 = 100_000.0;
 
@@ -42,7 +42,8 @@ pub struct Policy {
     model: Model,
     shadow: ShadowLru,
     rng: SmallRng,
-    tick: u32,
+    clock: Clock,
+    /// The clock's events then.
     refitted: u32,
     /// By the first of the queues that each was drawn from.
     shortlists: FxHashMap<Queue, Shortlist>,
@@ -59,7 +60,7 @@ impl Policy {
             model: Model::new(),
             shadow: ShadowLru::new(seed),
             rng: SmallRng::seed_from_u64(seed),
-            tick: 0,
+            clock: Clock::default(),
             refitted: 0,
             shortlists: FxHashMap::default(),
             looks: 0,
@@ -78,7 +79,7 @@ impl Policy {
             entries: self.table.clone(),
             ghosts: self.ghosts.clone(),
             standings: self.model.standings().clone(),
-            tick: self.tick,
+            tick: self.clock.tick,
         }
     }
 
@@ -92,7 +93,7 @@ impl Policy {
         view.entries.follow(&self.table);
         view.ghosts.follow(&self.ghosts);
         view.standings.clone_from(self.model.standings());
-        view.tick = self.tick;
+        view.tick = self.clock.tick;
     }
 
     /// From 0 for the saves likeliest to be read, to 1 for the least likely.
@@ -104,7 +105,7 @@ impl Policy {
     /// blocks after it, so decline those too.
     pub fn decline(&mut self, hint: &Hint) {
         self.offer(hint);
-        self.remember(&hint.key, Ghost { history: hint.rank.history(), used: self.tick });
+        self.remember(&hint.key, Ghost { history: hint.rank.history(), used: self.clock.tick });
     }
 
     /// Stores the first copy of an object.
@@ -159,7 +160,7 @@ impl Policy {
     pub fn load_queues(&self, records: impl Iterator<Item = (Slot, Queue, u64, Rank)>) -> LoadedQueues {
         let mut queues = LoadedQueues::default();
         records.for_each(|(slot, queue, bytes, rank)| {
-            let entry = Entry::live(queue, Size::of(bytes), rank.history(), self.tick.wrapping_sub(rank.age()));
+            let entry = Entry::live(queue, Size::of(bytes), rank.history(), self.clock.tick.wrapping_sub(rank.age()));
             self.table.load(&mut queues, slot, queue, entry);
         });
         queues
@@ -171,7 +172,7 @@ impl Policy {
 
     /// Inserts a record with a past, and no links.
     pub fn load(&mut self, slot: Slot, queue: Queue, bytes: u64, rank: Rank) {
-        self.table.insert(slot, queue, Size::of(bytes), rank.history(), self.tick.wrapping_sub(rank.age()));
+        self.table.insert(slot, queue, Size::of(bytes), rank.history(), self.clock.tick.wrapping_sub(rank.age()));
     }
 
     /// Notes a read of consecutive blocks of one chain, head first, with each key's copies side by side. A chain that
@@ -189,7 +190,7 @@ impl Policy {
                     self.shadow.access(&key, true, self.table.records());
                 }
                 let tip = history.tip && blocks.clone().nth(1).is_none();
-                self.table.update(slot, History { tip, ..history.reused() }, self.tick);
+                self.table.update(slot, History { tip, ..history.reused() }, self.clock.tick);
                 if entry.state() == State::Expendable {
                     self.table.set_state(slot, State::Live);
                 }
@@ -271,7 +272,7 @@ impl Policy {
     }
 
     fn age(&self, used: u32) -> u32 {
-        self.tick.wrapping_sub(used)
+        self.clock.tick.wrapping_sub(used)
     }
 
     fn offer(&mut self, hint: &Hint) {
@@ -291,7 +292,7 @@ impl Policy {
 
     fn remember(&mut self, key: &KeyDigest, mut ghost: Ghost) {
         ghost.history.pinned = false;
-        let (model, tick) = (&self.model, self.tick);
+        let (model, tick) = (&self.model, self.clock.tick);
         self.ghosts.remember(key, ghost, self.table.records() + self.table_records, |ghost| {
             let age = tick.wrapping_sub(ghost.used);
             Value::new(model.level(ghost.history, age), age)
@@ -314,24 +315,24 @@ impl Policy {
     }
 
     fn advance(&mut self) {
-        self.tick = self.tick.wrapping_add(1);
-        // A large cache yields plenty of evidence, so it looks less often.
         let records = self.table.records();
+        self.clock.advance(records);
+        // A large cache yields plenty of evidence, so it looks less often.
         let period: u32 = 1 << (records >> 17).clamp(1, 64).ilog2();
-        if self.tick.is_multiple_of(period) {
-            self.take_census(period.into());
+        if self.clock.events.is_multiple_of(period) {
+            self.take_census(f64::from(period) / events_per_tick(records) as f64);
         }
-        if self.age(self.refitted) as usize >= (records / 8).clamp(512, 65_536) {
+        if self.clock.events.wrapping_sub(self.refitted) as usize >= (records / 8).clamp(512, 65_536) {
             self.refit();
         }
     }
 
     #[cold]
     fn refit(&mut self) {
-        let records = self.table.records() as f64;
-        let memory = (records * MEMORY_PER_RECORD).max(LEAST_MEMORY);
-        self.model.refit(1.0 - f64::from(self.age(self.refitted)) / memory, (records * 2.0) as u32);
-        self.refitted = self.tick;
+        let (records, events) = (self.table.records(), self.clock.events.wrapping_sub(self.refitted));
+        let memory = (records as f64 * MEMORY_PER_RECORD).max(LEAST_MEMORY);
+        self.model.refit(1.0 - f64::from(events) / memory, (2 * records / events_per_tick(records)) as u32);
+        self.refitted = self.clock.events;
     }
 
     /// Looks at a random slot and a random ghost, each standing for all of its kind for this many ticks.
@@ -353,6 +354,6 @@ impl Policy {
         let age = self.age(entry.used);
         let ticks = f64::from(self.table.span()) * ticks;
         self.model.saw_waiting(entry.history(), age, ticks * weight(entry.history(), BLOCK_WEIGHT));
-        self.table.update(slot, entry.history(), self.tick.wrapping_sub(age.min(MAX_AGE)));
+        self.table.update(slot, entry.history(), self.clock.tick.wrapping_sub(age.min(MAX_AGE)));
     }
 }

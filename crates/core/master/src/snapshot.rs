@@ -46,6 +46,8 @@ impl SnapshotJob {
 }
 
 pub struct LoadJob {
+    /// It is dropped first, so that the new state can have its memory.
+    pub(crate) replaced: State,
     pub(crate) meta: SnapshotMeta,
     pub(crate) increments: Vec<Span>,
     pub(crate) seed: [u8; 32],
@@ -54,6 +56,7 @@ pub struct LoadJob {
 
 impl LoadJob {
     pub fn run(self, store: &SnapshotStore) -> io::Result<State> {
+        drop(self.replaced);
         let mut reader = BufReader::new(store.read(&self.meta)?);
         let read_increment = |span| StoredIncrement::read(&mut store.read_increment(span)?);
         let increments =

@@ -35,9 +35,8 @@ impl Master {
         }
     }
 
-    /// Returns the state that it replaces, which is slow to drop if it is large.
+    /// Returns what is left of the state that it replaces, to be dropped on another thread.
     pub fn snapshot_loaded(&mut self, state: State) -> State {
-        self.freeze_some(usize::MAX);
         self.consensus.snapshot_loaded();
         let catalog = mem::replace(&mut *self.lookups.write(), state.catalog);
         let ranking = mem::replace(&mut self.ranking, state.ranking);
@@ -60,6 +59,7 @@ impl Master {
     pub(crate) fn continue_freezing(&mut self) {
         self.freeze_some(self.config.pages_frozen_per_flush);
         if self.freezing.is_none()
+            && !self.consensus.is_loading()
             && let Some(caller) = self.out.dumps_due.pop_front()
         {
             self.begin_freezing(Purpose::Dump(caller));
@@ -90,7 +90,12 @@ impl Master {
     pub(crate) fn begin_loading(&mut self, meta: SnapshotMeta) {
         self.increments.break_off();
         let increments = self.consensus.take_increments();
-        let job = LoadJob { meta, increments, seed: self.seed, run_all: self.config.run_all };
+        self.freeze_some(usize::MAX);
+        // A master that is loading abstains. Lookups must know that before the records go, or they would miss.
+        self.lookups.publish(&self.consensus, None, None, self.time);
+        let catalog = self.lookups.write().take_records();
+        let replaced = State { catalog, ranking: mem::replace(&mut self.ranking, State::new(&self.seed).ranking) };
+        let job = LoadJob { replaced, meta, increments, seed: self.seed, run_all: self.config.run_all };
         self.out.effects.push(Effect::LoadSnapshot(job.into()));
     }
 }

@@ -3,6 +3,7 @@
 
 mod fork;
 mod huge_pages;
+mod memory;
 mod own_table;
 mod predecessor;
 mod shared_blocks;
@@ -14,6 +15,7 @@ use std::{
 
 pub use fork::{ClosedInChild, ParentOnly};
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
+pub use memory::memory_limit_bytes;
 pub use own_table::OwnTable;
 pub use predecessor::{after_predecessor, lock_after_predecessor};
 use rustix::process::{Resource, getrlimit};

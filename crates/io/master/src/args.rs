@@ -9,6 +9,9 @@ use kvkeep_net::SecurityArgs;
 use kvkeep_protocol::{Address, MasterList, limits::SILENT_AFTER, parse_rack};
 use kvkeep_units::{parse_duration, parse_size};
 
+const MOST_RECORDS: u64 = 4_000_000_000;
+const RECORD_BYTES: u64 = 128;
+
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// A directory of this master's own, for its log and snapshots. It is made if it is missing.
@@ -31,8 +34,8 @@ pub struct Args {
     #[arg(long)]
     pub join: bool,
     /// Past this many records, each put evicts. Allow 128 bytes of memory for each. A run of small blocks counts as one, and one
-    /// more for every five blocks. [default: 200000000]
-    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=4_000_000_000))]
+    /// more for every five blocks. [default: what fits in three quarters of this machine's or container's memory]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=MOST_RECORDS))]
     pub max_records: Option<u64>,
     /// Further clients and nodes are turned away. The limit on open files may lower this.
     #[arg(long, value_name = "COUNT", default_value_t = 32_768, value_parser = clap::value_parser!(u32).range(1..))]
@@ -60,7 +63,8 @@ impl Args {
     pub(crate) fn config(&self) -> anyhow::Result<Config> {
         let mut config = Config::new(self.group()?);
         config.rack = self.rack.clone().filter(|label| !label.is_empty());
-        config.max_records = self.max_records.unwrap_or(config.max_records);
+        config.max_records =
+            self.max_records.or(kvkeep_host::memory_limit_bytes().map(records_in)).unwrap_or(config.max_records);
         config.direct_connections = self.direct_connections.unwrap_or(config.direct_connections);
         config.lease = self.lease.unwrap_or(config.lease);
         config.retention = self.retention.unwrap_or(config.retention);
@@ -93,6 +97,11 @@ impl Args {
         }
         Ok(group)
     }
+}
+
+/// The last quarter is for the log, the connections and what a snapshot holds on to.
+fn records_in(memory_bytes: u64) -> u64 {
+    (memory_bytes / 4 * 3 / RECORD_BYTES).clamp(1, MOST_RECORDS)
 }
 
 /// Keeps the proportions, except that heartbeats never slow down: their tick also paces leases and eviction.
@@ -138,9 +147,16 @@ mod tests {
     }
 
     #[test]
+    fn the_record_limit_follows_the_memory_unless_it_is_given() {
+        assert_eq!([2, 32, 1024].map(|gib| records_in(gib << 30) / 1_000_000), [12, 201, 4000]);
+        assert_eq!(config("").unwrap().max_records, records_in(kvkeep_host::memory_limit_bytes().unwrap()));
+        assert_eq!(config("--max-records 7").unwrap().max_records, 7);
+    }
+
+    #[test]
     fn the_help_states_the_real_defaults() {
-        let stated = "--max-records 200000000 --snapshot-after 64MiB --election-timeout 300ms --lease 10s \
-                      --direct-connections 128 --retention 7d";
+        let stated =
+            "--snapshot-after 64MiB --election-timeout 300ms --lease 10s --direct-connections 128 --retention 7d";
         assert_eq!(format!("{:?}", config(stated).unwrap()), format!("{:?}", config("").unwrap()));
     }
 }

@@ -171,6 +171,11 @@ impl World {
             self.check_founding(host);
         }
         let running = self.masters.get_mut(&host).and_then(|master| master.running.as_mut()).expect("it is up");
+        if effects.iter().any(|effect| matches!(effect, Effect::LoadSnapshot(_))) {
+            let catalog = running.master.catalog();
+            assert_eq!((catalog.slot_limit(), catalog.packed_blocks()), (0, 0), "a master would hold two catalogs");
+            running.is_unchecked = false;
+        }
         if running.is_unchecked {
             running.is_unchecked = !self.oracle.compare(&running.master.catalog());
         }
