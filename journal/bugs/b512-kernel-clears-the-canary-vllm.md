@@ -14,9 +14,15 @@
 | Allocate a block and never free it | Not built. vLLM resets its cache only if no block is in use, and its usage would never be 0 |
 | **Remove the last block, and lower the pool's count** | Chosen. The last row of a tensor is no request's, however many kernel blocks make one of vLLM's |
 
-A pool that only just fits the longest request would hang that request, so it gives no block, and the mark stays in the null block. There the fault remains, with its warning. The same holds for kinds of KV cache that only LMCache takes.
-That part is open, and `tests/known_bugs/engines/null_block_of_a_tight_pool.py` shows it. By reading, `--max-model-len auto` can make such a pool when memory is what limits the length.
-The block could be lent back once a request comes within a block of the limit. That would move the mark while steps and saves are under way, and was not built.
+A pool may only just fit the longest request, as with `--max-model-len auto`. At first such a pool gave no block, and kept the fault.
+
+| Option for that pool | Verdict |
+|---|---|
+| Have vLLM allocate one more block | Not built. It takes a patch of each release's planner, and 0.36 sizes the cache twice |
+| Restore the mark after each step, or compare a sample of all blocks | Not built. Either could miss a real loss |
+| **Lend the block to a request that has all the others** | Chosen. The mark is in the null block meanwhile. Afterwards vLLM's prefix cache, which holds only that request, is reset. So the kernel can cost only that request's last saves |
+
+Kinds of KV cache that only LMCache takes keep the mark in the null block. LMCache's connector takes no model with those kernels.
 
 **Test.** `test_a_kernel_that_clears_the_null_block_stops_no_save` in `test_vllm_memory.py`, and `test_the_canary_takes_no_block_that_the_longest_request_needs` in `test_vllm_requests.py`.
 

@@ -601,6 +601,10 @@ def test_each_fact_of_a_worker_makes_another_key(config):
     keys.append(key())
     use_backend(config, "FLASH_ATTN")
     keys.append(key())
+    config.parallel_config.decode_context_parallel_size = config.parallel_config.prefill_context_parallel_size = 2
+    keys += [key(rank, max_tp_shards=1) for rank in range(4)]
+    config.parallel_config.cp_kv_cache_interleave_size = 32
+    keys.append(key(max_tp_shards=1))
     assert len(set(keys)) == len(keys)
 
 

@@ -24,9 +24,9 @@ class Engine:
     def __init__(self, model, options, **more):
         self.llm = LLM(
             str(model),
-            **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 1100},
-            **{"kv_cache_memory_bytes": 64 << 20, "block_size": 32, "async_scheduling": False},
-            **more,
+            **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 1100}
+            | {"kv_cache_memory_bytes": 64 << 20, "block_size": 32, "async_scheduling": False}
+            | more,
             kv_transfer_config=connector({"model_id": "chat@1"} | options),
         )
         self.scheduler = self.llm.llm_engine.engine_core.engine_core.scheduler
@@ -40,12 +40,12 @@ class Engine:
         self.llm.llm_engine.add_request(name := str(next(SEEDS)), {"prompt_token_ids": prompt}, sampling)
         return name
 
-    def step_until(self, condition):
+    def step_until(self, condition, steps=5):
         def step():
             self.ended |= {output.request_id: output for output in self.llm.llm_engine.step() if output.finished}
             return condition()
 
-        wait_for(lambda: any(step() for _ in range(5)), "the engine")
+        wait_for(lambda: any(step() for _ in range(steps)), "the engine")
 
     def finish(self, name):
         """The answer's log-probability, and the chunks that were loaded for it."""
@@ -62,15 +62,48 @@ def prompt_of(chunks):
     return tokens(next(SEEDS), chunks * CHUNK + 8)
 
 
+def clear(engine, blocks):
+    for layer in engine.scheduler.vllm_config.compilation_config.static_forward_context.values():
+        layer.kv_cache[blocks] = 0
+
+
+def assert_saves_outlast_a_cleared_null_block(engine):
+    """The write is that of FlashInfer's prefill for gated delta-net layers."""
+    engine.add(head := prompt_of(1))
+    engine.step_until(lambda: not engine.scheduler.has_requests())
+    engine.add([5], max_tokens=8)
+    engine.step_until(lambda: engine.scheduler.running)
+    clear(engine, blocks=0)
+    score, _ = engine.ask(longer := head + prompt_of(2))
+    assert engine.ask(longer) == (score.expected, 3)
+
+
 @pytest.mark.parametrize("spare", [0, 1])
 def test_the_canary_takes_no_block_that_the_longest_request_needs(tmp_path, options, spare):
     """This comes first, as a process has one connector at a time. vLLM keeps one block, and the request fills 35."""
     engine = Engine(models.llama(tmp_path / "model"), options, num_gpu_blocks_override=36 + spare)
     try:
-        assert engine.scheduler.kv_cache_manager.block_pool.get_num_free_blocks() == 35
-        score, _ = engine.ask(prompt := tokens(next(SEEDS), 1098))
-        again, loaded = engine.ask(prompt)
-        assert (again, loaded > 0) == (score.expected, True)
+        for _ in range(2):
+            assert_saves_outlast_a_cleared_null_block(engine)
+            assert engine.scheduler.kv_cache_manager.block_pool.get_num_free_blocks() == 34 + spare
+            score, _ = engine.ask(prompt := tokens(next(SEEDS), 1098))
+            again, loaded = engine.ask(prompt)
+            assert (again, loaded > 0) == (score.expected, True)
+
+        # The null block is cleared while the longest request runs. The next one begins as it does, and is saved.
+        engine.add(longest := tokens(next(SEEDS), 1086), max_tokens=12)
+        engine.step_until(lambda: any(request.num_tokens > 1089 for request in engine.scheduler.running), steps=1)
+        clear(engine, blocks=0)
+        score, _ = engine.ask(branch := longest[: CHUNK + 8] + prompt_of(2))
+        assert engine.ask(branch) == (score.expected, 3)
+
+        # A real loss is seen, though the mark moves before any save has looked at it.
+        score, _ = engine.ask(longest := tokens(next(SEEDS), 1098), max_offload_tokens=0)
+        engine.add(longest[:500], max_tokens=8, max_offload_tokens=0)
+        engine.step_until(lambda: engine.scheduler.running, steps=1)
+        clear(engine, blocks=slice(None))
+        assert engine.ask(longest)[0] != score.expected
+        assert engine.ask(longest) == (score.expected, 0)
     finally:
         engine.close()
 

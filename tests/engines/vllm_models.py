@@ -95,6 +95,48 @@ def deepseek(folder):
     return _write(folder, transformers.DeepseekV3Config(**shape, **latent, **experts))
 
 
+def deepseek_v4(folder):
+    """A layer with only a window, one that also compresses by 4 and has an indexer, and one that compresses by 128."""
+    config = {"architectures": ["DeepseekV4ForCausalLM"], "model_type": "deepseek_v4", "dtype": "bfloat16", **SHAPE}
+    config |= {"num_hidden_layers": 4, "compress_ratios": [0, 4, 128, 4], "sliding_window": 128, "head_dim": 512}
+    config |= {"num_key_value_heads": 1, "qk_rope_head_dim": 64, "q_lora_rank": 128, "o_lora_rank": 128, "o_groups": 2}
+    config |= {"index_head_dim": 128, "index_n_heads": 64, "index_topk": 512, "rms_norm_eps": 1e-6}
+    config |= {"hc_mult": 4, "hc_eps": 1e-6, "hc_sinkhorn_iters": 20, "hidden_act": "silu", "swiglu_limit": 10.0}
+    config |= {"n_routed_experts": 4, "n_shared_experts": 1, "num_experts_per_tok": 2, "moe_intermediate_size": 256}
+    config |= {"norm_topk_prob": True, "num_hash_layers": 0, "scoring_func": "softmax", "expert_dtype": "fp8"}
+    config |= {"rope_theta": 10000, "compress_rope_theta": 160000, "tie_word_embeddings": False}
+    config["rope_scaling"] = {"type": "yarn", "factor": 4, "original_max_position_embeddings": 1024}
+
+    shapes = {"embed.weight": (1024, 256), "head.weight": (1024, 256), "norm.weight": (256,)}
+    shapes |= {"hc_head_fn": (4, 1024), "hc_head_base": (4,), "hc_head_scale": (1,)}
+    for number, ratio in enumerate(config["compress_ratios"]):
+        modules = {"attn.wq_a": (128, 256), "attn.wq_b": (2048, 128), "attn.wkv": (512, 256), "attn.wo_a": (256, 1024)}
+        modules |= {"attn.wo_b": (256, 256), "attn.q_norm": (128,), "attn.kv_norm": (512,), "ffn.gate": (4, 256)}
+        experts = ["shared_experts", *(f"experts.{expert}" for expert in range(4))]
+        modules |= {f"ffn.{expert}.w{matrix}": (256, 256) for expert in experts for matrix in (1, 2, 3)}
+        layer = {"attn.attn_sink": (4,)}
+        for part in "attn", "ffn":
+            layer |= {f"hc_{part}_fn": (24, 1024), f"hc_{part}_base": (24,), f"hc_{part}_scale": (3,)}
+            modules[f"{part}_norm"] = (256,)
+        compressors = {"attn.compressor": 512} if ratio else {}
+        if ratio == 4:
+            compressors["attn.indexer.compressor"] = 128
+            modules |= {"attn.indexer.weights_proj": (64, 256), "attn.indexer.wq_b": (64 * 128, 128)}
+        for name, size in compressors.items():
+            width = size * (2 if ratio == 4 else 1)
+            layer[f"{name}.ape"] = (ratio, width)
+            modules |= {f"{name}.wkv": (width, 256), f"{name}.wgate": (width, 256), f"{name}.norm": (size,)}
+        layer |= {f"{name}.weight": shape for name, shape in modules.items()}
+        shapes |= {f"layers.{number}.{name}": shape for name, shape in layer.items()}
+
+    torch.manual_seed(0)
+    weights = {name: torch.randn(shape) * 0.1 + ("norm" in name) for name, shape in shapes.items()}
+    folder.mkdir()
+    (folder / "config.json").write_text(json.dumps(config))
+    save_file(weights, folder / "model.safetensors", {"format": "pt"})
+    return folder
+
+
 def eagle(folder, seed=0, architecture="LlamaForCausalLM"):
     """A one-layer EAGLE head for `llama`."""
     model = tiny_model(seed + 100, num_hidden_layers=1)

@@ -37,6 +37,9 @@ class Settings:
     trace: str | None = None
     #: Read by `Release`, before the adapter is imported.
     try_release: str | Sequence[str] | None = None
+    #: Caches what an engine can run only on GPUs: vLLM's context parallelism and ring buffers, and DeepSeek V4 in
+    #: SGLang. It is off until a GPU has run them. Set it once `kvkeep.qualify` passes. See journal/current-models.md.
+    experimental: bool = False
     #: The options that the user set. A timeout among them is kept to, whatever recomputing would cost.
     given: frozenset[str] = frozenset()
 
@@ -62,8 +65,9 @@ class Settings:
             raise Unsupported(f'"ttl" must be a positive number of seconds, not {settings.ttl!r}')
         if type(settings.copies) is not int or not 1 <= settings.copies <= _MOST_COPIES:
             raise Unsupported(f'"copies" must be a whole number from 1 to {_MOST_COPIES}, not {settings.copies!r}')
-        if not isinstance(settings.serve_peers, bool):
-            raise Unsupported(f'"serve_peers" must be true or false, not {settings.serve_peers!r}')
+        for name in ("serve_peers", "experimental"):
+            if not isinstance(options.get(name, False), bool):
+                raise Unsupported(f'"{name}" must be true or false, not {options[name]!r}')
         for name in ("listen", "advertise"):
             if name in options and "disk" not in options and "local_cache" not in options:
                 raise Unsupported(f'"{name}" needs "disk" or "local_cache"')
@@ -75,6 +79,10 @@ class Settings:
             if name in options and needed not in options:
                 raise Unsupported(f'"{name}" needs "{needed}"')
         return settings
+
+    def require_experimental(self, what: str) -> None:
+        if not self.experimental:
+            raise Unsupported(f'caching {what} has yet to run on a GPU. To try it, set "experimental": true')
 
     def connect(self, rank: int | None = 0) -> Client:
         """A client for the engine's process of this `rank`, or with None for one that saves nothing.

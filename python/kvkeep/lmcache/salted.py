@@ -124,8 +124,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         except Unsupported:
             # LMCache takes kinds of KV cache whose needs only vLLM can count.
             known_groups = []
-        blocks = kv_cache_manager.block_pool.num_gpu_blocks - 1
-        self._room = Room(blocks, known_groups, self._vllm_config.num_speculative_tokens)
+        self._room = Room(kv_cache_manager, known_groups, self._vllm_config.num_speculative_tokens)
         intercept(kv_cache_manager, "reset_prefix_cache", self._reset_prefix_cache)
         for sibling in self._siblings:
             for method in "request_finished", "request_finished_all_groups":

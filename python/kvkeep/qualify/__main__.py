@@ -43,7 +43,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         "python -m kvkeep.qualify", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--options", type=json.loads, default={}, help="JSON with your model_id or harmless")
+    parser.add_argument(
+        "--options", type=json.loads, default={}, help="JSON with your model_id, harmless or experimental"
+    )
     parser.add_argument("--tokens", type=int, default=2048, help="of each prompt's prefix (default: %(default)s)")
     parser.add_argument("--disk-size", default="4GiB", help="room for three prompts' state (default: %(default)s)")
     parser.add_argument("--patience", type=float, default=1800, help="seconds for a start (default: %(default)s)")
@@ -52,8 +54,8 @@ def main() -> int:
     args.command = args.command[args.command[:1] == ["--"] :]
     if not args.command or not shutil.which(args.command[0]):
         parser.error("give the command that starts the server, such as: vllm serve MODEL")
-    if not isinstance(args.options, dict) or set(args.options) - {"model_id", "harmless"}:
-        parser.error('--options takes a JSON object with "model_id" or "harmless"')
+    if not isinstance(args.options, dict) or set(args.options) - {"model_id", "harmless", "experimental"}:
+        parser.error('--options takes a JSON object with "model_id", "harmless" or "experimental"')
     if args.tokens < 1:
         parser.error("--tokens must be positive")
     engine = "sglang" if any(Path(word).name.startswith("sglang") for word in args.command[:3]) else "vllm"

@@ -16,6 +16,9 @@ from ..adapter.identity import Unsupported
 def require_causal(model: torch.nn.Module) -> None:
     if get_exec().dllm.dllm_algorithm:
         raise Unsupported("a diffusion model is not causal, so its state depends on later tokens")
+    features = get_exec().features
+    if features.enable_encoder_swa_bounded_replay or features.enable_decoder_swa_bounded_replay:
+        raise Unsupported("replayed windows are not exact. Turn off --enable-{encoder,decoder}-swa-bounded-replay")
     for name, layer in model.named_modules():
         if isinstance(layer, RadixAttention) and layer.attn_type == AttentionType.ENCODER_ONLY:
             raise Unsupported(f"{name} is not causal, so its state depends on later tokens")

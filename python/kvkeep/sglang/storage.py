@@ -14,6 +14,7 @@ from typing import Any
 import sglang
 import torch
 from sglang.srt.mem_cache import hicache_storage as hicache
+from sglang.srt.mem_cache.memory_pool_host import LogicalHostPool
 
 from ..adapter.counters import SERIES, counters
 from ..adapter.errors import never_raises
@@ -47,6 +48,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         options["interface_v1"] = 1
         self._config = storage_config
         self._pools: dict[str, Pool] = {}
+        self._first_pool: Pool | None = None
         scheduler = find_caller("Scheduler")
         self._model = Server(scheduler, settings, self._withdraw) if scheduler else NamedModel(settings.model_id)
         self._store = Store(settings, scheduler.tp_worker.model_runner.gpu_id if scheduler else storage_config.tp_rank)
@@ -67,23 +69,20 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         self.register_mem_host_pool_v2(mem_pool_host, _KV)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
-        self._pools[host_pool_name] = Pool(str(host_pool_name), host_pool, self._config, self._model.served_name)
+        if host_pool_name == _KV and isinstance(host_pool, LogicalHostPool):
+            # It only numbers the pages, whose bytes are all in other pools.
+            self._store.settings.require_experimental("DeepSeek V4's compressed pools")
+        else:
+            self._pools[host_pool_name] = Pool(str(host_pool_name), host_pool, self._config, self._model.served_name)
 
-    @never_raises(0)
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
-        if (keyspace := self._model.for_loads()) is None:
-            return 0
-        pool, earlier = self._pools[_KV], _earlier(extra_info)
-        self._store.show_keyspace(keyspace)
-        if self._store.settings.trace:
-            self._store.record(pool.keys(keyspace, [*earlier, *keys]))
-        return self._store.worth_loading(pool.keys(keyspace, keys), pool.page_bytes, pool.page_tokens)
+        return self._match([_KV], keys, extra_info)
 
     def batch_exists_v2(
         self, keys: list[str], pool_transfers: Sequence[Any] | None = None, extra_info: Any = None
     ) -> hicache.PoolTransferResult:
         """The prefixes that every pool can restore. A window or a state is saved only where a request ended."""
-        found = self.batch_exists(keys, extra_info)
+        found = self._match([_KV, *(t.name for t in pool_transfers or () if _is_prefix(t))], keys, extra_info)
         lengths, longest = set(range(1, found + 1)), {_KV: found}
         for transfer in pool_transfers or ():
             restorable = self._restorable(transfer, keys[:found]) if found else ()
@@ -92,21 +91,16 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         return hicache.PoolTransferResult(max(lengths, default=0), longest if found else {}, sorted(lengths))
 
     def batch_get_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
-        return _leading(self._load(_KV, keys, host_indices, extra_info), keys)
+        return _leading(self._load(hicache.PoolTransfer(_KV, host_indices, keys=keys), extra_info), keys)
 
     def batch_set_v1(self, keys: list[str], host_indices: torch.Tensor, extra_info: Any = None) -> list[bool]:
-        return _leading(self._save(_KV, _earlier(extra_info), keys, host_indices, extra_info), keys)
+        return _leading(self._save(hicache.PoolTransfer(_KV, host_indices, keys=keys), extra_info), keys)
 
     def batch_get_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> dict[str, list[bool]]:
-        return {t.name: _leading(self._load(t.name, t.keys, t.host_indices, extra_info), t.keys) for t in transfers}
+        return {t.name: _leading(self._load(t, extra_info), t.keys) for t in transfers}
 
     def batch_set_v2(self, transfers: Sequence[Any], extra_info: Any = None) -> dict[str, list[bool]]:
-        results = {}
-        for t in transfers:
-            # A window or a state is of use without the earlier ones, so it must not be evicted as their tail.
-            earlier = _earlier(extra_info) if t.hit_policy == hicache.PoolHitPolicy.ALL_PAGES else []
-            results[t.name] = _leading(self._save(t.name, earlier, t.keys, t.host_indices, extra_info), t.keys)
-        return results
+        return {t.name: _leading(self._save(t, extra_info), t.keys) for t in transfers}
 
     def exists(self, key: str) -> bool:
         return self.batch_exists([key]) == 1
@@ -139,6 +133,19 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
     # Abstract in the base class, but never called once `interface_v1` is set.
     get = set = batch_get = batch_set = _copying_call
 
+    @never_raises(0)
+    def _match(self, pool_names: list[str], names: list[str], extra_info: Any) -> int:
+        """How many pages are worth loading from these pools, of which the first that has any stands for all."""
+        pools = [self._pools[name] for name in pool_names if name != _KV or name in self._pools]
+        if not pools or (keyspace := self._model.for_loads()) is None:
+            return 0
+        self._first_pool = first = pools[0]
+        self._store.show_keyspace(keyspace)
+        if self._store.settings.trace:
+            self._store.record(first.keys(keyspace, [*_earlier(extra_info), *names]))
+        page_bytes = sum(pool.page_bytes for pool in pools)
+        return self._store.worth_loading(first.keys(keyspace, names), page_bytes, first.page_tokens)
+
     @never_raises(())
     def _restorable(self, transfer: Any, names: list[str]) -> Sequence[int]:
         """The lengths, in pages, of the prefixes of `names` for which this pool has what it needs."""
@@ -156,42 +163,50 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         return lengths
 
     @never_raises(0)
-    def _load(self, name: str, names: list[str] | None, indices: torch.Tensor, extra_info: Any) -> int:
-        if not names or (keyspace := self._model.for_loads()) is None:
+    def _load(self, transfer: Any, extra_info: Any) -> int:
+        if not (names := transfer.keys) or (keyspace := self._model.for_loads()) is None:
             return 0
-        pool = self._pools[name]
+        if transfer.name == _KV and _KV not in self._pools:
+            return len(names)
+        pool, timeout = self._pools[transfer.name], self._store.timeout
         # A window or a state is worth the whole prefix before it, which has been loaded by now.
-        timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens) if name == _KV else self._store.timeout
-        deadline = time.monotonic() + min(timeout, LONGEST_CALL_S)
-        keys = pool.keys(keyspace, names)
-        loaded = self._store.load(keys, pool.pages(len(names), indices), deadline)
-        self._offer(name, names, keys[:loaded], extra_info)
+        if _is_prefix(transfer):
+            timeout = self._store.costs.load_timeout(len(names) * pool.page_tokens)
+        keys, deadline = pool.keys(keyspace, names), time.monotonic() + min(timeout, LONGEST_CALL_S)
+        loaded = self._store.load(keys, pool.pages(len(names), transfer.host_indices), deadline)
+        self._offer(pool, names, keys[:loaded], extra_info)
         return loaded
 
     @never_raises(0)
-    def _save(
-        self, name: str, earlier: list[str], names: list[str] | None, indices: torch.Tensor, extra_info: Any
-    ) -> int:
-        if not names:
-            return 0
+    def _save(self, transfer: Any, extra_info: Any) -> int:
+        names = transfer.keys or []
+        if not names or (transfer.name == _KV and _KV not in self._pools):
+            return len(names)
         if (keyspace := self._model.for_saves()) is None:
             counters.add(dropped_saves=len(names))
             # SGLang warns of each save that fails, which on a decode server would be all of them.
             return len(names) if self._model.is_decoding else 0
-        pool, deadline = self._pools[name], time.monotonic() + min(self._store.timeout, LONGEST_CALL_S)
-        chain = pool.keys(keyspace, [*earlier[-1:], *names])
-        saved = self._store.save(chain, pool.pages(len(names), indices), deadline, max(0, len(earlier) - 1))
-        self._offer(name, names, chain[-len(names) :][:saved], extra_info)
+        pool, deadline = self._pools[transfer.name], time.monotonic() + min(self._store.timeout, LONGEST_CALL_S)
+        # A window or a state is of use without the earlier ones, so it must not be evicted as their tail.
+        earlier = _earlier(extra_info) if _is_prefix(transfer) else []
+        chain, pages = pool.keys(keyspace, [*earlier[-1:], *names]), pool.pages(len(names), transfer.host_indices)
+        saved = self._store.save(chain, pages, deadline, max(0, len(earlier) - 1))
+        self._offer(pool, names, chain[-len(names) :][:saved], extra_info)
         return saved
 
-    def _offer(self, pool: str, names: list[str], keys: list[bytes], extra_info: Any) -> None:
+    def _offer(self, pool: Pool, names: list[str], keys: list[bytes], extra_info: Any) -> None:
         # Routers match prefixes on full attention.
-        if pool == _KV and (pages := describe_pages(names, keys, extra_info)):
+        if pool is self._pools.get(_KV, self._first_pool) and (pages := describe_pages(names, keys, extra_info)):
             self._residency.offer(pages)
 
     def _withdraw(self) -> None:
         if self.publishes_kv_events:
             self._residency.withdraw_all()
+
+
+def _is_prefix(transfer: Any) -> bool:
+    """Whether a hit needs every page of its pool, and not only a last window or state."""
+    return bool(transfer.hit_policy == hicache.PoolHitPolicy.ALL_PAGES)
 
 
 def _earlier(extra_info: Any) -> list[str]:

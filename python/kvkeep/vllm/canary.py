@@ -1,36 +1,18 @@
 """Shows whether the KV cache's memory has been released or cleared, by whatever code and at whatever moment.
 
-A mark is left at the end of the last block, which is taken out of vLLM's pool. If the pool can't spare one, the mark
-goes in the first block, which no request gets either. But some kernels clear that one, and would pass for a loss.
+A mark is left at the end of a block that no request has. `SpareBlock` says which.
 """
 
 from __future__ import annotations
 
 from collections.abc import Iterable
-from typing import Any
 
 import torch
 
 from ..adapter.errors import never_raises
-from .groups import MANAGERS
 
 #: Too many for computed values all to be zero, even in 8 bits.
 _MARK_BYTES = 16
-
-
-def set_block_aside(config: Any, manager: Any) -> int:
-    """The scheduler's side. Returns the index of the mark's block, which all of a server's connectors share."""
-    pool = manager.block_pool
-    concurrency = config.cache_config.kv_cache_max_concurrency
-    # The longest request must still fit beside both blocks.
-    has_spare = concurrency and round(len(pool.blocks) / concurrency) + 2 <= pool.num_gpu_blocks
-    # Other kinds of KV cache may not take their blocks from this pool.
-    is_known = all(type(group).__name__ in MANAGERS for group in manager.coordinator.single_type_managers)
-    if has_spare and is_known and pool.num_gpu_blocks == len(pool.blocks):
-        pool.free_block_queue.remove(pool.blocks[-1])
-        # So it does not count as in use, which would make every reset fail.
-        pool.num_gpu_blocks -= 1
-    return -1 if pool.num_gpu_blocks < len(pool.blocks) else 0
 
 
 class Canary:

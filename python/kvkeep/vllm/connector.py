@@ -32,7 +32,7 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         super().__init__(vllm_config, role, kv_cache_config)
         settings = Settings.parse(vllm_config.kv_transfer_config.kv_connector_extra_config)
-        require_supported(vllm_config, kv_cache_config)
+        require_supported(vllm_config, kv_cache_config, settings)
         if role == KVConnectorRole.WORKER:
             self._worker = Worker(vllm_config, kv_cache_config, settings)
             return

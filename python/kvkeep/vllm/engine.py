@@ -24,9 +24,15 @@ def layer_specs(group: Any) -> dict[str, Any]:
     return {name: getattr(spec, "kv_cache_specs", {}).get(name, spec) for name in group.layer_names}
 
 
+def context_shards(config: Any, group: Any) -> int:
+    """Over how many ranks context parallelism spreads the tokens of each of a KV cache group's blocks."""
+    is_sharded = any(spec.dcp_sharded for spec in layer_specs(group).values())
+    return int(config.parallel_config.decode_context_parallel_size) if is_sharded else 1
+
+
 def tp_replicas(config: Any, group: Any) -> int:
     """How many neighbouring ranks hold the same bytes of a KV cache group, as under MLA. Recurrent layers differ."""
-    ranks = config.parallel_config.tensor_parallel_size
+    ranks = config.parallel_config.tensor_parallel_size if context_shards(config, group) == 1 else 1
     specs = layer_specs(group).values()
     shards = (hasattr(spec, "num_kv_heads") and getattr(spec, "max_tp_shards", None) for spec in specs)
     return math.gcd(ranks, *(max(1, ranks // (count or ranks)) for count in shards))

@@ -2,7 +2,8 @@
 
 A chunk is a fixed run of tokens. vLLM keeps layers of one kind in a KV cache group, and each worker stores one object
 for each group and chunk. To resume after a chunk, full attention needs every chunk before it, a sliding window needs
-the last few, and a Mamba layer needs only the state at its end.
+the last few, and a Mamba layer needs only the state at its end. A ring buffer holds the tokens that have yet to be
+compressed, of which a block's end has none, so it is not stored.
 """
 
 from __future__ import annotations
@@ -14,6 +15,7 @@ from typing import Any
 
 from ..adapter.identity import Unsupported
 from ..adapter.pages import DISCARD
+from .engine import layer_specs
 
 #: 16 MiB for an 8B model on one GPU and 2 MiB on eight. A GPU's 16-token blocks are too small.
 CHUNK_TOKENS = 128
@@ -21,6 +23,9 @@ CHUNK_TOKENS = 128
 _NULL_BLOCK = 0
 #: Subclasses are left out, since each has rules of its own.
 MANAGERS = ("FullAttentionManager", "SlidingWindowManager", "ChunkedLocalAttentionManager", "MambaManager")
+RING_MANAGER = "CircularBufferManager"
+#: A chunk of DeepSeek V4's windows is about this many times as large as its compressed attention.
+_COMPRESSED_STRIDE = 16
 
 
 @dataclass(frozen=True)
@@ -36,6 +41,8 @@ class Group:
     is_recurrent: bool
     #: The most blocks that a request holds at once, if this group frees them as it goes.
     block_limit: int | None
+    #: Within a prompt, it is saved for resuming after every so many chunks.
+    stride: int = 1
 
     def most_blocks(self, resumed_tokens: int, tokens: int, guessed_tokens: int) -> int:
         """A bound on the blocks of a prompt of `tokens` that resumes after `resumed_tokens`, until its first output."""
@@ -47,6 +54,11 @@ class Group:
     def first_chunk_needed(self, chunks: int) -> int:
         """To resume after `chunks`."""
         return self.skipped_tokens(chunks * self.chunk_tokens) // self.chunk_tokens
+
+    def is_worth_saving(self, chunk: int, prompt_chunks: int, shared_chunks: int) -> bool:
+        """Requests resume where an earlier prompt ended, or where it left the `shared_chunks` of another."""
+        ends = shared_chunks, (chunk // self.stride + 1) * self.stride, max(prompt_chunks, chunk + 1)
+        return self.stride == 1 or any(self.first_chunk_needed(end) <= chunk < end for end in ends)
 
     def source(self, table: Sequence[int], chunk: int) -> list[int] | None:
         """The blocks of a chunk's object in a request's block `table`, or None if vLLM has dropped one."""
@@ -77,17 +89,22 @@ def describe_groups(cache: Any, managers: Sequence[Any]) -> list[Group]:
     if not kinds:
         raise Unsupported("this model has no KV cache")
     for number, (kind, group) in enumerate(zip(kinds, cache.kv_cache_groups, strict=True)):
-        if kind not in MANAGERS or number not in cache.prefix_cacheable_group_ids or group.host_resident:
+        is_known = kind in MANAGERS if number in cache.prefix_cacheable_group_ids else kind == RING_MANAGER
+        if not is_known or group.host_resident:
             raise Unsupported(f"the KV cache of {group.layer_names[0]}, kept by vLLM's {kind}, is not supported")
     step = math.lcm(*(manager.block_size for manager in managers))
     # vLLM chooses the blocks at which it keeps a recurrent state, so each block must end a chunk.
     chunk = step if "MambaManager" in kinds else step * max(1, CHUNK_TOKENS // step)
+    specs = [spec for group in cache.kv_cache_groups for spec in layer_specs(group).values()]
+    stride = _COMPRESSED_STRIDE if any(spec.tokens_per_state > 1 for spec in specs) else 1
 
     def describe(number: int, manager: Any) -> Group:
         block, skipped = manager.block_size, manager.get_num_skipped_tokens
         most_needed = max(end // block - skipped(end) // block for end in range(chunk, (chunk + 1) * chunk, chunk))
         is_full, is_recurrent = kinds[number] == "FullAttentionManager", kinds[number] == "MambaManager"
         object_blocks, limit = max(1, min(most_needed, chunk // block)), manager.max_admission_blocks_per_request
-        return Group(number, block, chunk, skipped, object_blocks, is_full, is_recurrent, limit)
+        return Group(
+            number, block, chunk, skipped, object_blocks, is_full, is_recurrent, limit, 1 if is_full else stride
+        )
 
-    return [describe(number, manager) for number, manager in enumerate(managers)]
+    return [describe(number, manager) for number, manager in enumerate(managers) if kinds[number] != RING_MANAGER]

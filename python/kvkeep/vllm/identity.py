@@ -15,6 +15,7 @@ from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless, parse_harmless
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.settings import Settings
 from .engine import has_draft, layer_specs, tp_replicas
 from .harmless import HARMLESS
 
@@ -24,10 +25,10 @@ _VARIABLES = ("VLLM_", "ZAYA_", "INKLING_", "MONO_")
 _HARMLESS_TO_SCHEDULER = Harmless(*HARMLESS.patterns, "PreTrainedConfig._*_implementation_internal")
 
 
-def require_supported(config: Any, cache: Any) -> None:
+def require_supported(config: Any, cache: Any, settings: Settings) -> None:
     parallel = config.parallel_config
     if parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size > 1:
-        raise Unsupported("context parallelism is not supported")
+        settings.require_experimental("under context parallelism")
     if parallel.distributed_executor_backend == "external_launcher" and parallel.world_size > 1:
         raise Unsupported("external_launcher runs a scheduler in each rank, and they would disagree about hits")
     algorithm = config.cache_config.prefix_caching_hash_algo
@@ -38,7 +39,9 @@ def require_supported(config: Any, cache: Any) -> None:
     for group in cache.kv_cache_groups:
         for name, spec in layer_specs(group).items():
             if getattr(spec, "prefix_replay_tokens", 0) or getattr(group, "prefix_replay_tokens", 0):
-                raise Unsupported(f"{name} rebuilds its window after a hit, which is not supported")
+                raise Unsupported(f"{name} rebuilds its window after a hit. Set --no-swa-bounded-replay")
+    if len(cache.prefix_cacheable_group_ids) < len(cache.kv_cache_groups):
+        settings.require_experimental("a model with ring buffers")
     require_causal(config, cache)
 
 
@@ -148,4 +151,7 @@ def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], r
             else (torch.version.hip, torch.cuda.get_device_capability(device))
         ),
     )
+    if parallel.decode_context_parallel_size > 1:
+        # Beside NIXL, each worker chooses which tokens it holds, and vLLM 0.32's scheduler is not told.
+        whole = whole.narrow(interleave=parallel.cp_kv_cache_interleave_size)
     return [whole.narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]

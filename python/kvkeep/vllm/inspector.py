@@ -45,7 +45,7 @@ class Inspector:
             _add_method(self._worker, finish_method, finish)
             _add_method(self._worker, accept_method(finish_method), self._accept_changes)
             _add_method(self._worker, idle_method(finish_method), self._go_idle)
-            _add_method(self._worker, CANARY_METHOD, lambda block: setattr(self, "_canary_block", block))
+            _add_method(self._worker, CANARY_METHOD, self.place_canary)
             before_cache_loss(self._worker, self._lose_cache)
 
     def register(self, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
@@ -59,15 +59,22 @@ class Inspector:
         """Call it before the step."""
         sample, self._idle_sample = self._idle_sample, None
         self._has_lost_cache |= sample is not None and sample != self._sample_cache()
-        if self._canary.has_died():
-            # No connector, and no save that is under way, must take the new one for the old.
-            for sibling in self._siblings:
-                sibling._lose_cache()
-        self._canary.plant(self._canary_block)
+        self.place_canary(self._canary_block, at_once=True)
         self._adapters.inspect()
         self._report.inspections.append(Inspection(self.rank, self.shards, block_bytes, self._weights.inspect()))
         self._report.has_lost_cache |= self._has_lost_cache
         self._has_lost_cache = False
+
+    def place_canary(self, block: int, at_once: bool) -> None:
+        """Unless `at_once`, the next inspection plants it. A worker that sleeps has no memory to write to."""
+        self._canary_block = block
+        if not at_once:
+            return
+        if self._canary.has_died():
+            # No connector, and no save that is under way, must take the new one for the old.
+            for sibling in self._siblings:
+                sibling._lose_cache()
+        self._canary.plant(block)
 
     def may_save(self, adapter: Adapter | None) -> bool:
         """Call it once the step has been queued, as that is when the worker reads an adapter that it lacks."""

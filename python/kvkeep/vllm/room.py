@@ -7,13 +7,17 @@ sliding windows. So parked requests could fill the KV cache, and each wait for e
 from __future__ import annotations
 
 from collections.abc import Iterable
+from typing import Any
 
 from .groups import Group
 
 
 class Room:
-    def __init__(self, blocks: int, groups: list[Group], guessed_tokens: int) -> None:
-        self._blocks = blocks
+    def __init__(self, manager: Any, groups: list[Group], guessed_tokens: int) -> None:
+        # One block stands for those that a group has dropped.
+        self._blocks = manager.block_pool.num_gpu_blocks - 1
+        #: Each group that is not described takes at least a block, and a ring buffer no more.
+        self._other_blocks = len(manager.coordinator.single_type_managers) - len(groups)
         self._groups = groups
         self._guessed_tokens = guessed_tokens
         self._parked: dict[str, int] = {}
@@ -41,4 +45,5 @@ class Room:
         self._has_refused = False
 
     def _most_blocks(self, loaded_tokens: int, tokens: int) -> int:
-        return sum(group.most_blocks(loaded_tokens, tokens, self._guessed_tokens) for group in self._groups)
+        blocks = (group.most_blocks(loaded_tokens, tokens, self._guessed_tokens) for group in self._groups)
+        return sum(blocks, self._other_blocks)

@@ -70,8 +70,7 @@ class Scheduler:
         self._readers = tp_replicas(self._config, self._cache.kv_cache_groups[counted.number])
         self._tracker.bind(manager, self._chunk_tokens)
         self._holds = Holds(self._pool, self._weights.worker_count)
-        # One block stands for those that a group has dropped.
-        self._room = Room(self._pool.num_gpu_blocks - 1, self._groups, self._config.num_speculative_tokens)
+        self._room = Room(manager, self._groups, self._config.num_speculative_tokens)
         self._lookups = Lookups(self._store, self._groups)
         folder = self._store.settings.local_cache
         if folder and self._pool.enable_kv_cache_events:
@@ -195,7 +194,7 @@ class Scheduler:
     def _lookup_of(self, names: Names, tokens: int) -> Lookup:
         chain = names.first(names.count(tokens))
         most = min(len(chain), max(0, tokens - fewest_computed_tokens(self._config)) // self._chunk_tokens)
-        shards = [self._weights.shards(group.number) for group in self._groups]
+        shards = [self._weights.shards(number) for number in range(len(self._cache.kv_cache_groups))]
         return Lookup(self._weights.keyspace, shards, chain, most)
 
     @never_raises(None)
@@ -261,7 +260,7 @@ class Scheduler:
         self._loading[tracked.request.request_id] = tracked.load_sizes
         tracked.awaited_tokens = chunks * self._chunk_tokens
         self._room.park(tracked.request.request_id, tracked.awaited_tokens, tracked.request.num_tokens)
-        keeps_prefix = len(self._groups) == 1 and self._groups[0].is_full
+        keeps_prefix = len(tables) == 1 and self._groups[0].is_full
         return Load(tracked.keyspace, transfers, tracked.load_timeout, keeps_prefix)
 
     @never_raises(None)
@@ -278,7 +277,7 @@ class Scheduler:
             (group.number, chunk): blocks
             for group in self._groups
             if not group.is_recurrent
-            for chunk in tracked.unsaved(group.number, end, self._chunk_tokens)
+            for chunk in tracked.unsaved(group, end)
             if (blocks := group.source(tables[group.number], chunk))
         }
         objects |= {

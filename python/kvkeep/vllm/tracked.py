@@ -82,10 +82,12 @@ class Tracked:
         found = None if self._has_failed_load else self.found
         return chunk in self._sent[group] or (found is not None and chunk in found.stored[group])
 
-    def unsaved(self, group: int, chunks: int, chunk_tokens: int) -> list[int]:
+    def unsaved(self, group: Group, chunks: int) -> list[int]:
         """Until the lookup says otherwise, what vLLM's own cache held is taken to be saved."""
-        first = 0 if self.found else self.local_tokens // chunk_tokens
-        return [chunk for chunk in range(first, chunks) if not self.is_saved(group, chunk)]
+        found, prompt = self.found, self.lookup.most if self.lookup else 0
+        first, shared = (0, found.attention_chunks) if found else (self.local_tokens // group.chunk_tokens, 0)
+        wanted = (chunk for chunk in range(first, chunks) if group.is_worth_saving(chunk, prompt, shared))
+        return [chunk for chunk in wanted if not self.is_saved(group.number, chunk)]
 
     def gather(
         self, objects: dict[tuple[int, int], list[int]], most_blocks: int, groups: list[Group]
@@ -99,7 +101,7 @@ class Tracked:
                 break
             if (run := runs.pop((group, chunk), None)) is None:
                 # The cluster keeps a chain's head for as long as its tail, which only full attention needs.
-                has_parent = chunk > 0 and groups[group].is_full
+                has_parent = chunk > 0 and any(it.number == group and it.is_full for it in groups)
                 run = (
                     Transfer(group, [self.names.of(chunk - 1)], [], chunk - 1)
                     if has_parent

@@ -18,7 +18,6 @@ from ..adapter.identity import Keyspace
 from ..adapter.intercept import find_caller, intercept
 from .barrier import Barrier
 from .calls import CANARY_METHOD, DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
-from .canary import set_block_aside
 from .identity import why_not_cached
 from .lora import ServerAdapters
 from .messages import Report
@@ -26,6 +25,7 @@ from .names import Names
 from .preemption import evict_uncomputed_at_preemption
 from .provenance import Provenance
 from .reservations import release_stale_reservations, watch_for_hopeless_loads
+from .spare_block import SpareBlock
 from .tracked import Tracked
 from .weights import ServerWeights
 
@@ -66,9 +66,9 @@ class Tracker:
         block_tokens = math.lcm(*(group.block_size for group in manager.coordinator.single_type_managers))
         self._provenance.bind(manager.block_pool.hash_block_size, block_tokens)
         self._chunk_tokens = chunk_tokens
-        if self._executor is not None:
-            self._executor.collective_rpc(CANARY_METHOD, args=(set_block_aside(self._config, manager),))
         self.engines_scheduler = find_caller("SchedulerInterface")
+        if (executor := self._executor) is not None:
+            SpareBlock(self.engines_scheduler, manager, lambda *args: executor.collective_rpc(CANARY_METHOD, args=args))
         evict_uncomputed_at_preemption(self.engines_scheduler, manager)
         watch_for_hopeless_loads(manager, self._forgo_load)
         intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)

@@ -22,7 +22,7 @@ from ..adapter.settings import Settings
 from ..adapter.staging import mover_for
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import layer_specs, tp_replicas
+from .engine import context_shards, layer_specs, tp_replicas
 from .groups import CHUNK_TOKENS
 from .inspector import Inspector
 from .messages import Load, Plan, Report, Save, Transfer, object_keys
@@ -37,7 +37,7 @@ _Moves = list[tuple[Transfer, Future[int]]]
 class Worker:
     def __init__(self, config: Any, cache: Any, settings: Settings) -> None:
         parallel = config.parallel_config
-        self._cache = cache
+        self._config, self._cache = config, cache
         self._replicas = [tp_replicas(config, group) for group in cache.kv_cache_groups]
         self._inspector = Inspector(config, settings.model_id, finish_method(settings), self.finish)
         self._rank = self._inspector.rank
@@ -55,14 +55,17 @@ class Worker:
 
     def register(self, tensors: dict[str, torch.Tensor]) -> None:
         self._inspector.register(self._cache, tensors)
-        groups = {n: specs for n, group in enumerate(self._cache.kv_cache_groups) if (specs := layer_specs(group))}
-        block_tokens = {number: next(iter(specs.values())).block_size for number, specs in groups.items()}
-        chunk_tokens = max(CHUNK_TOKENS, math.lcm(*block_tokens.values()))
-        for number, specs in groups.items():
+        block_tokens = {}
+        for number in self._cache.prefix_cacheable_group_ids:
+            if not (specs := layer_specs(group := self._cache.kv_cache_groups[number])):
+                continue
+            block_tokens[number] = next(iter(specs.values())).block_size * context_shards(self._config, group)
             layers = stack_layers([tensors[name] for name in specs], self._cache.num_blocks)
             pages = self._pages[number] = Pages(layers, self._inspector.is_cache_intact)
             if pages.page_bytes > sum(spec.page_size_bytes for spec in specs.values()):
                 raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
+        sizes = (spec.block_size for group in self._cache.kv_cache_groups for spec in layer_specs(group).values())
+        chunk_tokens = max(CHUNK_TOKENS, math.lcm(*block_tokens.values(), *sizes))
         largest = max(pages.page_bytes * (chunk_tokens // block_tokens[n]) for n, pages in self._pages.items())
         self._mover = mover_for(self._store, pages.device, largest)
 
