@@ -76,8 +76,9 @@ class AsyncClient:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
     ) -> Status:
-        return (await self.put_many([key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin))[0]
+        return (await self.put_many([key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin, keep=keep))[0]
 
     async def put_many(
         self,
@@ -88,8 +89,9 @@ class AsyncClient:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
     ) -> list[Status]:
-        return statuses(await self._run(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin)))
+        return statuses(await self._run(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin, keep=keep)))
 
     async def save_prefix(
         self,
@@ -100,10 +102,13 @@ class AsyncClient:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
         skipped: int = 0,
     ) -> list[Status]:
         return statuses(
-            await self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped))
+            await self._run(
+                Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep)
+            )
         )
 
     async def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:

@@ -14,7 +14,7 @@ from kvkeep._client import Client
 from kvkeep._errors import ClosedError, ForkedError
 from kvkeep._native import Kind, copy_of, size_of
 from kvkeep._queue import Completion, new_id
-from kvkeep._types import Buffer, Key, Request, Status
+from kvkeep._types import Buffer, Key, Request, Status, noted
 
 _log = logging.getLogger("kvkeep")
 
@@ -34,7 +34,8 @@ class BackgroundSaver:
     """Starts saves and returns at once. Past `max_bytes` or `max_saves` under way, it sheds them instead.
 
     A save's buffers must stay unchanged until its `on_done` is called, unless it was given `copy=True`. Callbacks run
-    on the saver's thread. `timeout`, `copies`, `ttl` and `pin` are those of `Client.put`, for every save.
+    on the saver's thread. `timeout`, `copies`, `ttl` and `pin` are those of `Client.put`, for every save. So is `keep`,
+    unless a save has its own. In a callback, `last_cause` speaks of that save.
     """
 
     def __init__(
@@ -47,12 +48,14 @@ class BackgroundSaver:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
     ) -> None:
         self.shed = 0
         """How many saves were turned away."""
         self._queue = client.queue()
         self._max_bytes, self._max_saves = max_bytes, max_saves
         self._options = (timeout, copies, ttl, pin)
+        self._keep = keep
         self._saves: dict[int, _Save] = {}
         #: The saves that `_start` has yet to submit. It holds the lock, so whoever else sees one here has got in by a
         #: signal's handler on its thread, and must not wait for it.
@@ -71,23 +74,42 @@ class BackgroundSaver:
         return self._bytes
 
     def save_prefix(
-        self, keys: Sequence[Key], buffers: Iterable[Buffer], *, on_done: OnDone | None = None, copy: bool = False
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        on_done: OnDone | None = None,
+        copy: bool = False,
+        keep: float | None = None,
     ) -> bool:
         """Starts a `Client.save_prefix`. False if it was shed, and then `on_done` is never called."""
-        return self._start(Kind.SAVE_PREFIX, keys, list(buffers), on_done, copy)
+        return self._start(Kind.SAVE_PREFIX, keys, list(buffers), on_done, copy, keep)
 
     def put_many(
-        self, keys: Sequence[Key], buffers: Iterable[Buffer], *, on_done: OnDone | None = None, copy: bool = False
+        self,
+        keys: Sequence[Key],
+        buffers: Iterable[Buffer],
+        *,
+        on_done: OnDone | None = None,
+        copy: bool = False,
+        keep: float | None = None,
     ) -> bool:
         """Starts a `Client.put_many`. False if it was shed, and then `on_done` is never called."""
-        return self._start(Kind.PUT, keys, list(buffers), on_done, copy)
+        return self._start(Kind.PUT, keys, list(buffers), on_done, copy, keep)
 
     def _start(
-        self, kind: Kind, keys: Sequence[Key], buffers: list[Buffer], on_done: OnDone | None, copy: bool
+        self,
+        kind: Kind,
+        keys: Sequence[Key],
+        buffers: list[Buffer],
+        on_done: OnDone | None,
+        copy: bool,
+        keep: float | None,
     ) -> bool:
         self._check_process()
         id, save = new_id(), _Save(sum(map(size_of, buffers)), len(buffers), on_done)
-        request = Request(kind, keys, map(copy_of, buffers) if copy else buffers, *self._options)
+        keep = self._keep if keep is None else keep
+        request = Request(kind, keys, map(copy_of, buffers) if copy else buffers, *self._options, keep=keep)
         try:
             with self._lock:
                 if self._closed:
@@ -144,6 +166,7 @@ class BackgroundSaver:
             if completion.error:
                 _log.warning("a background save failed: %s", completion.error)
             if save and save.on_done:
+                noted(completion.results)
                 save.on_done(completion.statuses or [Status.UNAVAILABLE] * save.blocks)
         except BaseException:
             _log.exception("a background save's callback raised")

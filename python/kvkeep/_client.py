@@ -117,12 +117,15 @@ class Client:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
     ) -> Status:
         """Stores an object: `SAVED`, `EXISTS`, `BUSY`, `DECLINED` or `UNAVAILABLE`.
 
         Each of the `copies` goes to a different host. `ttl` is in seconds. `pin` asks eviction to spare the object.
+        With `keep`, it is `SAVED` or `EXISTS` only if it will not be evicted for that many seconds. Otherwise it is
+        `DECLINED`, and `last_cause` says why.
         """
-        return self.put_many([key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin)[0]
+        return self.put_many([key], [buffer], timeout=timeout, copies=copies, ttl=ttl, pin=pin, keep=keep)[0]
 
     def put_many(
         self,
@@ -133,9 +136,10 @@ class Client:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
     ) -> list[Status]:
         """As `put`, for each key."""
-        return statuses(self._run(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin)))
+        return statuses(self._run(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin, keep=keep)))
 
     def save_prefix(
         self,
@@ -146,13 +150,17 @@ class Client:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
         skipped: int = 0,
     ) -> list[Status]:
         """Stores the last blocks of the chain `keys`, and returns one status for each buffer.
 
-        A save that does not pin may leave out `skipped` leading keys, but not the one before its first buffer.
+        `pin` and `keep` cover the whole chain. Any other save may leave out `skipped` leading keys, but not the one
+        before its first buffer.
         """
-        return statuses(self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped)))
+        return statuses(
+            self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep))
+        )
 
     def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         """The object, or `None` unless it is a hit."""

@@ -113,8 +113,9 @@ class Queue:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
     ) -> int:
-        return self._submit(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin))
+        return self._submit(Request(Kind.PUT, keys, buffers, timeout, copies, ttl, pin, keep=keep))
 
     def submit_save_prefix(
         self,
@@ -125,9 +126,12 @@ class Queue:
         copies: int = 1,
         ttl: float | None = None,
         pin: bool = False,
+        keep: float | None = None,
         skipped: int = 0,
     ) -> int:
-        return self._submit(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped))
+        return self._submit(
+            Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep)
+        )
 
     def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:
         return self._submit(Request(Kind.EXISTS, keys, (), timeout))

@@ -44,7 +44,10 @@ class Status(enum.Enum):
     BUSY = 2
     """Another put of this key is under way."""
     DECLINED = 3
-    """Not stored, to stay within a disk's write budget, or as the tail of a prompt larger than the cache."""
+    """Not stored, to stay within a disk's write budget, or as the tail of a prompt larger than the cache.
+
+    With `keep` it means not kept, and the object may be stored all the same.
+    """
     HIT = 4
     MISS = 5
     REMOVED = 6
@@ -66,7 +69,7 @@ class Origin(enum.IntEnum):
 
 
 class Result(NamedTuple):
-    """A status, the object's size on a hit, and the reason if it was unavailable."""
+    """A status, the object's size on a hit, and the reason if it was unavailable or not kept."""
 
     status: Status
     size: int = 0
@@ -86,6 +89,7 @@ class Request(NamedTuple):
     readers: int = 1
     recompute_rate: float | None = None
     skipped: int = 0
+    keep: float | None = None
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]
@@ -95,7 +99,7 @@ _last_cause: ContextVar[str | None] = ContextVar("kvkeep_last_cause", default=No
 
 
 def last_cause() -> str | None:
-    """Why the latest call in this thread or asyncio task found a key unavailable, if it did."""
+    """Why the latest call in this thread or asyncio task found a key unavailable or had a keep declined, if it did."""
     return _last_cause.get()
 
 

@@ -51,6 +51,9 @@ pub struct PutArgs {
     /// Ask eviction to spare it
     #[arg(long)]
     pin: bool,
+    /// Succeed only if it will not be evicted for this long, such as 5m or 24h
+    #[arg(long, value_parser = parse_duration)]
+    keep: Option<Duration>,
 }
 
 /// Other caches read zero as no limit, and here it would be rounded up to a second.
@@ -84,7 +87,10 @@ impl KeyArgs {
             Status::Miss => Err(Failure::Miss),
             Status::Exists => Err(Failure::Exists),
             Status::Busy => Err(Failure::Unavailable("another put of this key is under way".into())),
-            Status::Declined => Err(Failure::Unavailable("declined, to stay within a disk's write budget".into())),
+            Status::Declined => Err(Failure::Unavailable(match &cause {
+                Some(cause) => format!("not kept: {cause}"),
+                None => "declined, to stay within a disk's write budget".into(),
+            })),
             Status::Unavailable => Err(Failure::Unavailable(cause.clone().unwrap_or("unavailable".into()))),
         };
         let printed = match outcome {
@@ -106,7 +112,7 @@ fn is_standard_stream(file: &Path) -> bool {
 pub fn put(args: PutArgs) -> anyhow::Result<()> {
     let body = read(&args.file).with_context(|| format!("cannot store {}", args.file.display()))?;
     let client = args.key.client()?.with_options(PutOptions { copies: args.copies, ttl: args.ttl, pin: args.pin });
-    let answer = client.put(args.key.key.as_bytes(), &body)?;
+    let answer = client.with_keep(args.keep).put(args.key.key.as_bytes(), &body)?;
     args.key.conclude(Answer { size: body.len() as u64, ..answer })
 }
 

@@ -118,7 +118,7 @@ fn render(status: &ClusterStatus) -> String {
         let state = state(&NamespaceStatus { writable: true, draining: false, ..disk.clone() });
         vec![disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state, version(&disk.version)]
     }));
-    let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME PINNED")];
+    let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME PINNED KEPT KEEP-LIMIT")];
     tenants.extend(status.tenants.iter().map(|tenant| {
         let quota = tenant.quota.map_or("none".into(), size);
         let (hit_rate, on_time) = (share(tenant.outcomes.hit_rate()), share(tenant.outcomes.on_time_share()));
@@ -130,6 +130,8 @@ fn render(status: &ClusterStatus) -> String {
             hit_rate,
             on_time,
             size(tenant.pinned),
+            size(tenant.kept),
+            size(tenant.keep_limit),
         ]
     }));
     let mut key_spaces = vec![header("KEY-SPACE TENANT MODEL WORKERS HIT-RATE")];

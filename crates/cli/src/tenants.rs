@@ -56,12 +56,17 @@ pub fn quota(args: QuotaArgs) -> anyhow::Result<()> {
         operator.request(AdminRequest::NameTenant(args.tenant.clone()))?;
     }
     let listed = operator.status()?.tenants.into_iter().find(|tenant| tenant.id == id);
-    let (used, quota) = listed.map_or((0, None), |tenant| (tenant.used, tenant.quota));
+    let (used, quota, kept, seconds) =
+        listed.map(|it| (it.used, it.quota, it.kept, it.kept_seconds)).unwrap_or_default();
     if args.json {
-        return output::json(&json!({"id": id, "name": args.tenant, "used": used, "quota": quota}));
+        return output::json(&json!({"id": id, "name": args.tenant, "used": used, "quota": quota, "kept": kept}));
     }
     let limit = quota.map_or("no quota".into(), |bytes| format!("a quota of {}", size(bytes)));
-    Ok(output::line(format_args!("{} used, with {limit}", size(used)))?)
+    output::line(format_args!("{} used, with {limit}", size(used)))?;
+    if quota.is_some_and(|quota| kept > quota) {
+        output::line(format_args!("{} is kept, so the quota waits for up to {seconds} s", size(kept)))?;
+    }
+    Ok(())
 }
 
 pub fn purge(args: PurgeArgs) -> anyhow::Result<()> {

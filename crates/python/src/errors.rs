@@ -20,9 +20,13 @@ pub fn raised(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
         Error::Key(_) => InvalidKeyError::new_err(message),
-        Error::Call(CallError::Counts { .. } | CallError::Copies | CallError::Skipped) => {
-            ArgumentError::new_err(message)
-        }
+        Error::Call(
+            CallError::Counts { .. }
+            | CallError::Copies
+            | CallError::Skipped
+            | CallError::Keep
+            | CallError::KeepWithoutBuffer,
+        ) => ArgumentError::new_err(message),
         Error::Call(CallError::ObjectSize(_) | CallError::EncryptedSize(_)) => ObjectSizeError::new_err(message),
         Error::Call(CallError::BufferSize { .. }) => BufferSizeError::new_err(message),
         Error::Call(CallError::Credential(_)) => CredentialError::new_err(message),

@@ -12,7 +12,7 @@ use pyo3::{
     exceptions::PyTypeError,
     prelude::*,
     pybacked::PyBackedBytes,
-    types::{PyByteArray, PyBytes, PyMemoryView, PyString, PyTuple},
+    types::{PyBool, PyByteArray, PyBytes, PyMemoryView, PyString, PyTuple},
 };
 
 use crate::{
@@ -41,7 +41,19 @@ pub enum Kind {
 
 /// `kvkeep._types.Request`.
 #[derive(FromPyObject)]
-pub struct Request<'py>(Kind, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>, Any<'py>);
+pub struct Request<'py>(
+    Kind,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+    Any<'py>,
+);
 
 /// Converted in `prepare`, which can name the argument that has the wrong type.
 type Any<'py> = Bound<'py, PyAny>;
@@ -71,11 +83,16 @@ impl Request<'_> {
         held: &mut Held,
     ) -> PyResult<(kvkeep::Client, Operation<'static>)> {
         let began = Instant::now();
-        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers, recompute_rate, skipped) = self;
+        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers, recompute_rate, skipped, keep) = self;
         let timeout: Option<f64> =
             timeout.extract().map_err(|_| mistyped("timeout", "a number of seconds", timeout))?;
         let copies: i64 = copies.extract().map_err(|_| mistyped("copies", "an int", copies))?;
         let ttl: Option<f64> = ttl.extract().map_err(|_| mistyped("ttl", "a number of seconds", ttl))?;
+        // `True` would pass for one second.
+        if keep.is_instance_of::<PyBool>() {
+            return Err(mistyped("keep", "a number of seconds", keep));
+        }
+        let keep: Option<f64> = keep.extract().map_err(|_| mistyped("keep", "a number of seconds", keep))?;
         let pin: bool = pin.extract().map_err(|_| mistyped("pin", "True or False", pin))?;
         let readers: u16 = readers.extract().map_err(|_| mistyped("readers", "an int from 0 to 65535", readers))?;
         let client = &against(client, recompute_rate)?;
@@ -105,8 +122,9 @@ impl Request<'_> {
         if ttl == Some(Duration::ZERO) {
             return Err(ArgumentError::new_err("ttl must be more than zero, or None for no limit"));
         }
+        let keep = keep.map(|keep| seconds("keep", keep)).transpose()?;
         let options = PutOptions { copies: copies.try_into().unwrap_or(0), ttl, pin };
-        Ok((within(client, timeout, began)?.with_options(options), operation))
+        Ok((within(client, timeout, began)?.with_options(options).with_keep(keep), operation))
     }
 }
 

@@ -5,6 +5,7 @@ mod common;
 mod formats;
 mod hostile;
 mod isolation;
+mod keeps;
 mod late_names;
 mod limits;
 mod memory;

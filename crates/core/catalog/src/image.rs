@@ -101,6 +101,7 @@ pub struct Image {
     old_pins: OldPins,
     former_tenants: FormerTenants,
     levels: Levels,
+    keep_lag_ms: u64,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
     pub(crate) runs: TablePages,
@@ -165,7 +166,7 @@ impl Image {
         Vec::from_iter(self.namespaces.iter().map(|frozen| frozen.mounted.adopted_in)).serialize(out)?;
         (&self.header.history.signing, &self.header.history.forgiven).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)?;
-        self.levels.serialize(out)
+        (&self.levels, self.keep_lag_ms).serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -228,6 +229,7 @@ impl Catalog {
             old_pins: self.old_pins.clone(),
             former_tenants: self.former_tenants.clone(),
             levels: self.levels.clone(),
+            keep_lag_ms: self.pins.keep_lag_ms,
             pins: self.pins.shards.clone(),
             namespaces,
             runs: TablePages::default(),

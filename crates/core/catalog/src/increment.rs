@@ -24,6 +24,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Catalog, Change, Image, Mounted, Name, NamespaceNumber, Paged, Record, Slot,
     load::Preamble,
+    pins::StoredPin,
     rows::PAGE_RECORDS,
     runs::{RunChanges, StoredRuns},
     section::{self, SECTION_PAGES, Section},
@@ -132,7 +133,8 @@ impl Increment {
         }
 
         self.rest.write_preamble(out)?;
-        Vec::from_iter(self.changes.pins.iter().map(|&name| (name, self.rest.pins.get(name)))).serialize(out)?;
+        Vec::from_iter(self.changes.pins.iter().map(|&name| (name, StoredPin(self.rest.pins.get(name).copied()))))
+            .serialize(out)?;
         let mounts = Vec::from_iter(self.rest.namespaces.iter().map(|frozen| &frozen.mounted));
         (mounts, ticks, disks.len() as u32).serialize(out)?;
         for (id, (removed, added)) in disks {

@@ -4,10 +4,14 @@
 //!
 //! Invariant: a pin ends only with its object, or when no pinned block follows it. So a head's pin never ends before its
 //! tail's. No pin follows itself, however far back one looks, so each of them can end.
+//!
+//! A pin may also be [kept](keeps) until a fixed time, before which it ends only with its object.
+
+mod keeps;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{self, Write},
+    io::{self, Read, Write},
     iter,
     sync::Arc,
 };
@@ -19,10 +23,13 @@ use crate::{Catalog, Change, Name, Record, TenantNumber, table_records};
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Pin {
-    /// When it lapses, unless a pinned block follows it then.
+    /// When it lapses, unless a pinned block follows it then. Zero if nobody has asked for more than to keep it.
     pub end_unix_s: u32,
     /// The block before it in its prefix.
     pub follows: Option<KeyDigest>,
+    /// Zero if it is not kept. By [the keeps' clock](Pins::keep_time).
+    #[borsh(skip)]
+    pub kept_until_s: u32,
     footprint: u32,
     copies: u8,
     /// Its record has this too.
@@ -31,6 +38,22 @@ pub struct Pin {
 }
 
 impl Pin {
+    fn lapsed(record: &Record) -> Self {
+        Self {
+            end_unix_s: 0,
+            follows: None,
+            kept_until_s: 0,
+            footprint: record.footprint,
+            copies: record.copies_asked() as u8,
+            blocks: record.shape().blocks,
+        }
+    }
+
+    /// Whether using its object moves its end on.
+    pub fn is_renewed_by_use(&self) -> bool {
+        self.end_unix_s != 0
+    }
+
     /// What the copies that were asked for hold.
     pub fn holds(&self) -> Pinned {
         let records = self.copies.into();
@@ -72,7 +95,30 @@ impl Pinned {
 pub(crate) struct Shards(Vec<Arc<KeyedMap<Name, Pin>>>);
 
 /// Pins as they are stored: all of them in a snapshot, and those that have changed in an increment.
-pub(crate) type StoredPins = Vec<(Name, Option<Pin>)>;
+pub(crate) type StoredPins = Vec<(Name, StoredPin)>;
+
+/// A byte says whether there is none, or one, or since version 10 one that is followed by the end of its keep.
+pub(crate) struct StoredPin(pub Option<Pin>);
+
+impl BorshSerialize for StoredPin {
+    fn serialize<W: Write>(&self, out: &mut W) -> io::Result<()> {
+        match self.0 {
+            Some(pin @ Pin { kept_until_s: 1.., .. }) => (2u8, pin, pin.kept_until_s).serialize(out),
+            other => other.serialize(out),
+        }
+    }
+}
+
+impl BorshDeserialize for StoredPin {
+    fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
+        Ok(Self(match u8::deserialize_reader(input)? {
+            0 => None,
+            1 => Some(Pin::deserialize_reader(input)?),
+            2 => Some(<_>::deserialize_reader(input).map(|(pin, kept_until_s)| Pin { kept_until_s, ..pin })?),
+            _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot holds an unknown kind of pin")),
+        }))
+    }
+}
 
 impl Shards {
     fn number(name: Name) -> usize {
@@ -99,7 +145,7 @@ impl Shards {
         self.0.iter().try_for_each(|shard| {
             let mut pins = Vec::from_iter(shard.iter());
             pins.sort_unstable_by_key(|&(name, _)| name);
-            pins.into_iter().try_for_each(|(name, pin)| (name, Some(pin)).serialize(out))
+            pins.into_iter().try_for_each(|(name, pin)| (name, StoredPin(Some(*pin))).serialize(out))
         })
     }
 }
@@ -113,20 +159,25 @@ pub struct Pins {
     in_runs: KeyedMap<Name, (KeyDigest, u32)>,
     tenants: BTreeMap<TenantId, TenantPins>,
     all: Pinned,
+    /// How far the keeps' clock is behind the catalog's.
+    pub(crate) keep_lag_ms: u64,
 }
 
 #[derive(Debug, Default)]
 struct TenantPins {
     held: Pinned,
-    /// The pins that no other follows, by their ends.
+    /// The pins that are not kept and that no other follows, by their ends.
     tails: BTreeSet<(u32, KeyDigest)>,
+    /// Those that are kept, by the ends of their keeps.
+    keeps: BTreeSet<(u32, KeyDigest)>,
+    kept_bytes: u64,
 }
 
 impl Pins {
     pub(crate) fn new(hash_seed: u64) -> Self {
         let shards = Shards((0..=u8::MAX).map(|_| Arc::new(KeyedHash::map(hash_seed))).collect());
         let (followers, in_runs) = (KeyedHash::map(hash_seed), KeyedHash::map(hash_seed));
-        Self { shards, followers, in_runs, tenants: BTreeMap::new(), all: Pinned::default() }
+        Self { shards, followers, in_runs, tenants: BTreeMap::new(), all: Pinned::default(), keep_lag_ms: 0 }
     }
 
     pub fn get(&self, name: Name) -> Option<&Pin> {
@@ -147,7 +198,7 @@ impl Pins {
         self.tenants.get(&tenant).map(|it| it.held).unwrap_or_default()
     }
 
-    /// The tenant's pins that no other follows, each after its end, the soonest first.
+    /// The tenant's pins that are not kept and that no other follows, each after its end, the soonest first.
     pub fn tails(&self, tenant: TenantId) -> impl Iterator<Item = (u32, KeyDigest)> {
         self.tenants.get(&tenant).into_iter().flat_map(|it| it.tails.iter().copied())
     }
@@ -180,8 +231,8 @@ impl Pins {
     }
 
     fn review_tail(&mut self, name: Name) {
-        if let Some(&Pin { end_unix_s, .. }) = self.get(name) {
-            let is_tail = self.followers(name) == 0;
+        if let Some(&Pin { end_unix_s, kept_until_s, .. }) = self.get(name) {
+            let is_tail = kept_until_s == 0 && self.followers(name) == 0;
             let (tails, entry) = (&mut self.tenants.entry(name.tenant).or_default().tails, (end_unix_s, name.key));
             _ = if is_tail { tails.insert(entry) } else { tails.remove(&entry) };
         }
@@ -191,9 +242,10 @@ impl Pins {
         let old = self.shards.set(name, new);
         if let Some((pin, tenant)) = old.zip(self.tenants.get_mut(&name.tenant)) {
             tenant.tails.remove(&(pin.end_unix_s, name.key));
+            tenant.keeps.remove(&(pin.kept_until_s, name.key));
         }
         old.into_iter().for_each(|pin| self.count(name, pin, |sum, less| sum - less));
-        new.into_iter().for_each(|pin| self.count(name, pin, |sum, more| sum + more));
+        new.into_iter().for_each(|pin| self.count_in(name, pin));
         let parents = [old, new].map(|pin| Some(Name { key: pin?.follows?, ..name }));
         parents.into_iter().flatten().chain([name]).for_each(|name| self.review_tail(name));
         if self.held_by(name.tenant).records == 0 {
@@ -201,8 +253,19 @@ impl Pins {
         }
     }
 
+    fn count_in(&mut self, name: Name, pin: Pin) {
+        self.count(name, pin, |sum, more| sum + more);
+        if pin.kept_until_s > 0 {
+            self.tenants.entry(name.tenant).or_default().keeps.insert((pin.kept_until_s, name.key));
+        }
+    }
+
     fn count(&mut self, name: Name, pin: Pin, step: fn(u64, u64) -> u64) {
-        self.tenants.entry(name.tenant).or_default().held.count(pin.holds(), step);
+        let tenant = self.tenants.entry(name.tenant).or_default();
+        tenant.held.count(pin.holds(), step);
+        if pin.kept_until_s > 0 {
+            tenant.kept_bytes = step(tenant.kept_bytes, pin.holds().bytes);
+        }
         self.all.count(pin.holds(), step);
         if let Some(parent) = pin.follows.map(|key| Name { key, ..name }) {
             self.set_followers(parent, step(self.followers(parent).into(), 1) as u32);
@@ -245,14 +308,7 @@ impl Catalog {
 
     /// Pins the object of this record. One that is pinned keeps the later end, and the block that it follows.
     pub(crate) fn pin(&mut self, name: Name, record: Record, follows: Option<KeyDigest>, end_unix_s: u32) {
-        let new = Pin {
-            end_unix_s,
-            follows: None,
-            footprint: record.footprint,
-            copies: record.copies_asked() as u8,
-            blocks: record.shape().blocks,
-        };
-        let old = self.pins.get(name).copied().unwrap_or(new);
+        let old = self.pins.get(name).copied().unwrap_or(Pin::lapsed(&record));
         let follows = old.follows.or_else(|| follows.filter(|&key| self.may_follow(name, key)));
         self.set_pin(name, Some(Pin { end_unix_s: end_unix_s.max(old.end_unix_s), follows, ..old }));
     }
@@ -284,7 +340,7 @@ impl Catalog {
 
     /// For a catalog whose records have just been read. `layers` are the snapshot's pins, and then each increment's.
     pub(crate) fn load_pins(&mut self, layers: Vec<StoredPins>) {
-        for (name, pin) in layers.into_iter().flatten() {
+        for (name, StoredPin(pin)) in layers.into_iter().flatten() {
             let pin = pin
                 .filter(|pin| pin.copies > 0)
                 .and_then(|pin| Some(Pin { blocks: self.holder(name)?.shape().blocks, ..pin }));
@@ -292,11 +348,13 @@ impl Catalog {
         }
         let shards = self.pins.shards.clone();
         for (&name, &pin) in shards.iter() {
-            self.pins.count(name, pin, |sum, more| sum + more);
+            self.pins.count_in(name, pin);
             self.relink_pins(name.tenant, pin.follows.as_slice());
             self.flag_copies(name, true);
         }
-        for (&name, pin) in shards.iter().filter(|(name, _)| !self.pins.followers.contains_key(name)) {
+        for (&name, pin) in
+            shards.iter().filter(|(name, pin)| pin.kept_until_s == 0 && !self.pins.followers.contains_key(name))
+        {
             self.pins.tenants.entry(name.tenant).or_default().tails.insert((pin.end_unix_s, name.key));
         }
     }
@@ -326,7 +384,7 @@ mod tests {
     fn stored_pins_do_not_depend_on_the_secret() {
         let [one, other] = [1, 2].map(|secret| {
             let (mut shards, mut stored) = (Pins::new(secret).shards, Vec::new());
-            let pin = Pin { end_unix_s: 1, follows: None, footprint: 4096, copies: 1, blocks: 1 };
+            let pin = Pin { end_unix_s: 1, follows: None, kept_until_s: 9, footprint: 4096, copies: 1, blocks: 1 };
             crafted().for_each(|name| _ = shards.set(name, Some(pin)));
             shards.write(&mut stored).unwrap();
             stored

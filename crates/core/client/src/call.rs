@@ -5,8 +5,8 @@ use std::{fmt, time::Duration};
 use kvkeep_protocol::{
     Blocks, ClusterId, Identity, KeyDigest, MAX_RUN_BLOCKS, ObjectId,
     data::Refusal,
-    limits::{MAX_COPIES, MAX_OBJECT_BYTES},
-    objects::{CopyAt, NoRoom, Stored},
+    limits::{MAX_COPIES, MAX_KEEP, MAX_OBJECT_BYTES},
+    objects::{CopyAt, NoRoom, NotKept, Stored},
 };
 
 use crate::encryption::{self, MAX_ENCRYPTED_BYTES, Secret};
@@ -62,6 +62,8 @@ pub enum Call {
         sizes: Vec<u64>,
         prefix: bool,
         options: PutOptions,
+        /// A block is `Saved` or `Exists` only if neither it nor any before it will be evicted for this long.
+        keep: Option<Duration>,
     },
     Remove {
         keys: Vec<KeyDigest>,
@@ -84,7 +86,13 @@ impl Call {
                 Err(CallError::Counts { keys: keys.len(), buffers: sizes.len() })
             }
             Call::Put { options, .. } if !(1..=MAX_COPIES).contains(&options.copies.into()) => Err(CallError::Copies),
-            Call::Put { keys, skipped: 1.., sizes, options, .. } if keys.len() == sizes.len() || options.pin => {
+            Call::Put { keep: Some(keep), .. } if keep.is_zero() || *keep > MAX_KEEP => Err(CallError::Keep),
+            Call::Put { keys, sizes, keep: Some(_), .. } if sizes.is_empty() && !keys.is_empty() => {
+                Err(CallError::KeepWithoutBuffer)
+            }
+            Call::Put { keys, skipped: 1.., sizes, options, keep, .. }
+                if keys.len() == sizes.len() || options.pin || keep.is_some() =>
+            {
                 Err(CallError::Skipped)
             }
             Call::Put { sizes, .. } => sizes.iter().try_for_each(storable),
@@ -185,7 +193,7 @@ pub enum Status {
     /// Another put of this key is under way.
     Busy,
     /// Not stored, to stay within a disk's write budget, because links or disks are full of likelier blocks, or as the
-    /// tail of a prompt larger than the cache.
+    /// tail of a prompt larger than the cache. With a keep, not kept, though it may be stored.
     Declined,
     Hit,
     Miss,
@@ -206,7 +214,7 @@ pub struct Answer {
     pub status: Status,
     /// The object's size on a hit, and otherwise zero.
     pub size: u64,
-    /// Why, if the status is [`Status::Unavailable`].
+    /// Why, if the status is [`Status::Unavailable`], or a keep was [`Status::Declined`].
     pub cause: Option<Cause>,
 }
 
@@ -228,7 +236,9 @@ impl From<Status> for Answer {
 
 impl From<Cause> for Answer {
     fn from(cause: Cause) -> Self {
-        Self { status: Status::Unavailable, size: 0, cause: Some(cause) }
+        let status =
+            if matches!(cause, Cause::NotKept(_) | Cause::NotWritten) { Status::Declined } else { Status::Unavailable };
+        Self { status, size: 0, cause: Some(cause) }
     }
 }
 
@@ -244,7 +254,7 @@ pub enum Origin {
     Node,
 }
 
-/// Why a key was unavailable.
+/// Why a key was unavailable, or was not kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Cause {
     #[error("no primary answered before the deadline")]
@@ -265,6 +275,10 @@ pub enum Cause {
     Node(Refusal),
     #[error(transparent)]
     NoRoom(NoRoom),
+    #[error(transparent)]
+    NotKept(NotKept),
+    #[error("the cache had no room or no time to write it")]
+    NotWritten,
     #[error("the answer to the commit was lost, as when the primary or the way to it changes")]
     CommitLost,
     #[error("too few nodes are up to witness that the key's earlier value is gone")]
@@ -294,7 +308,11 @@ pub enum CallError {
     BufferSize { index: usize, buffer: u64, object: u64 },
     #[error("copies must be 1 to {MAX_COPIES}")]
     Copies,
-    #[error("a save that has skipped keys must name the one before its first buffer, and cannot pin")]
+    #[error("keep must be more than zero, and at most {} seconds", MAX_KEEP.as_secs())]
+    Keep,
+    #[error("a save with keep needs the buffer of its last block, whose status is its answer")]
+    KeepWithoutBuffer,
+    #[error("a save that has skipped keys must name the one before its first buffer, and cannot pin or keep")]
     Skipped,
     #[error("{0}")]
     Credential(String),

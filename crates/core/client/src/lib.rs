@@ -9,6 +9,7 @@ mod context;
 mod effect;
 pub mod encryption;
 mod intake;
+mod keep;
 mod load;
 mod machine;
 mod masters;

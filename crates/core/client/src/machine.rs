@@ -17,6 +17,7 @@ use kvkeep_protocol::{
 use crate::{
     Call, CallError, CallId, Cause, Effect, Failure, Job, Outcome, Recompute, Sign,
     context::{Context, Step, Task},
+    keep::KeptSave,
     load::{Goal, Load},
     masters::Masters,
     recompute::Waste,
@@ -161,9 +162,13 @@ impl Machine {
             Call::Read { location, capacity, ends_a_get } => {
                 Box::new(Load::at(&self.cx, terms, location, capacity, ends_a_get))
             }
-            Call::Put { keys, skipped, sizes, prefix, options } => {
+            Call::Put { keys, skipped, sizes, prefix, options, keep } => {
                 self.cx.effects.push(Effect::Plan(id));
-                Box::new(Save::new(terms, Chain::new(keys, skipped, sizes, prefix), options))
+                let chain = Chain::new(keys, skipped, sizes, prefix);
+                match keep {
+                    None => Box::new(Save::new(terms, chain, options, None)),
+                    Some(keep) => Box::new(KeptSave::new(terms, chain, options, keep)),
+                }
             }
             Call::Remove { keys } => Box::new(Remove::new(id, keys)),
         };

@@ -100,8 +100,10 @@ impl Ask {
     /// The request, less the part of its deadline that has passed here.
     fn to_send(&self, now: Time) -> Request {
         let mut request = self.request.clone();
-        if let Request::Reserve(reserve) = &mut request {
-            reserve.hold_ms = millis_after(reserve.hold_ms, now - self.began);
+        match &mut request {
+            Request::Reserve(reserve) => reserve.hold_ms = millis_after(reserve.hold_ms, now - self.began),
+            Request::Keep(keep) => keep.least_life_ms = millis_after(keep.least_life_ms, now - self.began),
+            _ => {}
         }
         request
     }

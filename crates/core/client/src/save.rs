@@ -46,6 +46,8 @@ const MAX_AVOIDED: usize = 32;
 pub(crate) struct Save {
     terms: Terms,
     options: PutOptions,
+    /// That of the [`KeptSave`](crate::keep::KeptSave) which this is a part of.
+    keep: Option<Duration>,
     chain: Chain,
     /// One for each buffer.
     answers: Vec<Option<Answer>>,
@@ -103,12 +105,18 @@ struct Loose {
     obstacle: Option<Cause>,
 }
 
+/// Rounded up.
+pub(crate) fn whole_seconds(time: Duration) -> u32 {
+    time.as_nanos().div_ceil(1_000_000_000).max(1).try_into().unwrap_or(u32::MAX)
+}
+
 impl Save {
-    pub fn new(terms: Terms, chain: Chain, options: PutOptions) -> Self {
+    pub fn new(terms: Terms, chain: Chain, options: PutOptions, keep: Option<Duration>) -> Self {
         let runs = packing::cut(&chain, 0..chain.sizes.len(), usize::MAX);
         Self {
             terms,
             options,
+            keep,
             answers: vec![None; chain.sizes.len()],
             chain,
             runs: runs.into_iter().map(|buffers| (buffers.start, Run { buffers, ..Run::default() })).collect(),
@@ -129,6 +137,11 @@ impl Save {
             declined_from: None,
             shed_from: None,
         }
+    }
+
+    /// Another put of a block may fail, and its prefix could then not be kept.
+    fn outwaits_others(&self) -> bool {
+        self.keep.is_some()
     }
 
     fn run(&mut self, index: usize) -> &mut Run {
@@ -238,7 +251,9 @@ impl Save {
             return;
         }
         indexes.sort_unstable();
-        let whole_seconds = |ttl: Duration| ttl.as_nanos().div_ceil(1_000_000_000).max(1);
+        // Rounding must not make a time to live fall short of a keep that is as long.
+        let ttl_s = self.options.ttl.map(whole_seconds);
+        let ttl_s = ttl_s.map_or(0, |it| it + u32::from(ttl_s == self.keep.map(whole_seconds)));
         let earlier_tries = indexes.iter().filter_map(|index| self.runs[index].granted);
         let leading = if self.options.pin { self.chain.leading_to(indexes[indexes.len() - 1]) } else { &[] };
         let reserve = Reserve {
@@ -252,7 +267,7 @@ impl Save {
             avoid: self.avoid.clone(),
             given_up: earlier_tries.map(|earlier| (earlier.key, earlier.object)).collect(),
             hold_ms: self.terms.millis_left(cx.now),
-            ttl_s: self.options.ttl.map_or(0, |ttl| whole_seconds(ttl).try_into().unwrap_or(u32::MAX)),
+            ttl_s,
             pin: self.options.pin,
             leading: leading[..leading.len().min(MAX_LEADING)].to_vec(),
         };
@@ -287,9 +302,9 @@ impl Save {
                 }
                 Reserved::Granted(grants) => self.write(cx, index, grants.into_vec()),
                 Reserved::Exists => self.settle(index, Status::Exists),
-                Reserved::Busy => self.settle(index, Status::Busy),
+                Reserved::Busy if !self.outwaits_others() => self.settle(index, Status::Busy),
                 Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index),
-                Reserved::Later | Reserved::Declined => {
+                Reserved::Later | Reserved::Busy | Reserved::Declined => {
                     self.unwritten.remove(&index);
                     self.retry(self.asked_at, index, Cause::NotReady);
                 }
@@ -319,6 +334,7 @@ impl Save {
         let (is_awaited, is_declined) = (self.unwritten.contains(&index), self.is_behind_declined(index));
         let Run { buffers, was_shed, obstacle, .. } = self.take_run(index);
         for (block, &state) in buffers.zip(states) {
+            let state = if state == BlockState::Busy && self.outwaits_others() { BlockState::Later } else { state };
             let follows =
                 |last: &&mut Loose| (last.buffers.end, last.state, last.is_awaited) == (block, state, is_awaited);
             match (state, loose.last_mut().filter(follows)) {

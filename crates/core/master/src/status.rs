@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
 };
 
-use crate::{Master, departures::departed, role::Role};
+use crate::{Master, departures::departed, primary::keep_limits, role::Role};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
@@ -32,6 +32,7 @@ impl Master {
             problems.extend(self.slow_disks.problems(catalog));
             problems.extend(self.reports.problem());
             problems.extend(self.slack.problems());
+            problems.extend(self.waiting_quotas(catalog));
         }
         for (disk, owner) in self.witnesses_of_lost_history(catalog) {
             let message = match owner {
@@ -45,6 +46,23 @@ impl Master {
             problems.push(Problem::new("history_lost", disk, message));
         }
         problems
+    }
+
+    fn waiting_quotas(&self, catalog: &Catalog) -> impl Iterator<Item = Problem> {
+        let tenants = catalog.known_tenants().map(|(_, tenant)| tenant);
+        tenants.filter(|it| it.quota.is_some_and(|quota| catalog.pins().kept_bytes(it.id) > quota)).map(|tenant| {
+            let message = format!(
+                "Tenant {} has more kept than its quota, which waits for those objects: {} s at most. `kvkeep purge` ends them now.",
+                self.tenant_names.of(tenant).unwrap_or_else(|| tenant.id.to_string()),
+                self.kept_seconds(catalog, tenant.id),
+            );
+            Problem::new("quota_waits", tenant.id, message)
+        })
+    }
+
+    fn kept_seconds(&self, catalog: &Catalog, tenant: TenantId) -> u32 {
+        let (pins, last) = (catalog.pins(), catalog.pins().keeps(tenant).next_back());
+        last.map_or(0, |(until_s, _)| until_s.saturating_sub(pins.keep_time(self.time.unix_s)))
     }
 
     /// Those that the log names, and on the primary any others that it has refused, each with its lender.
@@ -101,6 +119,7 @@ impl Master {
             master.role = admin::Role::Standby;
         }
         let (problems, mut key_spaces) = (self.problems(catalog), self.key_spaces.by_tenant());
+        let keep_limits = keep_limits(catalog, self.config.max_records);
         ClusterStatus {
             cluster: group.cluster,
             epoch: catalog.epoch(),
@@ -125,6 +144,9 @@ impl Master {
                     uncompressed: tenant.uncompressed,
                     quota: tenant.quota,
                     pinned: catalog.pinned_by(number).bytes,
+                    kept: catalog.pins().kept_bytes(tenant.id),
+                    keep_limit: keep_limits[&tenant.id],
+                    kept_seconds: self.kept_seconds(catalog, tenant.id),
                     outcomes: self.reports.of_tenant(tenant.id),
                     misses: self.ranking.misses.of_tenant(tenant.id),
                     key_spaces: key_spaces.remove(&tenant.id).unwrap_or_default(),

@@ -278,6 +278,12 @@ pub struct TenantStatus {
     pub quota: Option<u64>,
     /// The part of `used` that is pinned.
     pub pinned: u64,
+    /// The part of `pinned` that is kept until a fixed time.
+    pub kept: u64,
+    /// The most that `pinned` may come to. Other tenants' pins may leave it less.
+    pub keep_limit: u64,
+    /// Until its last keep ends.
+    pub kept_seconds: u32,
     /// What its clients have reported to this master since it started.
     pub outcomes: Outcomes,
     pub misses: Misses,

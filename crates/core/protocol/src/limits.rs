@@ -19,6 +19,10 @@ pub const LOOKUP_WINDOW: usize = 16 * MAX_BATCH;
 pub const MAX_LOOKUP_WAIT: Duration = Duration::from_secs(1);
 /// Blocks before those of a save that it can pin along with its own: 256 KiB of keys.
 pub const MAX_LEADING: usize = 16 * MAX_BATCH;
+/// The longest that a save may ask to be kept. A drain or a lowered quota may have to wait as long.
+pub const MAX_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A chain that takes several requests asks for its head to be kept longer, by the time that its call has left or by this much.
+pub const MAX_KEEP_LEAD: Duration = Duration::from_secs(60);
 pub const MAX_COPIES: usize = 8;
 /// Extents of one copy.
 pub const MAX_EXTENTS: usize = 64;

@@ -8,6 +8,7 @@ use crate::{
     Address, Blocks, ExtentGeneration, Few, Identity, KeyDigest, MAX_RUN_BLOCKS, NamespaceId, ObjectId, RackId, Shape,
     data::Grant,
     key_spaces::{KeySpace, Matches},
+    limits::{MAX_BATCH, MAX_LEADING},
     outcomes::Outcomes,
     wire::Wire,
 };
@@ -43,6 +44,8 @@ pub enum Request {
     /// To a standby: this client's calls are held up, so if that master is promoted, it should tell this client before the idle
     /// ones. Said at most once in a [`WAITING_PERIOD`]. Not answered.
     Waiting,
+    /// Asks that stored blocks not be evicted for a time. Answered by [`Reply::Kept`]. Safe to send again, to any primary.
+    Keep(Keep),
     /// What a request from a later release is read as. Answered by [`Reply::Unsupported`].
     #[wire(unknown)]
     Unknown(String),
@@ -52,13 +55,15 @@ pub enum Request {
 pub const WAITING_PERIOD: Duration = Duration::from_secs(2);
 
 impl Request {
-    /// How many keys it names.
+    /// How many keys it names. Those of a prefix that is to be kept count for less, since they share runs.
     pub fn batch_len(&self) -> usize {
         let count_keys = |runs: &[Wanted]| runs.iter().map(|run| run.keys().len()).sum::<usize>();
         match self {
             Self::Lookup(lookup) => lookup.keys.len(),
             Self::Reserve(reserve) => count_keys(&reserve.objects).max(reserve.given_up.len()),
             Self::Commit(objects) => objects.len(),
+            Self::Keep(keep) if keep.prefix => keep.keys.len().div_ceil(MAX_LEADING / MAX_BATCH),
+            Self::Keep(keep) => keep.keys.len(),
             Self::Abort(objects) => objects.len(),
             Self::Slow(copies) => copies.len(),
             Self::Unreachable(disks) => disks.len(),
@@ -93,6 +98,8 @@ pub enum Reply {
     Away(Vec<(NamespaceId, Address)>),
     /// A crowded primary's answer to a report, if it has little to do. Whatever delay the client sees is then no queue.
     Calm,
+    /// In order, each for so many keys. For a `prefix`, they end with the first key that is not kept.
+    Kept(Vec<(Kept, u32)>),
     /// The master does not know the request, or the client does not know the reply. So it may have taken effect.
     #[wire(unknown)]
     Unsupported(String),
@@ -328,7 +335,7 @@ pub enum NoRoom {
     LargerThanDisks,
     #[error("the object is larger than the tenant's quota")]
     LargerThanQuota,
-    #[error("the object does not fit beside the pinned objects")]
+    #[error("the object does not fit beside the pinned and kept objects")]
     Pinned,
     #[error("the masters have lost history, and wait for `kvkeep recover`")]
     HistoryLost,
@@ -357,4 +364,41 @@ pub enum Removed {
     Miss,
     /// `Done` or `Miss`, but too few witnesses are up. The remove is unavailable.
     Unwitnessed,
+}
+
+#[derive(Clone, Debug, PartialEq, Wire)]
+pub struct Keep {
+    /// At most [`MAX_LEADING`] of a prefix, and [`MAX_BATCH`] of any others.
+    pub keys: Vec<KeyDigest>,
+    /// The keys are a chain, head first, and none is kept without those before it.
+    pub prefix: bool,
+    /// Counted from when the primary takes the request.
+    pub seconds: u32,
+    /// What is left of that, counted from when the call began. No block's time to live may end sooner.
+    pub least_life_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub enum Kept {
+    Yes,
+    /// Its disk is about to open, or a put of it is under way. Ask again shortly.
+    Later,
+    No(NotKept),
+}
+
+/// Why a block can't be promised a lifetime.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire, thiserror::Error)]
+pub enum NotKept {
+    #[error("it or a block before it is not stored")]
+    Missing,
+    #[error("it or a block before it is held only on disks that are offline")]
+    Offline,
+    #[error("it or a block before it has a shorter time to live")]
+    Expires,
+    #[error("the tenant's kept and pinned objects are at the limit that its quota sets")]
+    TenantLimit,
+    #[error("the kept and pinned objects are at the limit that the disks set")]
+    DiskLimit,
+    #[error("the kept and pinned objects are at the limit that --max-records sets")]
+    RecordLimit,
 }

@@ -89,6 +89,10 @@ pub enum Guard {
     PinsFit,
     /// Broken: the eviction policy hears of a pin only once the log has it.
     PolicyHearsPinsFirst,
+    /// Broken: a save with `keep` asks only for the blocks that it has buffers for.
+    KeepCoversChain,
+    /// Broken: keeps end at once after the primary's clock has jumped.
+    KeepsOutwaitJumps,
     /// Broken: a process listens to whichever cluster has spoken last.
     OneCluster,
     /// Broken: a process ignores the cluster's name that it was given, and goes by most of its addresses.

@@ -33,6 +33,7 @@ pub struct Client {
     timeout: Duration,
     recompute_rate: Option<NonZeroU64>,
     options: PutOptions,
+    keep: Option<Duration>,
 }
 
 type Services = (MasterLinks, Option<Node>, Threads);
@@ -98,7 +99,7 @@ impl Client {
         let encrypted_keys = config.encrypt.then(|| EncryptedKeys::of(tenant));
         let session = Session { driver, tenant, encrypted_keys, process: process::id(), services };
         let Config { timeout, recompute_rate, .. } = config;
-        Ok(Self { session: Arc::new(session), timeout, recompute_rate, options: PutOptions::default() })
+        Ok(Self { session: Arc::new(session), timeout, recompute_rate, options: PutOptions::default(), keep: None })
     }
 
     /// The same client, with another deadline for each call.
@@ -114,6 +115,12 @@ impl Client {
     /// The same client, with other options for each put.
     pub fn with_options(&self, options: PutOptions) -> Self {
         Self { options, ..self.clone() }
+    }
+
+    /// The same client, whose puts are `Saved` or `Exists` only if neither the object nor any block before it will be evicted for
+    /// this long. Otherwise they are `Declined`, with a cause.
+    pub fn with_keep(&self, keep: Option<Duration>) -> Self {
+        Self { keep, ..self.clone() }
     }
 
     /// Tells operators which model this worker serves, and a name that is equal for workers that make the same keys.
@@ -295,7 +302,7 @@ impl Client {
         let driver = self.session.driver()?;
         let times = operation.times(self.timeout.min(LONGEST_TIMEOUT), self.recompute_rate);
         let question = operation.question(times);
-        let prepared = operation.prepare(self.session.tenant, self.session.encrypted_keys, self.options)?;
+        let prepared = operation.prepare(self.session.tenant, self.session.encrypted_keys, self.options, self.keep)?;
         Ok(driver.submit(prepared, question, times, on_done)?.into())
     }
 

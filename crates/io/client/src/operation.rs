@@ -175,13 +175,16 @@ impl<'a> Operation<'a> {
         tenant: TenantId,
         encrypted_keys: Option<EncryptedKeys>,
         options: PutOptions,
+        keep: Option<Duration>,
     ) -> Result<Prepared, Error> {
         if let Some(key) = self.keys.iter().find(|key| !(1..=MAX_KEY_BYTES).contains(&key.len())) {
             return Err(Error::Key(key.len()));
         }
-        // A save needs only its own keys and their parent, unless it pins the whole chain.
+        // A save needs only its own keys and their parent, unless it pins or keeps the whole chain.
         let unused = match self.kind {
-            Kind::Put { prefix: true, .. } if !options.pin => self.keys.len().saturating_sub(self.buffers.len() + 1),
+            Kind::Put { prefix: true, .. } if !options.pin && keep.is_none() => {
+                self.keys.len().saturating_sub(self.buffers.len() + 1)
+            }
             _ => 0,
         };
         let keys = self.keys[unused..].iter().map(|key| &self.key_bytes[key.clone()]);
@@ -213,7 +216,7 @@ impl<'a> Operation<'a> {
             Kind::Get { prefix } => Call::Get { keys, capacities: sizes, prefix },
             Kind::Read { location, ends_a_get } => Call::Read { location, capacity: sizes[0], ends_a_get },
             Kind::Put { prefix, skipped } => {
-                Call::Put { keys, skipped: skipped.saturating_add(unused), sizes, prefix, options }
+                Call::Put { keys, skipped: skipped.saturating_add(unused), sizes, prefix, options, keep }
             }
             Kind::Remove => Call::Remove { keys },
         };

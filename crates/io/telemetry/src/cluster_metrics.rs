@@ -216,6 +216,8 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     each("kvkeep_tenant_used_bytes", "Bytes of disk that a tenant holds.", |tenant| Some(tenant.used));
     each("kvkeep_tenant_uncompressed_bytes", "Their size before compression.", |tenant| Some(tenant.uncompressed));
     each("kvkeep_tenant_pinned_bytes", "Those of its bytes that are pinned.", |tenant| Some(tenant.pinned));
+    each("kvkeep_tenant_kept_bytes", "Those of its pinned bytes that are kept.", |tenant| Some(tenant.kept));
+    each("kvkeep_tenant_keep_limit_bytes", "The most that it may pin and keep.", |tenant| Some(tenant.keep_limit));
     each("kvkeep_tenant_quota_bytes", "A tenant's quota.", |tenant| tenant.quota);
 }
 

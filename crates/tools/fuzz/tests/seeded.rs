@@ -95,5 +95,5 @@ fn primary() {
     }
     println!("{totals:?}");
     assert!(failed.is_empty(), "the scripts with these seeds failed: {failed:?}");
-    assert!(only.is_some() || totals.values().filter(|&&count| count > 300).count() == 12, "the scripts do too little");
+    assert!(only.is_some() || totals.values().filter(|&&count| count > 300).count() == 13, "the scripts do too little");
 }

@@ -138,5 +138,12 @@ impl World {
 
 fn put(keys: impl IntoIterator<Item = u128>) -> Call {
     let keys = Vec::from_iter(keys.into_iter().map(Into::into));
-    Call::Put { sizes: vec![64; keys.len()], keys, skipped: 0, prefix: false, options: PutOptions::default() }
+    Call::Put {
+        sizes: vec![64; keys.len()],
+        keys,
+        skipped: 0,
+        prefix: false,
+        options: PutOptions::default(),
+        keep: None,
+    }
 }

@@ -165,7 +165,9 @@ impl World {
                 let copies = if self.rng.random_ratio(1, 4) && !self.plan.roomy { 2 } else { 1 };
                 let ttl = [BRIEF_LIFE, LONG_LIFE].get(self.rng.random_range(0..20)).copied();
                 let pin = self.rng.random_ratio(1, if self.plan.pins_often { 2 } else { 20 });
-                let has_head = prefix && (self.plan.pins_often || self.plan.packs && self.rng.random());
+                let keeps = self.plan.keeps && self.rng.random();
+                let keep = keeps.then(|| Duration::from_secs(1 << self.rng.random_range(0..4)));
+                let has_head = prefix && (self.plan.pins_often || keeps || self.plan.packs && self.rng.random());
                 let leading = if has_head { self.rng.random_range(0..keys.len()) } else { 0 };
                 Call::Put {
                     keys,
@@ -173,6 +175,7 @@ impl World {
                     sizes: sizes[leading..].to_vec(),
                     prefix,
                     options: PutOptions { copies, ttl, pin },
+                    keep,
                 }
             }
             (7..=8, _) if self.plan.removes => Call::Remove { keys },
@@ -346,6 +349,16 @@ impl World {
         }
         if !self.stormy {
             client.audited.extend(pending.names.iter().zip(&answers).map(|(&name, answer)| (name, answer.status)));
+        }
+        if let Call::Put { ref keys, prefix, keep: Some(keep), .. } = pending.call {
+            let is_kept = |answer: &Answer| matches!(answer.status, Status::Saved | Status::Exists);
+            // Only other masters can show one that its steady clock has jumped.
+            let can_tell_time = self.plan.masters > 1 || !self.plan.faults.contains(&crate::Fault::ClockJump);
+            for (at, _) in (keys.len() - answers.len()..).zip(&answers).filter(|(_, it)| can_tell_time && is_kept(it)) {
+                for &key in &keys[if prefix { 0 } else { at }..=at] {
+                    self.oracle.kept(Name { key, ..pending.names[0] }, pending.began, pending.began_at + keep);
+                }
+            }
         }
         let prefix = matches!(
             pending.call,

@@ -33,6 +33,9 @@ struct Args {
     /// Pins half of the puts.
     #[arg(long)]
     pins: bool,
+    /// Has half of the puts ask for a lifetime.
+    #[arg(long)]
+    keeps: bool,
     /// Gives prompts equal blocks, which are packed into runs, and branches.
     #[arg(long)]
     packed: bool,
@@ -75,7 +78,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let plan = |seed| {
         let plan = Plan::from_seed(seed);
         let plan = if args.lender_first { plan.lender_first() } else { plan };
-        let plan = Plan { pins_often: args.pins, ..plan };
+        let plan = Plan { pins_often: args.pins, keeps: args.keeps, ..plan };
         let plan = if args.packed { plan.packed() } else { plan };
         let plan = if args.racks { plan.in_racks() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };

@@ -5,6 +5,7 @@
 //! Keys and their values are accounted for block by block, and copies object by object.
 
 mod fork;
+mod keeps;
 mod pins;
 mod racks;
 mod upkeep;
@@ -51,6 +52,8 @@ pub enum Promise {
     Packed,
     /// Pins keep to their bound and end only for a cause, and nothing that is pinned is evicted.
     Pinned,
+    /// No block that a client was told is kept, nor any before it, is evicted or released before its time.
+    Kept,
     /// Copies go to different racks, and the others go on while one is away.
     Racks,
 }
@@ -145,6 +148,7 @@ pub struct Oracle {
     /// The position that each grant carried.
     grant_marks: BTreeMap<(NamespaceId, ExtentGeneration), u64>,
     pins: pins::Pins,
+    keeps: keeps::Keeps,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -167,6 +171,7 @@ impl Oracle {
             last_grants: BTreeMap::new(),
             grant_marks: BTreeMap::new(),
             pins: Default::default(),
+            keeps: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
@@ -365,7 +370,9 @@ impl Oracle {
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
             self.check_pins(&command);
+            self.end_keeps();
         }
+        self.check_keeps();
     }
 
     fn observe(&mut self, command: &Command, change: Change) {
@@ -510,6 +517,7 @@ impl Oracle {
         // It has no home here if it outlived the loss of history.
         let Some(namespace) = self.homes.remove(&gone.slot) else { return };
         let copy = gone.record.copy_id();
+        self.check_not_kept(gone);
         self.check_not_pinned(gone);
         let disk = self.disks.entry(namespace).or_default();
         disk.dropped.insert(copy.generation);

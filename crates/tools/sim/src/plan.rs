@@ -80,6 +80,8 @@ pub struct Plan {
     pub has_false_marks: bool,
     /// Whether half of the puts pin, where else few do, and a prefix may leave its head to be pinned by name.
     pub pins_often: bool,
+    /// Whether half of the puts ask to be kept for some seconds, with heads that they only name.
+    pub keeps: bool,
     /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
     pub packs: bool,
     /// Whether every prompt begins with the same two blocks, as with a system prompt, and then goes its own way.
@@ -123,6 +125,7 @@ impl Plan {
             has_neighbour: false,
             has_false_marks: false,
             pins_often: false,
+            keeps: false,
             packs: false,
             shares_a_head: false,
             racks: 0,

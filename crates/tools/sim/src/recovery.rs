@@ -74,6 +74,7 @@ impl World {
             sizes: vec![self.size_of(key)],
             prefix: false,
             options: PutOptions::default(),
+            keep: None,
         };
         self.call(host, put, TIMEOUT);
         let answers = self.answers()?;

@@ -1,9 +1,9 @@
-//! The oracle notices when a rule of pins is broken.
+//! The oracle notices when a rule of pins or keeps is broken.
 
 use std::time::Duration;
 
 use kvkeep_protocol::probe::Guard;
-use kvkeep_sim::{Plan, Promise, run};
+use kvkeep_sim::{Fault, Plan, Promise, run};
 use rayon::prelude::*;
 
 fn caught(guard: Guard, detail: &str) {
@@ -40,4 +40,39 @@ fn pinning_past_the_bound_is_caught() {
 #[test]
 fn telling_the_policy_of_a_pin_only_from_the_log_is_caught() {
     caught(Guard::PolicyHearsPinsFirst, "evicted while it was pinned");
+}
+
+#[test]
+fn keeps_are_granted_hold_and_end_under_all_faults() {
+    let plan = |seed| Plan { keeps: true, ..Plan::from_seed(seed) };
+    let reports: Vec<_> = (0..40)
+        .into_par_iter()
+        .map(|seed| run(if seed % 2 == 0 { plan(seed) } else { plan(seed).packed() }, &[]))
+        .collect();
+    reports.iter().enumerate().for_each(|(seed, report)| assert_eq!(report.violation, None, "seed {seed}"));
+    for (path, least) in [
+        ("oracle: a block was kept", 1000),
+        ("oracle: a keep was ended", 100),
+        ("master: a keep did not fit its bound", 100),
+        ("master: a put took over a keep", 1),
+    ] {
+        assert!(reports.iter().filter_map(|it| it.reached.get(path)).sum::<u64>() >= least, "{path}");
+    }
+}
+
+#[test]
+fn keeping_a_tail_without_its_head_or_by_a_clock_that_has_jumped_is_caught() {
+    for (guard, faults) in [(Guard::KeepCoversChain, vec![]), (Guard::KeepsOutwaitJumps, vec![Fault::ClockJump])] {
+        let plan = |seed| Plan {
+            keeps: true,
+            masters: 3,
+            wrong_clock: Some(0),
+            faults: faults.clone(),
+            ..Plan::from_seed(seed)
+        };
+        let is_caught = |&seed: &u64| run(plan(seed), &[guard]).violation.is_some_and(|it| it.promise == Promise::Kept);
+        let seed = (0..100).find(is_caught).expect("no seed noticed");
+        println!("{guard:?} was caught by seed {seed}");
+        assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
+    }
 }

@@ -22,7 +22,10 @@ impl Catalog {
     pub(crate) fn apply_clock(&mut self, command: &ClockCommand) {
         match *command {
             ClockCommand::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
-            ClockCommand::ClockLeads(leads) => self.clock_leads = leads,
+            ClockCommand::ClockLeads(leads) => {
+                self.pins.clock_gained(self.clock_leads.wall_ms.saturating_sub(leads.wall_ms));
+                self.clock_leads = leads;
+            }
         }
     }
 }

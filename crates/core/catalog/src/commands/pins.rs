@@ -14,14 +14,18 @@ pub enum PinCommand {
     Used { tenant: TenantId, chain: Vec<KeyDigest> } = 128,
     /// Pins an object, or moves the end of its pin on.
     Pin { name: Name, object: ObjectId, follows: Option<KeyDigest>, end_unix_s: u32 } = 129,
-    /// Ends a pin, unless a pinned block follows it.
+    /// Ends a pin, unless it is kept or a pinned block follows it.
     Unpin(Name) = 130,
     /// The [old pins](Catalog::old_pins) have been taken over.
     ClearOldPins = 131,
+    /// Pins an object until this second of [the keeps' clock](crate::Pins::keep_time), at least.
+    Keep { name: Name, object: ObjectId, until_s: u32 } = 132,
+    /// Void unless the keep is over at this second of the catalog's clock.
+    EndKeep { name: Name, unix_s: u32 } = 133,
 }
 
 impl PinCommand {
-    pub(crate) const TAGS: &[u8] = &[128, 129, 130, 131];
+    pub(crate) const TAGS: &[u8] = &[128, 129, 130, 131, 132, 133];
 }
 
 impl Catalog {
@@ -36,10 +40,20 @@ impl Catalog {
                 }
             }
             PinCommand::Unpin(name) => {
-                if self.pins.get(name).is_some() && self.pins.followers(name) == 0 {
+                if self.pins.get(name).is_some_and(|pin| pin.kept_until_s == 0) && self.pins.followers(name) == 0 {
                     self.set_pin(name, None);
                     changes.push(Change::Pin(name));
                 }
+            }
+            PinCommand::Keep { name, object, until_s } => {
+                let name = self.name_of_object(name, object);
+                if let Some(&record) = self.holder(name).filter(|record| record.object == object) {
+                    self.keep(name, record, until_s);
+                    changes.push(Change::Pin(name));
+                }
+            }
+            PinCommand::EndKeep { name, unix_s } => {
+                changes.extend(self.end_keep(name, unix_s).then_some(Change::Pin(name)));
             }
             PinCommand::ClearOldPins => self.old_pins = Default::default(),
         }

@@ -11,7 +11,7 @@ use kvkeep_protocol::{
 pub(crate) struct Chain {
     pub is_prefix: bool,
     /// The last are those of the buffers.
-    keys: Vec<KeyDigest>,
+    pub keys: Vec<KeyDigest>,
     /// How many of the prefix's keys come before `keys`.
     skipped: usize,
     pub sizes: Vec<u64>,

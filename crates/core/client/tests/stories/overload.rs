@@ -228,6 +228,7 @@ fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
         sizes: vec![MIB; 3],
         prefix: true,
         options: <_>::default(),
+        keep: None,
     });
     stage.answer(Reply::Reserved(vec![Reserved::Exists, granted(1, &[1]), granted(1, &[1])]));
     stage.end(0, Err(OVERLOADED));
@@ -251,6 +252,7 @@ fn a_written_block_is_not_stored_behind_one_that_is_then_declined() {
             sizes: vec![MIB; 3],
             prefix: true,
             options: <_>::default(),
+            keep: None,
         });
         stage.answer(Reply::Reserved(vec![granted(1, &[1]); 3]));
         stage.end(2, Ok(()));
@@ -274,7 +276,8 @@ fn a_written_block_is_not_stored_behind_one_that_is_then_declined() {
 fn a_block_starts_over_though_those_that_wait_for_it_fill_the_window() {
     let mut stage = Stage::new();
     let sizes = vec![MIB, 600 * MIB];
-    let call = stage.start(Call::Put { keys: keys(2), skipped: 0, sizes, prefix: true, options: <_>::default() });
+    let call =
+        stage.start(Call::Put { keys: keys(2), skipped: 0, sizes, prefix: true, options: <_>::default(), keep: None });
     stage.answer(Reply::Reserved(vec![granted(1, &[1]), granted(1, &[2])]));
     stage.end(1, Ok(()));
     stage.end(0, Err(OVERLOADED));
@@ -295,6 +298,7 @@ fn a_block_that_waited_for_room_while_later_ones_were_stored_is_not_given_up() {
         sizes: vec![MIB; 2],
         prefix: true,
         options: <_>::default(),
+        keep: None,
     });
     stage.answer(Reply::Reserved(vec![Reserved::Later, granted(1, &[1])]));
     stage.finish_all();
@@ -321,6 +325,7 @@ fn a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it() {
         sizes: vec![MIB; 3],
         prefix: true,
         options: <_>::default(),
+        keep: None,
     });
     stage.answer(Reply::Reserved(vec![Reserved::Later, granted(1, &[1]), Reserved::Later]));
     stage.finish_all();
@@ -336,7 +341,14 @@ fn a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it() {
 
 #[test]
 fn the_primary_hears_once_of_all_that_a_chain_left_unsaved() {
-    let put = || Call::Put { keys: keys(3), skipped: 0, sizes: vec![MIB; 3], prefix: true, options: <_>::default() };
+    let put = || Call::Put {
+        keys: keys(3),
+        skipped: 0,
+        sizes: vec![MIB; 3],
+        prefix: true,
+        options: <_>::default(),
+        keep: None,
+    };
     let unsaved = |stage: &Stage| {
         let hints = stage.sent.iter().filter_map(|sent| match &sent.request {
             Request::Unsaved(blocks) => Some(Vec::from_iter(blocks.iter().map(|block| block.identity.key))),

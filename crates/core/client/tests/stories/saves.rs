@@ -52,7 +52,8 @@ fn a_written_block_does_not_wait_for_one_that_waits_for_room() {
 #[test]
 fn near_its_deadline_a_block_does_not_wait_for_the_others() {
     let mut stage = Stage::new();
-    let put = Call::Put { keys: keys(2), skipped: 0, sizes: vec![10; 2], prefix: false, options: <_>::default() };
+    let put =
+        Call::Put { keys: keys(2), skipped: 0, sizes: vec![10; 2], prefix: false, options: <_>::default(), keep: None };
     stage.start_within(put, std::time::Duration::from_millis(15));
     reserve(&mut stage, vec![granted(1, &[1]); 2]);
     stage.end(0, Ok(()));
@@ -144,8 +145,14 @@ fn a_deadline_frees_the_reservation() {
 #[test]
 fn a_saved_tail_names_its_place_in_the_chain() {
     let mut stage = Stage::new();
-    let call =
-        stage.start(Call::Put { keys: keys(3), skipped: 0, sizes: vec![1, 2], prefix: true, options: <_>::default() });
+    let call = stage.start(Call::Put {
+        keys: keys(3),
+        skipped: 0,
+        sizes: vec![1, 2],
+        prefix: true,
+        options: <_>::default(),
+        keep: None,
+    });
     let asked = reserve(&mut stage, vec![Reserved::Exists, Reserved::Declined]);
     let link = |parent: u128, depth, is_last| Some(Link { parent: Some(parent.into()), depth, is_last });
     assert_eq!([asked.objects[0].link, asked.objects[1].link], [link(0, 1, false), link(1, 2, true)]);

@@ -185,6 +185,7 @@ impl Stage {
             sizes: sizes.to_vec(),
             prefix: false,
             options: <_>::default(),
+            keep: None,
         })
     }
 

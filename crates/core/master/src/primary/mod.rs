@@ -26,6 +26,7 @@ use kvkeep_catalog::Catalog;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ConnectionId, Time, admin::AdminReply};
 
+pub(crate) use self::pinning::keep_limits;
 use self::{
     admin::Admin,
     copies::{Copies, relief::Relief},

@@ -2,17 +2,19 @@
 //!
 //! A save with `pin` pins its blocks and those that lead to them, head first, while they fit the [`bounds`]. The rest is saved
 //! unpinned. Each pin has an end, which reads move on. The log also says when a pin [ends](ending).
+//! A save with `keep` gives its pins a [fixed end](keeping).
 //!
 //! Invariant: no eviction follows its object's pin in the log. For that the policy hears of a pin as soon as it is granted,
 //! and the pin is proposed behind the victims that were chosen before then.
 
 mod bounds;
 mod ending;
+mod keeping;
 mod upgrade;
 
 use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 
-use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Slot};
+use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, Pin, PinCommand, Slot};
 use kvkeep_eviction::Used;
 use kvkeep_protocol::{
     KeyDigest, ObjectId, TenantId, Time,
@@ -21,8 +23,10 @@ use kvkeep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
+pub(crate) use self::keeping::keep_limits;
 use self::{
     bounds::{Bound, Bounds, Charges, Room},
+    keeping::Keeps,
     upgrade::Upgrade,
 };
 use super::{
@@ -53,6 +57,7 @@ pub(super) struct Pins {
     read: FxHashSet<Slot>,
     next_period_unix_s: u32,
     upgrade: Upgrade,
+    keeps: Keeps,
 }
 
 struct Promise {
@@ -159,7 +164,8 @@ impl Pins {
             let is_due = |part: &Part| {
                 request.pin
                     || part.keys.iter().any(|&key| pins.followers(name(key)) > 0)
-                    || part.exists && pins.get(catalog.object_name(name(part.keys[0]))).is_some()
+                    || part.exists
+                        && pins.get(catalog.object_name(name(part.keys[0]))).is_some_and(Pin::is_renewed_by_use)
             };
             let Some(last) = parts.iter().rposition(is_due) else { continue };
             let blocks = parts[..=last].iter().map(|part| {
@@ -185,6 +191,7 @@ impl Pins {
 
     /// A run that was promised a pin under the name of its first block has been stored under its own.
     pub fn saved(&mut self, first_block: Name, run: Name) {
+        self.release_inherited(first_block);
         if first_block != run
             && let Some(promise) = self.release(first_block)
         {
@@ -194,8 +201,10 @@ impl Pins {
 
     /// A client has read these copies of a chain's blocks, head first. That renews the chain as far as its last pin.
     pub fn read(&mut self, cx: &mut Context, reservations: &mut Reservations, tenant: TenantId, chain: &[Used]) {
+        let pin = |copy: &Used| cx.catalog.pins().get(cx.catalog.object_name(Name { tenant, key: copy.key }));
         if let Some(last) = chain.iter().rposition(|copy| copy.is_pinned)
             && self.read.insert(chain[last].slot)
+            && let Some(last) = chain[..=last].iter().rposition(|copy| pin(copy).is_some_and(Pin::is_renewed_by_use))
         {
             let keys = chain[..=last].chunk_by(|a, b| a.key == b.key).map(|copies| copies[0].key);
             self.cover(cx, &Bounds::lazy(cx), reservations, in_order(tenant, None, keys));
@@ -243,7 +252,7 @@ impl Pins {
     ) -> Outcome {
         let (catalog, put) = (cx.catalog, reservations.get(name));
         let stored = catalog.live_holder(name).filter(|_| put.is_none());
-        if self.promises.get(&name).is_some_and(|it| it.awaited_until.is_none()) && stored.is_some() {
+        if self.is_in_log(name) && stored.is_some() {
             return Outcome::InLog;
         }
         if let Some((record, pin)) = stored.zip(catalog.pins().get(name)).filter(|_| self.is_pinned(catalog, name)) {
@@ -346,9 +355,20 @@ impl Pins {
     pub fn changed(&mut self, cx: &mut Context, name: Name) {
         match (cx.catalog.pins().get(name), self.promises.get(&name).map(|it| it.awaited_until)) {
             (Some(_), Some(Some(_))) if !self.logged.contains_key(&name) => _ = self.release(name),
-            (None, Some(None)) => cx.ranking.set_pin(cx.catalog, name, true),
+            (None, _) => self.shield(cx, name),
             _ => {}
         }
+    }
+
+    /// Tells the policy again of a pin that is on its way to the log. Call when it may have a copy of the object for unpinned.
+    pub fn shield(&self, cx: &mut Context, name: Name) {
+        if self.logged.contains_key(&name) || self.is_in_log(name) || self.keeps.is_in_log(name) {
+            cx.ranking.set_pin(cx.catalog, name, true);
+        }
+    }
+
+    fn is_in_log(&self, name: Name) -> bool {
+        self.promises.get(&name).is_some_and(|it| it.awaited_until.is_none())
     }
 
     pub fn passed(&mut self, cx: &mut Context, token: u64) {
@@ -356,10 +376,11 @@ impl Pins {
         for name in self.in_log.passed(token).into_iter().flatten() {
             let logged = self.logged.remove(&name);
             self.refund(&logged.unwrap_or_default());
-            if self.promises.get(&name).is_some_and(|it| it.awaited_until.is_none()) {
+            if self.is_in_log(name) {
                 self.release(name);
             }
             cx.ranking.follow_pin(cx.catalog, name);
+            self.shield(cx, name);
         }
     }
 
@@ -383,9 +404,17 @@ impl Pins {
                 self.release(name);
             }
         }
+        let may_end_keeps = self.review_keeps(cx, reservations);
         if self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
-            let mut names = ending::due(cx, |name| self.promises.contains_key(&name));
+            let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
+            let mut names = ending::due(cx, being_renewed);
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
+            if may_end_keeps {
+                for name in ending::kept_long_enough(cx, being_renewed) {
+                    cx.out.propose(&Command::Pin(PinCommand::EndKeep { name, unix_s: cx.unix_s }));
+                    names.push(name);
+                }
+            }
             names.sort_unstable();
             if !names.is_empty() {
                 self.ending.push(cx, names);
@@ -403,6 +432,6 @@ impl Pins {
 
     /// For a primary that steps down, since its pins may never commit.
     pub fn resign(&self, cx: &mut Context) {
-        self.promises.keys().for_each(|&name| cx.ranking.follow_pin(cx.catalog, name));
+        self.promises.keys().chain(self.keeps.names()).for_each(|&name| cx.ranking.follow_pin(cx.catalog, name));
     }
 }

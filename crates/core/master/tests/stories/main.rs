@@ -5,6 +5,7 @@ mod clocks;
 mod copies;
 mod crowd;
 mod eviction;
+mod keeps;
 mod lagging_policy;
 mod mounts;
 mod operators;

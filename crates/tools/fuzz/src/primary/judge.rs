@@ -9,12 +9,12 @@ use kvkeep_catalog::{
     Catalog, Cause, Change, Command, DiskCommand, Name, ObjectCommand, Removal, Save, TenantCommand, WitnessCommand,
 };
 use kvkeep_protocol::{
-    KeyDigest, NamespaceId, ObjectId, Principal, TenantId, Time,
+    KeyDigest, NamespaceId, ObjectId, Principal, RequestId, TenantId, Time,
     admin::AdminRequest,
     control::{FromMaster, ToMaster},
     data::Grant,
     mount::{NodeMessage, NodeOrder},
-    objects::{Found, Reply, Request, Reserved},
+    objects::{Found, Keep, Kept, Reply, Request, Reserved},
 };
 
 use super::{LIAR, RETENTION};
@@ -43,6 +43,11 @@ pub struct Judge {
     saved: BTreeMap<(TenantId, ObjectId), Vec<KeyDigest>>,
     /// Each key's object, going only by the saves that the log took and the ends that it told of.
     values: BTreeMap<Name, ObjectId>,
+    /// Requests to keep, each with when it was made.
+    keeps: BTreeMap<(TenantId, RequestId), (Time, Keep)>,
+    kept_until: BTreeMap<Name, Time>,
+    /// When each key last lost a value, other than by eviction.
+    ended_at: BTreeMap<Name, Time>,
 }
 
 /// How often each thing happened, to show that a run gets somewhere.
@@ -66,6 +71,9 @@ impl Judge {
             dormant_since: BTreeMap::new(),
             saved: BTreeMap::new(),
             values: BTreeMap::new(),
+            keeps: BTreeMap::new(),
+            kept_until: BTreeMap::new(),
+            ended_at: BTreeMap::new(),
         }
     }
 
@@ -141,12 +149,17 @@ impl Judge {
                     &Change::BlockEnded { name, object } => {
                         assert!(self.may_end(name, object, &command), "{name:?} ended without cause: {command:?}");
                         assert_eq!(self.values.remove(&name), Some(object));
+                        self.ended_at.insert(name, self.now);
                         self.count("a block's end within its run");
                     }
                     Change::Removed(removal) => self.removed(removal, &command),
                     _ => {}
                 }
             }
+            self.kept_until.retain(|&name, until| self.now < *until && self.catalog.live_holder(name).is_some());
+        }
+        for &name in self.kept_until.keys() {
+            assert!(self.catalog.holder(name).is_some_and(|it| it.is_pinned()), "{name:?} is kept, and has no pin");
         }
     }
 
@@ -157,6 +170,30 @@ impl Judge {
             assert_eq!(self.values.insert(name, save.identity.object), None, "{name:?} has two values");
         }
         save.run_keys.first().into_iter().for_each(|_| self.count("a run of several blocks"));
+    }
+
+    pub fn asked_to_keep(&mut self, tenant: TenantId, id: RequestId, keep: &Keep) {
+        self.keeps.insert((tenant, id), (self.now, keep.clone()));
+    }
+
+    fn kept(&mut self, tenant: TenantId, id: RequestId, answers: &[(Kept, u32)]) {
+        let Some((asked_at, keep)) = self.keeps.remove(&(tenant, id)) else { return };
+        let each = answers.iter().flat_map(|&(answer, count)| std::iter::repeat_n(answer, count as usize));
+        for (&key, _) in keep.keys.iter().zip(each).filter(|&(_, answer)| answer == Kept::Yes) {
+            // The answer is read only after the rest of its entry, which may have ended the value.
+            if self.catalog.holder(Name { tenant, key }).is_some_and(|record| record.is_pinned())
+                || !self.has_ended(Name { tenant, key })
+            {
+                let until = self.kept_until.entry(Name { tenant, key }).or_default();
+                *until = (asked_at + Duration::from_secs(keep.seconds.into())).max(*until);
+                assert!(self.values.contains_key(&Name { tenant, key }), "{key:?} is kept, and not stored");
+                self.count("a kept block");
+            }
+        }
+    }
+
+    fn has_ended(&self, name: Name) -> bool {
+        self.ended_at.get(&name) == Some(&self.now)
     }
 
     fn may_end(&self, name: Name, object: ObjectId, command: &Command) -> bool {
@@ -248,7 +285,16 @@ impl Judge {
         };
         assert!(is_justified, "{name:?} lost a copy without cause: {command:?}");
         for &key in removal.blocks() {
-            self.values.remove(&Name { key, ..name });
+            let block = Name { key, ..name };
+            self.values.remove(&block);
+            if cause == Cause::Evicted && !self.catalog.doubts().is_lost_for(name.tenant) {
+                assert!(
+                    self.kept_until.get(&block).is_none_or(|&it| it <= self.now),
+                    "{block:?} was kept, and is evicted"
+                );
+            } else {
+                self.ended_at.insert(block, self.now);
+            }
         }
         if cause == Cause::Evicted {
             self.count("an eviction");
@@ -257,6 +303,9 @@ impl Judge {
 
     pub fn sent(&mut self, to: &Principal, message: &FromMaster) {
         match (to, message) {
+            (&Principal::Tenant(tenant), FromMaster::Reply(id, Reply::Kept(answers))) => {
+                self.kept(tenant, *id, answers)
+            }
             (&Principal::Tenant(tenant), FromMaster::Reply(_, Reply::Reserved(answers))) => {
                 for answer in answers {
                     if let Reserved::Granted(grants) = answer {

@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     admin::AdminRequest,
     control::ToMaster,
     mount::{Gauge, Health, Load, NodeMessage},
-    objects::{Link, Request, Reserve, Wanted},
+    objects::{Keep, Link, Request, Reserve, Wanted},
 };
 use rand::Rng;
 
@@ -23,7 +23,7 @@ const KEYS: u128 = 40;
 type Step = fn(&mut World, &mut Draw);
 
 /// A step is listed as many times as it should be likely.
-pub const STEPS: [Step; 32] = [
+pub const STEPS: [Step; 34] = [
     save,
     save,
     save,
@@ -34,6 +34,8 @@ pub const STEPS: [Step; 32] = [
     commit,
     commit,
     commit,
+    keep,
+    keep,
     abort,
     look_up,
     remove,
@@ -105,6 +107,18 @@ fn commit(world: &mut World, draw: &mut Draw) {
     }
     let written = puts.iter().map(|put| world.write(put)).collect();
     world.request(client, Request::Commit(written));
+}
+
+/// Mostly from a key that is stored. A liar may ask for any time.
+fn keep(world: &mut World, draw: &mut Draw) {
+    let client = draw.0.random_range(0..world.clients.len());
+    let name = |key: u128| Name { tenant: world.clients[client].tenant, key: key.into() };
+    let first = (draw.0.random_range(0..KEYS)..KEYS).find(|&key| world.judge.catalog.holder(name(key)).is_some());
+    let keys = (first.unwrap_or(0)..).take(draw.of(&[0, 1, 3, 12])).map(KeyDigest::from);
+    let keys = keys.cycle().take(draw.of(&[1, 3, 12])).collect();
+    let seconds = if client < HONEST_CLIENTS { draw.of(&[1, 5, 600]) } else { draw.number() as u32 };
+    let keep = Keep { keys, prefix: draw.0.random(), seconds, least_life_ms: seconds.saturating_mul(1000) };
+    world.request(client, Request::Keep(keep));
 }
 
 fn abort(world: &mut World, draw: &mut Draw) {

@@ -145,6 +145,9 @@ impl World {
         if let Request::Reserve(reserve) = &request {
             self.reserves.insert(id, (client, self.host.now, reserve.clone()));
         }
+        if let Request::Keep(keep) = &request {
+            self.judge.asked_to_keep(self.clients[client].tenant, id, keep);
+        }
         if let (Request::Lookup(lookup), tenant) = (&request, self.clients[client].tenant)
             && let Some(Reply::Found(found)) = self.host.master.lookups().answer(tenant, lookup, Duration::ZERO, 0)
         {

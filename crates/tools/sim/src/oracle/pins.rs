@@ -1,8 +1,8 @@
 //! The oracle's account of pins, which it keeps from the log's commands alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Catalog, Cause, Command, Name, PinCommand, Removal};
+use kvkeep_catalog::{Catalog, Cause, Command, Name, Pin, PinCommand, Removal};
 use kvkeep_protocol::{KeyDigest, ObjectId, probe};
 
 use super::{Oracle, Promise};
@@ -11,6 +11,9 @@ use super::{Oracle, Promise};
 pub(super) struct Pins {
     /// Each with its object, and the block that it follows.
     held: BTreeMap<Name, (ObjectId, Option<KeyDigest>)>,
+    /// Those that are kept, and those whose pins were asked for as such.
+    kept: BTreeSet<Name>,
+    asked: BTreeSet<Name>,
     /// The most that the disks have had room for. A pin may have been granted before one left.
     most_bytes: u64,
 }
@@ -22,11 +25,25 @@ fn most_pinned_bytes(catalog: &Catalog) -> u64 {
     disks.map(|it| it.disk.geometry.data.length / if it.owner.is_some() { 1 } else { 4 }).sum()
 }
 
+fn is_kept(catalog: &Catalog, name: Name) -> bool {
+    catalog.pins().get(name).is_some_and(|pin| pin.kept_until_s > 0)
+}
+
+impl Pins {
+    fn is_followed(&self, catalog: &Catalog, name: Name) -> bool {
+        let is_in_it = |key| catalog.object_name(Name { key, ..name }) == name;
+        self.held.iter().any(|(other, pin)| other.tenant == name.tenant && pin.1.is_some_and(is_in_it))
+    }
+}
+
 impl Oracle {
     /// Takes them from a catalog that the oracle did not see being built.
     pub(super) fn find_pins_again(&mut self) {
         let pin = |name| Some((name, (self.catalog.holder(name)?.object, self.catalog.pins().get(name)?.follows)));
         self.pins.held = self.values().filter_map(|(_, value)| pin(self.catalog.object_name(value.name))).collect();
+        let (catalog, names) = (&self.catalog, self.pins.held.keys().copied());
+        self.pins.kept = names.clone().filter(|&name| is_kept(catalog, name)).collect();
+        self.pins.asked = names.filter(|&name| catalog.pins().get(name).is_some_and(Pin::is_renewed_by_use)).collect();
     }
 
     /// A command has been applied.
@@ -34,8 +51,10 @@ impl Oracle {
         let (pins, catalog) = (&mut self.pins, &self.catalog);
         pins.most_bytes = pins.most_bytes.max(most_pinned_bytes(catalog));
         pins.held.retain(|&name, (object, _)| catalog.holder(name).is_some_and(|record| record.object == *object));
+        [&mut pins.kept, &mut pins.asked].into_iter().for_each(|it| it.retain(|name| pins.held.contains_key(name)));
+        let follows = if let Command::Pin(PinCommand::Pin { follows, .. }) = *command { follows } else { None };
         match *command {
-            Command::Pin(PinCommand::Pin { name, object, follows, .. })
+            Command::Pin(PinCommand::Pin { name, object, .. } | PinCommand::Keep { name, object, .. })
                 if catalog
                     .holder(catalog.name_of_object(name, object))
                     .is_some_and(|record| record.object == object) =>
@@ -50,19 +69,27 @@ impl Oracle {
                 let follows = follows.filter(closes_no_ring);
                 let (_, earlier) = pins.held.entry(name).or_insert((object, None));
                 *earlier = earlier.or(follows);
+                let is_keep = matches!(command, Command::Pin(PinCommand::Keep { .. }));
+                if is_keep { &mut pins.kept } else { &mut pins.asked }.insert(name);
                 let (bytes, most) = (catalog.pinned().bytes, pins.most_bytes);
                 self.require(bytes <= most, Promise::Pinned, || {
                     format!("pins hold {bytes} bytes, and may hold {most}")
                 });
             }
+            Command::Pin(PinCommand::EndKeep { name, .. }) if !is_kept(catalog, name) => {
+                probe::reached("oracle: a keep was ended");
+                if pins.kept.remove(&name) && !pins.asked.contains(&name) && !pins.is_followed(catalog, name) {
+                    pins.held.remove(&name);
+                }
+            }
             Command::Pin(PinCommand::Unpin(name)) => {
                 probe::reached("oracle: a pin was ended");
-                let is_in_it = |key| catalog.object_name(Name { key, ..name }) == name;
-                if !pins.held.iter().any(|(other, pin)| other.tenant == name.tenant && pin.1.is_some_and(is_in_it)) {
+                let outlived_its_keep = pins.held.contains_key(&name) && !pins.asked.contains(&name);
+                if !pins.kept.contains(&name) && !pins.is_followed(catalog, name) {
                     pins.held.remove(&name);
                 }
                 // No run is as long as a pin's lifetime.
-                let has_cause = self.may_end_pins();
+                let has_cause = outlived_its_keep || self.may_end_pins();
                 self.require(has_cause, Promise::Pinned, || format!("{name:?} was unpinned without cause"));
             }
             Command::Pin(PinCommand::Used { .. }) | Command::Term(_) => return,

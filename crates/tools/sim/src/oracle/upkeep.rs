@@ -209,6 +209,10 @@ impl Oracle {
         });
     }
 
+    pub(super) fn trusts_clocks(&self) -> bool {
+        !self.upkeep.distrusts_clocks
+    }
+
     pub fn distrust_clocks(&mut self) {
         self.upkeep.distrusts_clocks = true;
     }

@@ -48,6 +48,9 @@ impl Primary {
                 None => self.reserve(cx, Reserving::new(cx.now, caller, tenant, request)),
             },
             Request::Commit(objects) => self.reservations.commit(cx, &mut self.witnesses, caller, tenant, objects),
+            Request::Keep(keep) => {
+                self.pins.keep(cx, &self.namespaces.directory(), &self.reservations, (caller, tenant), keep);
+            }
             Request::Abort(objects) => {
                 // Its call has ended, or has a block to start over, which it can't ask for until it has its answer.
                 self.placement
@@ -131,6 +134,8 @@ impl Primary {
             is_held_up: false,
         };
         let Some((mut answers, wait)) = granting.answer(cx, &held) else { return asked.turn_away(cx) };
+        let unkept = self.pins.hand_down_keeps(cx, &mut self.reservations, tenant, request, &mut answers);
+        self.abort(tenant, &unkept);
         self.pins.answer(cx, &mut self.reservations, tenant, request, &mut answers);
         asked.record(answers);
         self.placement.parked.park(cx, asked, ticket, wait);

@@ -74,6 +74,7 @@ impl Primary {
     /// The log's verdict on a put or a further copy.
     fn stored(&mut self, cx: &mut Context, verdict: &Verdict) {
         let Some(reservation) = self.reservations.take_decided(verdict) else {
+            self.pins.shield(cx, verdict.name);
             let (copies, mut parts) = self.copying();
             return copies.stored(cx, &mut parts, verdict);
         };
@@ -107,6 +108,7 @@ impl Primary {
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
         self.pins.passed(cx, token);
+        self.pins.answer_keeps(cx, &mut self.namespaces, &self.reservations, token);
         self.openings.passed(cx, &self.namespaces, &mut self.sweeps, token);
         self.witnesses.passed(cx, token);
         self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));

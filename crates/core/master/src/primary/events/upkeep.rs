@@ -89,6 +89,7 @@ impl Primary {
         self.evict_ahead(cx);
         self.evictions.propose(cx, &mut self.namespaces);
         self.pins.flush(cx);
+        self.pins.propose_keeps(cx);
         self.sweeps.advance(cx, &mut self.evictions.unswept, self.copies.is_idle());
         for used in cx.ranking.take_news() {
             if !cx.out.is_backed_up() {

@@ -86,6 +86,13 @@ impl Charges {
         charges
     }
 
+    pub fn add(&mut self, more: &Self) {
+        for (&bound, &room) in &more.0 {
+            let sum = self.0.entry(bound).or_default();
+            *sum = sum.plus(room);
+        }
+    }
+
     /// For a save whose worker lends this disk.
     pub fn with_own_disk(mut self, own: Option<NamespaceNumber>) -> Self {
         self.0.extend(own.and_then(|own| Some((Bound::OwnDisk(own), *self.0.get(&Bound::LentDisk(own))?))));
@@ -119,7 +126,7 @@ impl<'a> Bounds<'a> {
         LazyCell::new(move || Self::of(catalog, max_records))
     }
 
-    fn of(catalog: &'a Catalog, max_records: u64) -> Self {
+    pub fn of(catalog: &'a Catalog, max_records: u64) -> Self {
         let [mut nodes, mut in_service, mut held_in_service, mut held_on_lent] = [Room::NONE; 4];
         for (_, disk) in catalog.namespaces().filter(|(_, it)| !it.mounted.is_witness_only()) {
             let (size, held) = (Room::of_disk(disk.mounted.disk.geometry), Room::held(disk.usage.pinned));
@@ -184,12 +191,23 @@ impl<'a> Bounds<'a> {
         self.held(bound).plus(more).less(self.most(bound)) == Room::NONE
     }
 
-    /// The first bound that is passed, and by how much. That happens when it shrinks, or when copies move.
-    pub fn first_excess(&self) -> Option<(Bound, Room)> {
+    /// The most bytes that each tenant's pins could hold, if no other had any.
+    pub fn most_for(&self) -> impl Fn(TenantId) -> u64 {
+        let mut lent = BTreeMap::<_, u64>::new();
+        for (number, disk) in self.catalog.namespaces().filter(|(_, it)| it.mounted.is_in_service()) {
+            if let Some(owner) = disk.mounted.owner {
+                *lent.entry(owner).or_default() += self.most(Bound::LentDisk(number)).bytes;
+            }
+        }
+        move |id| self.most(Bound::Tenant(id)).bytes.min(self.nodes.bytes / PART + lent.get(&id).unwrap_or(&0))
+    }
+
+    /// The bounds that are passed, and by how much. That happens when one shrinks, or when copies move.
+    pub fn excesses(&self) -> impl Iterator<Item = (Bound, Room)> {
         let tenants = self.catalog.pins().tenants().map(|(id, _)| Bound::Tenant(id));
         let lent = self.catalog.namespaces().filter(|(_, it)| it.mounted.owner.is_some());
         let all = tenants.chain(lent.map(|(number, _)| Bound::LentDisk(number)));
-        all.chain([Bound::Nodes, Bound::NodesInService, Bound::Records]).find_map(|bound| {
+        all.chain([Bound::Nodes, Bound::NodesInService, Bound::Records]).filter_map(|bound| {
             Some((bound, self.held(bound).less(self.most(bound)))).filter(|&(_, excess)| excess != Room::NONE)
         })
     }

@@ -34,7 +34,23 @@ pub(super) fn due(cx: &Context, being_renewed: impl Fn(Name) -> bool) -> Vec<Nam
     if !ended.is_empty() || catalog.pinned().records == 0 {
         return ended;
     }
-    let Some((bound, mut excess)) = Bounds::lazy(cx).first_excess() else { return ended };
+    // A bound that only kept objects pass has to wait for them, and must not hold up the others.
+    let bounds = Bounds::lazy(cx);
+    let mut each = bounds.excesses().map(|(bound, excess)| past_bound(catalog, bound, excess, &being_renewed));
+    each.find(|ended| !ended.is_empty()).unwrap_or_default()
+}
+
+/// The objects whose keeps are over.
+pub(super) fn kept_long_enough(cx: &Context, being_renewed: impl Fn(Name) -> bool) -> Vec<Name> {
+    let (pins, now_s) = (cx.catalog.pins(), cx.catalog.pins().keep_time(cx.unix_s));
+    let over = pins.tenants().flat_map(|(tenant, _)| {
+        pins.keeps(tenant).take_while(|&(until_s, _)| until_s <= now_s).map(move |(_, key)| Name { tenant, key })
+    });
+    over.filter(|&name| !being_renewed(name)).take(PINS_PER_ROUND).collect()
+}
+
+fn past_bound(catalog: &Catalog, bound: Bound, mut excess: Room, being_renewed: impl Fn(Name) -> bool) -> Vec<Name> {
+    let mut ended = Vec::new();
     // Under a bound that they share, the tenant with the most goes first.
     let mut tenants = Vec::from_iter(catalog.pins().tenants().filter(|&(id, _)| match bound {
         Bound::Tenant(only) => id == only,

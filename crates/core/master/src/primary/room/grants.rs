@@ -314,6 +314,7 @@ impl Granting<'_> {
             deadline,
             call_deadline: self.call_deadline(cx.now),
             next: block.next,
+            kept_until_s: 0,
         });
         Ok(grants)
     }

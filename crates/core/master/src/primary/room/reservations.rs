@@ -56,6 +56,8 @@ pub(crate) struct Reservation {
     pub call_deadline: Time,
     /// The block after it in its request, unless that commits along with it.
     pub next: Option<KeyDigest>,
+    /// The end of the keep that it takes over from a hidden block, or zero.
+    pub kept_until_s: u32,
 }
 
 impl Reservation {
@@ -107,7 +109,7 @@ impl Reservation {
             self.proposed.push(proposed);
             self.save.places.push(place);
         }
-        log_save(cx, &mut self.save);
+        log_save(cx, &mut self.save, self.kept_until_s);
     }
 
     /// Gives back what it holds, since it will never be committed.
@@ -117,12 +119,15 @@ impl Reservation {
     }
 }
 
-/// Logs a save. If it was promised a pin, that goes into the same entry, so that no failover parts them.
-fn log_save(cx: &mut Context, save: &mut Save) {
+/// Logs a save. If it was promised a pin or a keep, that goes into the same entry, so that no failover parts them.
+fn log_save(cx: &mut Context, save: &mut Save, kept_until_s: u32) {
     let (is_pinned, entry) = (mem::take(&mut save.terms.pinned), cx.out.open_entry());
     save.append_to(entry);
+    let (name, object) = (Name { tenant: save.tenant, key: save.identity.key }, save.identity.object);
+    if kept_until_s > 0 {
+        Command::Pin(PinCommand::Keep { name, object, until_s: kept_until_s }).append_to(entry);
+    }
     if is_pinned {
-        let (name, object) = (Name { tenant: save.tenant, key: save.identity.key }, save.identity.object);
         let pin = PinCommand::Pin { name, object, follows: save.hint.parent, end_unix_s: new_end(cx.unix_s) };
         Command::Pin(pin).append_to(entry);
     }
@@ -202,6 +207,11 @@ impl Reservations {
     /// Has the put of this key, if there is one, pinned along with its save.
     pub fn pin(&mut self, name: Name) {
         self.by_name.get_mut(&name).into_iter().for_each(|put| put.save.terms.pinned = true);
+    }
+
+    /// Has the put of this key kept until then, along with its save.
+    pub fn keep(&mut self, name: Name, until_s: u32) {
+        self.by_name.get_mut(&name).into_iter().for_each(|put| put.kept_until_s = until_s);
     }
 
     /// The one that has this block.

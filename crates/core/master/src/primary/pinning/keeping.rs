@@ -1,0 +1,282 @@
+//! Keeps: pins whose ends are fixed. A client asks for them once its blocks are stored. See journal/keeps.md.
+//!
+//! They share the [`bounds`](super::bounds) of other pins, but are never ended to make room. So while a bound is passed, nothing
+//! under it is extended either.
+//!
+//! Invariant: a block is said to be kept only if the applied log shows that, behind all that was proposed for its request.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use kvkeep_catalog::{Catalog, Command, Name, PinCommand, Record, Slot};
+use kvkeep_namespace::{Directory, Namespaces};
+use kvkeep_protocol::{
+    KeyDigest, ObjectId, TenantId, Time,
+    limits::{MAX_KEEP, MAX_KEEP_LEAD},
+    objects::{Found, Keep, Kept, NotKept, Reply, Reserve, Reserved},
+    probe::{self, Guard},
+};
+
+use super::{Barriers, Bound, Bounds, Charges, Pins, Reservations, Room};
+use crate::context::{Caller, Context};
+
+/// The keys of requests that wait for the log: 16 MiB.
+const MAX_WAITING_KEYS: usize = 1 << 20;
+/// One second is for rounding the time, and one for how closely masters can compare their clocks.
+const MARGIN_S: u32 = 2;
+/// An end is rounded up by at most this part of the lifetime, so a head that many saves share is logged only so often.
+const ROUNDING_PART: u32 = 32;
+/// A longer gap between rounds may have been a jump of this master's clock.
+const LONGEST_GAP: Duration = Duration::from_millis(500);
+/// After one, no keep ends until the clocks have had this long to be compared.
+const SETTLING: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Keeps {
+    /// Granted and not yet applied, each with its latest end.
+    granted: BTreeMap<Name, (ObjectId, u32)>,
+    unproposed: Vec<Keeping>,
+    in_log: Barriers<Vec<Keeping>>,
+    waiting_keys: usize,
+    /// The room of each put that takes over a keep.
+    inherited: BTreeMap<Name, Charges>,
+    last_round: Option<Time>,
+    settled_at: Time,
+}
+
+/// A request that waits for the log.
+struct Keeping {
+    caller: Caller,
+    tenant: TenantId,
+    request: Keep,
+    until_s: u32,
+    /// The objects that it has to log, and the room of those that had no pin.
+    granted: Vec<(Name, ObjectId)>,
+    charges: Charges,
+    /// The objects that did not fit.
+    refused: BTreeMap<Name, NotKept>,
+}
+
+impl Keeps {
+    pub fn is_in_log(&self, name: Name) -> bool {
+        self.granted.contains_key(&name)
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &Name> {
+        self.granted.keys()
+    }
+}
+
+/// The most bytes that each tenant can have kept or pinned.
+pub(crate) fn keep_limits(catalog: &Catalog, max_records: u64) -> BTreeMap<TenantId, u64> {
+    let bounds = Bounds::of(catalog, max_records);
+    let most_for = bounds.most_for();
+    catalog.known_tenants().map(|(_, tenant)| (tenant.id, most_for(tenant.id))).collect()
+}
+
+fn end_after(cx: &Context, seconds: u32) -> u32 {
+    let now_s = cx.catalog.pins().keep_time(cx.unix_s.max(cx.time.latest_unix_s));
+    let step = 1 << (seconds / ROUNDING_PART).max(1).ilog2();
+    now_s.saturating_add(seconds + MARGIN_S).checked_next_multiple_of(step).unwrap_or(u32::MAX)
+}
+
+fn kept_until(catalog: &Catalog, name: Name) -> u32 {
+    catalog.pins().get(name).map_or(0, |pin| pin.kept_until_s)
+}
+
+/// Answers for each of the request's keys. `judge` does so for the objects that can be read, and will live long enough.
+fn survey(
+    (catalog, unix_s): (&Catalog, u32),
+    directory: &Directory,
+    reservations: &Reservations,
+    (tenant, request): (TenantId, &Keep),
+    mut judge: impl FnMut(Name, &Record, &[Slot]) -> Kept,
+) -> Vec<(Kept, u32)> {
+    let held = catalog.find_all(request.keys.iter().map(|&key| Name { tenant, key }));
+    let last_second = unix_s.saturating_add(request.least_life_ms.div_ceil(1000));
+    let mut readable = Vec::new();
+    let mut of_object = |copies: &[Slot]| match directory.find(catalog, copies, &mut readable) {
+        Ok(()) => match catalog.record(copies[0]) {
+            record if record.terms().expired(last_second) => Kept::No(NotKept::Expires),
+            record => judge(Name { tenant, key: record.key }, record, copies),
+        },
+        Err(Found::Later) => Kept::Later,
+        Err(Found::Miss) => Kept::No(NotKept::Missing),
+        Err(_) => Kept::No(NotKept::Offline),
+    };
+    let (mut answers, mut last) = (Vec::new(), None);
+    for (at, &key) in request.keys.iter().enumerate() {
+        let answer = match last {
+            // The put may be about to replace what the key holds.
+            _ if reservations.get(Name { tenant, key }).is_some() => Kept::Later,
+            Some((copies, answer)) if copies == held.copies(at) => answer,
+            _ => last.insert((held.copies(at), of_object(held.copies(at)))).1,
+        };
+        match answers.last_mut() {
+            Some((same, count)) if *same == answer => *count += 1,
+            _ => answers.push((answer, 1)),
+        }
+        if request.prefix && answer != Kept::Yes {
+            break;
+        }
+    }
+    answers
+}
+
+impl Pins {
+    pub fn keep(
+        &mut self,
+        cx: &mut Context,
+        directory: &Directory,
+        reservations: &Reservations,
+        (caller, tenant): (Caller, TenantId),
+        request: Keep,
+    ) {
+        if !(1..=(MAX_KEEP + MAX_KEEP_LEAD).as_secs()).contains(&request.seconds.into()) {
+            return cx.out.reply(caller, Reply::Invalid(format!("a keep takes 1 to {} seconds", MAX_KEEP.as_secs())));
+        }
+        if cx.out.is_backed_up() || self.keeps.waiting_keys > MAX_WAITING_KEYS {
+            return cx.out.reply(caller, Reply::Overloaded);
+        }
+        let (catalog, bounds, until_s) = (cx.catalog, Bounds::lazy(cx), end_after(cx, request.seconds));
+        let (mut granted, mut charges, mut refused) = (Vec::new(), Charges::default(), BTreeMap::new());
+        survey((catalog, cx.unix_s), directory, reservations, (tenant, &request), |name, record, copies| {
+            let in_log = self.keeps.granted.get(&name).filter(|it| it.0 == record.object).map(|it| it.1);
+            if in_log.unwrap_or_else(|| kept_until(catalog, name)) >= until_s {
+                return Kept::Yes;
+            }
+            let mut needed = Charges::of_stored(catalog, copies.iter().copied());
+            if in_log.is_some() || self.is_pinned(catalog, name) {
+                needed.0.values_mut().for_each(|room| *room = Room::NONE);
+            }
+            if let Some(why) = self.lack_of_room(&bounds, &needed) {
+                refused.insert(name, why);
+                return Kept::No(why);
+            }
+            if !probe::broken(Guard::PolicyHearsPinsFirst) {
+                cx.ranking.set_pin(catalog, name, true);
+            }
+            self.charge(&needed);
+            charges.add(&needed);
+            self.keeps.granted.insert(name, (record.object, until_s));
+            granted.push((name, record.object));
+            Kept::Yes
+        });
+        self.keeps.waiting_keys += request.keys.len() + 1;
+        self.keeps.unproposed.push(Keeping { caller, tenant, request, until_s, granted, charges, refused });
+    }
+
+    fn lack_of_room(&self, bounds: &Bounds, charges: &Charges) -> Option<NotKept> {
+        // What lies on a draining disk must come to fit on the others.
+        let for_drains = charges.0.contains_key(&Bound::Nodes).then_some((&Bound::NodesInService, &Room::NONE));
+        let promised = |bound| self.promised.get(&bound).copied().unwrap_or_default();
+        let mut all = charges.0.iter().chain(for_drains).filter(|_| !probe::broken(Guard::PinsFit));
+        let (bound, _) = all.find(|&(&bound, room)| !bounds.has_room(bound, room.plus(promised(bound))))?;
+        probe::reached("master: a keep did not fit its bound");
+        Some(match bound {
+            Bound::Tenant(_) => NotKept::TenantLimit,
+            Bound::Records => NotKept::RecordLimit,
+            _ => NotKept::DiskLimit,
+        })
+    }
+
+    /// Call once every victim so far has been proposed.
+    pub fn propose_keeps(&mut self, cx: &mut Context) {
+        let requests = mem::take(&mut self.keeps.unproposed);
+        for &Keeping { ref granted, until_s, .. } in &requests {
+            for &(name, object) in granted {
+                cx.out.propose(&Command::Pin(PinCommand::Keep { name, object, until_s }));
+            }
+        }
+        if !requests.is_empty() {
+            self.keeps.in_log.push(cx, requests);
+        }
+    }
+
+    /// Answers the requests that waited for this barrier.
+    pub fn answer_keeps(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &mut Namespaces,
+        reservations: &Reservations,
+        token: u64,
+    ) {
+        for keeping in self.keeps.in_log.passed(token).into_iter().flatten() {
+            let (catalog, Keeping { caller, tenant, request, until_s, granted, charges, refused }) =
+                (cx.catalog, keeping);
+            self.keeps.waiting_keys -= request.keys.len() + 1;
+            self.refund(&charges);
+            for (name, object) in granted {
+                if self.keeps.granted.get(&name) == Some(&(object, until_s)) {
+                    self.keeps.granted.remove(&name);
+                }
+                if catalog.pins().get(name).is_none() {
+                    cx.ranking.follow_pin(catalog, name);
+                    self.shield(cx, name);
+                }
+            }
+            let judge = |name, _: &Record, _: &[Slot]| match refused.get(&name) {
+                _ if kept_until(catalog, name) >= until_s => Kept::Yes,
+                Some(&why) => Kept::No(why),
+                None => Kept::Later,
+            };
+            let answers =
+                survey((catalog, cx.unix_s), &namespaces.directory(), reservations, (tenant, &request), judge);
+            cx.out.reply(caller, Reply::Kept(answers));
+        }
+    }
+
+    /// Call with each answer to a reserve. A put that replaces a kept block, whose disk is away, takes its keep over. If that does
+    /// not fit, the put is declined, and is among those given, which are to be aborted.
+    pub fn hand_down_keeps(
+        &mut self,
+        cx: &mut Context,
+        reservations: &mut Reservations,
+        tenant: TenantId,
+        request: &Reserve,
+        answers: &mut [Reserved],
+    ) -> Vec<(KeyDigest, ObjectId)> {
+        let (catalog, bounds, mut declined) = (cx.catalog, Bounds::lazy(cx), Vec::new());
+        if catalog.pins().kept_bytes(tenant) == 0 {
+            return declined;
+        }
+        for (wanted, answer) in request.objects.iter().zip(answers).filter(|it| matches!(it.1, Reserved::Granted(_))) {
+            let name = Name { tenant, key: wanted.identity.key };
+            let Some(put) = reservations.get(name).filter(|put| !put.save.replaces.is_empty()) else { continue };
+            let replaced = put.save.keys().iter().filter_map(|&key| catalog.live_holder(Name { tenant, key }));
+            let until_s = replaced.map(|record| kept_until(catalog, Name { tenant, key: record.key })).max();
+            let Some(until_s) = until_s.filter(|&it| it > 0) else { continue };
+            let size = (put.footprint(), put.save.keys().len() as u64);
+            let charges = Charges::of(catalog, tenant, size, put.homes(catalog).map(Some));
+            self.release_inherited(name);
+            if self.lack_of_room(&bounds, &charges).is_some() {
+                *answer = Reserved::Declined;
+                cx.out.totals.declined += size.1;
+                declined.push((name.key, wanted.identity.object));
+            } else {
+                probe::reached("master: a put took over a keep");
+                self.charge(&charges);
+                self.keeps.inherited.insert(name, charges);
+                reservations.keep(name, until_s);
+            }
+        }
+        declined
+    }
+
+    pub(super) fn release_inherited(&mut self, put: Name) {
+        if let Some(charges) = self.keeps.inherited.remove(&put) {
+            self.refund(&charges);
+        }
+    }
+
+    /// Call each round. Says whether keeps may end now.
+    pub(super) fn review_keeps(&mut self, cx: &Context, reservations: &Reservations) -> bool {
+        let is_over = |&name: &Name| reservations.get(name).is_none_or(|put| put.kept_until_s == 0);
+        for name in Vec::from_iter(self.keeps.inherited.keys().copied().filter(is_over)) {
+            self.release_inherited(name);
+        }
+        if self.keeps.last_round.replace(cx.now).is_none_or(|last| cx.now - last > LONGEST_GAP) {
+            self.keeps.settled_at = cx.now + SETTLING;
+        }
+        cx.now >= self.keeps.settled_at || probe::broken(Guard::KeepsOutwaitJumps)
+    }
+}

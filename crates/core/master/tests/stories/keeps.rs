@@ -1,0 +1,223 @@
+//! A block that is said to be kept is not evicted before its time. One disk has room for 64 blocks, and may keep 16.
+
+use std::{ops::Range, time::Duration};
+
+use kvkeep_protocol::{
+    Blocks,
+    admin::{AdminRequest, TenantStatus},
+    objects::{Kept::*, NotKept::*, *},
+};
+
+use crate::stage::*;
+
+fn request(keys: Range<u128>, seconds: u32) -> Request {
+    Request::Keep(Keep { keys: keys.map(Into::into).collect(), prefix: true, seconds, least_life_ms: seconds * 1000 })
+}
+
+#[track_caller]
+fn keep(stage: &mut Stage, keys: Range<u128>, seconds: u32) -> Vec<(Kept, u32)> {
+    let Some(Reply::Kept(answers)) = stage.try_ask(CLIENT, request(keys, seconds)) else { panic!() };
+    answers
+}
+
+#[track_caller]
+fn put_and_keep(stage: &mut Stage, keys: Range<u128>, seconds: u32) {
+    keys.clone().for_each(|key| _ = stage.put(key));
+    assert_eq!(keep(stage, keys.clone(), seconds), [(Yes, keys.count() as u32)]);
+}
+
+fn flood(stage: &mut Stage) {
+    let first = 10_000 + u128::from(stage.fresh());
+    (first..first + 1000).for_each(|key| _ = stage.put(key));
+    assert!(stage.hits(first..first + 1000) < 500);
+}
+
+fn own(stage: &Stage) -> TenantStatus {
+    stage.master.status().tenants.remove(0)
+}
+
+fn kept_blocks(stage: &Stage) -> u64 {
+    own(stage).kept / 4096
+}
+
+fn problem(stage: &Stage, kind: &str) -> Option<String> {
+    stage.master.status().problems.into_iter().find(|it| it.kind == kind).map(|it| it.message)
+}
+
+fn save_run(stage: &mut Stage, keys: Range<u128>) -> Reserve {
+    let (object, keys) = (u128::from(stage.fresh()).into(), keys.map(Into::into).collect());
+    let blocks = Blocks { object, block_size: 1000, first: 0, keys };
+    let reserve = Reserve::new(vec![Wanted::new(&blocks, blocks.shape().footprint(), None)], 1000);
+    stage.save(CLIENT, &reserve);
+    reserve
+}
+
+/// Of two nodes, only the first takes these.
+fn keep_on_first(keys: Range<u128>, seconds: u32) -> Stage {
+    let mut stage = Stage::with_nodes(2);
+    for key in keys.clone() {
+        let request = Reserve { avoid: vec![1.into()], ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &request);
+    }
+    assert_eq!(keep(&mut stage, keys.clone(), seconds), [(Yes, keys.count() as u32)]);
+    stage
+}
+
+#[test]
+fn a_keep_outlasts_floods_and_restarts_and_ends_on_time_however_much_it_is_used() {
+    let mut stage = Stage::new(1, |config| config.consensus.snapshot_after_bytes = 20_000);
+    put_and_keep(&mut stage, 0..5, 60);
+    stage.master.snapshot_now();
+    stage.pass_ms(100);
+    put_and_keep(&mut stage, 5..10, 60);
+    let end = stage.now + Duration::from_secs(60);
+    for _ in 0..2 {
+        flood(&mut stage);
+        stage.restart();
+        let again = stage.wanted(9, SMALL);
+        assert_eq!((stage.hits(0..10), stage.reserve(CLIENT, &again)), (10, Reserved::Exists));
+    }
+    stage.pass_ms((end - stage.now).as_millis() as u64);
+    assert_eq!((kept_blocks(&stage), stage.hits(0..10)), (10, 10));
+    stage.pass_ms(4000);
+    assert_eq!((own(&stage).pinned, stage.hits(0..10)), (0, 10));
+}
+
+#[test]
+fn asking_again_extends_a_keep_and_never_shortens_it() {
+    let mut stage = Stage::with_nodes(1);
+    put_and_keep(&mut stage, 0..10, 10);
+    assert_eq!(keep(&mut stage, 0..4, 30), [(Yes, 4)]);
+    assert_eq!(keep(&mut stage, 0..10, 1), [(Yes, 10)]);
+    for (ms, blocks) in [(10_000, 10), (3000, 4), (17_000, 4), (3000, 0)] {
+        stage.pass_ms(ms);
+        assert_eq!(kept_blocks(&stage), blocks);
+    }
+}
+
+#[test]
+fn a_prefix_is_kept_as_far_as_it_can_be_and_the_answer_says_why() {
+    let mut stage = Stage::with_nodes(1);
+    (0..30).filter(|&key| key != 3).for_each(|key| _ = stage.put(key));
+    assert_eq!(keep(&mut stage, 0..30, 60), [(Yes, 3), (No(Missing), 1)]);
+    let brief = Reserve { ttl_s: 59, ..stage.wanted(3, SMALL) };
+    let Reserved::Granted(grants) = stage.reserve(CLIENT, &brief) else { panic!() };
+    assert_eq!(keep(&mut stage, 0..30, 60), [(Yes, 3), (Later, 1)]);
+    stage.commit(CLIENT, &brief, &grants);
+    assert_eq!(keep(&mut stage, 0..30, 60), [(Yes, 3), (No(Expires), 1)]);
+    assert_eq!(keep(&mut stage, 0..30, 50), [(Yes, 16), (No(DiskLimit), 1)]);
+    assert_eq!(own(&stage).kept, own(&stage).keep_limit);
+    assert_eq!(keep(&mut stage, 0..16, 55), [(Yes, 16)], "an extension takes no room");
+    assert!(matches!(stage.try_ask(CLIENT, request(0..1, 1 << 20)), Some(Reply::Invalid(_))));
+}
+
+#[test]
+fn keeps_leave_records_and_index_slots_to_other_puts() {
+    let mut few_slots = Stage::with_nodes(0);
+    few_slots.add_disk(0.into(), 1 << 30, 40);
+    let mut few_records = Stage::new(0, |config| config.max_records = 40);
+    few_records.add_disk(0.into(), 1 << 30, 10_000);
+    for (mut stage, why) in [(few_slots, DiskLimit), (few_records, RecordLimit)] {
+        (0..32).for_each(|key| _ = stage.put(key));
+        assert_eq!(keep(&mut stage, 0..32, 60), [(Yes, 30), (No(why), 1)]);
+        flood(&mut stage);
+        assert_eq!(stage.hits(0..30), 30);
+    }
+}
+
+#[test]
+fn a_keep_that_meets_an_eviction_is_true_or_declined() {
+    let mut stage = Stage::with_nodes(1);
+    (0..12).for_each(|key| _ = stage.put(key));
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(48 * 4096) });
+    let large = stage.wanted(99, 42 * SMALL);
+    stage.hold_log = true;
+    assert_eq!(stage.reserve(CLIENT, &large), Reserved::Later);
+    let asked = Vec::from_iter((0..12).map(|key| (key, stage.post(CLIENT, request(key..key + 1, 60)))));
+    stage.settle();
+    stage.hold_log = false;
+    stage.pass_ms(3000);
+    let is_kept = |&(_, id): &_| stage.reply(id).unwrap() == Reply::Kept(vec![(Yes, 1)]);
+    let kept = Vec::from_iter(asked.into_iter().filter(is_kept));
+    assert!((1..12).contains(&kept.len()));
+    flood(&mut stage);
+    assert!(kept.iter().all(|&(key, _)| stage.hits(key..key + 1) == 1));
+}
+
+#[test]
+fn a_lowered_quota_waits_and_nothing_is_extended_meanwhile() {
+    let mut stage = Stage::with_nodes(1);
+    put_and_keep(&mut stage, 0..16, 20);
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(8 * 4096) });
+    stage.pass_ms(19_000);
+    assert_eq!((keep(&mut stage, 0..16, 20), stage.hits(0..16)), (vec![(No(TenantLimit), 1)], 16));
+    assert!(problem(&stage, "quota_waits").is_some());
+    stage.pass_ms(4000);
+    assert!(stage.hits(0..16) <= 8 && problem(&stage, "quota_waits").is_none());
+}
+
+#[test]
+fn a_drain_moves_kept_blocks_and_waits_for_those_that_fit_nowhere() {
+    let mut stage = Stage::with_nodes(1);
+    put_and_keep(&mut stage, 0..16, 20);
+    stage.add_disk(1.into(), 8 * 4096, 100);
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    stage.pass_ms(19_000);
+    assert!(stage.namespace(1).objects > 0);
+    assert_eq!((keep(&mut stage, 0..16, 20), stage.hits(0..16)), (vec![(No(DiskLimit), 1)], 16));
+    assert!(problem(&stage, "copies_stuck").unwrap().contains("kept"));
+    stage.pass_ms(10_000);
+    assert_eq!(stage.namespace(0).objects, 0);
+}
+
+#[test]
+fn a_run_is_kept_whole_but_its_dead_block_only_once_it_is_saved_again() {
+    let mut stage = Stage::with_nodes(1);
+    let object = save_run(&mut stage, 0..8).objects[0].identity.object;
+    stage.try_ask(CLIENT, Request::Remove { key: 2.into(), object: Some(object) });
+    assert_eq!(keep(&mut stage, 0..5, 60), [(Yes, 2), (No(Missing), 1)]);
+    save_run(&mut stage, 2..3);
+    assert_eq!(keep(&mut stage, 0..5, 60), [(Yes, 5)]);
+    assert_eq!(own(&stage).kept, own(&stage).used);
+    flood(&mut stage);
+    assert_eq!(stage.hits(0..8), 8);
+}
+
+#[test]
+fn a_pin_outlasts_the_keep_of_its_object() {
+    let mut stage = Stage::with_nodes(1);
+    let pinned = Reserve { pin: true, ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &pinned);
+    assert_eq!(keep(&mut stage, 0..1, 1), [(Yes, 1)]);
+    stage.pass_ms(5000);
+    assert_eq!((own(&stage).kept, own(&stage).pinned), (0, 4096));
+}
+
+#[test]
+fn a_put_that_replaces_a_kept_block_while_its_disk_is_away_takes_the_keep_over_or_is_declined() {
+    let mut stage = keep_on_first(0..30, 60);
+    stage.node(0).beating = false;
+    stage.pass_ms(2000);
+    assert_eq!(keep(&mut stage, 0..1, 1), [(No(Offline), 1)]);
+    (0..10).for_each(|key| _ = stage.put(key));
+    let larger = stage.wanted(10, 3 * SMALL);
+    assert_eq!(stage.reserve(CLIENT, &larger), Reserved::Declined);
+    stage.node(0).beating = true;
+    stage.pass_ms(1000);
+    flood(&mut stage);
+    assert_eq!((stage.hits(0..30), kept_blocks(&stage)), (30, 30));
+}
+
+#[test]
+fn a_removal_a_purge_and_the_loss_of_a_disk_each_end_a_keep() {
+    for end in [AdminRequest::Purge(tenant()), AdminRequest::Forget(0.into())] {
+        let mut stage = keep_on_first(0..10, 3600);
+        let Found::Hit(stored) = stage.find(0) else { panic!() };
+        stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object: Some(stored.object) });
+        assert_eq!((stage.hits(0..10), kept_blocks(&stage)), (9, 9));
+        stage.node(0).beating = matches!(end, AdminRequest::Purge(_));
+        stage.pass_ms(2000);
+        stage.admin(end);
+        assert_eq!((stage.hits(0..10), stage.master.catalog().pinned().bytes), (0, 0));
+    }
+}

@@ -1,0 +1,57 @@
+//! The oracle's account of keeps, which it has from the clients' answers and the true time alone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kvkeep_catalog::{Cause, Name, Record, Removal};
+use kvkeep_protocol::{ObjectId, probe};
+
+use super::{Moment, Oracle, Promise};
+
+#[derive(Default)]
+pub(super) struct Keeps {
+    /// By block, so a value that replaces a hidden one is owed the same.
+    until: BTreeMap<Name, Duration>,
+    evicted: BTreeSet<ObjectId>,
+}
+
+impl Oracle {
+    /// A call that `began` then has been told that this block is kept.
+    pub fn kept(&mut self, name: Name, began: Moment, until: Duration) {
+        let mut tenures = self.tenures.get(&name).into_iter().flatten();
+        let may_have_ended = tenures.any(|it| it.until > Some(began) && !self.keeps.evicted.contains(&it.object));
+        if self.now < until && !may_have_ended && self.trusts_clocks() {
+            probe::reached("oracle: a block was kept");
+            let is_stored = self.catalog.live_holder(name).is_some();
+            self.require(is_stored, Promise::Kept, || format!("{name:?} was said to be kept, and is not stored"));
+            self.keeps.until.entry(name).and_modify(|earlier| *earlier = until.max(*earlier)).or_insert(until);
+        }
+    }
+
+    pub(super) fn check_not_kept(&mut self, gone: &Removal) {
+        if gone.cause != Cause::Evicted || self.catalog.is_dead(&gone.record) {
+            return;
+        }
+        for &key in gone.blocks() {
+            self.keeps.evicted.insert(gone.record.object);
+            let name = Name { key, ..self.runs[&gone.record.object][0].name };
+            let is_due = self.keeps.until.get(&name).is_none_or(|&until| until <= self.now) || !self.trusts_clocks();
+            self.require(is_due, Promise::Kept, || format!("{name:?} was evicted while it was kept"));
+        }
+    }
+
+    /// A command has been applied.
+    pub(super) fn end_keeps(&mut self) {
+        let (catalog, now, is_timed) = (&self.catalog, self.now, self.trusts_clocks());
+        self.keeps.until.retain(|&name, until| is_timed && now < *until && catalog.live_holder(name).is_some());
+    }
+
+    /// An entry has been applied. A block with no pin is a violation whether or not a flood then comes for it.
+    pub(super) fn check_keeps(&mut self) {
+        let is_exposed = |&name: &Name| !self.catalog.holder(name).is_some_and(Record::is_pinned);
+        let exposed = self.keeps.until.keys().copied().find(is_exposed);
+        self.require(exposed.is_none(), Promise::Kept, || format!("{exposed:?} is kept, and has no pin"));
+    }
+}
