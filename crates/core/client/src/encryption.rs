@@ -117,8 +117,9 @@ impl Secret {
     ) -> Result<&'a [u8], Failure> {
         let opened = parts(stored).and_then(|(ciphertext, nonce, tag)| {
             let ((key, position), encoded) = (self.cipher(blocks, place), &mut staging[..ciphertext.len()]);
-            key.open_separate_gather(Nonce::assume_unique_for_key(nonce), position, ciphertext, tag, encoded).ok()?;
-            Some(&*encoded)
+            let checked =
+                key.open_separate_gather(Nonce::assume_unique_for_key(nonce), position, ciphertext, tag, encoded);
+            (checked.is_ok() || probe::broken(Guard::TagChecked)).then_some(&*encoded)
         });
         opened.ok_or_else(|| {
             probe::reached("client: a chunk failed its tag");

@@ -47,6 +47,8 @@ pub enum Guard {
     ClientVerifies,
     /// Broken: a client encrypts every chunk with the same nonce.
     FreshNonces,
+    /// Broken: a client takes an encrypted chunk whatever its tag.
+    TagChecked,
     /// Broken: each master expires objects by its own wall clock.
     LoggedClock,
     /// Broken: a promotion believes the fastest wall clock.

@@ -9,15 +9,16 @@ use std::{
 
 use kvkeep_catalog::Name;
 use kvkeep_client_core::{
-    Answer, Call, CallId, Effect, Location, Machine, Outcome, PutOptions, Recompute, Settings, Status,
+    Answer, Call, CallId, Effect, Failure, Location, Machine, Outcome, PutOptions, Recompute, Settings, Status,
+    encryption::{self, Secret},
 };
-use kvkeep_protocol::{KeyDigest, ObjectId, TenantId, Time, data::DataRequest, probe};
+use kvkeep_protocol::{Blocks, ChunkPlace, KeyDigest, ObjectId, TenantId, Time, data::DataRequest, probe};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
     Promise,
+    bodies::decode,
     oracle::{Moment, Oracle, Value},
-    transfers::{encode, plan},
     world::{HostId, World, address},
 };
 
@@ -47,6 +48,8 @@ struct Pending {
     due: Option<Time>,
     /// One for each answer.
     names: Vec<Name>,
+    /// One for each name, if the clients encrypt.
+    secrets: Vec<Secret>,
     /// A put's sources.
     values: Vec<Rc<Value>>,
     /// For each of a get's buffers, the object whose bytes have entered it, and where.
@@ -56,21 +59,25 @@ struct Pending {
 }
 
 impl ClientHost {
-    /// Bytes enter a destination buffer.
+    /// A stored chunk enters its destination. The blocks go to the call's buffers from `first` on.
     pub fn fill(
         &mut self,
         oracle: &mut Oracle,
-        (call, buffer): (CallId, usize),
-        object: ObjectId,
-        offset: usize,
-        bytes: &[u8],
-    ) {
+        (call, first): (CallId, usize),
+        blocks: &Blocks,
+        place: ChunkPlace,
+        stored: &[u8],
+    ) -> Result<(), Failure> {
         let Some(pending) = self.calls.get_mut(&call) else {
-            return oracle.violate(Promise::OwnBytes, "a buffer was touched after its call had returned".into());
+            oracle.violate(Promise::OwnBytes, "a buffer was touched after its call had returned".into());
+            return Ok(());
         };
-        let (first, ranges) = pending.filled.entry(buffer).or_insert((object, BTreeMap::new()));
+        let buffer = first + place.block;
+        let (offset, bytes) = decode(pending.secrets.get(buffer), blocks, place, stored)?;
+        let (object, ranges) = pending.filled.entry(buffer).or_insert((blocks.object, BTreeMap::new()));
         ranges.insert(offset, bytes.len());
-        oracle.entering(pending.names[buffer], *first, offset, bytes);
+        oracle.entering(pending.names[buffer], *object, offset, &bytes);
+        Ok(())
     }
 
     /// The key of a buffer, and when its call began.
@@ -232,9 +239,12 @@ impl World {
             _ => None,
         };
         let recompute = rate.and_then(NonZeroU64::new).map(Recompute::at);
+        let secrets = names.iter().filter_map(|&name| self.secret_of(name)).collect();
+        let as_stored =
+            if self.plan.encrypts { call.clone().encrypted().expect("it is well formed") } else { call.clone() };
         let client = self.clients.get_mut(&host).expect("it is up");
         client.machine.set_own_disk(own_disk);
-        let id = client.machine.start_against(now, call.clone(), timeout, recompute).expect("the call is well formed");
+        let id = client.machine.start_against(now, as_stored, timeout, recompute).expect("the call is well formed");
         tracing::debug!(?id, ?call);
         client.calls.insert(
             id,
@@ -244,6 +254,7 @@ impl World {
                 began_at: self.now,
                 due,
                 names,
+                secrets,
                 values,
                 filled: BTreeMap::new(),
                 open_locally: BTreeSet::new(),
@@ -284,9 +295,9 @@ impl World {
                     let mut body = None;
                     if let DataRequest::Write(write) = &job.begin.request {
                         let pending = &self.clients[&host].calls[&job.call];
-                        let values = &pending.values[job.buffer..][..write.blocks.count()];
+                        let values = &pending.values[job.buffer..][..write.blocks.count()].to_vec();
                         self.oracle.putting(write, values);
-                        let stored = body.insert(encode(write, values.iter().map(|value| &value.bytes[..])));
+                        let stored = body.insert(self.encode(write, values));
                         self.local_cache.insert(write.blocks.object, stored.clone());
                     }
                     self.start_job(host, job, body);
@@ -306,8 +317,8 @@ impl World {
     }
 
     fn plan_put(&mut self, host: HostId, call: CallId) {
-        let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call)).expect("it began");
-        let stored = Vec::from_iter(pending.values.iter().map(|value| plan(&value.bytes).stored_bytes()));
+        let pending = &self.clients[&host].calls[&call];
+        let stored = Vec::from_iter(pending.values.iter().map(|value| self.encoding_of(value).stored_bytes()));
         let delay = self.up_to(Duration::from_micros(200));
         self.step(host, delay, move |world| {
             world.drive_client(host, |machine, now| machine.planned(now, call, &stored))
@@ -334,6 +345,10 @@ impl World {
         let client = self.clients.get_mut(&host).expect("it is up");
         let pending = client.calls.remove(&id).expect("a call ends once");
         assert!(pending.open_locally.is_empty(), "the local cache may touch a buffer after its call");
+        let outcome = match self.plan.encrypts {
+            true => encryption::decrypted(Ok(outcome), pending.secrets.clone()).expect("it was no mistake"),
+            false => outcome,
+        };
         let answers = match outcome {
             Outcome::Answers(answers) => answers,
             Outcome::Identified(found) => return self.read_part(host, &pending, found),

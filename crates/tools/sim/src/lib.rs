@@ -5,6 +5,7 @@
 //! returns with every object that should have survived.
 
 mod anew;
+mod bodies;
 mod bursts;
 mod clients;
 mod core_thread;

@@ -34,10 +34,8 @@ impl World {
             body.map_or(0, |body| if self.rng.random() { body.len() } else { self.rng.random_range(0..body.len()) });
         for (stored, index) in body.iter().flat_map(|body| &body[..sound]).zip(0..) {
             let place = blocks.shape().chunk(index);
-            let mut bytes = vec![0; place.bytes.len()];
-            kvkeep_codec::decode(stored, &mut bytes).expect("it is as it was encoded");
             if wanted[place.block].is_some() {
-                client.fill(&mut self.oracle, (call, first + place.block), blocks.object, place.bytes.start, &bytes);
+                client.fill(&mut self.oracle, (call, first), blocks, place, stored).expect("it is as it was encoded");
             }
         }
         let loaded = body.is_some_and(|body| body.len() == sound);

@@ -39,6 +39,9 @@ struct Args {
     /// Gives prompts equal blocks, which are packed into runs, and branches.
     #[arg(long)]
     packed: bool,
+    /// Has the clients encrypt, and peers forge chunks.
+    #[arg(long)]
+    encrypt: bool,
     /// Stands the hosts in racks, and strikes whole ones.
     #[arg(long)]
     racks: bool,
@@ -79,6 +82,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let plan = Plan::from_seed(seed);
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan { pins_often: args.pins, keeps: args.keeps, ..plan };
+        let plan = Plan { encrypts: args.encrypt, ..plan };
         let plan = if args.packed { plan.packed() } else { plan };
         let plan = if args.racks { plan.in_racks() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };

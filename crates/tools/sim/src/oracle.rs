@@ -7,6 +7,7 @@
 mod fork;
 mod keeps;
 mod pins;
+mod privacy;
 mod racks;
 mod upkeep;
 
@@ -56,6 +57,8 @@ pub enum Promise {
     Kept,
     /// Copies go to different racks, and the others go on while one is away.
     Racks,
+    /// A client that encrypts gives out no plaintext, and uses no key and nonce twice.
+    Private,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -77,7 +80,7 @@ pub struct Moment(u64);
 
 /// What one put stores under one key. It may be tried under several object ids, of which at most one may ever be stored.
 pub struct Value {
-    name: Name,
+    pub name: Name,
     pub bytes: Rc<Vec<u8>>,
     stored: Cell<bool>,
     /// Its put was answered `SAVED`.
@@ -149,6 +152,7 @@ pub struct Oracle {
     grant_marks: BTreeMap<(NamespaceId, ExtentGeneration), u64>,
     pins: pins::Pins,
     keeps: keeps::Keeps,
+    sealed: privacy::Sealed,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -172,6 +176,7 @@ impl Oracle {
             grant_marks: BTreeMap::new(),
             pins: Default::default(),
             keeps: Default::default(),
+            sealed: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
@@ -321,6 +326,7 @@ impl Oracle {
         let is_in = |value: &Rc<Value>| value.bytes.get(place.bytes.clone()) == Some(&bytes[..]);
         let is_anothers =
             is_decoded && run.iter().any(is_in) && !run[usize::from(asked.first)..][..asked.count()].iter().any(is_in);
+        let is_anothers = is_anothers || self.is_sealed_for_another(asked, stored);
         self.require(index < asked.chunks() && !is_anothers, Promise::Packed, || {
             format!("a reader of {asked:?} was sent another block")
         });

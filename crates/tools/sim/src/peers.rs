@@ -25,6 +25,8 @@ enum Flaw {
     /// blocks, it sends the next one's.
     Mistakes,
     Crawls,
+    /// Alters an encrypted chunk, and gives it the right checksum.
+    Forges,
 }
 
 impl World {
@@ -63,7 +65,8 @@ impl World {
             return self.answer(id, host, Err(Refusal::Absent));
         };
         let body = chunks_of(&body, blocks);
-        let flaws = [Flaw::Evicts, Flaw::Damages, Flaw::Mistakes, Flaw::Crawls];
+        let forges = if self.plan.encrypts { Flaw::Forges } else { Flaw::None };
+        let flaws = [Flaw::Evicts, Flaw::Damages, Flaw::Mistakes, Flaw::Crawls, forges];
         let flaw = flaws.get(self.rng.random_range(0..20)).copied().unwrap_or(Flaw::None);
         let flawed_chunk = self.rng.random_range(0..body.len() as u32);
         for (stored, index) in body.iter().zip(0..) {
@@ -90,6 +93,10 @@ impl World {
                     self.rng.fill(&mut stored[..]);
                     let other = Blocks { object: self.rng.random::<u128>().into(), ..blocks.clone() };
                     header = ChunkHeader::new(id, &other, index, &stored);
+                }
+                Flaw::Forges => {
+                    stored[0] ^= 1;
+                    header = ChunkHeader::new(id, blocks, index, &stored);
                 }
                 Flaw::Crawls => {
                     probe::reached("sim: a peer crawled");

@@ -84,6 +84,8 @@ pub struct Plan {
     pub keeps: bool,
     /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
     pub packs: bool,
+    /// Whether the clients encrypt, and peers forge.
+    pub encrypts: bool,
     /// Whether every prompt begins with the same two blocks, as with a system prompt, and then goes its own way.
     pub shares_a_head: bool,
     /// With none, no host has a label. With some, a third of the faults strike a whole rack.
@@ -127,6 +129,7 @@ impl Plan {
             pins_often: false,
             keeps: false,
             packs: false,
+            encrypts: false,
             shares_a_head: false,
             racks: 0,
             disks_per_node: any(rng, &[1, 1, 2, 4]),

@@ -8,16 +8,12 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_client_core::{
-    Failure, Job, Sign,
-    chunks::{Download, Encoding},
-};
+use kvkeep_client_core::{Failure, Job, Sign, chunks::Download};
 use kvkeep_node::CopyOrder;
 use kvkeep_protocol::{
     Address, Blocks, Principal,
-    data::{Backlog, Begin, ChunkHeader, DataRequest, Holder, Read, Refusal, TransferId, Write},
-    limits::{CHUNK_BYTES, MAX_RESERVATION},
-    probe,
+    data::{Backlog, Begin, ChunkHeader, DataRequest, Holder, Read, Refusal, TransferId},
+    limits::MAX_RESERVATION,
 };
 use rand::Rng;
 
@@ -29,23 +25,6 @@ use crate::{
 
 /// A run's chunks, as they are stored.
 pub type Body = Rc<Vec<Vec<u8>>>;
-
-pub fn plan(block: &[u8]) -> Encoding {
-    Encoding::new(block.chunks(CHUNK_BYTES).map(kvkeep_codec::plan).collect())
-}
-
-pub fn encode<'a>(write: &Write, blocks: impl Iterator<Item = &'a [u8]>) -> Body {
-    let chunks = blocks.flat_map(|block| {
-        let encoding = plan(block);
-        block.chunks(CHUNK_BYTES).zip(0..).map(move |(chunk, index)| {
-            let mut stored = vec![0; chunk.len()];
-            let length = encoding.encode(index, write.is_compressed(), &[chunk], &mut stored);
-            stored.truncate(length.expect("nothing changed it"));
-            stored
-        })
-    });
-    Rc::new(chunks.collect())
-}
 
 /// The chunks of some of a run's blocks.
 pub fn chunks_of<'a>(body: &'a Body, blocks: &Blocks) -> &'a [Vec<u8>] {
@@ -294,19 +273,14 @@ impl World {
         download.deliver(header, &stored, |place| {
             match purpose {
                 Purpose::Job(job) => {
-                    let mut bytes = vec![0; place.bytes.len()];
-                    kvkeep_codec::decode(&stored, &mut bytes).map_err(|_| Failure::Refused(Refusal::Corrupt))?;
-                    if stored.len() < bytes.len() {
-                        probe::reached("sim: decoded a compressed chunk");
-                    }
                     let client = self.clients.get_mut(&from.host).expect("it is up");
                     client.fill(
                         &mut self.oracle,
-                        (job.call, job.buffer + place.block),
-                        job.begin.request.blocks().object,
-                        place.bytes.start,
-                        &bytes,
-                    );
+                        (job.call, job.buffer),
+                        job.begin.request.blocks(),
+                        place,
+                        &stored,
+                    )?;
                 }
                 Purpose::Fetch { chunks, .. } => _ = chunks.insert(header.index, stored.clone()),
                 Purpose::Store(_) => unreachable!("a write receives no chunks"),

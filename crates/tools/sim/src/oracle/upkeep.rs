@@ -145,11 +145,12 @@ impl Oracle {
             }
             Command::Tenant(TenantCommand::Purge { tenant, below }) => {
                 self.end_tenures(|_, name| name.tenant == tenant);
-                let stored = self
-                    .values()
-                    .map(|(_, value)| value)
-                    .filter(|value| value.name.tenant == tenant && value.stored.get());
-                let starts = stored.filter_map(|value| value.bytes.first_chunk().copied().map(u64::from_le_bytes));
+                let stored = self.values().filter(|(_, value)| value.name.tenant == tenant && value.stored.get());
+                let starts = stored.flat_map(|(object, value)| {
+                    self.sealed
+                        .starts(value.name, object)
+                        .chain(value.bytes.first_chunk().copied().map(u64::from_le_bytes))
+                });
                 self.upkeep.purged.insert(below, starts.collect());
             }
             Command::Tenant(TenantCommand::SetQuota { .. }) => self.upkeep.had_quota = true,
