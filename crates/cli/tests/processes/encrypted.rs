@@ -3,6 +3,7 @@
 use std::{
     collections::HashSet,
     fs,
+    os::unix::fs::FileExt,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -253,5 +254,25 @@ fn encrypted_objects_are_a_key_space_of_their_own() -> Result<()> {
     rig.run(&["remove", "--encrypt", "key"]).succeeds();
     rig.run(&["get", "--encrypt", "key"]).fails(3, "not cached");
     assert_eq!(rig.run(&["get", "key"]).succeeds(), "public");
+    rig.finish()
+}
+
+/// So it does not matter whether the caller's buffer has changed between them.
+#[test]
+fn every_chunk_of_every_copy_has_a_nonce_of_its_own() -> Result<()> {
+    let (rig, prompt) = (Rig::new(3)?, Prompt::new(BodyKind::Random, 1, 2 * PLAIN_CHUNK + 1000)?);
+    prompt.save(&connect(&rig, true, None)?.with_options(PutOptions { copies: 3, ..PutOptions::default() }))?;
+    let (extents, mut nonces) = (rig.dump()?, HashSet::new());
+    for node in 0..3 {
+        let disk = rig.disk_of(node)?.id;
+        let copy = extents.iter().find(|extent| extent.namespace == disk).unwrap().offset;
+        for at in [PLAIN_CHUNK, CHUNK_BYTES + PLAIN_CHUNK, 2 * CHUNK_BYTES + 1000] {
+            let mut trailer = [0; 40];
+            fs::File::open(&rig.nodes[node].data)?.read_exact_at(&mut trailer, copy + at as u64)?;
+            assert!(at > 2 * CHUNK_BYTES || trailer[28..] == [0; 12], "a full chunk's tag is followed by zeros");
+            nonces.insert(trailer[..12].to_vec());
+        }
+    }
+    assert_eq!(nonces.len(), 9);
     rig.finish()
 }
