@@ -86,6 +86,12 @@ enum Command {
     Bench(Bench),
     /// Put a cluster through load and faults, and check that it kept its promises
     Chaos(kvkeep_chaos::Args),
+    #[cfg(feature = "next-release")]
+    Note {
+        note: u64,
+        #[command(flatten)]
+        operator: operator::OperatorArgs,
+    },
 }
 
 #[derive(Subcommand)]
@@ -138,6 +144,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Credentials(args) => credentials::run(args),
         Command::Watch(args) => watch::run(args),
         Command::Chaos(args) => kvkeep_chaos::run(args),
+        #[cfg(feature = "next-release")]
+        Command::Note { note, operator } => operator.open()?.request(kvkeep_protocol::admin::AdminRequest::Note(note)),
         Command::Bench(bench) => match bench {
             Bench::Cluster(args) => kvkeep_bench_io::cluster::run(args),
             Bench::Stress(args) => kvkeep_bench_io::stress::run(*args),

@@ -289,7 +289,8 @@ fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {
 }
 
 pub(crate) fn check_version(version: u8, what: &str) -> io::Result<()> {
-    if matches!(version, 1..=3 | 6..=FORMAT_VERSION) {
+    if matches!(version, 1..=3 | 6..=FORMAT_VERSION) || cfg!(feature = "next-release") && version == FORMAT_VERSION + 1
+    {
         return Ok(());
     }
     let message =

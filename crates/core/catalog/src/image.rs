@@ -19,7 +19,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    Catalog, ClockLeads, CopyName, Doubts, FORMAT_VERSION, Mounted, Name, Record, RunAll, Slot,
+    Catalog, ClockLeads, CopyName, Doubts, Mounted, Name, Record, RunAll, Slot,
     absence::Absences,
     former_tenants::FormerTenants,
     history::History,
@@ -161,12 +161,14 @@ impl Image {
 
     /// All that comes before the pins and the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
-        (FORMAT_VERSION, &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads).serialize(out)?;
+        (self.levels.snapshot_version(), &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads)
+            .serialize(out)?;
         (&self.absences.0, &self.given_up, &self.old_pins, &self.former_tenants).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| frozen.mounted.adopted_in)).serialize(out)?;
         (&self.header.history.signing, &self.header.history.forgiven).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)?;
-        (&self.levels, self.keep_lag_ms).serialize(out)
+        self.levels.write(out)?;
+        self.keep_lag_ms.serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).

@@ -3,21 +3,45 @@
 //! A mount and a raise are decided by their order in the log. A new instance's release is not known until it is logged, so
 //! a raise that follows its mount is void. A mount that follows the raise is judged by the new level, before it is fenced.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{InstanceId, Level, NamespaceId, Release, probe};
 
-use crate::{Catalog, Change, Mounted};
+use crate::{Catalog, Change, FORMAT_VERSION, Mounted, legacy::read_if};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Levels {
     cluster: Level,
     /// With the instance that said so.
     releases: Arc<BTreeMap<NamespaceId, (InstanceId, Release)>>,
+    #[cfg(feature = "next-release")]
+    #[borsh(skip)]
+    pub note: Option<u64>,
 }
 
 impl Levels {
+    /// The newest that every release of this level reads.
+    pub fn snapshot_version(&self) -> u8 {
+        FORMAT_VERSION + u8::from(cfg!(feature = "next-release") && self.cluster == Level::SUPPORTED)
+    }
+
+    pub fn write(&self, out: &mut impl io::Write) -> io::Result<()> {
+        #[cfg(feature = "next-release")]
+        if self.snapshot_version() > FORMAT_VERSION {
+            return (self, self.note).serialize(out);
+        }
+        self.serialize(out)
+    }
+
+    pub fn read(input: &mut impl io::Read, version: u8) -> io::Result<Self> {
+        #[cfg(feature = "next-release")]
+        if version > FORMAT_VERSION {
+            return BorshDeserialize::deserialize_reader(input).map(|(levels, note)| Self { note, ..levels });
+        }
+        read_if(version >= 10, input)
+    }
+
     pub fn forget(&mut self, disk: NamespaceId) {
         Arc::make_mut(&mut self.releases).remove(&disk);
     }
@@ -27,6 +51,11 @@ impl Catalog {
     /// Nothing of a higher one may be logged, written to a disk or sent.
     pub fn level(&self) -> Level {
         self.levels.cluster
+    }
+
+    #[cfg(feature = "next-release")]
+    pub fn note(&self) -> Option<u64> {
+        self.levels.note
     }
 
     /// What the disk's latest instance runs, once it has said.

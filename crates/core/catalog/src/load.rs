@@ -152,7 +152,7 @@ impl Preamble {
         header.history.signing = Option::deserialize_reader(input)?;
         header.history.forgiven = legacy::read_if(version >= 9, input)?;
         let labels = legacy::read_if(version >= 9, input)?;
-        let levels = legacy::read_if(version >= 10, input)?;
+        let levels = Levels::read(input, version)?;
         let keep_lag_ms = legacy::read_if(version >= 10, input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;

@@ -156,6 +156,8 @@ impl Master {
             recent: self.reports.recent(),
             misses: self.ranking.misses.total(),
             saturated: Vec::new(),
+            #[cfg(feature = "next-release")]
+            note: catalog.note(),
             totals: self.lookups.add_totals(Totals { evicted: catalog.evicted(), ..self.out.totals }),
         }
     }

@@ -3,7 +3,10 @@
 //! The log judges the disks. A master's release is what its latest link said, and counts only while it can be heard. One that
 //! is put back just as the level rises is like one that returns later: it stops when it comes to that entry.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use kvkeep_catalog::{Catalog, TermCommand};
 use kvkeep_protocol::{
@@ -12,7 +15,7 @@ use kvkeep_protocol::{
     release::{Clients, Server, ServerRole, TooOld, UpgradeStatus, list_servers},
 };
 
-use crate::{Master, context::Caller};
+use crate::{Master, context::Caller, role};
 
 #[derive(Default)]
 pub(crate) struct Releases {
@@ -60,10 +63,19 @@ impl Master {
         // A tenant's word begins no upgrade.
         let running = servers.iter().filter(|it| !it.dormant && it.role != ServerRole::Lender);
         let target = running.filter_map(|it| Some(it.release.as_ref()?.level)).fold(catalog.level(), Ord::max);
-        let mut counts = BTreeMap::new();
-        self.releases.clients.values().for_each(|release| *counts.entry(release).or_default() += 1);
-        let clients = counts.into_iter().map(|(release, count)| Clients { release: release.clone(), count }).collect();
-        UpgradeStatus { level: catalog.level(), target, servers, clients }
+        UpgradeStatus { level: catalog.level(), target, servers, clients: self.clients_by_release() }
+    }
+
+    fn clients_by_release(&self) -> Vec<Clients> {
+        let (mut lent, mut counts) = (BTreeSet::new(), BTreeMap::new());
+        // A lender's disk has a connection of its own.
+        if let role::Role::Primary(primary) = &self.role {
+            lent.extend(primary.links_of_disks());
+        }
+        for (_, release) in self.releases.clients.iter().filter(|(link, _)| !lent.contains(link)) {
+            *counts.entry(release).or_default() += 1;
+        }
+        counts.into_iter().map(|(release, count)| Clients { release: release.clone(), count }).collect()
     }
 
     /// On the primary. With nothing to raise it still goes through the log, so that no deposed primary confirms it.

@@ -245,6 +245,12 @@ impl Node {
     }
 
     fn on_order(&mut self, now: Time, connection: ConnectionId, order: NodeOrder) {
+        #[cfg(feature = "next-release")]
+        if let NodeOrder::Alive { note, .. } = order
+            && self.level() == Level::SUPPORTED
+        {
+            self.superblock.note = Some(note.unwrap_or_default());
+        }
         match order {
             NodeOrder::Describe { token, copies, verify } => self.describe(token, copies, verify),
             NodeOrder::Fence { mark, mount, key, level } => {
@@ -273,7 +279,7 @@ impl Node {
                     tracing::info!(namespace = %self.namespace(), %epoch, %mount, objects = self.objects(), "open");
                 }
             }
-            NodeOrder::Alive { mark, oldest_grant } => {
+            NodeOrder::Alive { mark, oldest_grant, .. } => {
                 if let Some(fence) = self.fence.as_mut().filter(|fence| fence.mark.is_same_epoch(mark)) {
                     fence.raise_floor(oldest_grant);
                     self.raise_mark(mark);

@@ -88,6 +88,9 @@ pub(crate) struct Superblock {
     pub recovery: Recovery,
     #[borsh(skip)]
     pub recent: Recent,
+    #[cfg(feature = "next-release")]
+    #[borsh(skip)]
+    pub note: Option<u64>,
 }
 
 fn write_unsigned(mark: &Option<Mark>, out: &mut impl io::Write) -> io::Result<()> {
@@ -137,6 +140,13 @@ impl Superblock {
         let mut block = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
         let signature = self.mark.map_or(0, |mark| mark.signature);
         (self, signature).serialize(&mut block).expect("writing to memory cannot fail");
+        #[cfg(feature = "next-release")]
+        if let Some(note) = self.note {
+            block.splice(
+                MAGIC.len()..HEADER_BYTES,
+                (FORMAT_VERSION + 1).to_le_bytes().into_iter().chain(note.to_le_bytes()),
+            );
+        }
         block.resize(CHECKED_BYTES, 0);
         block.extend(XxHash3_64::oneshot(&block).to_le_bytes());
         block.extend(self.recent.encode(self.first_id(), self.sequence));
@@ -157,6 +167,11 @@ impl Superblock {
             return Err(OpenError::Damaged);
         } else if let Some(version) = unknown_version(block) {
             return Err(OpenError::UnknownVersion(version));
+        }
+        #[cfg(feature = "next-release")]
+        if checked[MAGIC.len()..].starts_with(&(FORMAT_VERSION + 1).to_le_bytes()) {
+            let (note, found, signature) = <(u64, Self, u64)>::deserialize(&mut &checked[HEADER_BYTES..])?;
+            return Ok(Self { note: Some(note), mark: found.mark.map(|mark| Mark { signature, ..mark }), ..found });
         }
         <(Self, u64)>::deserialize(&mut &checked[HEADER_BYTES..])
             .ok()
@@ -208,7 +223,7 @@ impl Superblock {
 
 fn unknown_version(block: &[u8]) -> Option<u32> {
     let version = u32::from_le_bytes(*block.strip_prefix(MAGIC)?.first_chunk()?);
-    (!(1..=FORMAT_VERSION).contains(&version)).then_some(version)
+    (!(1..=FORMAT_VERSION + cfg!(feature = "next-release") as u32).contains(&version)).then_some(version)
 }
 
 /// What a disk was last formatted or grown to, and whose it is.

@@ -81,6 +81,8 @@ pub enum AdminRequest {
         /// Dormant disks may be behind. They are refused until they return with the later release.
         skip_dormant: bool,
     },
+    #[cfg(feature = "next-release")]
+    Note(u64),
     /// What a request from a later release is read as. It is refused in these words.
     #[wire(unknown)]
     Unknown(String),
@@ -139,6 +141,9 @@ pub struct ClusterStatus {
     /// What this master has counted while it was the primary.
     pub misses: Misses,
     pub saturated: Vec<Saturation>,
+    #[cfg(feature = "next-release")]
+    #[wire(added)]
+    pub note: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Wire, Serialize, Deserialize)]

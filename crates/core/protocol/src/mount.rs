@@ -171,6 +171,9 @@ pub enum NodeOrder {
     Alive {
         mark: Mark,
         oldest_grant: ExtentGeneration,
+        #[cfg(feature = "next-release")]
+        #[wire(added)]
+        note: Option<u64>,
     },
     /// These copies are in no record and never will be, so their index entries may go. Best effort, but for those
     /// that a report listed.

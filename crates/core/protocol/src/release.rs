@@ -11,7 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, NamespaceId, limits::MAX_VERSION_BYTES, wire::Wire};
 
 /// This release. Releases that share a version of the wire may run together.
-pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+pub const VERSION: &str = if cfg!(feature = "next-release") {
+    concat!(env!("CARGO_PKG_VERSION"), "+next")
+} else {
+    env!("CARGO_PKG_VERSION")
+};
 
 /// Counts the releases that store or send something which the one before can't follow.
 #[derive(
@@ -21,7 +25,7 @@ pub struct Level(pub u32);
 
 impl Level {
     /// The newest that this build can follow.
-    pub const SUPPORTED: Self = Self(1);
+    pub const SUPPORTED: Self = Self(1 + cfg!(feature = "next-release") as u32);
 }
 
 /// Of a log that has never been raised.

@@ -67,6 +67,9 @@ struct Hello {
     /// Only masters are told.
     #[wire(added)]
     release: Option<Release>,
+    #[cfg(feature = "next-release")]
+    #[wire(added)]
+    process: u32,
 }
 
 #[derive(Wire)]
@@ -106,7 +109,15 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         Target::Tunnel => Service::Tunnel,
     };
     let release = (service == Service::Master).then(Release::current);
-    let hello = Hello { service, role: own.role.clone(), cluster: own.cluster(), name: own.cluster_name(), release };
+    let hello = Hello {
+        service,
+        role: own.role.clone(),
+        cluster: own.cluster(),
+        name: own.cluster_name(),
+        release,
+        #[cfg(feature = "next-release")]
+        process: std::process::id(),
+    };
     let configs = own.keyring.as_ref().map(|keyring| keyring.current());
     let mut transport = match &configs {
         None => {

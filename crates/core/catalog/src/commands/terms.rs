@@ -39,12 +39,24 @@ pub enum TermCommand {
     ForcedApart { times: u32, at_start: u32, shown: Vec<Mark> } = 144,
     /// Void unless every disk is known to be served by a release that supports that level.
     RaiseLevel { to: Level, skip_dormant: bool } = 145,
+    #[cfg(feature = "next-release")]
+    Note(u64) = 158,
     /// The secret that signs marks, unless the log has one already. It comes before a `Promote`.
     Sign(MarkKey) = 159,
 }
 
 impl TermCommand {
-    pub(crate) const TAGS: &[u8] = &[0, 11, 17, 18, 144, 145, 159];
+    pub(crate) const TAGS: &[u8] = &[
+        0,
+        11,
+        17,
+        18,
+        144,
+        145,
+        #[cfg(feature = "next-release")]
+        158,
+        159,
+    ];
 }
 
 impl Catalog {
@@ -79,6 +91,8 @@ impl Catalog {
                 self.history.signing.get_or_insert(Signing { key, since: self.last_mount });
             }
             TermCommand::RaiseLevel { to, skip_dormant } => self.raise_level(to, skip_dormant, changes),
+            #[cfg(feature = "next-release")]
+            TermCommand::Note(note) => self.levels.note = Some(note),
             TermCommand::Barrier(token) => changes.push(Change::Barrier(token)),
         }
     }

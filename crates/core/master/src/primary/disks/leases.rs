@@ -33,7 +33,16 @@ pub(crate) fn heartbeat(
         tracing::info!(namespace = %mounted.id, ?health, "heard from");
     }
     let oldest_grant = namespaces[number].serving().map(Serving::oldest_grant).unwrap_or_default();
-    cx.out.order(link, mounted.id, NodeOrder::Alive { mark: cx.catalog.mark(), oldest_grant });
+    cx.out.order(
+        link,
+        mounted.id,
+        NodeOrder::Alive {
+            mark: cx.catalog.mark(),
+            oldest_grant,
+            #[cfg(feature = "next-release")]
+            note: cx.catalog.note(),
+        },
+    );
 }
 
 impl Leases {

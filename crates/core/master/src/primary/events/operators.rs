@@ -2,7 +2,7 @@
 
 use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
-    Address, Epoch, Level, NamespaceId, TenantId,
+    Address, ConnectionId, Epoch, Level, NamespaceId, TenantId,
     admin::{AdminRequest, NamespaceStatus, Problem},
     mount::Load,
 };
@@ -29,6 +29,15 @@ impl Primary {
             }
             AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, tenant),
             AdminRequest::HandOver(to) => self.handover.prepare(cx, caller, to),
+            #[cfg(feature = "next-release")]
+            AdminRequest::Note(_) if cx.catalog.level() < Level::SUPPORTED => {
+                let why = format!("a note needs {}: run `kvkeep upgrade finish`", Level::SUPPORTED);
+                cx.out.answer(caller, kvkeep_protocol::admin::AdminReply::Refused(why));
+            }
+            #[cfg(feature = "next-release")]
+            AdminRequest::Note(note) => {
+                self.admin.apply(cx, caller, &Command::Term(kvkeep_catalog::TermCommand::Note(note)))
+            }
             other => unreachable!("{other:?} is for the master, not the primary"),
         }
     }
@@ -62,6 +71,10 @@ impl Primary {
         status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).average };
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
         status.ahead |= self.mounts.is_ahead(namespace.id);
+    }
+
+    pub fn links_of_disks(&self) -> impl Iterator<Item = ConnectionId> {
+        self.namespaces.iter().filter_map(|(_, namespace)| namespace.link)
     }
 
     pub fn disks_ahead(&self) -> impl Iterator<Item = (NamespaceId, Option<TenantId>)> {

@@ -1,0 +1,179 @@
+//! A cluster with credentials and its workers, each of which may run either release.
+
+use std::{
+    env,
+    ffi::OsString,
+    fs::File,
+    net::TcpStream,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    thread,
+    time::Instant,
+};
+
+use anyhow::Result;
+use kvkeep::{Client, Config};
+use kvkeep_cluster::{Cluster, PATIENCE, Port, Process, Spec, eventually};
+use kvkeep_protocol::release::UpgradeStatus;
+use rustix::process::Signal;
+
+use crate::common::{PROGRAM, Ran, get};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Build {
+    This,
+    Next,
+}
+
+impl Build {
+    pub fn program(self) -> PathBuf {
+        match self {
+            Self::This => PROGRAM.into(),
+            Self::Next => Path::new(&env::var_os("NEXT_RELEASE").expect("run scripts/test-upgrade")).join("kvkeep"),
+        }
+    }
+
+    pub fn version(self) -> String {
+        format!("{}{}", kvkeep_protocol::VERSION, if self == Self::Next { "+next" } else { "" })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Member {
+    Master(usize),
+    Node(usize),
+    Worker(usize),
+}
+
+pub struct Fleet {
+    pub workers: Vec<Process>,
+    pub cluster: Cluster,
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for process in self.cluster.processes().chain(&mut self.workers).filter(|_| thread::panicking()) {
+            println!("--- {}\n{}", process.name, process.log_tail(10));
+        }
+    }
+}
+
+impl Fleet {
+    /// Starts nothing.
+    pub fn plan(spec: Spec) -> Result<Self> {
+        kvkeep_cluster::set_program(PROGRAM.as_ref());
+        let spec = Spec { tenants: vec!["acme".into()], disk_size: 96 << 20, ..spec };
+        Ok(Self { cluster: Cluster::plan(spec)?, workers: Vec::new() })
+    }
+
+    pub fn credentials(&self) -> PathBuf {
+        self.cluster.credentials().expect("it has a tenant")
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let config = Config::new(self.cluster.addresses(), "acme");
+        Ok(Client::new(Config { credentials: Some(self.credentials()), ..config })?)
+    }
+
+    pub fn history(&self) -> PathBuf {
+        self.cluster.dir().join("history")
+    }
+
+    /// It makes every kind of call, and records them. All workers share one local cache.
+    pub fn start_worker(&mut self, lends: bool) -> Result<()> {
+        let (name, port) = (format!("worker-{}", self.workers.len()), Port::free()?);
+        let disk = self.cluster.dir().join(format!("{name}.disk"));
+        let words = "chaos load --tenants=acme --keys=256 --threads=1 --duration=1h --usual-timeout=1s";
+        let mut argv = Vec::from_iter([PROGRAM].into_iter().chain(words.split(' ')).map(OsString::from));
+        let mut flag = |name: &str, value: OsString| argv.extend([name.into(), value]);
+        flag("--masters", self.cluster.masters_flag().into());
+        flag("--credentials", self.credentials().into());
+        flag("--out", self.history().into());
+        flag("--local-cache", self.cluster.dir().join("cache").into());
+        if lends {
+            flag("--disk", disk.clone().into());
+            flag("--listen", port.address().as_str().into());
+        }
+        self.workers.push_mut(Process::new(name, port, disk, argv)).start()
+    }
+
+    pub fn process(&mut self, member: Member) -> &mut Process {
+        match member {
+            Member::Master(index) => &mut self.cluster.masters[index],
+            Member::Node(index) => &mut self.cluster.nodes[index],
+            Member::Worker(index) => &mut self.workers[index],
+        }
+    }
+
+    pub fn run(&self, build: Build, words: &str) -> Ran {
+        let mut command = Command::new(build.program());
+        command.args(words.split(' ')).env_clear().stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.env("KVKEEP_MASTERS", self.cluster.masters_flag()).env("KVKEEP_CREDENTIALS", self.credentials());
+        Ran::to_the_end(command)
+    }
+
+    pub fn status(&self) -> UpgradeStatus {
+        serde_json::from_value(self.run(Build::This, "upgrade status --json --timeout=60s").json()).unwrap()
+    }
+
+    pub fn stop(&mut self, member: Member) {
+        let process = self.process(member);
+        if process.pid().is_some() {
+            process.signal(Signal::TERM);
+            let status = process.finish(Instant::now() + PATIENCE);
+            assert!(status.is_some_and(|it| it.success()), "{member:?}: {status:?}");
+        }
+    }
+
+    /// Restarts it with that program, and waits as docs/upgrades.md says.
+    pub fn roll(&mut self, member: Member, build: Build) -> Result<()> {
+        println!("{member:?} to {build:?}");
+        self.stop(member);
+        let files = || self.history().read_dir().map_or(0, Iterator::count);
+        let (histories, history) = (files(), self.history());
+        let process = self.process(member);
+        process.argv[0] = build.program().into();
+        process.start()?;
+        let (address, serves) = (process.address.clone(), process.data.exists());
+        eventually("it to be ready", || {
+            assert!(process.is_running(), "{member:?} has ended");
+            Ok(match member {
+                Member::Worker(_) => history.read_dir()?.count() > histories,
+                _ => TcpStream::connect(address.as_str()).is_ok() && get(&address, "/readyz").0 == 200,
+            })
+        })?;
+        eventually("the primary to know its release", || {
+            let mut releases = self.status().servers.into_iter().filter(|it| it.address == address && !it.dormant);
+            Ok(!serves || releases.any(|it| it.release.is_some_and(|release| release.version == build.version())))
+        })
+    }
+
+    /// Starts it with this release, which must exit. Gives its last words.
+    pub fn refusal(&mut self, member: Member) -> Result<String> {
+        self.stop(member);
+        let process = self.process(member);
+        process.argv[0] = PROGRAM.into();
+        process.start()?;
+        assert_eq!(process.finish(Instant::now() + PATIENCE).and_then(|it| it.code()), Some(1), "{member:?}");
+        Ok(process.log_tail(3))
+    }
+
+    pub fn take_snapshots(&mut self) -> Result<()> {
+        for master in &mut self.cluster.masters {
+            let earlier = master.snapshots()?.finished.pop_last();
+            eventually("a snapshot", || {
+                master.ask_for_snapshot();
+                Ok(master.snapshots()?.finished.pop_last() > earlier)
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The higher of its two superblocks' versions.
+    pub fn disk_format(&mut self, member: Member) -> Result<u8> {
+        let mut blocks = [0; 8192];
+        File::open(&self.process(member).data)?.read_exact_at(&mut blocks, 0)?;
+        Ok(blocks[12].max(blocks[4096 + 12]))
+    }
+}
