@@ -24,7 +24,7 @@ def awaited(cache, call, *arguments, **options):
 
 def queued(cache, call, *arguments, **options):
     with cache.queue() as queue:
-        getattr(queue, f"submit_{call}")(*arguments, **options)
+        getattr(queue, f"submit_{call}".removesuffix("_many"))(*arguments, **options)
         [completion] = queue.poll(None)
     return completion.statuses, next((result.cause for result in completion.results if result.cause), None)
 
