@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use kvkeep::{Client, Status};
+use kvkeep_cluster::usage::Cost;
 use serde_json::json;
 
 use super::{
@@ -35,18 +36,22 @@ pub fn block_sizes(args: &Args) -> Result<()> {
             "the local cache did not take every block"
         );
     }
-    prefixes().try_for_each(|(kind, prefix)| time_load(&kinds[kind], &client, prefix).map(drop))?;
+    prefixes().try_for_each(|(kind, prefix)| time_load(&stage, &kinds[kind], &client, prefix).map(drop))?;
 
     let (mut loads, began) = (vec![Vec::new(); kinds.len()], Instant::now());
+    let mut cpu_seconds = vec![0.0; kinds.len()];
     while began.elapsed() < args.duration {
         for (kind, prefix) in prefixes() {
-            loads[kind].push(time_load(&kinds[kind], &client, prefix)?);
+            let (took, cost) = time_load(&stage, &kinds[kind], &client, prefix)?;
+            loads[kind].push(took);
+            cpu_seconds[kind] += cost.client_cpu_seconds + cost.server_cpu_seconds;
         }
     }
     let ms_per_byte = |kind: usize| Some(percentile_ms(loads[kind].clone(), 50)? / cuts[kind].prefix_bytes() as f64);
     cuts.iter().enumerate().try_for_each(|(kind, cut)| {
         args.print(json!({
             "block_size": cut.block_size,
+            "cpu_ms": cpu_seconds[kind] * 1e3 / loads[kind].len() as f64,
             "loads": loads[kind].len(),
             "p50_ms": percentile_ms(loads[kind].clone(), 50),
             "p99_ms": percentile_ms(loads[kind].clone(), 99),
@@ -66,12 +71,15 @@ fn time_save(kind: &Prefixes, client: &Client, prefix: u64) -> Result<Duration> 
     })
 }
 
-fn time_load(kind: &Prefixes, client: &Client, prefix: u64) -> Result<Duration> {
-    let mut began = Instant::now();
-    let (hits, ended) = kind.read(prefix, |keys, buffers| {
-        began = Instant::now();
-        Ok(vec![true; client.load_prefix(keys, buffers)?])
+/// The cost is of all the processes, without the check of the bytes.
+fn time_load(stage: &Stage, kind: &Prefixes, client: &Client, prefix: u64) -> Result<(Duration, Cost)> {
+    let mut measured = None;
+    let (hits, _) = kind.read(prefix, |keys, buffers| {
+        let (before, began) = (Cost::so_far(Some(&stage.cluster))?, Instant::now());
+        let hits = client.load_prefix(keys, buffers)?;
+        measured = Some((began.elapsed(), Cost::so_far(Some(&stage.cluster))?.since(before)));
+        Ok(vec![true; hits])
     })?;
     ensure!(hits == usize::from(kind.args.blocks), "a load gave only {hits} blocks");
-    Ok(ended - began)
+    Ok(measured.expect("the load has run"))
 }

@@ -1,4 +1,4 @@
-//! The least CPU that a node could spend on a gigabyte: each thing that it must do to a chunk, timed by itself.
+//! The least CPU that a node and a client could spend on a gigabyte: each thing that they must do to a chunk, timed by itself.
 
 use std::{
     fs::File,
@@ -44,20 +44,25 @@ pub fn roofline(args: &Args) -> Result<()> {
         black_box(&mut warm[..CHUNK_BYTES]).copy_from_slice(cold_chunk(number));
         Ok(())
     })?;
+    let [send_unpaced, receive] = send(&network, Some("reno"))?;
     args.print(json!({
         "checksum": checksum,
         "aes_from_cache": seal(|_| cold_chunk(0))?,
         "aes_from_ram": seal(cold_chunk)?,
-        "send": send(&network, None)?,
-        "send_unpaced": send(&network, Some("reno"))?,
+        "send": send(&network, None)?[0],
+        "send_unpaced": send_unpaced,
+        "receive": receive,
         "read": args.disks.first().map(|disk| read(&File::open(disk)?, &mut warm)).transpose()?,
         "copy_from_ram": copy,
     }))
 }
 
+fn cpu_time() -> Result<Duration> {
+    Ok(Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))?)
+}
+
 /// This thread's CPU seconds for each GB, when each `step` handles so many bytes.
 fn cost(bytes: usize, mut step: impl FnMut(usize) -> io::Result<()>) -> Result<f64> {
-    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
     let (began, cpu_before) = (Instant::now(), cpu_time()?);
     let mut steps = 0;
     while began.elapsed() < TIME_FOR_EACH {
@@ -85,8 +90,8 @@ fn seal<'a>(chunk: impl Fn(usize) -> &'a [u8]) -> Result<f64> {
     })
 }
 
-/// Plain TCP from a node to a worker. Across veth, the sender also pays for the router and for the receiver's half of TCP.
-fn send(network: &Network, congestion_control: Option<&str>) -> Result<f64> {
+/// Plain TCP from a node to a worker, at each end. Across veth, the sender also pays for the router and for the receiver's half of TCP.
+fn send(network: &Network, congestion_control: Option<&str>) -> Result<[f64; 2]> {
     let _on_node = network.nodes[0].visit()?;
     let listener = TcpListener::bind((network.nodes[0].ip, 0))?;
     if let Some(name) = congestion_control {
@@ -95,9 +100,13 @@ fn send(network: &Network, congestion_control: Option<&str>) -> Result<f64> {
     let _on_worker = network.worker(0).visit()?;
     let receiver = TcpStream::connect(listener.local_addr()?)?;
     let (mut sender, _) = listener.accept()?;
-    thread::spawn(move || io::copy(&mut io::BufReader::with_capacity(CHUNK_BYTES, receiver), &mut io::sink()));
+    let receiving = thread::spawn(move || {
+        let bytes = io::copy(&mut io::BufReader::with_capacity(CHUNK_BYTES, receiver), &mut io::sink())?;
+        anyhow::Ok(cpu_time()?.as_secs_f64() / bytes as f64 * 1e9)
+    });
     let chunk = vec![1; CHUNK_BYTES];
-    cost(CHUNK_BYTES, |_| sender.write_all(&chunk))
+    let sending = cost(CHUNK_BYTES, move |_| sender.write_all(&chunk))?;
+    Ok([sending, receiving.join().expect("it does not panic")?])
 }
 
 /// Direct reads of the start of a device. A loop device's own copy is made by a kernel thread, and does not count here.

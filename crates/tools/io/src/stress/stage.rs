@@ -46,7 +46,7 @@ impl<'a> Stage<'a> {
         }
         if let Some((name, network)) = args.congestion_control.as_ref().zip(cluster.network.as_ref()) {
             for machine in network.nodes.iter().chain(&network.workers) {
-                machine.configure("ip", &format!("route change default dev uplink congctl {name}\n"))?;
+                machine.configure("ip", &format!("route change default dev uplink congctl lock {name}\n"))?;
             }
         }
         change(&mut cluster)?;
