@@ -14,7 +14,7 @@ use pyo3::{
 
 use crate::{
     errors::{InvalidBufferError, raised},
-    tensors::Movable,
+    tensors::{Movable, PlainOwner},
 };
 
 pub type Slices = Vec<(*mut u8, usize)>;
@@ -92,6 +92,7 @@ pub struct Held {
     copies: Vec<Py<PyBytes>>,
     stand_ins: Vec<StandIn>,
     buffers: usize,
+    plain_owner: PlainOwner,
 }
 
 /// Takes a get's bytes in place of a tensor.
@@ -138,7 +139,8 @@ impl Held {
         // SAFETY: `piece` is a live object, and the GIL is held.
         if unsafe { ffi::PyObject_CheckBuffer(piece.as_ptr()) } != 0 {
             let (address, length) = self.view(piece, access).map_err(|cause| unusable(py, cause))?;
-            return match Movable::under(piece, address.addr(), length).map_err(|cause| unusable(py, cause))? {
+            let tensor = Movable::under(piece, address.addr(), length, &mut self.plain_owner);
+            return match tensor.map_err(|cause| unusable(py, cause))? {
                 Some(tensor) => self.tensor(py, tensor, access, offset),
                 None => Ok((address, length)),
             };

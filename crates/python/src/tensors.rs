@@ -9,7 +9,7 @@ use std::ptr;
 use pyo3::{
     intern,
     prelude::*,
-    types::{PyMemoryView, PyString},
+    types::{PyByteArray, PyBytes, PyMemoryView, PyString},
 };
 
 use crate::errors::InvalidBufferError;
@@ -28,6 +28,11 @@ pub struct Movable {
     pub length: usize,
 }
 
+/// The last owner of memory that was found to be no tensor. A call's buffers mostly share one, and asking it for attributes
+/// that it lacks would cost more than all else that is done for a buffer.
+#[derive(Default)]
+pub struct PlainOwner(Option<Py<PyAny>>);
+
 impl Movable {
     pub fn of_tensor(tensor: &Bound<'_, PyAny>) -> PyResult<Self> {
         let movable = Self { tensor: tensor.clone().unbind(), array_offset: None, length: length_of(tensor)? };
@@ -35,15 +40,27 @@ impl Movable {
     }
 
     /// `None` unless the exporter's memory is a tensor's, as after `tensor.numpy()`.
-    pub fn under(exporter: &Bound<'_, PyAny>, address: usize, length: usize) -> PyResult<Option<Self>> {
+    pub fn under(
+        exporter: &Bound<'_, PyAny>,
+        address: usize,
+        length: usize,
+        plain: &mut PlainOwner,
+    ) -> PyResult<Option<Self>> {
         let py = exporter.py();
         let mut owner = exporter.clone();
         for _ in 0..MOST_BASES {
+            let is_builtin = owner.is_exact_instance_of::<PyBytes>() || owner.is_exact_instance_of::<PyByteArray>();
+            if is_builtin || plain.0.as_ref().is_some_and(|plain| owner.is(plain)) {
+                return Ok(None);
+            }
             let link = if owner.is_instance_of::<PyMemoryView>() { intern!(py, "obj") } else { intern!(py, "base") };
             let Some(base) = owner.getattr_opt(link)?.filter(|base| !base.is_none()) else { break };
             owner = base;
         }
-        if length == 0 || owner.is(exporter) || !owner.hasattr(intern!(py, "untyped_storage"))? {
+        if length == 0 || owner.is(exporter) {
+            return Ok(None);
+        } else if !owner.hasattr(intern!(py, "untyped_storage"))? {
+            plain.0 = Some(owner.unbind());
             return Ok(None);
         }
         let start = number(&owner.call_method0(intern!(py, "untyped_storage"))?, intern!(py, "data_ptr"))?;

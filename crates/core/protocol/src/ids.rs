@@ -124,12 +124,14 @@ wide_id! {
 }
 
 fn digest(parts: &[&[u8]]) -> [u8; 16] {
-    let mut hasher = blake3::Hasher::new();
+    // For so few bytes, one call is faster than a hasher.
+    let mut input = smallvec::SmallVec::<[u8; 256]>::new();
     for part in parts {
-        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+        input.extend_from_slice(&(part.len() as u64).to_le_bytes());
+        input.extend_from_slice(part);
     }
     let mut out = [0; 16];
-    out.copy_from_slice(&hasher.finalize().as_bytes()[..16]);
+    out.copy_from_slice(&blake3::hash(&input).as_bytes()[..16]);
     out
 }
 
