@@ -21,6 +21,7 @@ mod holder;
 mod lane;
 mod link;
 mod master_links;
+mod pacing;
 mod scratch;
 mod security;
 mod sender;
@@ -42,8 +43,19 @@ pub use holder::Holder;
 pub use lane::{Lane, LaneReceiver, LaneSender};
 pub use link::{Accepted, FrameReader, Link};
 pub use master_links::{LinkEvent, LinkSender, MasterLinks};
+pub use pacing::Pacing;
 pub use scratch::Scratch;
 pub use security::{Security, SecurityArgs};
 pub use sender::FrameSender;
 pub use threads::Threads;
 pub use web::Viewer;
+
+/// The number in `TRIAL_<name>`.
+pub fn trial(name: &str, default: usize) -> usize {
+    static ALL: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
+        std::env::vars()
+            .filter_map(|(name, value)| Some((name.strip_prefix("TRIAL_")?.into(), value.parse().ok()?)))
+            .collect()
+    });
+    ALL.iter().find(|(set, _)| set == name).map_or(default, |(_, value)| *value)
+}

@@ -19,7 +19,7 @@ use kvkeep_protocol::{
 use memmap2::{Advice, MmapMut, MmapRaw};
 
 /// The chunks in a large I/O. That is a megabyte, past which neither a drive nor the CPU gains.
-pub(crate) const SPAN: u32 = 4;
+pub(crate) const SPAN: u32 = 16;
 
 /// Buffers for the I/Os of bodies, smallest first. The schedulers bound bytes of footprints, so a buffer's size must follow.
 pub(crate) struct Buffers(Vec<Arc<Pool>>);
@@ -27,7 +27,7 @@ pub(crate) struct Buffers(Vec<Arc<Pool>>);
 impl Buffers {
     pub fn new() -> Self {
         let small = (0..).map(|doublings| (BLOCK_BYTES as usize) << doublings).take_while(|bytes| *bytes < CHUNK_BYTES);
-        Self(small.chain([1, SPAN].map(bytes_for)).map(Pool::new).collect())
+        Self(small.chain([1, 4, 8, SPAN].map(bytes_for)).map(Pool::new).collect())
     }
 
     /// With room for this many chunks, up to a [`SPAN`], or for all of a copy with this footprint.
@@ -37,7 +37,8 @@ impl Buffers {
     }
 
     pub fn trim(&self) {
-        self.0.iter().for_each(|pool| pool.trim());
+        // A ring knows its registered buffers by their addresses.
+        self.0.iter().filter(|_| kvkeep_net::trial("RING", 0) == 0).for_each(|pool| pool.trim());
     }
 }
 

@@ -36,7 +36,7 @@ const MAX_UNSENT: usize = 1 << 18;
 
 /// The full chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
 fn span_for(read_ahead: u32) -> u32 {
-    (read_ahead / 2).clamp(1, SPAN)
+    (read_ahead / 2).clamp(1, SPAN.min(kvkeep_net::trial("SPAN", 4) as u32))
 }
 
 /// A peer's tenant, or `None` for a node, and the number that its lanes gave.
@@ -277,6 +277,7 @@ impl Session {
 
     /// It is this transfer's turn.
     pub fn start(self: &Arc<Self>, id: TransferId, due: Time, read_ahead: u32) {
+        let read_ahead = if read_ahead == 16 { kvkeep_net::trial("AHEAD", 16) as u32 } else { read_ahead };
         let mut state = self.state();
         let Some(Transfer { line: (drive, _), stage, .. }) = state.transfers.get_mut(&id) else { return };
         let drive = *drive;
