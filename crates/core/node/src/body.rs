@@ -248,17 +248,6 @@ impl Reader {
         layout.footprint.min(chunks * layout.longest_chunk() + layout.table_bytes() + 2 * BLOCK)
     }
 
-    /// Where the blocks with the table begin, and their length.
-    pub fn table_place(&self) -> (u64, usize) {
-        let at = block_start(self.layout.table_at());
-        (at as u64, self.layout.footprint - at)
-    }
-
-    /// Whether so many chunks are the whole run.
-    pub fn is_whole(&self, chunks: usize) -> bool {
-        chunks == self.layout.chunks()
-    }
-
     /// Reads one chunk and verifies it.
     pub fn read(
         &self,

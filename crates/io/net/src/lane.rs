@@ -114,7 +114,6 @@ impl Lane {
                 socket: writing,
                 turn: Turn::default(),
                 cipher: sealing,
-                sealed: None,
                 shared: Vec::new(),
             },
             receiver: LaneReceiver {
@@ -132,12 +131,7 @@ impl Lane {
 
 fn tune(socket: &TcpStream) -> io::Result<()> {
     // What waits in the kernel can't be put in order or withdrawn, so little may.
-    set_option(
-        socket,
-        libc::IPPROTO_TCP,
-        libc::TCP_NOTSENT_LOWAT,
-        (crate::trial("UNSENT_KIB", CHUNK_BYTES >> 10) << 10) as libc::c_int,
-    );
+    set_option(socket, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, CHUNK_BYTES as libc::c_int);
     if is_within_machine(socket)? {
         avoid_pacing(&SockRef::from(socket));
     }
@@ -174,8 +168,6 @@ pub struct LaneSender {
     cipher: Option<Cipher>,
     /// The record that frames and small bodies are gathering in.
     shared: Vec<u8>,
-    /// Sealed records that wait to share a system call and its packets, and their length.
-    sealed: Option<(Scratch, usize)>,
 }
 
 impl LaneSender {
@@ -192,7 +184,7 @@ impl LaneSender {
         self.send_with(message, &[]).await
     }
 
-    /// Sends a message and then at most a chunk of bytes. Both may wait here until [`Self::flush`].
+    /// Sends a message and then at most a chunk of bytes. If those are few, both may wait here until [`Self::flush`].
     pub async fn send_with(&mut self, message: &impl Wire, body: &[u8]) -> io::Result<()> {
         if self.shared.len() >= BULK_BYTES as usize - MAX_FRAME_BYTES - PREFIX_BYTES {
             self.flush().await?;
@@ -209,19 +201,7 @@ impl LaneSender {
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
-        if !self.shared.is_empty() {
-            self.write(&[]).await?;
-        }
-        self.make_room(usize::MAX).await
-    }
-
-    /// Sends the sealed records, unless so many more bytes fit beside them.
-    async fn make_room(&mut self, bytes: usize) -> io::Result<()> {
-        let most = crate::trial("GATHER_KIB", 0) << 10;
-        match self.sealed.take_if(|(sealed, end)| sealed.len().min(most).saturating_sub(*end) < bytes) {
-            Some((sealed, end)) => unless_stalled(self.socket.write_all(&sealed[..end])).await,
-            None => Ok(()),
-        }
+        if self.shared.is_empty() { Ok(()) } else { self.write(&[]).await }
     }
 
     /// Writes the shared record, and then `body` as another.
@@ -229,21 +209,18 @@ impl LaneSender {
         let shared = std::mem::take(&mut self.shared);
         let records = &[&shared[..], body][..1 + usize::from(!body.is_empty())];
         let lengths = [shared.len(), body.len()].map(|length| (length as u32).to_le_bytes());
-        let sealed_bytes = records.iter().map(|record| size_of::<u32>() + record.len() + TAG_BYTES).sum();
-        self.make_room(sealed_bytes).await?;
         let Some(cipher) = &mut self.cipher else {
             let mut parts = [&lengths[0][..], &shared, &lengths[1], body].map(IoSlice::new);
             return unless_stalled(write_all(&self.socket, &mut parts[..2 * records.len()])).await;
         };
-        let (sealed, end) = self.sealed.get_or_insert_with(|| (Scratch::take(), 0));
+        let (mut sealed, mut end) = (Scratch::take(), 0);
         for (length, record) in lengths.iter().zip(records) {
-            let out = &mut sealed[*end..][..length.len() + record.len() + TAG_BYTES];
+            let out = &mut sealed[end..][..length.len() + record.len() + TAG_BYTES];
             out[..length.len()].copy_from_slice(length);
             cipher.seal(record, &mut out[length.len()..]);
-            *end += out.len();
+            end += out.len();
         }
-        // The next is likely to be as long.
-        self.make_room(sealed_bytes).await
+        unless_stalled(self.socket.write_all(&sealed[..end])).await
     }
 }
 

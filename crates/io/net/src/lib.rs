@@ -49,13 +49,3 @@ pub use security::{Security, SecurityArgs};
 pub use sender::FrameSender;
 pub use threads::Threads;
 pub use web::Viewer;
-
-/// The number in `TRIAL_<name>`.
-pub fn trial(name: &str, default: usize) -> usize {
-    static ALL: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
-        std::env::vars()
-            .filter_map(|(name, value)| Some((name.strip_prefix("TRIAL_")?.into(), value.parse().ok()?)))
-            .collect()
-    });
-    ALL.iter().find(|(set, _)| set == name).map_or(default, |(_, value)| *value)
-}

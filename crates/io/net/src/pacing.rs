@@ -16,13 +16,8 @@ impl Pacing {
     /// Has this listener's sockets begin unpaced, since pacing can be turned on later but never off.
     pub fn put_off(listener: &TcpListener) -> Self {
         let listener = SockRef::from(listener);
-        Self(
-            listener
-                .tcp_congestion()
-                .ok()
-                .filter(|name| name.starts_with(b"bbr") && crate::trial("UNPACED", 0) == 1)
-                .inspect(|_| avoid_pacing(&listener)),
-        )
+        let paced = listener.tcp_congestion().ok().filter(|name| name.starts_with(b"bbr"));
+        Self(paced.inspect(|_| avoid_pacing(&listener)))
     }
 
     pub fn turn_on(&self, lane: &Lane) {

@@ -23,7 +23,7 @@ pub struct Scratch(Option<MmapMut>);
 
 impl Scratch {
     pub fn take() -> Self {
-        let new = || MmapMut::map_anon(SCRATCH_BYTES.max(crate::trial("GATHER_KIB", 0) << 10)).expect("out of memory");
+        let new = || MmapMut::map_anon(SCRATCH_BYTES).expect("out of memory");
         Self(Some(KEPT.with_borrow_mut(Vec::pop).unwrap_or_else(new)))
     }
 }

@@ -18,8 +18,11 @@ use kvkeep_protocol::{
 };
 use memmap2::{Advice, MmapMut, MmapRaw};
 
-/// The chunks in a large I/O. That is a megabyte, past which neither a drive nor the CPU gains.
-pub(crate) const SPAN: u32 = 16;
+/// The chunks in a large I/O. That is a megabyte, past which a drive gains nothing.
+pub(crate) const SPAN: u32 = 4;
+/// Those in each I/O of a read that has more than this. Every I/O costs five wake-ups, but a shorter read is sooner done if
+/// two lanes share it.
+pub(crate) const LONG_SPAN: u32 = 8;
 
 /// Buffers for the I/Os of bodies, smallest first. The schedulers bound bytes of footprints, so a buffer's size must follow.
 pub(crate) struct Buffers(Vec<Arc<Pool>>);
@@ -27,23 +30,22 @@ pub(crate) struct Buffers(Vec<Arc<Pool>>);
 impl Buffers {
     pub fn new() -> Self {
         let small = (0..).map(|doublings| (BLOCK_BYTES as usize) << doublings).take_while(|bytes| *bytes < CHUNK_BYTES);
-        Self(small.chain([1, 4, 8, SPAN].map(bytes_for)).map(Pool::new).collect())
+        Self(small.chain([1, SPAN, LONG_SPAN].map(bytes_for)).map(Pool::new).collect())
     }
 
-    /// With room for this many chunks, up to a [`SPAN`], or for all of a copy with this footprint.
+    /// With room for this many chunks, up to a [`LONG_SPAN`], or for all of a copy with this footprint.
     pub fn take(&self, chunks: u32, footprint: u64) -> Result<Buffer, Refusal> {
         let bytes = footprint.min(bytes_for(chunks) as u64);
         self.0.iter().find(|pool| pool.buffer_bytes as u64 >= bytes).expect("the last holds a span").take()
     }
 
     pub fn trim(&self) {
-        // A ring knows its registered buffers by their addresses.
-        self.0.iter().filter(|_| kvkeep_net::trial("RING", 0) == 0).for_each(|pool| pool.trim());
+        self.0.iter().for_each(|pool| pool.trim());
     }
 }
 
 fn bytes_for(chunks: u32) -> usize {
-    BUFFER_BYTES + (chunks.clamp(1, SPAN) as usize - 1) * CHUNK_BYTES
+    BUFFER_BYTES + (chunks.clamp(1, LONG_SPAN) as usize - 1) * CHUNK_BYTES
 }
 
 /// The only way to these bytes of a mapping, which goes when its last piece does.

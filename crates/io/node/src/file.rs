@@ -48,7 +48,7 @@ pub(crate) struct DiskFile {
 
 /// One descriptor of a disk file.
 pub(crate) struct Descriptor<'a> {
-    pub file: &'a File,
+    file: &'a File,
     threads: Option<&'a OwnTable>,
     /// Whether it is of a file that has got its size.
     keeps_its_end: bool,
@@ -126,7 +126,7 @@ impl DiskFile {
     }
 
     fn start_threads(&self, path: &Path) -> io::Result<Option<OwnTable>> {
-        if kvkeep_net::trial("ONE_HOP", 0) == 1 || kvkeep_host::is_in_memory(&self.file) && !is_device(&self.file)? {
+        if kvkeep_host::is_in_memory(&self.file) && !is_device(&self.file)? {
             return Ok(None);
         }
         let files = Vec::from_iter([&*self.file].into_iter().chain(&self.direct).map(File::as_fd));

@@ -21,7 +21,6 @@ mod pacer;
 mod peer_cache;
 mod ram_cache;
 mod read;
-mod ring;
 mod session;
 mod shared;
 mod source;

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    buffer::{Buffer, SPAN},
+    buffer::{Buffer, LONG_SPAN},
     ram_cache::{Held, Memory, Pending},
     shared::Shared,
     source::{Chunk, Source},
@@ -144,7 +144,8 @@ impl Source for CachedReading {
         self.readers.spawn(async move {
             // Taken only now, so that what waits for a folder that hangs holds no buffer.
             let bytes = span.len() as u64 * object.blocks.block_size.min(CHUNK_BYTES as u64);
-            let buffer = shared.upgrade().ok_or(Refusal::Absent).and_then(|shared| shared.buffers.take(SPAN, bytes));
+            let buffer =
+                shared.upgrade().ok_or(Refusal::Absent).and_then(|shared| shared.buffers.take(LONG_SPAN, bytes));
             match buffer.and_then(|buffer| object.read(span, buffer)) {
                 Ok(chunks) => outcomes.iter().zip(chunks).for_each(|(outcome, chunk)| _ = outcome.set(Ok(chunk))),
                 Err(refusal) => outcomes.iter().for_each(|outcome| _ = outcome.set(Err(refusal))),

@@ -14,7 +14,7 @@ use kvkeep_protocol::{
 use tokio::sync::SetOnce;
 
 use crate::{
-    buffer::{Buffer, Buffers, SPAN},
+    buffer::{Buffer, Buffers, LONG_SPAN},
     ram_cache::{Held, Memory, Pending, RamCache},
     shared::Shared,
     source::{Chunk, Source},
@@ -33,7 +33,6 @@ pub struct Reading {
     volume: Arc<Volume>,
     read: Read,
     reader: Reader,
-    has_table: tokio::sync::OnceCell<()>,
 }
 
 /// Where one chunk will come from.
@@ -62,7 +61,6 @@ impl Reading {
             volume,
             read: read.clone(),
             reader,
-            has_table: Default::default(),
         }))
     }
 
@@ -115,10 +113,6 @@ impl Reading {
 
         let bytes = self.bytes_per_chunk() * u64::from(last + 1 - first);
         let (reading, io_for_job) = (self.clone(), io.clone());
-        if kvkeep_net::trial("RING", 0) > 0 && for_cache.is_empty() {
-            tokio::spawn(async move { _ = io_for_job.set(reading.read_by_ring(first..last + 1).await) });
-            return io;
-        }
         self.volume.run(Direction::Read, bytes, move |_| {
             let span = reading.read_span(first..last + 1);
             for (index, outcome) in for_cache {
@@ -129,43 +123,11 @@ impl Reading {
         io
     }
 
-    async fn read_by_ring(&self, indexes: Range<u32>) -> Result<Span, Refusal> {
-        let (volume, first) = (&self.volume, indexes.start);
-        let file = std::os::fd::AsRawFd::as_raw_fd(volume.file.bodies().file);
-        let mut buffer = self.buffers.take(SPAN, self.reader.buffer_bytes(indexes.len()) as u64)?;
-        let pin = volume.pin(self.reader.access())?;
-        let outcome = async {
-            let read_table = async {
-                let (at, length) = self.reader.table_place();
-                for (offset, range) in Vec::from_iter(pin.pieces(at, length)) {
-                    crate::ring::read(file, offset, &mut buffer, range).await?;
-                }
-                self.reader.read_span(&pin, &crate::ring::Planner::default(), 0..1, &mut buffer).map(drop)
-            };
-            if self.reader.is_whole(indexes.len()) {
-                drop(read_table);
-            } else {
-                self.has_table.get_or_try_init(|| read_table).await?;
-            }
-            let planner = crate::ring::Planner::default();
-            let chunks = self.reader.read_span(&pin, &planner, indexes, &mut buffer)?;
-            for (offset, address, length) in planner.0.into_inner().unwrap() {
-                let start = address - buffer.as_ptr().addr();
-                crate::ring::read(file, offset, &mut buffer, start..start + length).await?;
-            }
-            Ok(chunks)
-        };
-        let outcome = outcome.await;
-        volume.log_failure(&outcome);
-        let chunks = volume.step(|node, now| node.finish_read(now, pin, outcome))?;
-        Ok(Span { first, buffer: Arc::new(buffer), chunks })
-    }
-
     /// Runs on a disk thread.
     fn read_span(&self, indexes: Range<u32>) -> Result<Span, Refusal> {
         let volume = &self.volume;
         let first = indexes.start;
-        let mut buffer = self.buffers.take(SPAN, self.reader.buffer_bytes(indexes.len()) as u64)?;
+        let mut buffer = self.buffers.take(LONG_SPAN, self.reader.buffer_bytes(indexes.len()) as u64)?;
         let pin = volume.pin(self.reader.access())?;
         let outcome = self.reader.read_span(&pin, &volume.file.bodies(), indexes, &mut buffer);
         volume.log_failure(&outcome);

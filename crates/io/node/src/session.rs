@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    buffer::SPAN,
+    buffer::{LONG_SPAN, SPAN},
     peer_cache::CachedReading,
     read::Reading,
     shared::Shared,
@@ -35,8 +35,8 @@ use crate::{
 const MAX_UNSENT: usize = 1 << 18;
 
 /// The full chunks in each I/O of a transfer. One I/O should be on its way while another is sent.
-fn span_for(read_ahead: u32) -> u32 {
-    (read_ahead / 2).clamp(1, SPAN.min(kvkeep_net::trial("SPAN", 4) as u32))
+fn span_for(read_ahead: u32, most: u32) -> u32 {
+    (read_ahead / 2).clamp(1, most)
 }
 
 /// A peer's tenant, or `None` for a node, and the number that its lanes gave.
@@ -84,6 +84,15 @@ struct Unclaimed {
     source: Arc<dyn Source>,
     next_chunk: u32,
     read_ahead: u32,
+    span: u32,
+}
+
+impl Unclaimed {
+    fn new(source: Arc<dyn Source>, read_ahead: u32) -> Self {
+        let shape = source.shape();
+        let is_long = shape.chunks() > shape.chunks_within(LONG_SPAN as usize * CHUNK_BYTES);
+        Self { source, next_chunk: 0, read_ahead, span: span_for(read_ahead, if is_long { LONG_SPAN } else { SPAN }) }
+    }
 }
 
 /// Chunks that one lane has undertaken to send.
@@ -277,7 +286,6 @@ impl Session {
 
     /// It is this transfer's turn.
     pub fn start(self: &Arc<Self>, id: TransferId, due: Time, read_ahead: u32) {
-        let read_ahead = if read_ahead == 16 { kvkeep_net::trial("AHEAD", 16) as u32 } else { read_ahead };
         let mut state = self.state();
         let Some(Transfer { line: (drive, _), stage, .. }) = state.transfers.get_mut(&id) else { return };
         let drive = *drive;
@@ -289,17 +297,13 @@ impl Session {
             Stage::WaitingRead(source) => {
                 state.running += 1;
                 let lanes = if source.footprint() >= BULK_BYTES { state.width } else { 1 };
-                state
-                    .sending
-                    .entry(drive)
-                    .or_default()
-                    .insert((due, id), Unclaimed { source, next_chunk: 0, read_ahead });
+                state.sending.entry(drive).or_default().insert((due, id), Unclaimed::new(source, read_ahead));
                 state.wake(lanes);
             }
             Stage::WaitingWrite(write) => {
                 state.running += 1;
                 drop(state);
-                self.give_credit(id, &write, span_for(read_ahead));
+                self.give_credit(id, &write, span_for(read_ahead, SPAN));
             }
             // The peer has ended a transfer and used its id again, as the first one's turn came.
             running => *stage = running,
@@ -397,16 +401,15 @@ impl Session {
             return None;
         }
         let firsts = state.sending.iter_mut().filter_map(|(drive, reads)| Some((*drive, reads.first_entry()?)));
-        let has_room = |drive, read: &Unclaimed| {
-            ahead(drive).div_ceil(CHUNK_BYTES) as u32 + span_for(read.read_ahead) <= read.read_ahead
-        };
+        let has_room =
+            |drive, read: &Unclaimed| ahead(drive).div_ceil(CHUNK_BYTES) as u32 + read.span <= read.read_ahead;
         let with_room = firsts.filter(|(drive, first)| has_room(*drive, first.get()));
         let (drive, mut first) = with_room.min_by_key(|(_, first)| *first.key())?;
         let (_, transfer) = *first.key();
         let read = first.get_mut();
         let source = read.source.clone();
         let shape = source.shape();
-        let at_once = shape.chunks_within(span_for(read.read_ahead) as usize * CHUNK_BYTES);
+        let at_once = shape.chunks_within(read.span as usize * CHUNK_BYTES);
         let span = read.next_chunk..shape.chunks().min(read.next_chunk + at_once);
         let bytes = span.len() * CHUNK_BYTES.min(shape.block_size as usize);
         let bytes_each = bytes.next_multiple_of(CHUNK_BYTES) / span.len();
