@@ -13,7 +13,7 @@ use kvkeep_net::{Error, Rejection};
 use kvkeep_protocol::{
     Address, Identity, KeyDigest,
     data::{self, DataRequest},
-    limits::{MAX_BATCH, MAX_KEY_BYTES, MAX_OBJECT_BYTES},
+    limits::{MAX_BATCH, MAX_KEY_BYTES, MAX_OBJECT_BYTES, MAX_PREFIX_BATCH},
     objects::{Lookup, Reply, Request},
 };
 use kvkeep_test_peer::Peer;
@@ -64,18 +64,20 @@ fn what_is_past_a_limit_is_refused_and_harms_no_one_else() {
     save(&client, &longest);
     assert!(client.get(longest.clone() + "k").unwrap_err().to_string().contains("1 to 1024 bytes"));
 
-    let lookup = |keys| {
+    let lookup = |keys, prefix| {
         Request::Lookup(Lookup {
             keys: vec![KeyDigest::default(); keys],
-            prefix: false,
+            prefix,
             probe: true,
             asked: 0,
             wait_ms: 1000,
             yields: false,
         })
     };
-    assert!(matches!(raw.ask(lookup(MAX_BATCH)), Reply::Found(_)));
-    assert!(matches!(raw.ask(lookup(MAX_BATCH + 1)), Reply::Invalid(_)));
+    for (most, prefix) in [(MAX_BATCH, false), (MAX_PREFIX_BATCH, true)] {
+        assert!(matches!(raw.ask(lookup(most, prefix)), Reply::Found(_)));
+        assert!(matches!(raw.ask(lookup(most + 1, prefix)), Reply::Invalid(_)));
+    }
     for size in [0, MAX_OBJECT_BYTES + 1, u64::MAX] {
         let request = reservation(Identity { size, ..raw.identity("huge", 1) }, PATIENCE);
         assert!(matches!(raw.ask(Request::Reserve(request)), Reply::Invalid(_)), "{size}");

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use kvkeep_cluster::Spec;
-use kvkeep_protocol::{Address, limits::MAX_BATCH};
+use kvkeep_protocol::{Address, limits::MAX_PREFIX_BATCH};
 
 use crate::support::*;
 
@@ -81,7 +81,7 @@ fn the_hit_rate_counts_each_block_of_each_prompt_once() {
         client.load_prefix(keys, &mut buffers).unwrap()
     };
     let mut expected = (0, 0);
-    for (name, cached, length) in [("chat", 4, 40), ("new", 0, 7), ("whole", 5, 5), ("long", 3, 2 * MAX_BATCH)] {
+    for (name, cached, length) in [("chat", 4, 40), ("new", 0, 7), ("whole", 5, 5), ("long", 3, 2 * MAX_PREFIX_BATCH)] {
         let keys: Vec<_> = (0..length).map(|block| format!("{name} {block}")).collect();
         for key in &keys[..cached] {
             worker.put(key, vec![7; 100]).unwrap();

@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, mem, ops::Range};
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
     data::{Backlog, DataRequest, Read, Refusal, TransferId},
-    limits::{MAX_BATCH, TRANSFER_TICK},
+    limits::{MAX_BATCH, TRANSFER_TICK, max_lookup_keys},
     objects::{CopyAt, Found, Lookup, Reply, Request, Stored},
     probe::{self, Guard},
     time_for,
@@ -224,9 +224,9 @@ impl Load {
             let last = self.slots.keys.last().filter(|_| self.prefix && self.goal.is_use() && first == 0);
             let matched = last.and_then(|&last| cx.matches.take(last));
             self.asked = matched.unwrap_or(self.asked);
-            indexes.extend((first..self.len()).take(MAX_BATCH));
+            indexes.extend((first..self.len()).take(max_lookup_keys(self.prefix)));
             asked = matched.unwrap_or(self.len() - first);
-            self.split(first + MAX_BATCH);
+            self.split(first + indexes.len());
         } else if self.backoff.pending(cx.now).is_none() {
             while let Some(&index) = self.to_look_up.first().filter(|_| indexes.len() < MAX_BATCH) {
                 self.split((index + MAX_BATCH - indexes.len()).min(self.slots[index].buffers.end));

@@ -7,7 +7,7 @@ use kvkeep_protocol::{
     ClusterId, ConnectionId, Principal, RequestId, TenantId, Time,
     admin::{AdminReply, AdminRequest},
     control::ToMaster,
-    limits::MAX_BATCH,
+    limits::{MAX_BATCH, max_lookup_keys},
     mount::{MountRefusal, NodeMessage, NodeOrder},
     objects::{Reply, Request},
 };
@@ -104,8 +104,9 @@ impl Master {
     }
 
     fn request(&mut self, now: Time, caller: Caller, tenant: TenantId, request: Request) {
-        if request.batch_len() > MAX_BATCH {
-            self.out.reply(caller, Reply::Invalid(format!("a request may name at most {MAX_BATCH} keys")));
+        let most = if let Request::Lookup(lookup) = &request { max_lookup_keys(lookup.prefix) } else { MAX_BATCH };
+        if request.batch_len() > most {
+            self.out.reply(caller, Reply::Invalid(format!("a request may name at most {most} keys")));
         } else if let Request::Lookup(lookup) = request {
             // A driver of several masters passes lookups through a `LookupQueue` instead.
             let reply = self.lookups.answer_alone(tenant, &lookup, self.time.wall_unix_s);

@@ -9,6 +9,9 @@ pub const MAX_VERSION_BYTES: usize = 64;
 pub const MAX_OBJECT_BYTES: u64 = 1 << 30;
 /// Keys in one request. Clients split longer calls.
 pub const MAX_BATCH: usize = 1024;
+/// Keys in one lookup of a prefix. Its lookups go one after another, since each stops at a gap, and most prompts should need only
+/// one. The answer is at most 4,096 keys x 8 copies x 400 bytes = 13 MB.
+pub const MAX_PREFIX_BATCH: usize = 4 * MAX_BATCH;
 /// A client sends no more new puts while the primary owes answers for more keys than this, and likewise for commits and
 /// removals. A master reads that far ahead, so the lookups behind them never wait.
 pub const REQUEST_WINDOW: usize = 2 * MAX_BATCH;
@@ -53,3 +56,7 @@ pub const UNREAD_AFTER: Duration = Duration::from_secs(10);
 pub const RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// The longest that a reservation holds its key and range.
 pub const MAX_RESERVATION: Duration = Duration::from_secs(60);
+
+pub const fn max_lookup_keys(is_prefix: bool) -> usize {
+    if is_prefix { MAX_PREFIX_BATCH } else { MAX_BATCH }
+}

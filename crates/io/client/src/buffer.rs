@@ -5,6 +5,7 @@ use std::{marker::PhantomData, ops::Range, slice};
 
 use kvkeep_client_core::encryption::{self, Secret};
 use kvkeep_codec::Damaged;
+use kvkeep_protocol::Few;
 
 use crate::uncached;
 
@@ -15,7 +16,7 @@ const UNCACHED_FROM_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub(crate) struct Spans {
     /// Each slice's start, and its range in the concatenation. None is empty.
-    slices: Vec<(*mut u8, Range<usize>)>,
+    slices: Few<(*mut u8, Range<usize>)>,
     /// It has no memory, and takes an object of any size.
     discards: bool,
     /// Of all the buffers of its call.

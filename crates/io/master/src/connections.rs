@@ -15,7 +15,7 @@ use kvkeep_protocol::{
     Address, ConnectionId, Principal,
     control::{FromMaster, ToMaster},
     frame,
-    limits::{LOOKUP_WINDOW, MAX_BATCH},
+    limits::{LOOKUP_WINDOW, MAX_PREFIX_BATCH, max_lookup_keys},
     objects::Request,
     relay::{RelayedReply, RelayedRequest, Route},
 };
@@ -97,7 +97,7 @@ impl Connections {
 
     async fn read(&self, connection: &Connection, reader: &mut FrameReader) -> io::Result<Infallible> {
         let sender = &connection.sender;
-        let lookup_window = Arc::new(Semaphore::new(LOOKUP_WINDOW + MAX_BATCH));
+        let lookup_window = Arc::new(Semaphore::new(LOOKUP_WINDOW + MAX_PREFIX_BATCH));
         // Lookups that came together are queued together, so that their replies leave in one packet too.
         let mut lookups = Vec::new();
         loop {
@@ -113,7 +113,7 @@ impl Connections {
             };
             match (message, &connection.peer) {
                 (ToMaster::Request(request, Request::Lookup(lookup)), &Principal::Tenant(tenant))
-                    if lookup.keys.len() <= MAX_BATCH =>
+                    if lookup.keys.len() <= max_lookup_keys(lookup.prefix) =>
                 {
                     if lookup_window.available_permits() < lookup.weight() {
                         self.lookups.ask(&mut lookups);

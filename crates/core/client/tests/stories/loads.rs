@@ -4,7 +4,7 @@ use kvkeep_client_core::{Status::*, chunks::Download, *};
 use kvkeep_protocol::{
     Identity, Time,
     data::{ChunkHeader, Refusal, TransferId},
-    limits::MAX_BATCH,
+    limits::{MAX_BATCH, MAX_PREFIX_BATCH},
     objects::{Found, Reply, Request, Stored},
     outcomes::REPORT_PERIOD,
 };
@@ -64,6 +64,18 @@ fn a_small_buffer_in_a_later_batch_fails_the_call_before_any_read() {
     assert!(stage.running.is_empty());
     stage.answer(Reply::Found(vec![hit(1, 11, &[1])]));
     assert_eq!(stage.result(call), Some(&Err(CallError::BufferSize { index: MAX_BATCH, buffer: 10, object: 11 })));
+}
+
+#[test]
+fn a_long_prefix_takes_few_lookups_and_none_past_its_gap() {
+    let mut stage = Stage::new();
+    let call = stage.get(&[10; 3 * MAX_PREFIX_BATCH], true);
+    stage.answer(Reply::Found(vec![hit(1, 10, &[1]); MAX_PREFIX_BATCH]));
+    let Request::Lookup(second) = stage.answer(Reply::Found(vec![hit(1, 10, &[1]), Found::Miss])) else { panic!() };
+    assert_eq!(second.keys, keys(2 * MAX_PREFIX_BATCH)[MAX_PREFIX_BATCH..]);
+    stage.finish_all();
+    assert_eq!(stage.statuses(call).iter().filter(|status| **status == Hit).count(), MAX_PREFIX_BATCH + 1);
+    assert!(stage.sent.is_empty());
 }
 
 #[test]
