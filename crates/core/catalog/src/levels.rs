@@ -6,7 +6,10 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{InstanceId, Level, NamespaceId, Release, probe};
+use kvkeep_protocol::{
+    InstanceId, Level, NamespaceId, Release,
+    probe::{self, Guard},
+};
 
 use crate::{Catalog, Change, FORMAT_VERSION, Mounted, legacy::read_if};
 
@@ -73,7 +76,8 @@ impl Catalog {
     pub(crate) fn raise_level(&mut self, to: Level, skip_dormant: bool, changes: &mut Vec<Change>) {
         let counts = |it: &&Mounted| !(it.forgetting || skip_dormant && it.is_dormant());
         let is_behind = |it| self.release_of(it).is_none_or(|release| release.level < to);
-        if self.namespaces().map(|(_, namespace)| &namespace.mounted).filter(counts).any(is_behind) {
+        let disks = self.namespaces().map(|(_, namespace)| &namespace.mounted);
+        if disks.filter(counts).any(is_behind) && !probe::broken(Guard::RaiseChecksMounts) {
             probe::reached("catalog: a mount overtook a raise of the level");
         } else if to > self.level() {
             self.levels.cluster = to;

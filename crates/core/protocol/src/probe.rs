@@ -87,6 +87,10 @@ pub enum Guard {
     PeersNeedLookup,
     /// Broken: a peer that lacks an object makes its key a miss.
     PeersAreHints,
+    /// Broken: the log raises the level whatever has mounted since that was proposed.
+    RaiseChecksMounts,
+    /// Broken: a mount is fenced though the level has risen since it was proposed.
+    MountChecksLevelAgain,
     /// Broken: every pin is granted.
     PinsFit,
     /// Broken: the eviction policy hears of a pin only once the log has it.

@@ -45,6 +45,9 @@ struct Args {
     /// Stands the hosts in racks, and strikes whole ones.
     #[arg(long)]
     racks: bool,
+    /// Rolls servers to later releases and back, and finishes the upgrades.
+    #[arg(long, conflicts_with_all = ["emptied", "neighbour"])]
+    upgrades: bool,
     /// How much a replay prints. At `debug`, every message and log entry.
     #[arg(long, default_value = "info")]
     log: tracing::Level,
@@ -79,7 +82,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let mut out = std::io::stdout();
     let seeds = args.replay.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
     let plan = |seed| {
-        let plan = Plan::from_seed(seed);
+        let plan = Plan { upgrades: args.upgrades, ..Plan::from_seed(seed) };
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan { pins_often: args.pins, keeps: args.keeps, ..plan };
         let plan = Plan { encrypts: args.encrypt, ..plan };

@@ -76,6 +76,7 @@ impl World {
         consensus.log_memory_bytes = self.plan.snapshot_after_bytes;
         let config = Config {
             lease: self.plan.lease,
+            release: self.release_of(host),
             least_policy_turn: self.plan.least_policy_turn,
             // One disk at a time, so that commands are applied in the middle of most snapshots.
             pages_frozen_per_flush: 1,
@@ -162,10 +163,17 @@ impl World {
         }
         let mut entries = Vec::new();
         let mut watch = |index, entry: &[u8]| entries.push((index, entry.to_vec()));
-        let effects: Vec<_> = master.flush_watching(now, &mut watch).expect("every entry can be read").collect();
+        let effects = master.flush_watching(now, &mut watch).map(Vec::from_iter);
         if !self.oracle.is_left_behind(master) {
             entries.iter().for_each(|(index, entry)| self.oracle.applied(*index, entry));
         }
+        let effects = match effects {
+            Ok(effects) => effects,
+            Err(error) => {
+                self.check_reason_to_stop(host, error);
+                return self.step(host, Duration::ZERO, move |world| world.crash(host));
+            }
+        };
         if master.announced().leads.is_some() {
             self.oracle.find_history_again(master);
             self.check_founding(host);
@@ -179,6 +187,7 @@ impl World {
         if running.is_unchecked {
             running.is_unchecked = !self.oracle.compare(&running.master.catalog());
         }
+        self.check_masters_level(host);
         effects.into_iter().for_each(|effect| self.carry_out(host, effect));
         if self.running(host).lookups.queue.awaits_log() {
             self.wake_lookups(host, Duration::ZERO);
@@ -297,6 +306,7 @@ impl World {
     fn hear_peer(&mut self, host: HostId, from: HostId, frame: Frame) {
         match frame {
             Frame::Message(message) => {
+                self.introduce(host, from);
                 self.drive_master(host, |master, now| master.peer_message(now, &address(from), message));
             }
             Frame::Request(request) => self.relayed_request(host, from, request),

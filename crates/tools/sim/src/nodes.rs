@@ -177,6 +177,7 @@ impl World {
         }
         let former = node.namespace();
         let result = act(node, now);
+        let level = node.level();
         if node.namespace() != former {
             let (id, mut unproven) = (node.namespace(), Vec::new());
             for catalog in self.masters.values().filter_map(|it| Some(it.running.as_ref()?.master.catalog())) {
@@ -188,6 +189,7 @@ impl World {
             self.oracle.took_new_id(former, id, &unproven);
         }
         self.check_report_once_open(host);
+        self.check_nodes_level(host, level);
         self.carry_out_for_node(host, now);
         result
     }
@@ -215,7 +217,10 @@ impl World {
         }
         for effect in effects {
             match effect {
-                Effect::Send(connection, message) => {
+                Effect::Send(connection, mut message) => {
+                    if let ToMaster::Node(_, NodeMessage::Mount(mount)) = &mut message {
+                        mount.release = self.release_of(host);
+                    }
                     if let ToMaster::Node(
                         namespace,
                         NodeMessage::Report { mount, .. } | NodeMessage::Digests { mount, .. },

@@ -57,6 +57,8 @@ pub enum Promise {
     Kept,
     /// Copies go to different racks, and the others go on while one is away.
     Racks,
+    /// The level rises only on an operator's word, and no server is in service above its own.
+    Levels,
     /// A client that encrypts gives out no plaintext, and uses no key and nonce twice.
     Private,
 }

@@ -90,6 +90,8 @@ pub struct Plan {
     pub shares_a_head: bool,
     /// With none, no host has a label. With some, a third of the faults strike a whole rack.
     pub racks: usize,
+    /// Whether an operator rolls out releases meanwhile.
+    pub upgrades: bool,
 }
 
 impl Plan {
@@ -132,6 +134,7 @@ impl Plan {
             encrypts: false,
             shares_a_head: false,
             racks: 0,
+            upgrades: false,
             disks_per_node: any(rng, &[1, 1, 2, 4]),
             roomy: rng.random_ratio(1, 8),
             link_speed: any(rng, &[100_000, 1 << 30, 1 << 30]),

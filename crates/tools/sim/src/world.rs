@@ -25,6 +25,7 @@ use crate::{
     nodes::NodeHost,
     oracle::{Moment, Oracle},
     transfers::{Body, Transfers},
+    upgrades::Rollout,
 };
 
 /// Masters come first, then disks, then a spare host for a cloned disk, then clients. The disks of one node start, stop
@@ -77,6 +78,7 @@ pub struct World {
     /// Each mount that a primary has opened, with the nonce of that primary's promotion.
     pub opened_mounts: BTreeSet<(u64, MountGeneration)>,
     pub spells: Spells,
+    pub rollout: Rollout,
     pub clusters: Clusters,
     pub neighbour: Option<Box<Neighbour>>,
     /// Without a neighbour there are none, and a process hears every master.
@@ -123,6 +125,7 @@ impl World {
             oracle: Oracle::new(),
             opened_mounts: BTreeSet::new(),
             spells: Spells::default(),
+            rollout: Rollout::default(),
             clusters: Clusters::default(),
             neighbour: None,
             diallers: BTreeMap::new(),
@@ -176,6 +179,9 @@ impl World {
         };
         self.start_all();
         self.later(calm, World::strike);
+        if self.plan.upgrades {
+            self.later(calm, World::roll_out);
+        }
     }
 
     /// The lender is alone at first, and is away when the nodes come. Returns when that is.

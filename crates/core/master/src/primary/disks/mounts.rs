@@ -213,7 +213,10 @@ impl Mounts {
         let MountRequest { connection, namespace: id, .. } = request;
         let still_connected = self.undecided.remove(&(connection, id));
         // Since the request was checked, another owner may have mounted this id, or the level may have risen.
-        if still_connected && let Err(refusal) = check_sender(cx.catalog, &request) {
+        if still_connected
+            && let Err(refusal) = check_sender(cx.catalog, &request)
+            && !probe::broken(Guard::MountChecksLevelAgain)
+        {
             return self.refuse(cx, &request, refusal);
         }
         if still_connected && request.has_seen_lost_history(cx.catalog) {
