@@ -104,10 +104,22 @@ class AsyncClient:
         pin: bool = False,
         keep: float | None = None,
         skipped: int = 0,
+        beside: Sequence[Key] = (),
     ) -> list[Status]:
         return statuses(
             await self._run(
-                Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep)
+                Request(
+                    Kind.SAVE_PREFIX,
+                    keys,
+                    buffers,
+                    timeout,
+                    copies,
+                    ttl,
+                    pin,
+                    skipped=skipped,
+                    keep=keep,
+                    beside=beside,
+                )
             )
         )
 

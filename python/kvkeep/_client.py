@@ -152,14 +152,28 @@ class Client:
         pin: bool = False,
         keep: float | None = None,
         skipped: int = 0,
+        beside: Sequence[Key] = (),
     ) -> list[Status]:
         """Stores the last blocks of the chain `keys`, and returns one status for each buffer.
 
         `pin` and `keep` cover the whole chain. Any other save may leave out `skipped` leading keys, but not the one
-        before its first buffer.
+        before its first buffer. The blocks go to the rack of the last key of `beside`, a part of another chain.
         """
         return statuses(
-            self._run(Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep))
+            self._run(
+                Request(
+                    Kind.SAVE_PREFIX,
+                    keys,
+                    buffers,
+                    timeout,
+                    copies,
+                    ttl,
+                    pin,
+                    skipped=skipped,
+                    keep=keep,
+                    beside=beside,
+                )
+            )
         )
 
     def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:

@@ -20,11 +20,18 @@ class LocalCluster:
     """Runs from its construction until `stop`. `start` brings it back on the same files and ports."""
 
     def __init__(
-        self, folder: str | os.PathLike[str], *, masters: int = 3, nodes: int = 2, disk_size: int | str = "64MiB"
+        self,
+        folder: str | os.PathLike[str],
+        *,
+        masters: int = 3,
+        nodes: int = 2,
+        disk_size: int | str = "64MiB",
+        racks: int = 0,
     ) -> None:
         self._description = Path(folder, "cluster.json")
         self._command = [KVKEEP, "up", "--dir", str(folder), "--base-port", "0"]
         self._command += ["--masters", str(masters), "--nodes", str(nodes), "--disk-size", str(disk_size)]
+        self._command += ["--racks", str(racks)] if racks else []
         self.start()
 
     def start(self) -> None:

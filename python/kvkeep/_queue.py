@@ -128,9 +128,12 @@ class Queue:
         pin: bool = False,
         keep: float | None = None,
         skipped: int = 0,
+        beside: Sequence[Key] = (),
     ) -> int:
         return self._submit(
-            Request(Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep)
+            Request(
+                Kind.SAVE_PREFIX, keys, buffers, timeout, copies, ttl, pin, skipped=skipped, keep=keep, beside=beside
+            )
         )
 
     def submit_exists(self, keys: Sequence[Key], *, timeout: float | None = None) -> int:

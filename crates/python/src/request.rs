@@ -53,6 +53,7 @@ pub struct Request<'py>(
     Any<'py>,
     Any<'py>,
     Any<'py>,
+    Any<'py>,
 );
 
 /// Converted in `prepare`, which can name the argument that has the wrong type.
@@ -83,7 +84,7 @@ impl Request<'_> {
         held: &mut Held,
     ) -> PyResult<(kvkeep::Client, Operation<'static>)> {
         let began = Instant::now();
-        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers, recompute_rate, skipped, keep) = self;
+        let Self(kind, keys, buffers, timeout, copies, ttl, pin, readers, recompute_rate, skipped, keep, beside) = self;
         let timeout: Option<f64> =
             timeout.extract().map_err(|_| mistyped("timeout", "a number of seconds", timeout))?;
         let copies: i64 = copies.extract().map_err(|_| mistyped("copies", "an int", copies))?;
@@ -109,7 +110,8 @@ impl Request<'_> {
             Kind::Get => Operation::get_many_into(&keys, buffers.into_iter().map(sink)),
             Kind::LoadPrefix => Operation::load_prefix(&keys, buffers.into_iter().map(sink)),
             Kind::Put => Operation::put_many(&keys, buffers.into_iter().map(source)),
-            Kind::SavePrefix => Operation::save_prefix_skipping(skipped, &keys, buffers.into_iter().map(source)),
+            Kind::SavePrefix => Operation::save_prefix_skipping(skipped, &keys, buffers.into_iter().map(source))
+                .beside(&self::keys(beside)?),
             Kind::ExistsLocally => Operation::exists_locally(&keys),
             Kind::Exists => Operation::exists(&keys),
             Kind::MatchPrefix => Operation::match_prefix(&keys),

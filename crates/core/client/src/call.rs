@@ -6,7 +6,7 @@ use kvkeep_protocol::{
     Blocks, ClusterId, Identity, KeyDigest, MAX_RUN_BLOCKS, ObjectId,
     data::Refusal,
     limits::{MAX_COPIES, MAX_KEEP, MAX_OBJECT_BYTES},
-    objects::{CopyAt, NoRoom, NotKept, Stored},
+    objects::{CopyAt, Lead, NoRoom, NotKept, Stored},
 };
 
 use crate::encryption::{self, MAX_ENCRYPTED_BYTES, Secret};
@@ -59,6 +59,8 @@ pub enum Call {
         keys: Vec<KeyDigest>,
         /// So many leading keys of the chain are left out.
         skipped: usize,
+        /// The block in whose rack the chain should go on.
+        beside: Option<Lead>,
         sizes: Vec<u64>,
         prefix: bool,
         options: PutOptions,

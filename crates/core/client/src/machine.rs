@@ -162,9 +162,9 @@ impl Machine {
             Call::Read { location, capacity, ends_a_get } => {
                 Box::new(Load::at(&self.cx, terms, location, capacity, ends_a_get))
             }
-            Call::Put { keys, skipped, sizes, prefix, options, keep } => {
+            Call::Put { keys, skipped, beside, sizes, prefix, options, keep } => {
                 self.cx.effects.push(Effect::Plan(id));
-                let chain = Chain::new(keys, skipped, sizes, prefix);
+                let chain = Chain::new(keys, skipped, beside, sizes, prefix);
                 match keep {
                     None => Box::new(Save::new(terms, chain, options, None)),
                     Some(keep) => Box::new(KeptSave::new(terms, chain, options, keep)),

@@ -206,6 +206,15 @@ pub struct Reserve {
     pub pin: bool,
     /// For a pin, the keys of the prefix that come before the last object, head first. They are pinned too.
     pub leading: Vec<KeyDigest>,
+    /// The objects are of use only together with this block, so they should lie in its rack.
+    pub beside: Option<Box<Lead>>,
+}
+
+/// A block of another chain, which may not be stored yet, or ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
+pub struct Lead {
+    pub key: KeyDigest,
+    pub parent: Option<KeyDigest>,
 }
 
 impl Reserve {
@@ -217,7 +226,18 @@ impl Reserve {
     /// A first try at one copy of each object, on any disk, with no time to live and no pin.
     pub fn new(objects: Vec<Wanted>, hold_ms: u32) -> Self {
         let (avoid, given_up) = (Vec::new(), Vec::new());
-        Self { objects, copies: 1, own_disk: None, avoid, given_up, hold_ms, ttl_s: 0, pin: false, leading: Vec::new() }
+        Self {
+            objects,
+            copies: 1,
+            own_disk: None,
+            avoid,
+            given_up,
+            hold_ms,
+            ttl_s: 0,
+            pin: false,
+            leading: Vec::new(),
+            beside: None,
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use kvkeep_client_core::{
     Call, CallId, Location, PutOptions, Recompute,
     encryption::{EncryptedKeys, Secret},
 };
-use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES};
+use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEY_BYTES, objects::Lead};
 
 use crate::{
     Error, Prefix, Sink, Source,
@@ -26,6 +26,8 @@ pub struct Operation<'a> {
     key_bytes: Vec<u8>,
     keys: Vec<Range<usize>>,
     buffers: Vec<Buffer>,
+    /// A key, and then its parent if it has one.
+    beside: Vec<Vec<u8>>,
     borrow: PhantomData<&'a mut [u8]>,
 }
 
@@ -67,7 +69,7 @@ impl<'a> Operation<'a> {
             key_bytes.extend_from_slice(key.as_ref());
             start..key_bytes.len()
         }));
-        Self { kind, key_bytes, keys, buffers, borrow: PhantomData }
+        Self { kind, key_bytes, keys, buffers, beside: Vec::new(), borrow: PhantomData }
     }
 
     pub fn exists(keys: &[impl AsRef<[u8]>]) -> Self {
@@ -147,6 +149,11 @@ impl<'a> Operation<'a> {
         Self::new(Kind::Put { prefix: true, skipped }, keys, sources(bodies))
     }
 
+    /// Has a prefix saved in the rack of the last of these keys, which end another chain. That block need not be stored yet.
+    pub fn beside(self, chain: &[impl AsRef<[u8]>]) -> Self {
+        Self { beside: chain.iter().rev().take(2).map(|key| key.as_ref().to_vec()).collect(), ..self }
+    }
+
     pub fn remove_many(keys: &[impl AsRef<[u8]>]) -> Self {
         Self::new(Kind::Remove, keys, Vec::new())
     }
@@ -177,8 +184,9 @@ impl<'a> Operation<'a> {
         options: PutOptions,
         keep: Option<Duration>,
     ) -> Result<Prepared, Error> {
-        if let Some(key) = self.keys.iter().find(|key| !(1..=MAX_KEY_BYTES).contains(&key.len())) {
-            return Err(Error::Key(key.len()));
+        let mut lengths = self.keys.iter().map(Range::len).chain(self.beside.iter().map(Vec::len));
+        if let Some(length) = lengths.find(|length| !(1..=MAX_KEY_BYTES).contains(length)) {
+            return Err(Error::Key(length));
         }
         // A save needs only its own keys and their parent, unless it pins or keeps the whole chain.
         let unused = match self.kind {
@@ -216,7 +224,10 @@ impl<'a> Operation<'a> {
             Kind::Get { prefix } => Call::Get { keys, capacities: sizes, prefix },
             Kind::Read { location, ends_a_get } => Call::Read { location, capacity: sizes[0], ends_a_get },
             Kind::Put { prefix, skipped } => {
-                Call::Put { keys, skipped: skipped.saturating_add(unused), sizes, prefix, options, keep }
+                let digest = |key| encrypted_keys.map_or_else(|| KeyDigest::of(tenant, key), |it| it.derive(key).0);
+                let mut lead = self.beside.iter().map(Vec::as_slice).map(digest);
+                let beside = lead.next().map(|key| Lead { key, parent: lead.next() });
+                Call::Put { keys, skipped: skipped.saturating_add(unused), beside, sizes, prefix, options, keep }
             }
             Kind::Remove => Call::Remove { keys },
         };

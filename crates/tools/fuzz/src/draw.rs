@@ -4,7 +4,7 @@ use kvkeep_protocol::{
     admin::Problem,
     limits::{BLOCK_BYTES, CHUNK_BYTES, MAX_DISK_BYTES, MAX_OBJECT_BYTES},
     mount::{CopyId, Disk, Gauge, Health, Load, Mark, Mount, NodeMessage},
-    objects::{Link, Lookup, Request, Reserve, Wanted},
+    objects::{Lead, Link, Lookup, Request, Reserve, Wanted},
     *,
 };
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
@@ -55,7 +55,13 @@ impl Draw {
             ttl_s: self.or(0) as u32,
             pin: self.0.random_bool(0.1),
             leading: Vec::new(),
+            beside: self.lead(),
         }
+    }
+
+    fn lead(&mut self) -> Option<Box<Lead>> {
+        let lead = Lead { key: self.id(40), parent: self.0.random_bool(0.5).then(|| self.id(40)) };
+        self.0.random_bool(0.2).then(|| lead.into())
     }
 
     pub fn lookup(&mut self, keys: Vec<KeyDigest>) -> Lookup {

@@ -142,6 +142,7 @@ fn put(keys: impl IntoIterator<Item = u128>) -> Call {
         sizes: vec![64; keys.len()],
         keys,
         skipped: 0,
+        beside: None,
         prefix: false,
         options: PutOptions::default(),
         keep: None,

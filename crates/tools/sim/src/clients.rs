@@ -12,7 +12,9 @@ use kvkeep_client_core::{
     Answer, Call, CallId, Effect, Failure, Location, Machine, Outcome, PutOptions, Recompute, Settings, Status,
     encryption::{self, Secret},
 };
-use kvkeep_protocol::{Blocks, ChunkPlace, KeyDigest, ObjectId, TenantId, Time, data::DataRequest, probe};
+use kvkeep_protocol::{
+    Blocks, ChunkPlace, KeyDigest, ObjectId, TenantId, Time, data::DataRequest, objects::Lead, probe,
+};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
@@ -176,9 +178,13 @@ impl World {
                 let keep = keeps.then(|| Duration::from_secs(1 << self.rng.random_range(0..4)));
                 let has_head = prefix && (self.plan.pins_often || keeps || self.plan.packs && self.rng.random());
                 let leading = if has_head { self.rng.random_range(0..keys.len()) } else { 0 };
+                // Saves of an even length name a block that may be stored, under way or absent.
+                let lead = Lead { key: (keys.len() as u128).into(), parent: Some(keys[0]) };
+                let beside = keys.len().is_multiple_of(2).then_some(lead);
                 Call::Put {
                     keys,
                     skipped: 0,
+                    beside,
                     sizes: sizes[leading..].to_vec(),
                     prefix,
                     options: PutOptions { copies, ttl, pin },

@@ -93,7 +93,7 @@ impl World {
 
         let (host, keys) = (self.client_hosts().start, vec![(u128::MAX - 1).into()]);
         let (sizes, options) = (vec![self.size_of(keys[0])], PutOptions::default());
-        let put = Call::Put { keys: keys.clone(), skipped: 0, sizes, prefix: false, options, keep: None };
+        let put = Call::Put { keys: keys.clone(), skipped: 0, beside: None, sizes, prefix: false, options, keep: None };
         // Pins may fill what is left of small disks.
         let has_room = self.oracle.has_half_empty_node(&left);
         for (call, due) in

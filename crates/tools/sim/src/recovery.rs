@@ -71,6 +71,7 @@ impl World {
         let put = Call::Put {
             keys: vec![key],
             skipped: 0,
+            beside: None,
             sizes: vec![self.size_of(key)],
             prefix: false,
             options: PutOptions::default(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kvkeep_protocol::{
     Blocks, KeyDigest, ObjectId,
-    objects::{Link, Wanted},
+    objects::{Lead, Link, Wanted},
 };
 
 /// Blocks go by the indexes of their buffers.
@@ -14,6 +14,7 @@ pub(crate) struct Chain {
     pub keys: Vec<KeyDigest>,
     /// How many of the prefix's keys come before `keys`.
     skipped: usize,
+    pub beside: Option<Lead>,
     pub sizes: Vec<u64>,
     bytes_ahead: Vec<u64>,
     /// What each compresses to, once the call is planned.
@@ -21,9 +22,9 @@ pub(crate) struct Chain {
 }
 
 impl Chain {
-    pub fn new(keys: Vec<KeyDigest>, skipped: usize, sizes: Vec<u64>, is_prefix: bool) -> Self {
+    pub fn new(keys: Vec<KeyDigest>, skipped: usize, beside: Option<Lead>, sizes: Vec<u64>, is_prefix: bool) -> Self {
         let bytes_ahead = sizes.iter().scan(0, |sum, size| Some(std::mem::replace(sum, *sum + size))).collect();
-        Self { is_prefix, keys, skipped, sizes, bytes_ahead, stored: Vec::new() }
+        Self { is_prefix, keys, skipped, beside, sizes, bytes_ahead, stored: Vec::new() }
     }
 
     /// Among `keys`.

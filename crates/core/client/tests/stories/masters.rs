@@ -376,8 +376,15 @@ fn a_call_of_any_size_is_paced_by_the_masters_answers() {
 
 fn brief_put(stage: &mut Stage) -> Sent {
     stage.sent.clear();
-    let put =
-        Call::Put { keys: keys(1), skipped: 0, sizes: vec![1], prefix: false, options: <_>::default(), keep: None };
+    let put = Call::Put {
+        keys: keys(1),
+        skipped: 0,
+        beside: None,
+        sizes: vec![1],
+        prefix: false,
+        options: <_>::default(),
+        keep: None,
+    };
     stage.start_within(put, std::time::Duration::from_millis(500));
     stage.sent.pop().unwrap()
 }

@@ -225,6 +225,7 @@ fn a_block_that_two_nodes_have_no_time_for_is_declined_with_those_behind_it() {
     let call = stage.start(Call::Put {
         keys: keys(3),
         skipped: 0,
+        beside: None,
         sizes: vec![MIB; 3],
         prefix: true,
         options: <_>::default(),
@@ -249,6 +250,7 @@ fn a_written_block_is_not_stored_behind_one_that_is_then_declined() {
         let call = stage.start(Call::Put {
             keys: keys(3),
             skipped: 0,
+            beside: None,
             sizes: vec![MIB; 3],
             prefix: true,
             options: <_>::default(),
@@ -276,8 +278,15 @@ fn a_written_block_is_not_stored_behind_one_that_is_then_declined() {
 fn a_block_starts_over_though_those_that_wait_for_it_fill_the_window() {
     let mut stage = Stage::new();
     let sizes = vec![MIB, 600 * MIB];
-    let call =
-        stage.start(Call::Put { keys: keys(2), skipped: 0, sizes, prefix: true, options: <_>::default(), keep: None });
+    let call = stage.start(Call::Put {
+        keys: keys(2),
+        skipped: 0,
+        beside: None,
+        sizes,
+        prefix: true,
+        options: <_>::default(),
+        keep: None,
+    });
     stage.answer(Reply::Reserved(vec![granted(1, &[1]), granted(1, &[2])]));
     stage.end(1, Ok(()));
     stage.end(0, Err(OVERLOADED));
@@ -295,6 +304,7 @@ fn a_block_that_waited_for_room_while_later_ones_were_stored_is_not_given_up() {
     let call = stage.start(Call::Put {
         keys: keys(2),
         skipped: 0,
+        beside: None,
         sizes: vec![MIB; 2],
         prefix: true,
         options: <_>::default(),
@@ -322,6 +332,7 @@ fn a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it() {
     let call = stage.start(Call::Put {
         keys: keys(3),
         skipped: 0,
+        beside: None,
         sizes: vec![MIB; 3],
         prefix: true,
         options: <_>::default(),
@@ -344,6 +355,7 @@ fn the_primary_hears_once_of_all_that_a_chain_left_unsaved() {
     let put = || Call::Put {
         keys: keys(3),
         skipped: 0,
+        beside: None,
         sizes: vec![MIB; 3],
         prefix: true,
         options: <_>::default(),

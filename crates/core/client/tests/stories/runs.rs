@@ -9,7 +9,7 @@ const BLOCK: u64 = 100_000;
 
 fn save(stage: &mut Stage, sizes: &[u64]) -> CallId {
     let (keys, sizes) = (keys(sizes.len()), sizes.to_vec());
-    stage.start(Call::Put { keys, skipped: 0, sizes, prefix: true, options: <_>::default(), keep: None })
+    stage.start(Call::Put { keys, skipped: 0, beside: None, sizes, prefix: true, options: <_>::default(), keep: None })
 }
 
 /// Each run's depth and length.
@@ -47,7 +47,15 @@ fn skipped_keys_count_toward_the_depth() {
     let mut stage = Stage::new();
     let call = |named, pin| {
         let options = PutOptions { pin, ..<_>::default() };
-        Call::Put { keys: keys(named), skipped: 7000, sizes: vec![BLOCK; 2], prefix: true, options, keep: None }
+        Call::Put {
+            keys: keys(named),
+            skipped: 7000,
+            beside: None,
+            sizes: vec![BLOCK; 2],
+            prefix: true,
+            options,
+            keep: None,
+        }
     };
     stage.start(call(3, false));
     assert_eq!(runs(&stage.next().request), [(7001, 2)]);

@@ -52,8 +52,15 @@ fn a_written_block_does_not_wait_for_one_that_waits_for_room() {
 #[test]
 fn near_its_deadline_a_block_does_not_wait_for_the_others() {
     let mut stage = Stage::new();
-    let put =
-        Call::Put { keys: keys(2), skipped: 0, sizes: vec![10; 2], prefix: false, options: <_>::default(), keep: None };
+    let put = Call::Put {
+        keys: keys(2),
+        skipped: 0,
+        beside: None,
+        sizes: vec![10; 2],
+        prefix: false,
+        options: <_>::default(),
+        keep: None,
+    };
     stage.start_within(put, std::time::Duration::from_millis(15));
     reserve(&mut stage, vec![granted(1, &[1]); 2]);
     stage.end(0, Ok(()));
@@ -148,6 +155,7 @@ fn a_saved_tail_names_its_place_in_the_chain() {
     let call = stage.start(Call::Put {
         keys: keys(3),
         skipped: 0,
+        beside: None,
         sizes: vec![1, 2],
         prefix: true,
         options: <_>::default(),

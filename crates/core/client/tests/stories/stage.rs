@@ -182,6 +182,7 @@ impl Stage {
         self.start(Call::Put {
             keys: keys(sizes.len()),
             skipped: 0,
+            beside: None,
             sizes: sizes.to_vec(),
             prefix: false,
             options: <_>::default(),

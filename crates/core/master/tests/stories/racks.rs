@@ -68,8 +68,12 @@ impl Prompt {
 
     /// In one call.
     fn save(self, stage: &mut Stage, depths: Range<u16>, copies: u8) {
+        self.save_beside(stage, depths, copies, None);
+    }
+
+    fn save_beside(self, stage: &mut Stage, depths: Range<u16>, copies: u8, lead: Option<Lead>) {
         let mut block = |depth: u16| {
-            let mut block = Reserve { copies, ..stage.wanted(self.key(depth), 2 * MIB) };
+            let mut block = Reserve { copies, beside: lead.map(Box::new), ..stage.wanted(self.key(depth), 2 * MIB) };
             let parent = depth.checked_sub(1).map(|depth| self.key(depth).into());
             block.objects[0].link = Some(Link { parent, depth, is_last: depth + 1 == depths.end });
             block
@@ -416,4 +420,26 @@ fn a_rack_that_returns_empty_takes_every_conversation_only_while_the_cluster_is_
             prompts.iter().filter(|it| it.disks(&mut stage, 1).concat().iter().any(|it| new.contains(it))).count();
         assert!(expected.contains(&taken), "{taken} at {percent_busy}%");
     }
+}
+
+#[test]
+fn the_chains_of_one_prompt_share_a_rack_in_whatever_order_they_come() {
+    let mut stage = fleet(&even(4, 16), ROOMY);
+    let mut all = Vec::new();
+    for conversation in 0..12 {
+        let chains = [0, 1, 2, 3, 4].map(|part| Prompt { chain: 5 * conversation + part, system_prompts: 0 });
+        // Three shards, and for each turn a window that follows nothing.
+        for (turn, window) in [(0..4, 3), (4..8, 4)] {
+            let parent = u16::checked_sub(turn.start, 1).map(|depth| chains[0].key(depth).into());
+            let lead = Lead { key: chains[0].key(turn.start).into(), parent };
+            let mut saves = [(window, 0..1), (2, turn.clone()), (1, turn.clone()), (0, turn)];
+            saves.rotate_left(conversation as usize % 4);
+            saves.into_iter().for_each(|(part, depths)| chains[part].save_beside(&mut stage, depths, 1, Some(lead)));
+            stage.pass_ms(8000);
+        }
+        let disks = Vec::from_iter(chains.iter().flat_map(|chain| chain.disks(&mut stage, 8).concat()));
+        assert_eq!((disks.len(), count_racks(&stage, &disks)), (3 * 8 + 2, 1));
+        all.extend(disks);
+    }
+    assert_eq!(count_racks(&stage, &all), 4);
 }

@@ -92,6 +92,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         ttl_s: draw.of(&[0, 0, 0, 0, 0, 1]),
         pin: draw.0.random_ratio(1, 10),
         leading: Vec::new(),
+        beside: None,
     };
     world.request(client, Request::Reserve(reserve));
 }

@@ -284,6 +284,9 @@ impl Granting<'_> {
             Err(_) => self.placement.queue.get(name).and_then(|waiter| Some(waiter.steps.first()?.home)),
         };
         home.into_iter().for_each(|home| chain.went_to(block.wanted, self.placement.node_of(home)));
+        if let Some((home, lead)) = home.zip(request.beside.as_ref()).filter(|_| self.placement.has_racks()) {
+            self.placement.leads.note(cx, Name { key: lead.key, ..name }, home);
+        }
 
         let (mut holds, mut grants, mut debts) = (Few::new(), Few::new(), Few::new());
         for (home, debt) in placed? {

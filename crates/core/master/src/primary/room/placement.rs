@@ -9,6 +9,7 @@
 
 mod disk_room;
 mod joining;
+mod leads;
 mod need;
 mod planner;
 mod pools;
@@ -20,7 +21,7 @@ use kvkeep_catalog::NamespaceNumber;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{Few, TenantId, Time, objects::Reserved};
 
-use self::{joining::Joining, pools::Pools, search::Search};
+use self::{joining::Joining, leads::Leads, pools::Pools, search::Search};
 pub(in crate::primary) use self::{
     need::{Need, NodeNumber, Prefer, Unplaced},
     planner::{Position, Put},
@@ -55,6 +56,7 @@ pub(in crate::primary) struct Placement {
     pub parked: Parked,
     pub stalls: Stalls,
     pub joining: Joining,
+    pub leads: Leads,
     pools: Pools,
 }
 
@@ -67,6 +69,7 @@ impl Placement {
             parked: Parked::default(),
             stalls: Stalls::default(),
             joining: Joining::default(),
+            leads: Leads::new(hash_seed),
             pools: Pools::default(),
         }
     }
@@ -209,6 +212,7 @@ impl Placement {
         self.parked.is_due = true;
         self.reachability.review(now);
         self.joining.review(now);
+        self.leads.review(now);
         self.pools.mark_stale();
     }
 

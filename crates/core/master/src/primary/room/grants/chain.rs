@@ -6,7 +6,7 @@ use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
 use kvkeep_eviction::View;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
-    objects::{Reserve, Wanted},
+    objects::{Lead, Reserve, Wanted},
 };
 use kvkeep_space::{longest_chain, stripe_width};
 
@@ -31,9 +31,9 @@ pub(super) fn parent(wanted: &Wanted) -> Option<KeyDigest> {
     wanted.link?.parent
 }
 
-/// Whether the run that it follows goes on another way. A last block does not count, since it may be a partial one.
-pub(super) fn leaves_run_midway(catalog: &Catalog, tenant: TenantId, wanted: &Wanted) -> bool {
-    let run = parent(wanted).and_then(|key| catalog.run_of(catalog.tenant_number(tenant)?, key));
+/// Whether this block's run goes on after it. A last block does not count, since it may be a partial one.
+fn is_midway(catalog: &Catalog, tenant: TenantId, key: Option<KeyDigest>) -> bool {
+    let run = key.and_then(|key| catalog.run_of(catalog.tenant_number(tenant)?, key));
     run.is_some_and(|(table, position)| position + 2 < table.keys().len())
 }
 
@@ -67,21 +67,32 @@ impl Chain {
         if head.link.is_none() {
             return Self { stripe: RackStripe::new(1, 0, None, std::iter::empty()), size: None };
         }
+        let disk_of = |key| ancestors(cx, reservations, tenant, key).next().map(|it| it.disk);
         let ancestors = || parent(head).into_iter().flat_map(|key| ancestors(cx, reservations, tenant, key));
 
         // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
-        let is_parent = |is_shared: fn(&View, Slot) -> bool| {
-            parent(head).is_some_and(|key| {
+        let is_parent = |block: Lead, is_shared: fn(&View, Slot) -> bool| {
+            block.parent.is_some_and(|key| {
                 cx.catalog.copies(Name { tenant, key }).any(|slot| is_shared(&cx.ranking.view, slot))
-                    || evictions.growing.expected_after(key).is_some_and(|other| other != head.identity.key)
+                    || evictions.growing.expected_after(key).is_some_and(|other| other != block.key)
             })
         };
-        let is_branch = is_parent(View::is_shared) || leaves_run_midway(cx.catalog, tenant, head);
-        let nodes = || ancestors().map(|it| placement.node_of(it.disk));
-        let earlier = (!is_branch).then(nodes).into_iter().flatten();
+        let branches = |block| is_parent(block, View::is_shared) || is_midway(cx.catalog, tenant, block.parent);
+        let own = Lead { key: head.identity.key, parent: parent(head) };
+        let is_branch = branches(own);
+        let earlier = (!is_branch).then(ancestors).into_iter().flatten().map(|it| placement.node_of(it.disk));
         // But it leaves that prompt's rack only if so many share the prompt that it is worth a copy in a second.
-        let keeps_rack = placement.has_racks() && !(is_branch && is_parent(View::is_shared_by_many));
-        let beside = keeps_rack.then(|| nodes().next()).flatten();
+        let stays_by = |block: Lead| {
+            block.parent.filter(|_| !(branches(block) && is_parent(block, View::is_shared_by_many))).and_then(disk_of)
+        };
+        // A chain that begins or branches goes where its lead is, or would.
+        let led = || {
+            let lead = **request.beside.as_ref().filter(|_| is_branch || ancestors().next().is_none())?;
+            let noted = placement.leads.disk_of(cx, Name { tenant, key: lead.key });
+            noted.or_else(|| disk_of(lead.key)).or_else(|| stays_by(lead))
+        };
+        let beside = placement.has_racks().then(|| led().or_else(|| stays_by(own))).flatten();
+        let beside = beside.map(|disk| placement.node_of(disk));
         let largest =
             blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.footprint)).max();
         let (last, count) = (&blocks[blocks.len() - 1], |run: &Wanted| run.keys().len() as u64);
