@@ -117,9 +117,9 @@ def assert_feeds_the_dashboard(metrics):
 
 
 class Cluster(LocalCluster):
-    def __init__(self, folder, nodes=2, disk_size="512MiB"):
+    def __init__(self, folder, nodes=2, disk_size="512MiB", racks=0):
         self.folder, self._claims = Path(folder), []
-        super().__init__(self.folder / "cluster", nodes=nodes, disk_size=disk_size)
+        super().__init__(self.folder / "cluster", nodes=nodes, disk_size=disk_size, racks=racks)
         self.masters = ",".join(self.addresses)
 
     def start(self):
@@ -158,6 +158,9 @@ class Cluster(LocalCluster):
 
     def wait_for_objects(self, count):
         wait_for(lambda: len(self.objects()) >= count, f"{count} objects")
+
+    def kept_bytes(self, tenant="default"):
+        return sum(it["kept"] for it in self.status()["tenants"] if it["name"] == tenant)
 
     def wait_for_nodes(self):
         def serve(nodes):

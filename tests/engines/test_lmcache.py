@@ -3,6 +3,7 @@
 import contextlib
 import importlib.metadata
 import json
+import os
 import select
 import signal
 import subprocess
@@ -143,6 +144,13 @@ def test_the_models_path_is_in_no_key_that_our_connector_made(options):
     with contextlib.closing(Connector(**options, model_id="m@1", **ANY)) as connector:
         assert finish(connector, connector.submit_batch_set(saved, [memoryview(b"chunk")] * 2))[0]
         assert finish(connector, connector.submit_batch_exists(asked))[1] == [True, False, False, False]
+
+
+def test_what_is_saved_is_kept_if_the_server_asks(cluster, options):
+    with contextlib.closing(Connector(**options, model_id="m@1", keep=60, encrypt=True, **ANY)) as connector:
+        assert finish(connector, connector.submit_batch_set(["key"], [memoryview(os.urandom(10**5))]))[0]
+        wait_for(lambda: cluster.kept_bytes(options["tenant"]) > 10**5, "the keep")
+        assert finish(connector, connector.submit_batch_get(["key"], [memoryview(bytearray(10**5))]))[1] == [True]
 
 
 def test_keys_that_our_connector_did_not_make_are_neither_served_nor_saved(options, caplog):

@@ -2,10 +2,12 @@
 
 import contextlib
 import dataclasses
+from array import array
 from unittest import mock
 
 import pytest
 import torch
+from harness import wait_for
 from settings_review import assert_reviewed, variables_left_out
 from sglang.srt.arg_groups.arg_utils import record_fields
 from sglang.srt.environ import EnvField, Envs
@@ -20,7 +22,9 @@ from sglang.srt.mem_cache.memory_pool import MHATokenToKVPool, MLATokenToKVPool
 from sglang.srt.mem_cache.pool_host.mamba import MambaPoolHost
 from sglang.srt.mem_cache.pool_host.mha import MHATokenToKVPoolHost
 from sglang.srt.mem_cache.pool_host.mla import MLATokenToKVPoolHost
+from sglang.srt.mem_cache.radix_cache import RadixKey
 from sglang.srt.mem_cache.storage import StorageBackendFactory
+from sglang.srt.mem_cache.utils import get_storage_hash_str
 from sglang.srt.server_args import ServerArgs
 
 from kvkeep.adapter.identity import Unsupported
@@ -106,6 +110,21 @@ def test_a_batch_is_saved_as_one_run(cluster, make, named):
     earlier = HiCacheStorageExtraInfo(prefix_keys=["a", "b", "c"])
     assert make(named, source).batch_set_v1(KEYS, slots(source, [5, 1, 9, 2]), earlier) == [True] * 4
     assert sorted(place for _, place in cluster.objects() - before) == [0, 1, 2, 3]
+
+
+def test_what_is_saved_is_kept_if_the_server_asks(cluster, make, named):
+    options = named | {"keep": 60, "encrypt": True}
+    fill(make(options))
+    wait_for(lambda: cluster.kept_bytes(named["tenant"]) > 4 * 16_000, "the keep")
+    assert make(options).batch_exists(KEYS) == 4
+
+
+def test_the_name_of_every_page_covers_the_salt():
+    def names(salt):
+        return get_storage_hash_str(RadixKey(array("q", range(64)), cache_salt=salt), page_size=16)
+
+    assert names("alice") == names("alice")
+    assert len({*names(None), *names("alice"), *names("bob")}) == 3 * 4
 
 
 def test_each_variation_misses(make, named):

@@ -62,6 +62,23 @@ def test_copies_and_ttl_reach_the_cluster(connect, options):
     assert len(store.client.locate(KEYS[0]).addresses) == 2
 
 
+def test_encrypted_state_is_found_only_with_the_option_and_rests_unreadable(connect, cluster, options):
+    bodies, buffers = [os.urandom(1000) for _ in KEYS], [bytearray(1000) for _ in KEYS]
+    assert connect(options | {"encrypt": True}).save(KEYS, bodies, soon()) == 3
+    assert connect(options).match(KEYS) == []
+    assert (connect(options | {"encrypt": True}).load(KEYS, buffers, soon()), buffers) == (3, bodies)
+    for extent in cluster.extents():
+        with open(cluster.processes[cluster.node_of(extent)]["data"], "rb") as disk:
+            assert bodies[0][:32] not in os.pread(disk.fileno(), extent["length"], extent["offset"])
+
+
+def test_a_keep_is_declined_unless_all_is_stored(connect, options, caplog):
+    store = connect(options)
+    assert store.save(KEYS[:2], BODIES[:2], soon()) == 2
+    assert (store.keep(KEYS[:2], 60), store.keep(KEYS, 60), store.keep(KEYS[:2], 90)) == (True, False, True)
+    assert counters.take()["declined_keeps"] == caplog.text.count("a keep was declined") == 1
+
+
 def test_an_outage_is_reported_once_and_its_end_is_noticed(connect, cluster, options, caplog):
     store = connect(options | {"lookup_timeout": 1})
     assert store.save(KEYS, BODIES, soon()) == 3

@@ -61,6 +61,20 @@ def test_only_the_common_prefix_is_loaded_and_never_the_last_token(options):
         assert run(model, cache, PROMPT[:5])[0] == 0
 
 
+def test_a_save_learns_that_its_keep_was_declined(cluster, options):
+    model = tiny_model()
+    with PrefixCache(model, **options, encrypt=True) as cache:
+        model(torch.tensor([PROMPT]), past_key_values=(past := cache.load(PROMPT)))
+        with pytest.raises(ValueError, match='"keep" must be'):
+            cache.save(PROMPT, past, keep=-1)
+        assert cache.save(PROMPT, past, salt="brief", ttl=300, keep=600) == cluster.kept_bytes(options["tenant"]) == 0
+        before = cluster.objects()
+        assert cache.save(PROMPT, past, keep=600) == 384
+        # No block is shared with the other salt's. The fourth object asks for the keep.
+        assert (len(cluster.objects() - before), cluster.kept_bytes(options["tenant"]) > 10**6) == (4, True)
+        assert run(model, cache)[0] == run(model, cache, salt="brief")[0] == 384
+
+
 def test_each_variation_misses(options):
     run_once(tiny_model(), options)
     one_weight = tiny_model()

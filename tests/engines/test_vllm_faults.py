@@ -6,6 +6,7 @@ for failed loads is left at vLLM's default of failing the request.
 """
 
 import itertools
+import json
 import signal
 
 import pytest
@@ -78,6 +79,14 @@ def test_a_request_that_asks_not_to_be_stored_is_not(cluster, server):
     assert_recovers(server, prompt, expected)
 
 
+def test_an_answer_says_how_much_is_kept(cluster, server):
+    expected = server.complete(prompt := prompt_of(CHUNKS), max_tokens=1, kv_transfer_params={"kvkeep.keep": 60})
+    assert expected["kv_transfer_params"] == {"kvkeep.kept_tokens": CHUNKS * 128}
+    answer, loaded = server.ask(prompt, max_tokens=1)
+    assert (loaded, cluster.kept_bytes() > 0) == (CHUNKS * 128, True)
+    assert_same(answer, expected)
+
+
 def test_a_second_process_hits(cluster, server):
     prompt, expected, _ = save(cluster, server, chunks=13)
     with start(cluster, "second.log") as second:
@@ -135,6 +144,8 @@ def test_cluster_down(cluster, server):
             answer, loaded = server.ask(prompt)
             assert loaded == 0
             assert_same(answer, expected)
+        answer = server.complete(prompt, kv_transfer_params={"kvkeep.keep": 60})
+        assert answer["kv_transfer_params"] == {"kvkeep.kept_tokens": 0}
         assert server.is_up()
     finally:
         cluster.start()
@@ -191,8 +202,10 @@ def test_no_block_stays_held(server):
 def test_packed_state_hits_through_a_failover(cluster, options, tmp_path):
     """The other tests' model has objects too large to pack."""
     flags, model = (*FLAGS, "--skip-tokenizer-init"), models.llama(tmp_path / "model")
-    with Vllm(tmp_path / "vllm.log", options, *flags, model=model) as small:
+    with Vllm(tmp_path / "vllm.log", options | {"trace": str(tmp_path / "trace")}, *flags, model=model) as small:
         prompt, expected, objects = save(cluster, small)
+        line = json.loads((tmp_path / "trace").read_text())
+        assert (line["block_tokens"], line["block_bytes"]) == (128, 128 * 3 * 1024)
         assert len({run for run, _ in objects}) < CHUNKS
         cluster.signal(cluster.status()["primary"], signal.SIGKILL)
         assert_recovers(small, prompt, expected)

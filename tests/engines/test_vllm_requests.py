@@ -5,7 +5,7 @@ import itertools
 import os
 
 import pytest
-from harness import PATIENT, connector, tokens, vllm_environment, wait_for
+from harness import PATIENT, Cluster, connector, tokens, vllm_environment, wait_for
 
 os.environ |= vllm_environment(threads=1)
 
@@ -18,6 +18,7 @@ from kvkeep.adapter.store import Store
 
 SEEDS = itertools.count()
 CHUNK = 128
+OPTIONS = PATIENT | {"encrypt": True}
 
 
 class Engine:
@@ -34,10 +35,11 @@ class Engine:
         self.close = self.llm.llm_engine.engine_core.shutdown
         self.ended = {}
 
-    def add(self, prompt, max_tokens=2, **params):
+    def add(self, prompt, max_tokens=2, salt=None, **params):
         how = {"temperature": 0, "logprobs": 0, "ignore_eos": True, "extra_args": {"kv_transfer_params": params}}
         sampling = SamplingParams(max_tokens=max_tokens, **how)
-        self.llm.llm_engine.add_request(name := str(next(SEEDS)), {"prompt_token_ids": prompt}, sampling)
+        request = {"prompt_token_ids": prompt} | ({"cache_salt": salt} if salt else {})
+        self.llm.llm_engine.add_request(name := str(next(SEEDS)), request, sampling)
         return name
 
     def step_until(self, condition, steps=5):
@@ -108,10 +110,27 @@ def test_the_canary_takes_no_block_that_the_longest_request_needs(tmp_path, opti
         engine.close()
 
 
+def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_covers_them(tmp_path):
+    with Cluster(tmp_path, nodes=4, disk_size="128MiB", racks=4) as cluster:
+        engine = Engine(models.gemma3(tmp_path / "model"), {"masters": cluster.masters, "keep": 600, **OPTIONS})
+        seen, racks = set(), []
+        try:
+            for _ in range(6):
+                engine.ask(first := prompt_of(2))
+                assert engine.ask(first + prompt_of(2))[1] == 2
+                extents = [it for it in cluster.extents() if it["length"] > 10**5 and it["object"] not in seen]
+                seen |= {extent["object"] for extent in extents}
+                racks.append({extent["namespace"] for extent in extents})
+            wait_for(lambda: cluster.kept_bytes() > 6 * 12 * 200_000, "the keeps")
+        finally:
+            engine.close()
+    assert (list(map(len, racks)), len(set.union(*racks)) > 1) == ([1] * 6, True)
+
+
 @pytest.fixture(scope="module")
 def far(cluster):
     """Prompts that another machine has saved, with their answers."""
-    engine = Engine(models.gemma3(cluster.folder / "model"), {"masters": cluster.masters, **PATIENT})
+    engine = Engine(models.gemma3(cluster.folder / "model"), {"masters": cluster.masters, **OPTIONS})
     saved = [(prompt, engine.ask(prompt)[0].expected) for prompt in map(prompt_of, [8] * 2)]
     engine.close()
     return saved
@@ -120,7 +139,7 @@ def far(cluster):
 @pytest.fixture(scope="module")
 def engine(cluster, far):
     local = {"local_cache": str(cluster.folder / "local"), "local_cache_size": "256MiB"}
-    engine = Engine(cluster.folder / "model", {"masters": cluster.masters, **PATIENT, **local})
+    engine = Engine(cluster.folder / "model", {"masters": cluster.masters, **OPTIONS, **local})
     yield engine
     engine.close()
 
@@ -152,6 +171,45 @@ def test_a_request_loads_no_more_than_it_allows(engine, far):
     for params, chunks in ({"max_load_tokens": 0}, 0), ({"lmcache.skip_load": True}, 0), ({"max_load_tokens": 700}, 5):
         assert engine.ask(prompt, **params) == (score, chunks)
     assert engine.ask(prompt) == (score, 8)
+
+
+def test_a_request_learns_how_much_of_it_is_kept(engine, cluster):
+    def kept(prompt, **params):
+        name = engine.add(prompt, max_tokens=1, **{name.replace("own_", "kvkeep."): it for name, it in params.items()})
+        _, loaded = engine.finish(name)
+        return engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] / CHUNK, loaded
+
+    assert kept(prompt := prompt_of(3), own_keep="a day") == (0, 0)
+    assert not cluster.kept_bytes()
+    assert kept(prompt, own_keep=600) == (3, 3)
+    # Three chunks of full attention, and two of each window. An object has 256 KiB, and barely compresses.
+    assert cluster.kept_bytes() > (3 + 2 * 2) * 200_000
+    assert kept(prompt_of(3), own_keep=600) == (3, 0)
+    assert kept(prompt_of(3), own_keep=600, max_offload_tokens=2 * CHUNK) == (2, 0)
+    assert kept(brief := prompt_of(3), own_keep=600, own_ttl=300) == (0, 0)
+    assert engine.ask(brief)[1] == 3
+
+
+def test_a_request_sets_its_own_time_to_live(engine, cluster):
+    before = cluster.objects()
+    engine.ask(prompt_of(3), **{"kvkeep.ttl": -1})
+    engine.ask(prompt_of(3), **{"kvkeep.ttl": 1})
+    score, _ = engine.ask(lasting := prompt_of(1), **{"kvkeep.ttl": 600})
+    wait_for(lambda: len(cluster.objects() - before) == 3, "the brief objects to expire")
+    assert engine.ask(lasting) == (score.expected, 1)
+
+
+def test_every_key_covers_the_salt(engine, monkeypatch):
+    """With `encrypt`, an object's key is its secret. So forgetting a salt erases all that was saved under it."""
+    prompt, keys, save = prompt_of(3), [], Store.save
+
+    def noting(store, chain, buffers, *rest):
+        keys.extend(chain[-len(buffers) :])
+        return save(store, chain, buffers, *rest)
+
+    monkeypatch.setattr(Store, "save", noting)
+    assert [engine.ask(prompt, salt=salt)[1] for salt in (None, "alice", "bob", "alice")] == [0, 0, 0, 3]
+    assert len(set(keys)) == len(keys) == 3 * 3 * 3
 
 
 @contextlib.contextmanager

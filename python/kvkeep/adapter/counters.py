@@ -22,6 +22,7 @@ SERIES = {
     "saved_objects": "Objects saved, or found saved already.",
     "saved_bytes": "Bytes saved.",
     "dropped_saves": "Objects that were computed and not saved.",
+    "declined_keeps": "Prompts, or parts of them, that could not be promised their `keep`.",
     "internal_errors": "Errors in the adapter itself. Each is logged with its traceback.",
 }
 

@@ -9,7 +9,6 @@ from __future__ import annotations
 import functools
 import itertools
 from collections.abc import Callable, Iterator, Sequence
-from typing import Protocol
 
 import torch
 
@@ -18,7 +17,7 @@ from .counters import counters
 from .errors import never_raises
 from .identity import Unsupported
 from .joined import Joined
-from .store import Store
+from .store import PLAIN_SAVE, SaveOptions, Store
 
 #: In place of the first page numbers of a load: this part is thrown away.
 DISCARD = -1
@@ -122,39 +121,12 @@ def stack_layers(layers: list[torch.Tensor], blocks: int) -> list[torch.Tensor]:
     return [first.as_strided((len(views), *first.shape), (gap, *first.stride())).transpose(0, 1)]
 
 
-class Mover(Protocol):
-    """Both calls block, never raise, and return how many leading objects succeeded.
-
-    `objects` lists the pages of each object, `after` comes from `Pages.written`, and `deadline`
-    is by `time.monotonic`.
-    """
-
-    def load(
-        self,
-        keys: Sequence[bytes],
-        pages: Pages,
-        objects: Sequence[Sequence[int]],
-        after: torch.cuda.Event | None,
-        deadline: float,
-    ) -> int: ...
-
-    def save(
-        self,
-        chain: Sequence[bytes],
-        pages: Pages,
-        objects: Sequence[Sequence[int]],
-        after: torch.cuda.Event | None,
-        deadline: float,
-        skipped: int = 0,
-    ) -> int:
-        """Saves the last `len(objects)` blocks of `chain`, which lacks its first `skipped` keys."""
-        ...
-
-    def close(self) -> None: ...
-
-
 class HostMover:
-    """The client reads and writes CPU tensors where they lie, but for saves that must be checked."""
+    """The client reads and writes CPU tensors where they lie, but for saves that must be checked.
+
+    Both calls block, never raise, and return how many leading objects succeeded. `objects` lists the pages of each
+    object, and a save's are the last of its `chain`. `after` comes from `Pages.written`.
+    """
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -178,10 +150,10 @@ class HostMover:
         objects: Sequence[Sequence[int]],
         after: torch.cuda.Event | None,
         deadline: float,
-        skipped: int = 0,
+        options: SaveOptions = PLAIN_SAVE,
     ) -> int:
         if pages.is_intact is None:
-            return self._store.save(chain, _buffers(pages, objects), deadline, skipped)
+            return self._store.save(chain, _buffers(pages, objects), deadline, options)
         pages.check(objects)
         earlier, size = len(chain) - len(objects), pages.object_bytes(objects)
         batch, saved = max(1, _COPY_BYTES // size), 0
@@ -191,7 +163,7 @@ class HostMover:
             if not pages.may_save(len(objects) - saved) or not copies:
                 break
             end = saved + len(runs)
-            if (saved := saved + self._store.save(chain[: earlier + end], copies, deadline, skipped)) < end:
+            if (saved := saved + self._store.save(chain[: earlier + end], copies, deadline, options)) < end:
                 counters.add(dropped_saves=len(objects) - end)
                 break
         return saved

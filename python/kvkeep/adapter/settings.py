@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any
@@ -10,7 +11,8 @@ from .. import Client
 from .harmless import parse_harmless
 from .identity import Unsupported
 
-_LONGEST_TIMEOUT_S = 3600
+#: The most seconds of each option that is a time.
+_LONGEST = {"timeout": 3600, "lookup_timeout": 3600, "ttl": math.inf, "keep": 7 * 24 * 3600}
 #: The masters refuse a put of more.
 _MOST_COPIES = 8
 
@@ -26,6 +28,8 @@ class Settings:
     lookup_timeout: float = 0.5
     copies: int = 1
     ttl: float | None = None
+    keep: float | None = None
+    encrypt: bool = False
     disk: str | None = None
     disk_size: int | str | None = None
     listen: str | None = None
@@ -57,15 +61,12 @@ class Settings:
             raise Unsupported('set "masters" to the addresses of the masters, as "host:port,…"')
         settings = cls(**{**options, "masters": masters, "given": frozenset(options)})
         parse_harmless(settings.harmless)
-        for name in ("timeout", "lookup_timeout"):
-            seconds = getattr(settings, name)
-            if not _is_positive(seconds) or seconds > _LONGEST_TIMEOUT_S:
-                raise Unsupported(f'"{name}" must be 0 to {_LONGEST_TIMEOUT_S} seconds, not {seconds!r}')
-        if settings.ttl is not None and not _is_positive(settings.ttl):
-            raise Unsupported(f'"ttl" must be a positive number of seconds, not {settings.ttl!r}')
+        for name in _LONGEST:
+            if mistake := mistaken_seconds(name, options.get(name)):
+                raise Unsupported(mistake)
         if type(settings.copies) is not int or not 1 <= settings.copies <= _MOST_COPIES:
             raise Unsupported(f'"copies" must be a whole number from 1 to {_MOST_COPIES}, not {settings.copies!r}')
-        for name in ("serve_peers", "experimental"):
+        for name in ("serve_peers", "encrypt", "experimental"):
             if not isinstance(options.get(name, False), bool):
                 raise Unsupported(f'"{name}" must be true or false, not {options[name]!r}')
         for name in ("listen", "advertise"):
@@ -99,11 +100,16 @@ class Settings:
             options |= {"disk": f"{self.disk}.{rank}" if rank else self.disk, "disk_size": self.disk_size}
         if rank is not None:
             options |= {"listen": _shift_port(self.listen, rank), "advertise": _shift_port(self.advertise, rank)}
-        return Client(list(self.masters), rack=self.rack, **options)
+        return Client(list(self.masters), rack=self.rack, encrypt=self.encrypt, **options)
 
 
-def _is_positive(number: object) -> bool:
-    return isinstance(number, (int, float)) and not isinstance(number, bool) and number > 0
+def mistaken_seconds(name: str, seconds: Any) -> str | None:
+    """What is wrong with this value of an option that is a time, if anything."""
+    is_number = isinstance(seconds, (int, float)) and not isinstance(seconds, bool)
+    if seconds is None or (is_number and 0 < seconds <= _LONGEST[name]):
+        return None
+    allowed = "a positive number of" if name == "ttl" else f"0 to {_LONGEST[name]}"
+    return f'"{name}" must be {allowed} seconds, not {seconds!r}'
 
 
 def _shift_port(address: str | None, by: int) -> str | None:

@@ -14,13 +14,14 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
+from typing import TypeAlias
 
 import torch
 
 from .. import Span
 from .errors import never_raises
-from .pages import DISCARD, HostMover, Mover, Pages
-from .store import Store
+from .pages import DISCARD, HostMover, Pages
+from .store import PLAIN_SAVE, SaveOptions, Store
 
 _LOAD_LANES = 8
 _LOAD_BATCH_BYTES = 32 << 20
@@ -32,6 +33,8 @@ _SAVE_LANES = 2
 _SAVE_BATCH_BYTES = 256 << 20
 #: 0.3 ms of PCIe 5, beside which the calls from Python are cheap.
 _GPU_BUFFER_BYTES = 16 << 20
+
+Mover: TypeAlias = "HostMover | StagedMover"
 
 
 def mover_for(store: Store, device: torch.device, object_bytes: int) -> Mover:
@@ -170,7 +173,7 @@ class _Lanes:
 
 
 class StagedMover:
-    """A `Mover` for one GPU, and objects of up to `object_bytes`. It takes all of its buffers at the start."""
+    """As `HostMover`, for one GPU, and objects of up to `object_bytes`. It takes all of its buffers at the start."""
 
     def __init__(self, store: Store, device: torch.device, object_bytes: int) -> None:
         self._store = store
@@ -210,7 +213,7 @@ class StagedMover:
         objects: Sequence[Sequence[int]],
         after: torch.cuda.Event | None,
         deadline: float,
-        skipped: int = 0,
+        options: SaveOptions = PLAIN_SAVE,
     ) -> int:
         earlier = len(chain) - len(objects)
 
@@ -218,7 +221,7 @@ class StagedMover:
             lane.from_gpu(pages, objects[start:end], after)
             if not pages.may_save(end - start):
                 return 0
-            return self._store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline, skipped)
+            return self._store.save(chain[: earlier + end], lane.buffers(end - start, size), deadline, options)
 
         pages.check(objects)
         size = pages.object_bytes(objects)

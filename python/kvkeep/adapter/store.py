@@ -24,8 +24,6 @@ from .load_clock import LoadClock
 from .settings import Settings
 from .trace import Trace
 
-__all__ = ["Hit", "Settings", "Store", "hits_of", "log", "never_raises", "stored"]
-
 _LOOKUP_THREADS = 8
 #: How long the start waits for the masters, which covers an election.
 _START_WAIT_S = 3.0
@@ -48,6 +46,17 @@ class Hit(NamedTuple):
     origin: Origin
 
 
+class SaveOptions(NamedTuple):
+    """As `Client.save_prefix` takes them. The server's `ttl` applies too."""
+
+    skipped: int = 0
+    ttl: float | None = None
+    beside: Sequence[bytes] = ()
+
+
+PLAIN_SAVE = SaveOptions()
+
+
 def hits_of(keys: Sequence[bytes], object_bytes: int, origins: Sequence[Origin]) -> Iterator[Hit]:
     """The leading `keys`, as `Store.match` found them."""
     return (Hit(key, object_bytes, origin) for key, origin in zip(keys, origins, strict=False))
@@ -68,6 +77,7 @@ class Store:
         self._trace = Trace(os.path.expanduser(settings.trace)) if settings.trace else None
         self.client = settings.connect(rank)
         self._threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-lookup")
+        self._keep_threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-keep")
         self._closed = threading.Event()
         self._lock = threading.Lock()
         self._has_tried = False
@@ -133,10 +143,10 @@ class Store:
         began = self._outage_began
         return began is None or time.monotonic() - began < self.timeout
 
-    def record(self, keys: Sequence[bytes]) -> None:
+    def record(self, keys: Sequence[bytes], block_tokens: int = 0, block_bytes: int = 0) -> None:
         """Adds a prompt's whole chain to the trace, if one is being recorded."""
         if self._trace:
-            self._trace.record(keys)
+            self._trace.record(keys, block_tokens=block_tokens, block_bytes=block_bytes)
 
     def match(self, keys: Sequence[bytes], asked_at: float | None = None, readers: int = 0) -> list[Origin]:
         """Where each of the leading keys that are cached would be loaded from.
@@ -267,29 +277,58 @@ class Store:
         return held
 
     @never_raises(0)
-    def save(self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float, skipped: int = 0) -> int:
-        """Saves the last `len(buffers)` blocks of `chain`, which lacks its first `skipped` keys."""
+    def save(
+        self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float, options: SaveOptions = PLAIN_SAVE
+    ) -> int:
+        """Saves the last `len(buffers)` blocks of `chain`."""
         statuses: list[Status] = []
         if (remaining := deadline - time.monotonic()) > 0 and self.takes_saves:
+            terms = options._replace(ttl=min(filter(None, [options.ttl, self.settings.ttl]), default=None))._asdict()
             with self._surviving_refusal():
-                copies, ttl = self.settings.copies, self.settings.ttl
                 statuses = self.client.save_prefix(
-                    chain, buffers, timeout=remaining, copies=copies, ttl=ttl, skipped=skipped
+                    chain, buffers, timeout=remaining, copies=self.settings.copies, **terms
                 )
-        if Status.UNAVAILABLE in statuses and self.available and time.monotonic() >= self._next_warning:
-            self._next_warning = time.monotonic() + _WARNING_INTERVAL_S
-            log.warning("kvkeep: blocks are not being saved: %s", last_cause())
+        if Status.UNAVAILABLE in statuses:
+            self._warn("blocks are not being saved")
         kept = sum(map(stored, statuses))
         sent = sum(size_of(buffer) for buffer, status in zip(buffers, statuses, strict=False) if status is Status.SAVED)
         counters.add(saved_objects=kept, saved_bytes=sent, dropped_saves=len(buffers) - kept)
         return next((i for i, status in enumerate(statuses) if not stored(status)), len(statuses))
 
+    @never_raises(False)
+    def keep(self, keys: Sequence[bytes], seconds: float, asked_at: float | None = None) -> bool:
+        """Whether none of these stored objects will be evicted for so long.
+
+        A prompt is saved in parts, by several ranks and threads. So one byte follows them all, and asks for the keep.
+        """
+        statuses: list[Status] = []
+        is_late = asked_at is not None and time.monotonic() > asked_at + self.timeout
+        if keys and self.takes_saves and not is_late:
+            with self._surviving_refusal():
+                chain = [*keys, Keyspace(keys[-1]).key("kept")]
+                statuses = self.client.save_prefix(chain, [b"\0"], keep=seconds)
+        if not (is_kept := not keys or statuses in ([Status.SAVED], [Status.EXISTS])):
+            counters.add(declined_keeps=1)
+            self._warn("a keep was declined")
+        return is_kept
+
+    def keep_later(self, keys: Sequence[bytes]) -> None:
+        """For the server's own `keep`, if it has one. Nobody waits for it."""
+        if self.settings.keep:
+            self._keep_threads.submit(self.keep, keys, self.settings.keep, time.monotonic())
+
     def close(self) -> None:
         self._closed.set()
         self.client.close()
         self._threads.shutdown(cancel_futures=True)
+        self._keep_threads.shutdown(cancel_futures=True)
         if self._trace:
             self._trace.close()
+
+    def _warn(self, what: str) -> None:
+        if self.available and time.monotonic() >= self._next_warning:
+            self._next_warning = time.monotonic() + _WARNING_INTERVAL_S
+            log.warning("kvkeep: %s: %s", what, last_cause())
 
     @never_raises(None)
     def _sample(self, hits: Sequence[Hit]) -> None:

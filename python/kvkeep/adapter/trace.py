@@ -30,12 +30,14 @@ class Trace:
         except OSError as error:
             raise Unsupported(f"can't write the trace: {error}") from error
 
-    def record(self, keys: Sequence[bytes]) -> None:
+    def record(self, keys: Sequence[bytes], **sizes: int) -> None:
+        """A size of 0 is not known."""
         if not keys or self._file.closed:
             return
         # 53 bits survive tools that read JSON's numbers as doubles.
         ids = [int.from_bytes(hashlib.blake2b(key, digest_size=8, key=self._secret).digest()) >> 11 for key in keys]
-        line = json.dumps({"timestamp": time.time_ns() // 1_000_000, "hash_ids": ids}) + "\n"
+        known = {name: size for name, size in sizes.items() if size}
+        line = json.dumps({"timestamp": time.time_ns() // 1_000_000, "hash_ids": ids} | known) + "\n"
         try:
             self._file.write(line.encode())
         except (OSError, ValueError) as error:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import functools
 import importlib.metadata
+import itertools
 import sys
 import threading
 import time
@@ -134,6 +135,8 @@ class Connector:
             done = [stored(result.status) for result in results]
             sent = sum(size for r, size in zip(results, sizes, strict=False) if r.status is Status.SAVED)
             counters.add(saved_objects=sum(done), saved_bytes=sent, dropped_saves=len(keys) - sum(done))
+            if self._settings.keep:
+                self._store.keep_later([self._key(key) for key in itertools.compress(keys, done)])
             return all(done), done
 
         def submit(ours: list[bytes]) -> int:
@@ -162,7 +165,7 @@ class Connector:
             return answered, found
 
         def submit(ours: list[bytes]) -> int:
-            self._store.record(ours)
+            self._store.record(ours, self._hints.tokens(keys) // max(1, len(keys)))
             return self._queue.submit_origins(ours, timeout=wait)
 
         return self._submit(keys, submit if wait and self._store.available else None, judge)

@@ -233,7 +233,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             # LMCache's server knows a lookup by its request, so it could answer a second one with the first's result.
             # Its load can't end before its hit does, so a limit short of the prompt forgoes it.
             is_wanted = not wants_every_token(request) and tracked.most_loaded_tokens >= request.num_tokens
-            naming.may_load, naming.may_save = is_wanted and not had_lookup, True
+            # Its stores can't carry a request's own time to live, and must not outlast it.
+            naming.may_load, naming.may_save = is_wanted and not had_lookup, tracked.ttl is None
             # Also when the rate is None, since callers too can put entries here.
             hints = {PREFILL_HINT: self._tokens_per_second.get(), KEYSPACE_HINT: tracked.keyspace.digest.hex()}
             tracker.request_configs = (tracker.request_configs or {}) | hints

@@ -22,7 +22,7 @@ from ..adapter.identity import Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
 from ..adapter.settings import Settings
-from ..adapter.store import Store
+from ..adapter.store import SaveOptions, Store
 from .backups import LONGEST_CALL_S
 from .events import can_publish, describe_pages, shard_of
 from .pools import Pool
@@ -141,9 +141,10 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             return 0
         self._first_pool = first = pools[0]
         self._store.show_keyspace(keyspace)
-        if self._store.settings.trace:
-            self._store.record(first.keys(keyspace, [*_earlier(extra_info), *names]))
         page_bytes = sum(pool.page_bytes for pool in pools)
+        if self._store.settings.trace:
+            keys, shards = first.keys(keyspace, [*_earlier(extra_info), *names]), shard_of(self._config)[1]
+            self._store.record(keys, first.page_tokens, page_bytes * shards * self._config.pp_size)
         return self._store.worth_loading(first.keys(keyspace, names), page_bytes, first.page_tokens)
 
     @never_raises(())
@@ -190,7 +191,10 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         # A window or a state is of use without the earlier ones, so it must not be evicted as their tail.
         earlier = _earlier(extra_info) if _is_prefix(transfer) else []
         chain, pages = pool.keys(keyspace, [*earlier[-1:], *names]), pool.pages(len(names), transfer.host_indices)
-        saved = self._store.save(chain, pages, deadline, max(0, len(earlier) - 1))
+        # No such key is stored. It is the same for every rank and pool that saves up to this page.
+        options = SaveOptions(max(0, len(earlier) - 1), beside=[keyspace.key(names[-1])])
+        if (saved := self._store.save(chain, pages, deadline, options)) and self._store.settings.keep:
+            self._store.keep_later(pool.keys(keyspace, [*earlier, *names[:saved]]))
         self._offer(pool, names, chain[-len(names) :][:saved], extra_info)
         return saved
 

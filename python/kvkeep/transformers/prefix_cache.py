@@ -14,11 +14,11 @@ import transformers
 from transformers import DynamicCache
 
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.pages import Mover, Pages
+from ..adapter.pages import Pages
 from ..adapter.probe import Reference, tolerance
-from ..adapter.settings import Settings
-from ..adapter.staging import mover_for
-from ..adapter.store import Store
+from ..adapter.settings import Settings, mistaken_seconds
+from ..adapter.staging import Mover, mover_for
+from ..adapter.store import SaveOptions, Store
 from .guards import install_guards, restore_guards
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
@@ -79,9 +79,22 @@ class PrefixCache:
             past.fill(state[..., : loaded * BLOCK_TOKENS, :], prompt, trial)
         return past
 
-    def save(self, token_ids: torch.Tensor | Sequence[int], past: DynamicCache, *, salt: str = "") -> int:
-        """Saves the whole blocks of `token_ids` that plain calls have put in `past`. Returns the tokens now cached."""
+    def save(
+        self,
+        token_ids: torch.Tensor | Sequence[int],
+        past: DynamicCache,
+        *,
+        salt: str = "",
+        ttl: float | None = None,
+        keep: float | None = None,
+    ) -> int:
+        """Saves the whole blocks of `token_ids` that plain calls have put in `past`. Returns the tokens now cached.
+
+        If this call's `keep` is declined, it returns 0.
+        """
         _check_salt(salt)
+        if mistake := mistaken_seconds("ttl", ttl) or mistaken_seconds("keep", keep):
+            raise ValueError(mistake)
         if not isinstance(past, TrackedCache) or past.model_state is not self._state:
             raise ValueError("`past` must come from this PrefixCache's `load`, which keeps track of what fills it")
         known = past.verify()
@@ -103,7 +116,9 @@ class PrefixCache:
             pages = Pages([_by_block(tensor.to(trial.stored_dtype).contiguous()) for tensor in tensors])
             blocks = [[block] for block in range(cached, len(keys))]
             deadline = time.monotonic() + self._store.timeout
-            cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline)
+            cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline, SaveOptions(ttl=ttl))
+        if (seconds := keep or self._store.settings.keep) and not self._store.keep(keys[:cached], seconds) and keep:
+            return 0
         return cached * BLOCK_TOKENS
 
     def _make_sure(
@@ -181,7 +196,7 @@ class PrefixCache:
 
     def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[bytes]:
         keys = self._chain(trial, prompt[:-1], salt) if trial else []
-        self._store.record(keys)
+        self._store.record(keys, BLOCK_TOKENS, trial.object_bytes if trial else 0)
         return keys[: self._store.worth_loading(keys, trial.object_bytes, BLOCK_TOKENS)] if trial else []
 
 

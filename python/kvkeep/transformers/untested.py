@@ -27,7 +27,7 @@ class PrefixCache:
     def load(self, input_ids: Any, *, salt: str = "") -> Any:
         return transformers.DynamicCache(config=self._model.config)
 
-    def save(self, token_ids: Any, past: Any, *, salt: str = "") -> int:
+    def save(self, token_ids: Any, past: Any, **options: Any) -> int:
         return 0
 
     def close(self) -> None:

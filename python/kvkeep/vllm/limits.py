@@ -6,16 +6,26 @@ import sys
 from typing import Any
 
 from ..adapter.errors import log
+from ..adapter.settings import mistaken_seconds
 
 
 def most_saved_tokens(request: Any) -> int:
     """Nothing that depends on a later token may be stored."""
+    if seconds(request, "ttl") == 0:
+        return 0
     return _limit(request, "lmcache.skip_save", "max_offload_tokens", "lmcache.max_offload_tokens")
 
 
 def most_loaded_tokens(request: Any) -> int:
     """Beyond those that vLLM's own cache holds."""
     return _limit(request, "lmcache.skip_load", "max_load_tokens")
+
+
+def seconds(request: Any, option: str) -> float | None:
+    """Its own "ttl" or "keep". One that makes no sense is 0."""
+    if mistake := mistaken_seconds(option, value := (request.kv_transfer_params or {}).get(f"kvkeep.{option}")):
+        log.warning("kvkeep: a request's %s, so it is taken as 0", mistake)
+    return 0 if mistake else value
 
 
 def _limit(request: Any, switch: str, *names: str) -> int:

@@ -99,6 +99,10 @@ class Lookups:
         """Brings what a load of this prompt would read into the local cache, or nothing if its turn comes too late."""
         self._prefetch_threads.submit(self._prefetch, lookup)
 
+    def keep(self, lookup: Lookup, seconds: float, kept_chunks: Future[int]) -> None:
+        """Has the cluster keep what a load of this prompt would read. Call it once its saves have ended."""
+        self._threads.submit(lambda: kept_chunks.set_result(self._keep(lookup, seconds)))
+
     def await_marker(self, lookup: Lookup) -> None:
         """Call it before a prefill's answer leaves. It returns at once unless the prefill outran one small put."""
         # The whole engine waits here, so the options can't make it longer. Nor does it wait while an earlier marker is
@@ -124,12 +128,23 @@ class Lookups:
         if time.monotonic() >= deadline or not (resume := self._match(lookup, time.monotonic(), 0).chunks):
             return
         # A window or a state goes first: it is small, and without it the rest is of no use.
-        for group in self._partial:
-            needed = lookup.keys(group.number, range(group.first_chunk_needed(resume), resume))
-            self._store.prefetch([key for keys in needed for key in keys], deadline)
+        if last_keys := self._partial_keys(lookup, resume):
+            self._store.prefetch(last_keys, deadline)
         names, steps = lookup.names[:resume], range(0, resume, _PREFETCH_CHUNKS)
         parts = [self._keys(lookup, self._chains(lookup), names[at : at + _PREFETCH_CHUNKS]) for at in steps]
         self._store.prefetch([key for part in parts for key in part], deadline)
+
+    @never_raises(0)
+    def _keep(self, lookup: Lookup, seconds: float) -> int:
+        chunks = self._match(lookup, time.monotonic(), 0).chunks
+        counters.add(declined_keeps=lookup.most and not chunks)
+        keys = self._partial_keys(lookup, chunks) + self._keys(lookup, self._chains(lookup), lookup.names[:chunks])
+        return chunks if self._store.keep(keys, seconds) else 0
+
+    def _partial_keys(self, lookup: Lookup, resume: int) -> list[bytes]:
+        """Of the windows and states that a request needs to resume after so many chunks."""
+        needed = (lookup.keys(it.number, range(it.first_chunk_needed(resume), resume)) for it in self._partial)
+        return [key for chunks in needed for keys in chunks for key in keys] if resume else []
 
     def _chains(self, lookup: Lookup) -> list[tuple[Keyspace, int]]:
         """Each shard of each group with full attention. One worker saves it, so its objects are packed together."""

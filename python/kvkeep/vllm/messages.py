@@ -11,6 +11,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorMetadat
 
 from ..adapter.identity import Keyspace
 from ..adapter.load_clock import Measurement
+from ..adapter.store import PLAIN_SAVE, SaveOptions
 from .checkpoints import Checkpoints
 
 #: The id of a LoRA adapter, and the digest that a save's names assume. A worker that holds another saves nothing.
@@ -24,8 +25,7 @@ class Transfer:
     group: int
     names: list[bytes]
     blocks: list[list[int]]
-    #: For a save, how many chunks of its chain come before `names`.
-    skipped: int = 0
+    options: SaveOptions = PLAIN_SAVE
 
 
 @dataclass

@@ -7,11 +7,12 @@ which covers only computed tokens, can't poison the store.
 
 from __future__ import annotations
 
+import functools
 import time
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from dataclasses import replace
 from typing import Any
 
@@ -30,6 +31,7 @@ from .events import Events
 from .groups import describe_groups
 from .hints import prompts_to_prefetch
 from .holds import Holds
+from .keeps import KeepAnswers
 from .lookup import Found, Lookup, Lookups
 from .messages import Load, Plan, Report, Save, Transfer
 from .names import Names
@@ -72,6 +74,7 @@ class Scheduler:
         self._holds = Holds(self._pool, self._weights.worker_count)
         self._room = Room(manager, self._groups, self._config.num_speculative_tokens)
         self._lookups = Lookups(self._store, self._groups)
+        self._answers = KeepAnswers(self._tracker.engines_scheduler, self._chunk_tokens)
         folder = self._store.settings.local_cache
         if folder and self._pool.enable_kv_cache_events:
             self._events = Events(self._store, folder, manager, self._groups)
@@ -79,7 +82,8 @@ class Scheduler:
 
     @property
     def needs_step(self) -> bool:
-        return bool(self._holds or (self._events and self._events.is_busy)) or self._weights.needs_step
+        is_busy = self._holds or self._answers.held or (self._events and self._events.is_busy)
+        return bool(is_busy) or self._weights.needs_step
 
     @property
     def saves_will_free_blocks(self) -> bool:
@@ -167,6 +171,7 @@ class Scheduler:
             if tracked.lookup and tracked.saves and _is_prefill(request):
                 self._lookups.await_marker(tracked.lookup)
             counters.add(dropped_saves=tracked.put_off_objects)
+            self._keep(tracked)
         self._tracker.finish(request)
 
     def take_events(self) -> list[Any]:
@@ -188,8 +193,28 @@ class Scheduler:
         will_save = self._saves_on and tracked.savable_chunks(request.num_tokens) >= tracked.lookup.most
         self._lookups.start(tracked.lookup, awaits_peers=self._loads_on, is_prefill=will_save and _is_prefill(request))
         if not request.num_preemptions:
-            self._store.record(tracked.lookup.names)
+            self._store.record(tracked.lookup.names, self._chunk_tokens, self._chunk_bytes)
             self._follow_hints(tracked)
+
+    @functools.cached_property
+    def _chunk_bytes(self) -> int:
+        """Of full attention, over all shards."""
+        full, workers = [group for group in self._groups if group.is_full], self._weights.workers.values()
+        sizes = {
+            (g, w.shards[g.number]): g.object_blocks * w.block_bytes.get(g.number, 0) for g in full for w in workers
+        }
+        return sum(sizes.values())
+
+    def _keep(self, tracked: Tracked) -> None:
+        kept: Future[int] = Future()
+        seconds = self._store.settings.keep if tracked.keep is None else tracked.keep
+        if seconds and (lookup := tracked.lookup) and self._saves_on:
+            most = min(lookup.most, tracked.savable_chunks(tracked.request.num_tokens))
+            tracked.after_saves(lambda: self._lookups.keep(replace(lookup, most=most), seconds, kept))
+        else:
+            kept.set_result(0)
+        if tracked.keep is not None:
+            self._answers.awaited[tracked.request.request_id] = kept
 
     def _lookup_of(self, names: Names, tokens: int) -> Lookup:
         chain = names.first(names.count(tokens))

@@ -3,17 +3,18 @@
 from __future__ import annotations
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any
 
 from ..adapter.costs import Sizes
 from ..adapter.identity import Keyspace
+from ..adapter.store import SaveOptions
 from .groups import Group
-from .limits import most_loaded_tokens, most_saved_tokens
+from .limits import most_loaded_tokens, most_saved_tokens, seconds
 from .lookup import Found, Lookup
-from .messages import Adapter, Transfer
+from .messages import Adapter, Transfer, object_keys
 from .names import Names
 
 
@@ -55,6 +56,7 @@ class Tracked:
     def __post_init__(self) -> None:
         self.most_loaded_tokens = most_loaded_tokens(self.request)
         self.most_saved_tokens = most_saved_tokens(self.request)
+        self.ttl, self.keep = seconds(self.request, "ttl"), seconds(self.request, "keep")
 
     def savable_chunks(self, tokens: int) -> int:
         """Of the first `tokens`. Scheduled ones may include guesses, which `num_tokens` leaves out."""
@@ -96,17 +98,15 @@ class Tracked:
         transfers: list[Transfer] = []
         runs: dict[tuple[int, int], Transfer] = {}
         self.put_off_objects = len(objects)
+        full = [group.number for group in groups if group.is_full]
+        beside = self._first_link(objects, (full or [groups[0].number])[0])
         for (group, chunk), blocks in sorted(objects.items(), key=lambda item: item[0][1]):
             if (most_blocks := most_blocks - len(blocks)) < 0:
                 break
             if (run := runs.pop((group, chunk), None)) is None:
                 # The cluster keeps a chain's head for as long as its tail, which only full attention needs.
-                has_parent = chunk > 0 and any(it.number == group and it.is_full for it in groups)
-                run = (
-                    Transfer(group, [self.names.of(chunk - 1)], [], chunk - 1)
-                    if has_parent
-                    else Transfer(group, [], [])
-                )
+                parent = [self.names.of(chunk - 1)] if chunk and group in full else []
+                run = Transfer(group, parent, [], SaveOptions(chunk - 1 if parent else 0, self.ttl, beside))
                 transfers.append(run)
             run.names.append(self.names.of(chunk))
             run.blocks.append(blocks)
@@ -114,6 +114,14 @@ class Tracked:
             self._sent[group].add(chunk)
             self.put_off_objects -= 1
         return transfers
+
+    def _first_link(self, objects: Collection[tuple[int, int]], group: int) -> list[bytes]:
+        """Where a save begins in the first shard's chain of `group`. Its other chains go to the same rack."""
+        if not objects or self.lookup is None:
+            return []
+        _, chunk = min(objects, key=lambda it: (it[0] != group, it[1]))
+        names = [self.names.of(number) for number in range(max(0, chunk - 1), chunk + 1)]
+        return object_keys(self.keyspace, self.lookup.shards[group][0], group, names)
 
     def after_saves(self, action: Callable[[], None]) -> None:
         if (running := next((save for save in self.saves if not save.done()), None)) is None:

@@ -17,9 +17,9 @@ import torch
 from ..adapter.counters import counters
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.pages import DISCARD, HostMover, Mover, Pages, stack_layers
+from ..adapter.pages import DISCARD, HostMover, Pages, stack_layers
 from ..adapter.settings import Settings
-from ..adapter.staging import mover_for
+from ..adapter.staging import Mover, mover_for
 from ..adapter.store import Store
 from .barrier import finish_method
 from .engine import context_shards, layer_specs, tp_replicas
@@ -155,7 +155,7 @@ class Worker:
         def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
             keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
             if saving:
-                return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.skipped)
+                return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options)
             return self._mover.load(keys, pages, transfer.blocks, after, deadline)
 
         return [
