@@ -79,6 +79,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Wire encoding](wire-encoding.md) | How can messages gain fields and kinds? |
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
 | | [Inspect only to refuse](inspect-only-to-refuse.md) | What is done about the user's own code, and what splits a fleet's keys? |
+| | [Keeping a prompt](keeping-a-prompt.md) | How does an engine ask for a keep, and tell the request? |
 | | [Current models](current-models.md) | What do DeepSeek V4 and context parallelism need? |
 | | [vLLM connector](vllm-connector.md) | What keeps a failed load out of the store, and the engine moving? |
 | | [Saves and engine memory](saves-and-engine-memory.md) | What keeps a save from reading memory that the engine has taken back? |

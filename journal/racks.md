@@ -75,7 +75,15 @@ So the log notes disks that have been up together, and only for those must the a
 - **Any open rack will do.** In 6 of 600 simulated runs, a put just after the start had both copies in one rack, since the others were still opening. It now waits for half of its time.
 - **A new prefix begins on the disk whose turn it is.** Beside an empty rack, 6 of 40 began in a full rack's headroom, which could not hold the rest.
 
-## What is left
+## A prompt of several chains
 
-vLLM's adapter saves a chain for each tensor-parallel shard and each group of layers, and the masters can't tell that they belong together. Each picks its own rack, so a conversation of
-k chains is exposed to up to k racks. A hint on `save_prefix` that is equal for those saves, and a short-lived map from it to the rack, would mend that.
+vLLM's adapter saves a chain for each shard and each group of layers. Each picked its own rack, so with 8 chains in 8 racks a lost rack would cost 1 - (7/8)^8 = 66% of the prompts, and not 12.5%.
+
+| Option | Verdict |
+|---|---|
+| Hash a hint to a rack | Not built. It ignores room and load |
+| A hint, and a short-lived map from it to the rack | Not enough. A later turn's window follows no block, so if it comes first it picks a new rack |
+| **Name the first chain's first new block and its parent, and keep that map too** | Chosen. A chain that begins or branches goes where that block is, or would go. Order does not matter |
+
+A real vLLM with three groups, on four racks, kept each of 6 conversations of two turns in one rack. The map is lost in a failover, which can split the prompts that are being saved then.
+SGLang's ranks can't name each other's keys, so they name only a common one. Its prefix pools share a rack, but a later turn's window may not.

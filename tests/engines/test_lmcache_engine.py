@@ -149,7 +149,12 @@ def test_nothing_is_stored_on_top_of_blocks_that_were_emptied_beside_a_running_r
 
 @pytest.mark.parametrize(
     ("params", "chunks"),
-    [({"max_offload_tokens": 0}, 0), ({"lmcache.skip_save": True}, 0), ({"lmcache.max_offload_tokens": CHUNK}, 1)],
+    [
+        ({"max_offload_tokens": 0}, 0),
+        ({"lmcache.skip_save": True}, 0),
+        ({"kvkeep.ttl": 60}, 0),
+        ({"lmcache.max_offload_tokens": CHUNK}, 1),
+    ],
 )
 def test_a_request_stores_no_more_than_it_allows(engine, params, chunks):
     engine.ask(prompt := tokens(next(SEEDS), 600), extra_args={"kv_transfer_params": params})
