@@ -23,7 +23,7 @@ impl Catalog {
         match *command {
             ClockCommand::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
             ClockCommand::ClockLeads(leads) => {
-                self.pins.clock_gained(self.clock_leads.wall_ms.saturating_sub(leads.wall_ms));
+                self.pins.wall_lead_moved(self.clock_leads.wall_ms, leads.wall_ms);
                 self.clock_leads = leads;
             }
         }

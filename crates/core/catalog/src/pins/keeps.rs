@@ -8,6 +8,9 @@ use kvkeep_protocol::{KeyDigest, TenantId, limits::MAX_KEEP};
 use super::{Pin, Pins};
 use crate::{Catalog, Name, Record};
 
+/// A greater lead that falls away is taken for a wall clock that was set right, and prolongs keeps only by this much.
+const LONGEST_TRUE_LEAD_MS: i64 = 60_000;
+
 impl Pins {
     /// What the keeps' clock reads at this second of the catalog's.
     pub fn keep_time(&self, unix_s: u32) -> u32 {
@@ -23,9 +26,11 @@ impl Pins {
         self.tenants.get(&tenant).map_or(0, |it| it.kept_bytes)
     }
 
-    /// The catalog's clock has gained this much on the wall clocks. Those may have been years ahead, so only so much counts.
-    pub(crate) fn clock_gained(&mut self, gain_ms: i64) {
+    /// The wall clocks' lead on the catalog's has changed. A fall counts in full as far as it leaves the catalog's ahead.
+    pub(crate) fn wall_lead_moved(&mut self, from_ms: i64, to_ms: i64) {
         if self.tenants.values().any(|tenant| !tenant.keeps.is_empty()) {
+            let gain_ms = from_ms.min(LONGEST_TRUE_LEAD_MS).saturating_sub(to_ms);
+            let gain_ms = gain_ms.max(from_ms.saturating_sub(to_ms).min(LONGEST_TRUE_LEAD_MS));
             self.keep_lag_ms = self.keep_lag_ms.saturating_add(gain_ms.clamp(0, MAX_KEEP.as_millis() as i64) as u64);
         }
     }

@@ -360,8 +360,8 @@ impl Pins {
         }
     }
 
-    /// Tells the policy again of a pin that is on its way to the log. Call when it may have a copy of the object for unpinned.
-    pub fn shield(&self, cx: &mut Context, name: Name) {
+    /// Tells the policy again of a pin that is on its way to the log. Call when it has just heard that the log has none.
+    fn shield(&self, cx: &mut Context, name: Name) {
         if self.logged.contains_key(&name) || self.is_in_log(name) || self.keeps.is_in_log(name) {
             cx.ranking.set_pin(cx.catalog, name, true);
         }

@@ -221,3 +221,27 @@ fn a_removal_a_purge_and_the_loss_of_a_disk_each_end_a_keep() {
         assert_eq!((stage.hits(0..10), stage.master.catalog().pinned().bytes), (0, 0));
     }
 }
+
+#[test]
+fn a_copy_that_is_made_while_its_keep_is_in_the_log_is_not_evicted() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(0);
+    stage.add_node(1.into());
+    stage.node(1).slow_copies = Some(Vec::new());
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(16 * 4096) });
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    stage.pass_ms(2000);
+    stage.hold_log = true;
+    stage.end_slow_copies(1);
+    let mut asked = None;
+    stage.store_held_after(|stage| {
+        asked = Some(stage.post(CLIENT, request(0..1, 60)));
+        stage.settle();
+    });
+    assert_eq!((stage.namespace(1).objects, kept_blocks(&stage)), (1, 0));
+    let whole_quota = stage.wanted(99, 16 * SMALL);
+    stage.reserve(CLIENT, &whole_quota);
+    stage.hold_log = false;
+    stage.pass_ms(100);
+    assert_eq!((stage.reply(asked.unwrap()), stage.hits(0..1)), (Some(Reply::Kept(vec![(Yes, 1)])), 1));
+}

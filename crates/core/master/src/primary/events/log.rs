@@ -74,7 +74,6 @@ impl Primary {
     /// The log's verdict on a put or a further copy.
     fn stored(&mut self, cx: &mut Context, verdict: &Verdict) {
         let Some(reservation) = self.reservations.take_decided(verdict) else {
-            self.pins.shield(cx, verdict.name);
             let (copies, mut parts) = self.copying();
             return copies.stored(cx, &mut parts, verdict);
         };
