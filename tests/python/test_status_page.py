@@ -299,7 +299,7 @@ def test_the_page_and_status_say_why_blocks_miss(start, page):
         wait_for(lambda key=key: client.put(key, value(key, 256 * KIB)) in (Status.SAVED, Status.EXISTS))
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#masters .busy")).to_have_text(re.compile(r"(thread|CPUs) \d+% busy"))
-    expect(page.locator("#misses .label")).to_have_text(["All tenants", "acme"])
+    expect(page.locator("#misses .label")).to_have_text(["All, since the primary's start", "All tenants", "acme"])
     for key in [*keys, "new"]:
         wait_for(lambda key=key: client.get_into(key, bytearray(256 * KIB)).status != Status.UNAVAILABLE)
 
@@ -308,10 +308,84 @@ def test_the_page_and_status_say_why_blocks_miss(start, page):
         row = printed.stdout.rstrip().rpartition("\n")[2]
         shares = [re.findall(r"[\d.]+(?=%)", text) for text in (row, page.locator("#misses tr").last.inner_text())]
         shown, drawn = ([float(share) for share in found] for found in shares)
-        return len(shown) == 7 and shown == pytest.approx(drawn, abs=0.11) and shown[0] > 0 and shown[5] > 0 and shown
+        return len(shown) == 9 and shown == pytest.approx(drawn, abs=0.11) and shown[0] > 0 and shown[7] > 0 and shown
 
     never_saved, evicted, *_, hit_rate, at_twice = wait_for(agree, "the page to agree with status")
     assert evicted > never_saved and at_twice > hit_rate
+
+
+def causes(page):
+    """The shares for all tenants in the last minute, by their headings."""
+    headings = page.get_by_label("Misses").locator("th").all_text_contents()
+    return dict(zip(headings, page.locator("#misses tr").nth(1).locator("td").all_text_contents(), strict=False))
+
+
+def test_failed_loads_and_an_outage_are_not_blamed_on_saves(start, page):
+    cluster = start(nodes=1)
+    proxy, client = cluster.proxy(cluster.nodes[0]), cluster.client()
+    keys, buffers = [f"{block}" for block in range(6)], [bytearray(1) for _ in range(6)]
+    assert client.save_prefix(keys, [b"x"] * 6) == [Status.SAVED] * 6
+    assert client.get("absent") is None
+    with proxy.hold("replies", after=0):
+        assert client.load_prefix(keys[:3], buffers[:3], timeout=3) == 0
+    with cluster.masters[0].frozen():
+        assert client.load_prefix(keys, buffers, timeout=0.2) == 0
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expected = {"Never saved": "10.0%", "Found, and not loaded": "30.0%", "Unanswered": "60.0%"}
+    wait_for(lambda: expected.items() <= causes(page).items(), "the causes")
+
+
+def test_a_page_that_has_just_opened_shows_the_whole_ten_seconds(start, page):
+    cluster = start(nodes=1)
+    client = cluster.client()
+    client.put("stored", b"x")
+    assert [client.get(key) for key in ["stored", "a", "b", "c"]] == [b"x", None, None, None]
+    client.close()
+    wait_for(lambda: cluster.status()["recent"]["missed_blocks"] == 3, "the client's report")
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#hit-rate")).to_have_text("25.0%")
+
+
+def test_the_totals_leave_out_a_dead_disk_and_say_what_it_hides(start, page):
+    cluster = start(nodes=2, disk_size="16MiB")
+    client = cluster.client()
+    assert all(client.put(f"{key}", random.randbytes(256 * KIB)) == Status.SAVED for key in range(40))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#objects")).to_have_text("40")
+    dead, live = sorted(cluster.status()["namespaces"], key=lambda disk: disk["address"] != cluster.nodes[0].address)
+    cluster.nodes[0].kill()
+    expect(page.locator("#objects-detail")).to_have_text(f"{dead['objects']} more are hidden")
+    expect(page.locator("#objects")).to_have_text(f"{live['objects']}")
+    expect(page.locator("#fullness-detail")).to_have_text(re.compile(r" of 1\d\.\d MiB\. \d\.\d MiB more is hidden$"))
+    printed = subprocess.check_output([KVKEEP, "status", "--masters", cluster.addresses[0]], text=True)
+    assert f"used ({live['used'] / live['capacity']:.1%})" in printed, printed
+    assert f"hidden: {dead['objects']} copies" in printed, printed
+
+
+def test_tenants_sort_by_their_share_of_the_disks(start, page):
+    cluster = start(nodes=1, disk_size="16MiB")
+    for tenant, size in {"a": 2048, "b": 4096, "c": 1024}.items():
+        assert cluster.client(tenant).put("key", random.randbytes(size * KIB)) == Status.SAVED
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#tenants .label")).to_have_text(list("abc"))
+    for order in "bac", "cab":
+        page.get_by_role("button", name="Share of the disks").click()
+        expect(page.locator("#tenants .label")).to_have_text(list(order))
+    expect(page.locator("#tenants tr").last.locator("td").nth(6)).to_have_text(re.compile(r"2[5-9]\.\d%"))
+
+
+def test_the_headline_holds_still_while_every_link_is_full(start, stack, page):
+    cluster = start(nodes=3)
+    client, keys = cluster.client(), [f"{number}" for number in range(48)]
+    client.put_many(keys, [value(key, 512 * KIB) for key in keys])
+    for node in cluster.nodes:
+        restart(cluster, node, "--bandwidth=2MB")
+    keep_calling(stack, 9, lambda _: client.get(random.choice(keys)))
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#headline")).to_contain_text(text := "loads are late, and all links out of nodes")
+    for _ in range(24):
+        page.wait_for_timeout(250)
+        assert text in page.locator("#headline").inner_text()
 
 
 def test_the_headline_names_a_saturated_master(start, page):

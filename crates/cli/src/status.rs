@@ -1,6 +1,8 @@
 //! `kvkeep status` and `kvkeep dump`.
 
 use std::{
+    cmp::Reverse,
+    collections::BTreeSet,
     io::{self, BufWriter, Write},
     time::Duration,
 };
@@ -9,10 +11,10 @@ use anyhow::bail;
 use kvkeep_net::{AdminError, ConnectArgs};
 use kvkeep_protocol::{
     Address,
-    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceStatus, Role},
+    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
     key_spaces::{KeySpace, KeySpaceStatus},
     mount::Gauge,
-    outcomes::{Misses, Outcomes},
+    outcomes::Period,
 };
 
 use crate::{
@@ -22,6 +24,9 @@ use crate::{
     racks,
 };
 
+/// In each table, without `--all`.
+const MOST_ROWS: usize = 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -29,6 +34,9 @@ pub struct Args {
     /// How long to wait for a primary
     #[arg(long, default_value = "1s", value_parser = parse_timeout)]
     timeout: Duration,
+    /// List every disk, tenant and problem, and not only the 20 that matter most
+    #[arg(long)]
+    all: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -49,7 +57,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Err(error) => return Err(explain(error)),
     };
-    let printed = if args.json { output::json(&status) } else { output::line(render(&status)).map_err(Into::into) };
+    let most_rows = if args.all { usize::MAX } else { MOST_ROWS };
+    let printed = if args.json {
+        output::json(&status)
+    } else {
+        output::line(render(&put_in_order(status, most_rows), most_rows)).map_err(Into::into)
+    };
     match trouble {
         Some(trouble) => bail!(Failure::Unavailable(trouble)),
         None => printed,
@@ -76,21 +89,60 @@ fn unreachable(masters: &[Address]) -> ClusterStatus {
     ClusterStatus { masters: masters.iter().map(master).collect(), ..Default::default() }
 }
 
-fn render(status: &ClusterStatus) -> String {
+/// Where a list will be cut, disks in trouble and large tenants come first, and so does one problem of each kind.
+fn put_in_order(mut status: ClusterStatus, most_rows: usize) -> ClusterStatus {
+    if status.namespaces.len() > most_rows {
+        let in_trouble = BTreeSet::from_iter(status.problems.iter().map(|problem| &problem.subject));
+        let rank = |disk: &NamespaceStatus| (!in_trouble.contains(&disk.id.to_string()), !disk.draining, disk.departed);
+        status.namespaces.sort_by_cached_key(rank);
+    }
+    if status.tenants.len() > most_rows {
+        status.tenants.sort_by_key(|tenant| Reverse(tenant.used));
+    }
+    if status.problems.len() > most_rows {
+        let mut kinds = BTreeSet::new();
+        status.problems.sort_by_cached_key(|problem| !kinds.insert(problem.kind.clone()));
+    }
+    status
+}
+
+/// The first `headers` rows don't count toward `most_rows`.
+fn short_table(rows: &[Vec<String>], headers: usize, most_rows: usize) -> String {
+    match rows.split_at(rows.len().min(most_rows.saturating_add(headers))) {
+        (shown, []) => output::table(shown),
+        (shown, rest) => format!("{}\nand {} more, which --all lists", output::table(shown), rest.len()),
+    }
+}
+
+/// What a disk that does not serve holds is of no use, and neither is its free room.
+fn contents(status: &ClusterStatus) -> String {
+    let (serving, hidden): (Vec<_>, Vec<_>) =
+        status.namespaces.iter().partition(|disk| disk.state == NamespaceState::Open && !disk.silent);
+    let sum = |disks: &[&NamespaceStatus], of: fn(&NamespaceStatus) -> u64| disks.iter().copied().map(of).sum();
+    let (used, capacity) = (sum(&serving, |disk| disk.used), sum(&serving, |disk| disk.capacity));
+    let (full, ratio) = (percent(used, capacity), compression(status.uncompressed, status.used));
+    let line = format!("\n{} of {} used ({full}), compression {ratio}", size(used), size(capacity));
+    match sum(&hidden, |disk| disk.objects) {
+        0 => line,
+        copies => format!(
+            "{line}\nhidden: {copies} copies, {}, on disks that do not serve",
+            size(sum(&hidden, |disk| disk.used))
+        ),
+    }
+}
+
+fn render(status: &ClusterStatus, most_rows: usize) -> String {
     let header = |names: &str| names.split(' ').map(str::to_owned).collect::<Vec<_>>();
     let mut parts = Vec::new();
     if let Some(cluster) = status.cluster {
         parts.push(format!("cluster {}, epoch {}, {} objects", cluster.name(), status.epoch, status.objects));
-        let capacity = status.namespaces.iter().map(|disk| disk.capacity).sum();
-        let (used, ratio) = (status.used, compression(status.uncompressed, status.used));
-        let fullness = format!("{} of {} used ({})", size(used), size(capacity), percent(used, capacity));
-        parts[0] += &format!("\n{fullness}, compression {ratio}");
+        parts[0] += &contents(status);
     }
     parts.extend(takeover(status));
     parts.extend(clients(status));
     if !status.problems.is_empty() {
         let lines = status.problems.iter().map(|problem| vec![format!("problem: {}", problem.message)]);
-        parts.push(output::table(&lines.collect::<Vec<_>>()));
+        parts.push(short_table(&lines.collect::<Vec<_>>(), 0, most_rows));
     }
     let mut masters = vec![header("MASTER ROLE BUSY VERSION")];
     masters.extend(status.masters.iter().map(|master| {
@@ -153,10 +205,11 @@ fn render(status: &ClusterStatus) -> String {
     }
     splits.dedup();
     let mut misses = vec![header(
-        "MISSES-OF NEVER-SAVED EVICTED DECLINED HIDDEN REMOVED AGE-AT-EVICTION HIT-RATE AT-TWICE-THE-DISKS",
+        "MISSES-OF NEVER-SAVED EVICTED DECLINED HIDDEN REMOVED NOT-LOADED UNANSWERED AGE-AT-EVICTION HIT-RATE AT-TWICE-THE-DISKS",
     )];
-    misses.extend(explain_misses("all tenants".into(), &status.misses, &status.outcomes));
-    misses.extend(status.tenants.iter().filter_map(|it| explain_misses(it.label(), &it.misses, &it.outcomes)));
+    misses.extend(explain_misses("all tenants".into(), Period { outcomes: status.outcomes, misses: status.misses }));
+    misses.extend(explain_misses("all, last minute".into(), status.last_minute));
+    misses.extend(status.tenants.iter().filter_map(|it| explain_misses(it.label() + ", last minute", it.last_minute)));
     parts.extend(racks::render(status));
     let masters_racks = Vec::from_iter(status.masters.iter().map(|it| it.rack.as_deref()));
     let [disks_racks, witnesses_racks] =
@@ -168,21 +221,21 @@ fn render(status: &ClusterStatus) -> String {
         [masters, disks, witnesses, tenants, key_spaces, misses]
             .iter()
             .filter(|rows| rows.len() > 1)
-            .map(|rows| output::table(rows)),
+            .map(|rows| short_table(rows, 1, most_rows)),
     );
-    parts.extend((!splits.is_empty()).then(|| output::table(&splits)));
+    parts.extend((!splits.is_empty()).then(|| short_table(&splits, 0, most_rows)));
     parts.join("\n\n")
 }
 
-fn explain_misses(whose: String, misses: &Misses, got: &Outcomes) -> Option<Vec<String>> {
-    if *misses == Misses::default() {
+fn explain_misses(whose: String, period: Period) -> Option<Vec<String>> {
+    if period.misses == Default::default() && period.shares_by_cause().all(|share| share.is_none()) {
         return None;
     }
     let mut row = vec![whose];
-    row.extend(misses.by_cause().map(|(_, blocks)| share(misses.share(blocks))));
-    let age = misses.age_at_eviction().map(|age| Duration::from_secs(age.as_secs()));
+    row.extend(period.shares_by_cause().map(share));
+    let age = period.misses.age_at_eviction().map(|age| Duration::from_secs(age.as_secs()));
     row.push(age.map_or("-".into(), kvkeep_units::format_duration));
-    row.extend([got.hit_rate(), misses.hit_rate_at_twice_the_disks(got)].map(share));
+    row.extend([period.outcomes.hit_rate(), period.hit_rate_at_twice_the_disks()].map(share));
     Some(row)
 }
 

@@ -29,7 +29,9 @@ impl Tally {
         if weight > 0 {
             self.matches = self.matches.plus(Matches { found, missed });
         }
-        self.add(now, Outcomes { missed_blocks: missed * u64::from(weight), ..Outcomes::default() });
+        let unanswered: usize = slots.iter().filter(|slot| is_unanswered(slot)).map(|slot| slot.buffers.len()).sum();
+        let [missed_blocks, unanswered_blocks] = [missed, unanswered as u64].map(|blocks| blocks * u64::from(weight));
+        self.add(now, Outcomes { missed_blocks, unanswered_blocks, ..Outcomes::default() });
     }
 
     /// Counts a load. Only its first `asked` slots can be misses, since a probe has counted the rest.
@@ -59,7 +61,11 @@ impl Tally {
                     outcomes.failed_blocks += blocks;
                     outcomes.found_bytes += size;
                 }
-                (None, _) => outcomes.missed_blocks += blocks.min(asked.saturating_sub(slot.buffers.start) as u64),
+                (None, _) => {
+                    let missed = blocks.min(asked.saturating_sub(slot.buffers.start) as u64);
+                    outcomes.missed_blocks += missed;
+                    outcomes.unanswered_blocks += if is_unanswered(slot) { missed } else { 0 };
+                }
             }
         }
         self.add(now, outcomes);
@@ -107,4 +113,9 @@ impl Tally {
     pub fn take_report(&mut self) -> Option<Outcomes> {
         self.report_at.take().map(|_| mem::take(&mut self.unreported))
     }
+}
+
+/// The masters count the blocks on disks that are offline themselves.
+fn is_unanswered(slot: &Slot) -> bool {
+    slot.answer.and_then(|answer| answer.cause).is_some_and(|cause| cause != Cause::Offline)
 }

@@ -11,6 +11,7 @@ mod briefing;
 mod clock;
 mod config;
 mod context;
+mod counts;
 mod departures;
 mod effect;
 pub mod inbox;

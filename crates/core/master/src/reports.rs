@@ -1,15 +1,14 @@
 //! What clients report that they got. It only informs operators, and steers nothing.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use kvkeep_protocol::{
     TenantId, Time,
     admin::{Problem, RECENT},
     outcomes::{Outcomes, REPORT_PERIOD},
 };
+
+use crate::counts::Counts;
 
 /// Loads are late while less than this share of the found bytes comes on time.
 const ON_TIME_TARGET: f64 = 0.95;
@@ -18,9 +17,7 @@ const JUDGED_OVER: Duration = REPORT_PERIOD.saturating_mul(2);
 
 #[derive(Default)]
 pub(crate) struct Reports {
-    total: Outcomes,
-    /// Only of tenants that the log knows, since a client without credentials can take any name.
-    by_tenant: BTreeMap<TenantId, Outcomes>,
+    pub counts: Counts<Outcomes>,
     /// What came in each recent second, by its start, oldest first.
     seconds: VecDeque<(Time, Outcomes)>,
     late_since: Option<Time>,
@@ -29,10 +26,7 @@ pub(crate) struct Reports {
 
 impl Reports {
     pub fn add(&mut self, tenant: Option<TenantId>, outcomes: Outcomes) {
-        self.total += outcomes;
-        if let Some(tenant) = tenant {
-            *self.by_tenant.entry(tenant).or_default() += outcomes;
-        }
+        self.counts.add(tenant, outcomes);
         if let Some((_, this_second)) = self.seconds.back_mut() {
             *this_second += outcomes;
         }
@@ -40,6 +34,7 @@ impl Reports {
 
     pub fn tick(&mut self, now: Time) {
         self.now = now;
+        self.counts.tick(now);
         if self.seconds.back().is_some_and(|(began, _)| now < *began + Duration::from_secs(1)) {
             return;
         }
@@ -49,16 +44,10 @@ impl Reports {
         self.seconds.push_back((now, Outcomes::default()));
     }
 
-    pub fn keep_tenants(&mut self, is_kept: impl Fn(TenantId) -> bool) {
-        self.by_tenant.retain(|&tenant, _| is_kept(tenant));
-    }
-
-    pub fn total(&self) -> Outcomes {
-        self.total
-    }
-
-    pub fn of_tenant(&self, tenant: TenantId) -> Outcomes {
-        self.by_tenant.get(&tenant).copied().unwrap_or_default()
+    /// The time that [`Self::recent`] covers.
+    pub fn recent_time(&self) -> Duration {
+        let oldest = self.seconds.iter().find(|(began, _)| self.now <= *began + RECENT);
+        oldest.map_or(Duration::ZERO, |&(began, _)| self.now - began)
     }
 
     pub fn recent(&self) -> Outcomes {

@@ -6,6 +6,7 @@ use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
     NamespaceId, TenantId, Time,
     admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
+    outcomes::Period,
 };
 
 use crate::{Master, departures::departed, primary::keep_limits, role::Role};
@@ -89,6 +90,13 @@ impl Master {
         }
     }
 
+    fn last_minute(&self, whose: Option<TenantId>) -> Period {
+        Period {
+            outcomes: self.reports.counts.last_minute(whose),
+            misses: self.ranking.misses.counts.last_minute(whose),
+        }
+    }
+
     pub fn status(&self) -> ClusterStatus {
         let (group, catalog) = (self.consensus.status(), &*self.catalog());
         let primary = if let Role::Primary(primary) = &self.role { Some(primary) } else { None };
@@ -147,14 +155,17 @@ impl Master {
                     kept: catalog.pins().kept_bytes(tenant.id),
                     keep_limit: keep_limits[&tenant.id],
                     kept_seconds: self.kept_seconds(catalog, tenant.id),
-                    outcomes: self.reports.of_tenant(tenant.id),
-                    misses: self.ranking.misses.of_tenant(tenant.id),
+                    outcomes: self.reports.counts.since_start(Some(tenant.id)),
+                    misses: self.ranking.misses.counts.since_start(Some(tenant.id)),
+                    last_minute: self.last_minute(Some(tenant.id)),
                     key_spaces: key_spaces.remove(&tenant.id).unwrap_or_default(),
                 })
                 .collect(),
-            outcomes: self.reports.total(),
+            outcomes: self.reports.counts.since_start(None),
             recent: self.reports.recent(),
-            misses: self.ranking.misses.total(),
+            misses: self.ranking.misses.counts.since_start(None),
+            recent_ms: self.reports.recent_time().as_millis() as u64,
+            last_minute: self.last_minute(None),
             saturated: Vec::new(),
             #[cfg(feature = "next-release")]
             note: catalog.note(),

@@ -40,8 +40,8 @@ impl Master {
     pub(crate) fn review_tenants(&mut self) {
         let catalog = &*self.lookups.read();
         let is_known = |id| catalog.tenant_number(id).is_some();
-        self.reports.keep_tenants(is_known);
-        self.ranking.misses.keep_tenants(is_known);
+        self.reports.counts.keep_tenants(is_known);
+        self.ranking.misses.counts.keep_tenants(is_known);
         if !matches!(self.role, Role::Primary(_)) {
             return;
         }

@@ -9,7 +9,7 @@ use crate::{
     Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId,
     key_spaces::KeySpaceStatus,
     mount::{Disk, Load},
-    outcomes::{Misses, Outcomes},
+    outcomes::{Misses, Outcomes, Period},
     release::UpgradeStatus,
     wire::Wire,
 };
@@ -141,6 +141,9 @@ pub struct ClusterStatus {
     /// What this master has counted while it was the primary.
     pub misses: Misses,
     pub saturated: Vec<Saturation>,
+    /// The time that `recent` covers.
+    pub recent_ms: u64,
+    pub last_minute: Period,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     pub note: Option<u64>,
@@ -230,6 +233,8 @@ pub struct NamespaceStatus {
     pub occupancy: Vec<u8>,
     /// Over about the last second. Zeros while it is silent.
     pub load: Load,
+    /// Each gauge at its fullest in the last 5 to 10 s.
+    pub peak_load: Load,
 }
 
 impl NamespaceStatus {
@@ -261,6 +266,7 @@ impl NamespaceStatus {
             owner: None,
             occupancy: Vec::new(),
             load: Load::default(),
+            peak_load: Load::default(),
         }
     }
 }
@@ -294,6 +300,7 @@ pub struct TenantStatus {
     pub misses: Misses,
     /// Those that its workers use now, or some of them if they are many.
     pub key_spaces: Vec<KeySpaceStatus>,
+    pub last_minute: Period,
 }
 
 impl TenantStatus {

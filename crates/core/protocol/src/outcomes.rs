@@ -33,6 +33,8 @@ pub struct Outcomes {
     pub declined_blocks: u64,
     /// Not acknowledged.
     pub unsaved_blocks: u64,
+    /// The missed blocks of which no master said in time whether they are stored.
+    pub unanswered_blocks: u64,
 }
 
 impl Outcomes {
@@ -70,11 +72,14 @@ impl AddAssign for Outcomes {
             (&mut self.saved_blocks, more.saved_blocks),
             (&mut self.declined_blocks, more.declined_blocks),
             (&mut self.unsaved_blocks, more.unsaved_blocks),
+            (&mut self.unanswered_blocks, more.unanswered_blocks),
         ];
-        for (total, more) in sums {
-            *total = total.saturating_add(more);
-        }
+        sums.into_iter().for_each(add);
     }
+}
+
+fn add((total, more): (&mut u64, u64)) {
+    *total = total.saturating_add(more);
 }
 
 /// Why blocks missed, as the masters estimate it from a sample of the keys. All but the last are numbers of blocks.
@@ -117,10 +122,49 @@ impl Misses {
     pub fn age_at_eviction(&self) -> Option<Duration> {
         self.unread_ms.checked_div(self.evictions).map(Duration::from_millis)
     }
+}
 
-    /// The hit rate that the clients who `got` that would have had with twice the disks.
-    pub fn hit_rate_at_twice_the_disks(&self, got: &Outcomes) -> Option<f64> {
-        let avoided = got.missed_blocks as f64 * self.share(self.avoidable).unwrap_or(0.0);
-        Some(got.hit_rate()? + avoided / got.asked_blocks() as f64)
+impl AddAssign for Misses {
+    fn add_assign(&mut self, more: Self) {
+        let sums = [
+            (&mut self.never_saved, more.never_saved),
+            (&mut self.evicted, more.evicted),
+            (&mut self.declined, more.declined),
+            (&mut self.hidden, more.hidden),
+            (&mut self.removed, more.removed),
+            (&mut self.avoidable, more.avoidable),
+            (&mut self.evictions, more.evictions),
+            (&mut self.unread_ms, more.unread_ms),
+        ];
+        sums.into_iter().for_each(add);
+    }
+}
+
+/// What clients reported and what the masters sampled, over the same time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Wire, Serialize, Deserialize)]
+pub struct Period {
+    pub outcomes: Outcomes,
+    pub misses: Misses,
+}
+
+impl Period {
+    fn absent_blocks(&self) -> u64 {
+        self.outcomes.missed_blocks.saturating_sub(self.outcomes.unanswered_blocks)
+    }
+
+    /// Of the blocks that were asked for and not loaded, the share of each of [`Misses::by_cause`], then of the failed and the unanswered.
+    pub fn shares_by_cause(&self) -> impl Iterator<Item = Option<f64>> {
+        let Outcomes { missed_blocks, failed_blocks, unanswered_blocks, .. } = self.outcomes;
+        let of_lost = |blocks| share(blocks, missed_blocks.saturating_add(failed_blocks));
+        let sampled = |(_, blocks)| match self.absent_blocks() {
+            0 => of_lost(0),
+            absent => Some(of_lost(absent)? * self.misses.share(blocks)?),
+        };
+        self.misses.by_cause().map(sampled).into_iter().chain([failed_blocks, unanswered_blocks].map(of_lost))
+    }
+
+    pub fn hit_rate_at_twice_the_disks(&self) -> Option<f64> {
+        let avoided = self.absent_blocks() as f64 * self.misses.share(self.misses.avoidable).unwrap_or(0.0);
+        Some(self.outcomes.hit_rate()? + avoided / self.outcomes.asked_blocks() as f64)
     }
 }

@@ -2,12 +2,13 @@
 
 import { badges, byId, cell, drawPath, element, keyed, show } from "./dom.js";
 import { adjective, bytes, count, groupBy, percent, share } from "./format.js";
+import { compare, sortable } from "./sorting.js";
 
 export const MAX_ROWS = 1000;
 const GAUGES = ["send", "receive", "read", "write"];
 
-let order = null; // the column chosen and its direction; without one, disks in trouble come first
 let redraw = () => {};
+const chosen = sortable("namespaces", sortKey, () => redraw());
 
 export const expected = (disks) => disks.filter((disk) => !disk.departed).length;
 
@@ -35,14 +36,6 @@ function sortKey(disk, column) {
   return [column === "state" ? disk.badges.join() : disk[column]];
 }
 
-function compare(first, second) {
-  for (const [index, value] of first.entries()) {
-    const difference = typeof value === "string" ? value.localeCompare(second[index]) : value - second[index];
-    if (difference) return difference;
-  }
-  return 0;
-}
-
 function row(disk) {
   const bars = disk.occupancy.map((height, x) => `M${x} 100h0.9v${-height}h-0.9z`).join("");
   const cells = [
@@ -66,7 +59,6 @@ export function drawDisks(status, live) {
   const wanted = byId("filter").value.trim().toLowerCase();
   const matching = disks.filter((disk) => [...disk.badges, disk.host, disk.address, disk.id].join(" ").toLowerCase().includes(wanted));
   const troubleFirst = (disk) => [!bySubject.has(disk.id), disk.departed, disk.address];
-  const chosen = (a, b) => (order ? order.direction * compare(sortKey(a, order.column), sortKey(b, order.column)) : 0);
   matching.sort((a, b) => chosen(a, b) || compare(troubleFirst(a), troubleFirst(b)));
   show("namespaces", ...matching.slice(0, MAX_ROWS).map(row));
 
@@ -77,15 +69,3 @@ export function drawDisks(status, live) {
 }
 
 byId("filter").addEventListener("input", () => redraw());
-const headings = document.querySelectorAll("th[data-column]");
-for (const heading of headings) {
-  heading.querySelector("button").addEventListener("click", () => {
-    const { column } = heading.dataset;
-    // Numbers start with the largest, and text with A.
-    const firstDirection = heading.classList.contains("number") ? -1 : 1;
-    order = { column, direction: order?.column === column ? -order.direction : firstDirection };
-    for (const other of headings) other.removeAttribute("aria-sort");
-    heading.setAttribute("aria-sort", order.direction > 0 ? "ascending" : "descending");
-    redraw();
-  });
-}

@@ -8,15 +8,19 @@ import { askedBlocks } from "./traffic.js";
 const CAUSES = ["never_saved", "evicted", "declined", "hidden", "removed"];
 
 function row({ id, name, misses, outcomes }) {
-  const missed = sum(CAUSES, (cause) => misses[cause]);
-  const avoided = missed ? (outcomes.missed_blocks * misses.avoidable) / missed : 0;
+  const sampled = sum(CAUSES, (cause) => misses[cause]);
+  const lost = outcomes.missed_blocks + outcomes.failed_blocks;
+  const absent = Math.max(0, outcomes.missed_blocks - outcomes.unanswered_blocks);
+  const avoided = sampled ? (absent * misses.avoidable) / sampled : 0;
   const figures = [
-    ...CAUSES.map((cause) => share(misses[cause], missed)),
+    ...CAUSES.map((cause) => (absent ? share(absent * misses[cause], lost * sampled) : share(0, lost))),
+    share(outcomes.failed_blocks, lost),
+    share(outcomes.unanswered_blocks, lost),
     misses.evictions ? age(misses.unread_ms / misses.evictions) : "–",
     share(outcomes.loaded_blocks, askedBlocks(outcomes)),
     share(outcomes.loaded_blocks + avoided, askedBlocks(outcomes)),
   ];
-  return keyed(id, element("tr", "", cell("label", name ?? id), ...figures.map((text) => cell("number", text))));
+  return keyed(id, element("tr", "", cell("label", name), ...figures.map((text) => cell("number", text))));
 }
 
 export function drawMisses(tenants) {

@@ -3,8 +3,8 @@
 import { MAX_ROWS, drawDisks, expected, isServing } from "./disks.js";
 import { badges, byId, cell, element, keyed, show } from "./dom.js";
 import { adjective, age, bytes, count, groupBy, share, sum } from "./format.js";
-import { drawMisses } from "./misses.js";
-import { askedBlocks, drawTraffic } from "./traffic.js";
+import { compression, drawTenants, label } from "./tenants.js";
+import { drawTraffic } from "./traffic.js";
 
 const POLL_MS = 500;
 const TIMEOUT_MS = 2000;
@@ -44,28 +44,22 @@ function bestView() {
   return [...views.values()].filter(Boolean).sort(rank)[0];
 }
 
-const compression = ({ used, uncompressed }) => (used ? `${(uncompressed / used).toFixed(2)}×` : "–");
-
+// What a disk that does not serve holds is of no use, and neither is its free room.
 function drawContents(status) {
-  const capacity = sum(status.namespaces, (disk) => disk.capacity);
-  show("objects", count(status.objects));
+  const serves = (disk) => disk.state === "open" && !disk.silent;
+  const total = (field, isCounted) => sum(status.namespaces.filter(isCounted), (disk) => disk[field]);
+  const [copies, used, capacity] = ["objects", "used", "capacity"].map((field) => total(field, serves));
+  const [hiddenCopies, hidden] = ["objects", "used"].map((field) => total(field, (disk) => !serves(disk)));
+  show("objects", count(copies));
+  show("objects-detail", hiddenCopies ? `${count(hiddenCopies)} more are hidden` : `of ${count(status.objects)} objects`);
   show("saturated", status.saturated.map(({ what, full, of }) => `${count(full)} of ${count(of)} ${what}`).join(", ") || "Nothing");
-  show("fullness", share(status.used, capacity));
-  show("fullness-detail", `${bytes(status.used)} of ${bytes(capacity)}`);
+  show("fullness", share(used, capacity));
+  show("fullness-detail", `${bytes(used)} of ${bytes(capacity)}`, hidden ? `. ${bytes(hidden)} more is hidden` : "");
   show("compression", compression(status));
   show("compression-detail", `${bytes(status.uncompressed)} in ${bytes(status.used)} of disk`);
+}
 
-  const label = (tenant) => tenant.name ?? tenant.id;
-  const row = (tenant) => {
-    const quota = tenant.quota === null ? "none" : `${share(tenant.used, tenant.quota)} of ${bytes(tenant.quota)}`;
-    const { outcomes } = tenant;
-    const got = [share(outcomes.loaded_blocks, askedBlocks(outcomes)), share(outcomes.on_time_bytes, outcomes.found_bytes)];
-    const numbers = [bytes(tenant.used), quota, compression(tenant), ...got].map((text) => cell("number", text));
-    return keyed(tenant.id, element("tr", "", cell("label", label(tenant)), ...numbers));
-  };
-  const largest = status.tenants.toSorted((a, b) => b.used - a.used).slice(0, MAX_ROWS);
-  largest.sort((a, b) => label(a).localeCompare(label(b)));
-  show("tenants", ...largest.map(row));
+function drawKeySpaces(status) {
   const keySpaceRow = ({ tenant, model, id, workers, recent, of_model: ofModel }) => {
     const numbers = [count(workers), share(recent.found, recent.found + recent.missed), ofModel > 1 ? `${count(ofModel)}, split` : "1"];
     const cells = [...[tenant, model, id].map((text) => cell("label", text)), ...numbers.map((text) => cell("number", text))];
@@ -73,7 +67,6 @@ function drawContents(status) {
   };
   const keySpaces = status.tenants.flatMap((tenant) => tenant.key_spaces.map((it) => ({ ...it, tenant: label(tenant) })));
   show("key-spaces", ...keySpaces.toSorted((a, b) => b.of_model - a.of_model).slice(0, MAX_ROWS).map(keySpaceRow));
-  drawMisses([{ ...status, id: "all", name: "All tenants" }, ...largest]);
 }
 
 // A master that is not the primary may be wrong about the others, so then each has only its own word, or none.
@@ -157,6 +150,8 @@ function draw() {
   drawTraffic(live ? view : null);
   if (!shown) return;
   drawContents(shown.status);
+  drawTenants(shown.status);
+  drawKeySpaces(shown.status);
   drawMasters((view ?? shown).status, live);
   drawDisks(shown.status, live);
 }

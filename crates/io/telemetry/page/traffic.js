@@ -1,7 +1,7 @@
-// The tiles and charts of traffic, from the differences between the primary's answers.
+// The tiles of traffic, and their charts, which are drawn from the differences between the primary's answers.
 
 import { byId, drawPath, show } from "./dom.js";
-import { count, percent, share, sum } from "./format.js";
+import { count, share, sum } from "./format.js";
 
 // index.html names both.
 const FIGURE_MS = 10_000;
@@ -43,7 +43,7 @@ function percentile(recent, fraction) {
   return NaN;
 }
 
-function drawTile(id, measure, format, top = 0) {
+function drawChart(id, measure, top = 0) {
   const now = performance.now();
   const smoothed = (end) => steps.filter(({ at, seconds }) => seconds && at <= end && at > end - SMOOTHING_MS);
   const values = steps.map((step) => (step.seconds ? measure(smoothed(step.at)) : NaN));
@@ -53,9 +53,22 @@ function drawTile(id, measure, format, top = 0) {
   const point = (value, index) =>
     Number.isFinite(value) ? `${Number.isFinite(values[index - 1]) ? "L" : "M"}${place(value, index)}` : "";
   drawPath(Math.max(now - start, FIGURE_MS), values.map(point).join(""), byId(`${id}-chart`));
+}
+
+function drawLatency() {
   // A browser wakes a hidden tab seldom, and a step longer than the window says nothing about the window.
-  const recent = steps.filter(({ at, seconds }) => previous && at - 1000 * seconds >= now - FIGURE_MS);
-  show(id, recent.length && Number.isFinite(measure(recent)) ? format(measure(recent), recent) : "–");
+  const recent = steps.filter(({ at, seconds }) => previous && at - 1000 * seconds >= performance.now() - FIGURE_MS);
+  const ms = (value) => value.toFixed(value < 0.1 ? 3 : value < 10 ? 2 : 0);
+  const figures = recent.length ? [0.5, 0.99].map((fraction) => percentile(recent, fraction)) : [NaN];
+  show("latency", figures.every(Number.isFinite) ? `${figures.map(ms).join(" / ")} ms` : "–");
+}
+
+// `got` is what clients reported over those seconds.
+function drawFigures(got, seconds) {
+  show("on-time", got ? share(got.on_time_bytes, got.found_bytes) : "–");
+  show("hit-rate", got ? share(got.loaded_blocks, askedBlocks(got)) : "–");
+  show("lookups", got ? count(askedBlocks(got) / seconds) : "–");
+  show("puts", got ? count(got.saved_blocks / seconds) : "–");
 }
 
 function drawDetails(got) {
@@ -71,11 +84,14 @@ function drawDetails(got) {
 export function drawTraffic(view) {
   record(view);
   const ratio = (above, below) => (recent) => sum(recent, (step) => step[above]) / sum(recent, (step) => step[below]);
-  const ms = (value) => value.toFixed(value < 0.1 ? 3 : value < 10 ? 2 : 0);
-  drawTile("on-time", ratio("on_time_bytes", "found_bytes"), (value) => percent(value), 1);
-  drawTile("hit-rate", ratio("loaded_blocks", "asked"), (value) => percent(value), 1);
-  drawTile("lookups", ratio("asked", "seconds"), count);
-  drawTile("puts", ratio("saved_blocks", "seconds"), count);
+  drawChart("on-time", ratio("on_time_bytes", "found_bytes"), 1);
+  drawChart("hit-rate", ratio("loaded_blocks", "asked"), 1);
+  drawChart("lookups", ratio("asked", "seconds"));
+  drawChart("puts", ratio("saved_blocks", "seconds"));
+  drawChart("latency", (recent) => percentile(recent, 0.99));
+  // Earlier reports went to the last primary.
+  const reign = 1 + (view?.status.takeover?.seconds_ago ?? Infinity);
+  drawFigures(view?.status.recent, Math.min(reign, Math.max(1, view?.status.recent_ms / 1000)));
   if (view) drawDetails(view.status.recent);
-  drawTile("latency", (recent) => percentile(recent, 0.99), (p99, recent) => `${ms(percentile(recent, 0.5))} / ${ms(p99)} ms`);
+  drawLatency();
 }

@@ -91,6 +91,8 @@ impl Subject {
             ("/disks.js", _) => ok("text/javascript", include_str!("../page/disks.js")),
             ("/format.js", _) => ok("text/javascript", include_str!("../page/format.js")),
             ("/misses.js", _) => ok("text/javascript", include_str!("../page/misses.js")),
+            ("/sorting.js", _) => ok("text/javascript", include_str!("../page/sorting.js")),
+            ("/tenants.js", _) => ok("text/javascript", include_str!("../page/tenants.js")),
             ("/traffic.js", _) => ok("text/javascript", include_str!("../page/traffic.js")),
             _ => reply(StatusCode::NOT_FOUND, TEXT, "Not found. Try /metrics, /healthz or /readyz.\n"),
         }

@@ -17,10 +17,10 @@ pub(crate) fn find(status: &ClusterStatus) -> Vec<Saturation> {
     let masters = status.masters.iter().map(|master| master.busy.as_ref().is_some_and(Busy::is_saturated));
     let kinds = [
         count("masters", masters),
-        judge("links out of nodes", &links, |disk| disk.load.send),
-        judge("links into nodes", &links, |disk| disk.load.receive),
-        judge("drives", &drives, |disk| disk.load.read),
-        judge("drives' writes", &drives, |disk| disk.load.write),
+        judge("links out of nodes", &links, |disk| disk.peak_load.send),
+        judge("links into nodes", &links, |disk| disk.peak_load.receive),
+        judge("drives", &drives, |disk| disk.peak_load.read),
+        judge("drives' writes", &drives, |disk| disk.peak_load.write),
     ];
     kinds.into_iter().flatten().collect()
 }

@@ -7,11 +7,7 @@
 
 mod sample;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Cause, Change, Removal};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time, outcomes::Misses};
@@ -19,6 +15,7 @@ use lru::LruCache;
 
 pub(crate) use self::sample::Missed;
 use self::sample::{Fingerprint, SAMPLED_OBJECTS, Sample, State};
+use crate::counts::Counts;
 
 /// More than a fair sample holds. It bounds what a tenant can cause by choosing its keys.
 const MAX_STORED: usize = 3 * SAMPLED_OBJECTS as usize;
@@ -58,9 +55,7 @@ pub(crate) struct MissTracker {
     earlier_fates: KeyedMap<Fingerprint, Fate>,
     just_declined: VecDeque<(Time, Fingerprint)>,
     spared: Spared,
-    total: Misses,
-    /// Only of tenants that the log knows, since a client without credentials can take any name.
-    by_tenant: BTreeMap<TenantId, Misses>,
+    pub counts: Counts<Misses>,
 }
 
 impl MissTracker {
@@ -74,13 +69,13 @@ impl MissTracker {
             earlier_fates: KeyedHash::map(secret),
             just_declined: VecDeque::new(),
             spared: Spared(LruCache::unbounded_with_hasher(KeyedHash::new(secret))),
-            total: Misses::default(),
-            by_tenant: BTreeMap::new(),
+            counts: Counts::default(),
         }
     }
 
     pub fn tick(&mut self, now: Time, catalog: &Catalog, is_primary: bool) {
         self.now = now;
+        self.counts.tick(now);
         self.is_primary = is_primary;
         self.thin_out(catalog);
         while let Some((_, key)) = self.just_declined.pop_front_if(|(at, _)| *at + REPORT_DELAY <= now) {
@@ -197,21 +192,8 @@ impl MissTracker {
     }
 
     fn count(&mut self, tenant: Option<TenantId>, add: impl Fn(&mut Misses, u64)) {
-        add(&mut self.total, self.sample.weight());
-        if let Some(tenant) = tenant {
-            add(self.by_tenant.entry(tenant).or_default(), self.sample.weight());
-        }
-    }
-
-    pub fn total(&self) -> Misses {
-        self.total
-    }
-
-    pub fn keep_tenants(&mut self, is_kept: impl Fn(TenantId) -> bool) {
-        self.by_tenant.retain(|&tenant, _| is_kept(tenant));
-    }
-
-    pub fn of_tenant(&self, tenant: TenantId) -> Misses {
-        self.by_tenant.get(&tenant).copied().unwrap_or_default()
+        let mut more = Misses::default();
+        add(&mut more, self.sample.weight());
+        self.counts.add(tenant, more);
     }
 }

@@ -4,7 +4,6 @@ use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Level, NamespaceId, TenantId,
     admin::{AdminRequest, NamespaceStatus, Problem},
-    mount::Load,
 };
 
 use crate::{
@@ -68,7 +67,10 @@ impl Primary {
         status.version = release.map(|release| release.version.clone());
         status.silent = namespace.silent || namespace.health.is_down();
         status.writable = namespace.writable(&catalog.namespace(number).mounted).is_some();
-        status.load = if namespace.silent { Load::default() } else { self.placement.loads.of(number).average };
+        if !namespace.silent {
+            (status.load, status.peak_load) =
+                (self.placement.loads.of(number).average, self.placement.loads.peak(number));
+        }
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
         status.ahead |= self.mounts.is_ahead(namespace.id);
     }

@@ -10,12 +10,23 @@ use kvkeep_protocol::mount::{Gauge, Load};
 
 /// The weight of each heartbeat in the averages, which so cover about a second.
 const SMOOTHING: f64 = 0.25;
+/// Five seconds.
+const PEAK_HEARTBEATS: u32 = 25;
 /// From here on, a queue holds several transfers on average, and grows steeply.
 pub(crate) const SATURATED: f64 = 0.75;
 
 #[derive(Default)]
 pub(crate) struct Loads {
     disks: Vec<DiskLoad>,
+    peaks: Vec<Peaks>,
+}
+
+/// For operators. Even a link that is the bottleneck stands idle for a second now and then.
+#[derive(Clone, Copy, Default)]
+struct Peaks {
+    heartbeats: u32,
+    /// The fullest averages in the present period of [`PEAK_HEARTBEATS`], and in the one before.
+    periods: [Load; 2],
 }
 
 #[derive(Clone, Copy, Default)]
@@ -39,14 +50,16 @@ impl Loads {
         let index = number.0 as usize;
         if self.disks.len() <= index {
             self.disks.resize(index + 1, DiskLoad::default());
+            self.peaks.resize(index + 1, Peaks::default());
         }
         let disk = &mut self.disks[index];
-        disk.average = Load {
-            send: averaged(disk.average.send, load.send),
-            receive: averaged(disk.average.receive, load.receive),
-            read: averaged(disk.average.read, load.read),
-            write: averaged(disk.average.write, load.write),
-        };
+        disk.average = combine(disk.average, *load, averaged);
+        let Peaks { heartbeats, periods } = &mut self.peaks[index];
+        *heartbeats = (*heartbeats + 1) % PEAK_HEARTBEATS;
+        if *heartbeats == 0 {
+            *periods = [Load::default(), periods[0]];
+        }
+        periods[0] = combine(periods[0], disk.average, fuller);
         disk.reading = smoothed(disk.reading, demand(load.send).max(demand(load.read)));
         disk.writing = smoothed(disk.writing, demand(load.receive).max(demand(load.write)));
     }
@@ -54,7 +67,7 @@ impl Loads {
     /// The disk has been mounted again, perhaps on other hardware, or its number is free for another.
     pub fn forget(&mut self, number: NamespaceNumber) {
         if let Some(disk) = self.disks.get_mut(number.0 as usize) {
-            *disk = DiskLoad::default();
+            (*disk, self.peaks[number.0 as usize]) = Default::default();
         }
     }
 
@@ -79,6 +92,11 @@ impl Loads {
         (0..self.disks.len() as u32).map(NamespaceNumber).filter(|&number| self.is_being_written(number)).collect()
     }
 
+    pub fn peak(&self, number: NamespaceNumber) -> Load {
+        let [present, before] = self.peaks.get(number.0 as usize).copied().unwrap_or_default().periods;
+        combine(present, before, fuller)
+    }
+
     pub fn of(&self, number: NamespaceNumber) -> DiskLoad {
         self.disks.get(number.0 as usize).copied().unwrap_or_default()
     }
@@ -88,6 +106,19 @@ impl Loads {
 /// than the whole rate, so that one burst does not look like saturation.
 fn demand(Gauge { rate, moved, queued }: Gauge) -> f64 {
     if rate == 0 { 0.0 } else { (moved.min(rate) as f64 + queued.min(rate) as f64) / rate as f64 }
+}
+
+fn combine(first: Load, second: Load, by: fn(Gauge, Gauge) -> Gauge) -> Load {
+    Load {
+        send: by(first.send, second.send),
+        receive: by(first.receive, second.receive),
+        read: by(first.read, second.read),
+        write: by(first.write, second.write),
+    }
+}
+
+fn fuller(first: Gauge, second: Gauge) -> Gauge {
+    if first.fullness() > second.fullness() { first } else { second }
 }
 
 fn averaged(average: Gauge, sample: Gauge) -> Gauge {
