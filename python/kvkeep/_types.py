@@ -6,7 +6,7 @@ import enum
 from collections.abc import Iterable, Sequence
 from contextvars import ContextVar
 from functools import lru_cache
-from itertools import takewhile
+from itertools import groupby, takewhile
 from typing import TYPE_CHECKING, Any, NamedTuple, Protocol, TypeAlias
 
 from kvkeep._native import Kind, Span
@@ -116,7 +116,11 @@ def _origin(answer: RawAnswer) -> Origin | None:
 
 
 def to_results(answers: Iterable[RawAnswer]) -> list[Result]:
-    return list(map(_result, answers))
+    # Equal answers come in long runs. Here and below, no Python code runs for each key.
+    results: list[Result] = []
+    for answer, run in groupby(answers):
+        results += [_result(answer)] * len(list(run))
+    return results
 
 
 def to_origins(answers: Iterable[RawAnswer]) -> list[Origin | None]:
@@ -125,7 +129,7 @@ def to_origins(answers: Iterable[RawAnswer]) -> list[Origin | None]:
 
 def noted(results: list[Result]) -> list[Result]:
     """Records the results' first cause for `last_cause`."""
-    _last_cause.set(next((result.cause for result in results if result.cause), None))
+    _last_cause.set(next((result.cause for result, _ in groupby(results) if result.cause), None))
     return results
 
 
@@ -138,4 +142,5 @@ def hits(results: Iterable[Result]) -> list[bool]:
 
 
 def leading_hits(results: Iterable[Result]) -> int:
-    return sum(1 for _ in takewhile(lambda result: result.status is Status.HIT, results))
+    runs = takewhile(lambda run: run[0].status is Status.HIT, groupby(results))
+    return sum(len(list(run)) for _, run in runs)

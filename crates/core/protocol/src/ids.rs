@@ -124,14 +124,12 @@ wide_id! {
 }
 
 fn digest(parts: &[&[u8]]) -> [u8; 16] {
-    // For so few bytes, one call is faster than a hasher.
-    let mut input = smallvec::SmallVec::<[u8; 256]>::new();
+    let mut hasher = blake3::Hasher::new();
     for part in parts {
-        input.extend_from_slice(&(part.len() as u64).to_le_bytes());
-        input.extend_from_slice(part);
+        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
     }
     let mut out = [0; 16];
-    out.copy_from_slice(&blake3::hash(&input).as_bytes()[..16]);
+    out.copy_from_slice(&hasher.finalize().as_bytes()[..16]);
     out
 }
 
