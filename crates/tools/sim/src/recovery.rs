@@ -84,13 +84,36 @@ impl World {
         disks.retain(|&(host, disk)| takes_objects(host) && open.contains(&disk));
         let is_right = match answers[0].1 {
             Status::Saved => true,
+            Status::Unavailable if self.do_keeps_fill_quota(host, self.size_of(key)) => true,
             Status::Unavailable => disks.iter().all(|&(_, disk)| self.do_pins_keep_out(disk, self.size_of(key))),
             _ => disks.is_empty(),
         };
         if !is_right {
             self.oracle.violate(Promise::Recovery, format!("after the faults, a put was {}", answers[0].1));
         }
+        self.require_keeps_to_end();
         Some(())
+    }
+
+    /// A quota that has been lowered waits for them.
+    fn do_keeps_fill_quota(&self, client: HostId, size: u64) -> bool {
+        let (catalog, tenant) = (&self.oracle.catalog, self.tenant_of(client));
+        let quota = catalog.tenant_number(tenant).and_then(|number| catalog.tenant(number).quota);
+        catalog.pins().kept_bytes(tenant) > 0
+            && quota.is_some_and(|quota| catalog.pins().held_by(tenant).bytes + footprint(size) > quota)
+    }
+
+    /// Each time that the wall clocks fall back may add a minute.
+    fn require_keeps_to_end(&mut self) {
+        let do_clocks_agree = self.plan.wall_skew_s == 0 && !self.plan.faults.contains(&crate::Fault::ClockJump);
+        let deadline = self.now + Duration::from_secs(if do_clocks_agree { 10 } else { 600 });
+        let is_any = |pins: &kvkeep_catalog::Pins| pins.tenants().any(|(tenant, _)| pins.kept_bytes(tenant) > 0);
+        while self.oracle.violation.is_none() && self.oracle.trusts_clocks() && is_any(self.oracle.catalog.pins()) {
+            self.run_for(Duration::from_secs(1));
+            if self.now > deadline {
+                self.oracle.violate(Promise::Kept, "a keep never ended".into());
+            }
+        }
     }
 
     /// Pins may hold three quarters of the disks in service, and here an object may be larger than the rest of one.

@@ -210,7 +210,7 @@ impl Oracle {
         });
     }
 
-    pub(super) fn trusts_clocks(&self) -> bool {
+    pub fn trusts_clocks(&self) -> bool {
         !self.upkeep.distrusts_clocks
     }
 
