@@ -1,12 +1,14 @@
 # B515: `status` shows no split among servers behind LMCache
 
-Open. **Found by** writing the first test of `status` under LMCache.
+**Found by** writing the first test of `status` under LMCache.
 
 **How it shows.** Two vLLM servers with different data types, each with its own LMCache server, share no block. `status` lists one key space with two workers.
 
 **Cause.** The client is in LMCache's server, and names only the plug-in's key space, which follows `model_id` and LMCache's settings. The engine's key space is in each key's salt.
 
-**Weighed, and not built.** Each lookup carries the engine's key space, so the plug-in could name that. But a client names one, and an LMCache server may serve several models
-or, before its first lookup, none. Either would raise the alert on a healthy fleet. A client would have to name several key spaces, each with its own counts.
+**Fix.** A client can name up to 16 key spaces, each with its own counts. The engine's key space now ends each salt, so the plug-in counts each lookup under it.
+An LMCache server does not hear that an engine has gone, so it lists one for ten minutes after its last lookup. Engines that share a server and a key space count as one worker.
 
-**Script.** `tests/known_bugs/engines/split_behind_lmcache.py`.
+Naming only the last lookup's key space was not built. It would hide a split between two engines behind one server.
+
+**Test.** `test_status_gives_the_true_hit_rate_and_shows_a_split` in `test_lmcache_hit_rate.py`.

@@ -282,6 +282,10 @@ class Client:
         """Tells operators which model this worker serves. `id` should be equal for workers that make the same keys."""
         self._native.set_key_space(model, id)
 
+    def count_key_space(self, model: str, id: str, found: int, missed: int) -> None:
+        """As `set_key_space`, for a proxy that has looked blocks up for a worker. That is listed for ten minutes."""
+        self._native.count_key_space(model, id, found, missed)
+
     def queue(self) -> Queue:
         """A new queue, for submitting calls and polling for their completions."""
         return Queue(self._native)

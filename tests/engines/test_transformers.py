@@ -71,7 +71,10 @@ def test_a_save_learns_that_its_keep_was_declined(cluster, options):
         before = cluster.objects()
         assert cache.save(PROMPT, past, keep=600) == 384
         # No block is shared with the other salt's. The fourth object asks for the keep.
-        assert (len(cluster.objects() - before), cluster.kept_bytes(options["tenant"]) > 10**6) == (4, True)
+        new = cluster.objects() - before
+        assert len(new) == 4
+        size = sum(extent["length"] for extent in cluster.extents() if (extent["object"], 0) in new)
+        assert cluster.kept_bytes(options["tenant"]) == size
         assert run(model, cache)[0] == run(model, cache, salt="brief")[0] == 384
 
 

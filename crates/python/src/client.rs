@@ -214,6 +214,10 @@ impl Client {
         Ok((read.answers, read.is_hit.then_some(body)))
     }
 
+    fn count_key_space(&self, py: Python<'_>, model: &str, id: &str, found: u64, missed: u64) -> PyResult<()> {
+        py.detach(|| self.0.count_key_space(model, id, found, missed)).map_err(raised)
+    }
+
     fn set_key_space(&self, py: Python<'_>, model: &str, id: &str) -> PyResult<()> {
         py.detach(|| self.0.set_key_space(model, id)).map_err(raised)
     }

@@ -105,11 +105,11 @@ class Store:
         """In place of `announce`: an outage that never ends."""
         self._outage_began = -math.inf
 
-    def announce(self, engine: str, keyspace: Keyspace, model: str | None = None) -> None:
+    def announce(self, engine: str, keyspace: Keyspace, model: str | None = None, is_proxy: bool = False) -> None:
         """Logs the start-up line, after `reach` if that has not been called. `model` is its served name."""
-        name = "".join(filter(str.isprintable, model or self.settings.model_id or ""))
-        self._model = name.encode()[-_MODEL_NAME_BYTES:].decode(errors="ignore") or "unnamed"
-        self.show_keyspace(keyspace)
+        self._model = shown_name(model or self.settings.model_id or "")
+        if not is_proxy:
+            self.show_keyspace(keyspace)
         _show_info()
         if not self._has_tried:
             self.reach()
@@ -391,6 +391,10 @@ class Store:
                     log.info("kvkeep: the masters answer again")
                     return
             self._closed.wait(_PROBE_INTERVAL_S)
+
+
+def shown_name(model: str) -> str:
+    return "".join(filter(str.isprintable, model)).encode()[-_MODEL_NAME_BYTES:].decode(errors="ignore") or "unnamed"
 
 
 def stored(status: Status) -> bool:

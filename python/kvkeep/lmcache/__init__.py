@@ -76,7 +76,7 @@ class Connector:
         self._store = Store(settings)
         try:
             if is_admitted:
-                self._store.announce(engine, self._keyspace)
+                self._store.announce(engine, self._keyspace, is_proxy=not any_connector)
             else:
                 self._store.turn_off()
         except BaseException:
@@ -159,6 +159,7 @@ class Connector:
             if answered:
                 self._store.costs.looked_up(len(keys), sum(found), time.monotonic() - began)
                 counters.add(queried_objects=len(keys), hit_objects=sum(found))
+                self._salts.count(keys, sum(found))
             else:
                 # Asking again with no one waiting shows whether the masters are slow or gone.
                 self._store.start_match([self._key(key) for key in keys])

@@ -38,7 +38,7 @@ from ..vllm.uncached import Uncached
 from .dropped import trim_store
 from .messages import Step, WorkerReport
 from .prefill import PREFILL_HINT
-from .salts import KEYSPACE_HINT, marked_name, salt_for
+from .salts import KEYSPACE_HINT, MODEL_HINT, marked_name, salt_for
 from .worker_copies import WorkerAdapter, patience
 
 #: The names under which vLLM's worker has `_finish_copies`, and tells the model's name in LMCache.
@@ -237,6 +237,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             naming.may_load, naming.may_save = is_wanted and not had_lookup, tracked.ttl is None
             # Also when the rate is None, since callers too can put entries here.
             hints = {PREFILL_HINT: self._tokens_per_second.get(), KEYSPACE_HINT: tracked.keyspace.digest.hex()}
+            hints[MODEL_HINT] = self._vllm_config.model_config.served_model_name
             tracker.request_configs = (tracker.request_configs or {}) | hints
         return tracker
 

@@ -16,12 +16,15 @@ from typing import Any
 from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.intercept import intercept
-from ..adapter.store import Store
+from ..adapter.store import Store, shown_name
 
 #: The digest of the engine's key space, in hex.
 KEYSPACE_HINT = "lmcache.hint.kvkeep_key_space"
+#: The name under which the engine serves its model.
+MODEL_HINT = "lmcache.hint.kvkeep_model"
 #: In the model's name, and not in the salt, which an engine's callers choose.
 _MARK = "#kvkeep-"
+_SHORT_DIGITS = len(str(Keyspace()))
 
 
 def marked_name(model: str, layout: Keyspace) -> str:
@@ -47,7 +50,8 @@ def salt_for(
     embeddings: object = False,
 ) -> str:
     """The defaults are those of a plain prompt, which is all that a prefetch can describe."""
-    return keyspace.narrow(salt=cache_salt or None, adapter=adapter, media=media, embeddings=embeddings).digest.hex()
+    facts = keyspace.narrow(salt=cache_salt or None, adapter=adapter, media=media, embeddings=embeddings)
+    return f"{facts.digest.hex()}-{keyspace}"
 
 
 class PrefetchSalts:
@@ -59,6 +63,8 @@ class PrefetchSalts:
         #: By the model's plain name: the key space and the marked name of the engine that last looked it up.
         #: Empty for an engine that uses LMCache's own connector.
         self._engines: dict[str, str] = {}
+        #: The served name of each engine's key space, by the key space's short form.
+        self._served_names: dict[str, str] = {}
         self._thread = ThreadPoolExecutor(1, "kvkeep-notes")
         self._wrappers = ExitStack()
         if is_hosted:
@@ -68,17 +74,24 @@ class PrefetchSalts:
             self._wrappers.callback(intercept(DefaultKVLoadPolicy, "should_load", self._note_lookup))
             self._wrappers.callback(intercept(PrefetchService, "submit", self._prefetch))
 
+    def count(self, keys: Sequence[str], found: int) -> None:
+        """Has the cluster's status count one request's lookup under its engine's key space, which ends its salt."""
+        if keys and (name := self._served_names.get(keyspace := keys[0].rpartition("-")[2])):
+            self._store.client.count_key_space(name, keyspace, found, len(keys) - found)
+
     def close(self) -> None:
         self._wrappers.close()
         self._thread.shutdown(wait=False, cancel_futures=True)
 
     def _note_lookup(self, should_load: Callable[[Any, Any], bool], policy: Any, lookup: Any) -> bool:
-        hint = (lookup.request_configs or {}).get(KEYSPACE_HINT)
+        hint = (hints := lookup.request_configs or {}).get(KEYSPACE_HINT)
         model, mark, _ = lookup.model_name.partition(_MARK)
         engine = f"{hint} {lookup.model_name}" if mark else ""
         if engine and engine != self._engines.get(model):
             self._thread.submit(self._store.replace_note, self._notes.key(model), engine.encode())
         self._engines[model] = engine
+        if engine and hint:
+            self._served_names[str(hint)[:_SHORT_DIGITS]] = shown_name(str(hints.get(MODEL_HINT) or model))
         return should_load(policy, lookup)
 
     def _prefetch(

@@ -9,7 +9,7 @@ use kvkeep_protocol::{
     Address, ClusterId, ConnectionId, NamespaceId, RackId, Time,
     control::FromMaster,
     data::{Backlog, Holder, HolderNews, MAX_PEERS, Refusal, TransferId},
-    key_spaces::KeySpace,
+    key_spaces::{KeySpace, Matches},
     limits::BULK_BYTES,
     objects::{Reply, Request},
 };
@@ -101,6 +101,11 @@ impl Machine {
     /// Tells operators which keys this client makes. It must have passed [`KeySpace::check`].
     pub fn set_key_space(&mut self, now: Time, key_space: KeySpace) {
         self.cx.tally.set_key_space(now, key_space);
+    }
+
+    /// The same for a worker on whose behalf this client has looked keys up.
+    pub fn count_key_space(&mut self, now: Time, key_space: KeySpace, matches: Matches) {
+        self.cx.tally.count_key_space(now, key_space, matches);
     }
 
     /// Has every load try the machine's cache before it reads from a node.

@@ -1,23 +1,28 @@
 //! Counts what calls got, for the next report to the primary.
 
-use std::mem;
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use kvkeep_protocol::{
     Time,
-    key_spaces::{KEY_SPACE_PERIOD, KeySpace, Matches},
+    key_spaces::{KEY_SPACE_PERIOD, KeySpace, MAX_KEY_SPACES, Matches},
     objects::Request,
     outcomes::{Outcomes, REPORT_PERIOD},
 };
 
 use crate::{Answer, Cause, Origin, Status, slot::Slot, timing::Terms};
 
+/// A proxy does not hear that a worker has gone. This is well within the time that the alert for a split fleet waits.
+const PROXIED_FOR: Duration = Duration::from_secs(600);
+
 #[derive(Default)]
 pub(crate) struct Tally {
     unreported: Outcomes,
     report_at: Option<Time>,
-    /// With when to name it next.
-    key_space: Option<(KeySpace, Time)>,
+    key_space: Option<KeySpace>,
     matches: Matches,
+    /// Those of the workers for which this client is a proxy, each with when it was last counted.
+    proxied: BTreeMap<KeySpace, (Matches, Time)>,
+    name_at: Option<Time>,
 }
 
 impl Tally {
@@ -91,19 +96,29 @@ impl Tally {
     }
 
     pub fn set_key_space(&mut self, now: Time, key_space: KeySpace) {
-        if self.key_space.as_ref().is_none_or(|(present, _)| *present != key_space) {
-            (self.key_space, self.matches) = (Some((key_space, now)), Matches::default());
+        if self.key_space.as_ref() != Some(&key_space) {
+            (self.key_space, self.matches, self.name_at) = (Some(key_space), Matches::default(), Some(now));
+        }
+    }
+
+    pub fn count_key_space(&mut self, now: Time, key_space: KeySpace, matches: Matches) {
+        if self.proxied.len() < MAX_KEY_SPACES || self.proxied.contains_key(&key_space) {
+            let entry = self.proxied.entry(key_space).or_default();
+            *entry = (entry.0.plus(matches), now);
+            self.name_at.get_or_insert(now);
         }
     }
 
     pub fn key_space_at(&self) -> Option<Time> {
-        self.key_space.as_ref().map(|&(_, at)| at)
+        self.name_at
     }
 
     pub fn take_key_space(&mut self, now: Time) -> Option<Request> {
-        let (key_space, at) = self.key_space.as_mut().filter(|(_, at)| *at <= now)?;
-        *at = now + KEY_SPACE_PERIOD;
-        Some(Request::KeySpace(key_space.clone().into(), mem::take(&mut self.matches)))
+        *self.name_at.as_mut().filter(|at| **at <= now)? = now + KEY_SPACE_PERIOD;
+        self.proxied.retain(|_, &mut (_, counted)| now < counted + PROXIED_FOR);
+        let own = self.key_space.as_ref().map(|key_space| (key_space, &mut self.matches));
+        let all = own.into_iter().chain(self.proxied.iter_mut().map(|(key_space, (matches, _))| (key_space, matches)));
+        Some(Request::KeySpace(all.map(|(key_space, matches)| (key_space.clone(), mem::take(matches))).collect()))
     }
 
     pub fn report_at(&self) -> Option<Time> {
@@ -118,4 +133,20 @@ impl Tally {
 /// The masters count the blocks on disks that are offline themselves.
 fn is_unanswered(slot: &Slot) -> bool {
     slot.answer.and_then(|answer| answer.cause).is_some_and(|cause| cause != Cause::Offline)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_names_a_few_key_spaces_and_only_while_they_are_used() {
+        let (mut tally, start) = (Tally::default(), Time::default());
+        let key_space = |id: usize| KeySpace { model: "model".into(), id: id.to_string() };
+        let matches = Matches { found: 3, missed: 1 };
+        (0..100).for_each(|id| tally.count_key_space(start, key_space(id), matches));
+        assert!(matches!(tally.take_key_space(start), Some(Request::KeySpace(all)) if all.len() == MAX_KEY_SPACES));
+        tally.count_key_space(start + KEY_SPACE_PERIOD, key_space(7), matches);
+        assert_eq!(tally.take_key_space(start + PROXIED_FOR), Some(Request::KeySpace(vec![(key_space(7), matches)])));
+    }
 }

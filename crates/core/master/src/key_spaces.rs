@@ -1,10 +1,10 @@
-//! Which key space each connected worker has named. There is one entry for a connection, so no client can make this grow.
+//! Which key space each connected worker has named. A connection has only a few entries, so no client can make this grow.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{
     ConnectionId, TenantId, Time,
-    key_spaces::{KEY_SPACE_PERIOD, KeySpace, KeySpaceStatus, Matches},
+    key_spaces::{KEY_SPACE_PERIOD, KeySpace, KeySpaceStatus, MAX_KEY_SPACES, Matches},
 };
 
 /// A worker that has not been heard for this long is frozen, or reports to another master.
@@ -17,7 +17,7 @@ const LISTED_OF_TENANT: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct KeySpaces {
-    workers: BTreeMap<ConnectionId, Worker>,
+    workers: BTreeMap<ConnectionId, Vec<Worker>>,
     now: Time,
 }
 
@@ -29,11 +29,15 @@ struct Worker {
 }
 
 impl KeySpaces {
-    pub fn add(&mut self, connection: ConnectionId, tenant: TenantId, key_space: KeySpace, matches: Matches) {
-        let earlier = self.workers.get(&connection).filter(|it| it.key_space == key_space);
-        let Matches { found, missed } = earlier.map(|it| it.recent).unwrap_or_default();
-        let recent = Matches { found: found - found / FADING, missed: missed - missed / FADING }.plus(matches);
-        self.workers.insert(connection, Worker { tenant, key_space, recent, heard: self.now });
+    pub fn add(&mut self, connection: ConnectionId, tenant: TenantId, named: Vec<(KeySpace, Matches)>) {
+        let before = self.workers.remove(&connection).unwrap_or_default();
+        let workers = named.into_iter().take(MAX_KEY_SPACES).map(|(key_space, matches)| {
+            let earlier = before.iter().find(|it| it.key_space == key_space);
+            let Matches { found, missed } = earlier.map(|it| it.recent).unwrap_or_default();
+            let recent = Matches { found: found - found / FADING, missed: missed - missed / FADING }.plus(matches);
+            Worker { tenant, key_space, recent, heard: self.now }
+        });
+        self.workers.insert(connection, workers.collect());
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -47,7 +51,7 @@ impl KeySpaces {
     /// The models with the most key spaces come first, and within a model those with the most workers.
     pub fn by_tenant(&self) -> BTreeMap<TenantId, Vec<KeySpaceStatus>> {
         let mut models = BTreeMap::<_, BTreeMap<&KeySpace, (u64, Matches)>>::new();
-        for worker in self.workers.values().filter(|it| self.now < it.heard + FORGOTTEN_AFTER) {
+        for worker in self.workers.values().flatten().filter(|it| self.now < it.heard + FORGOTTEN_AFTER) {
             let of_model = models.entry((worker.tenant, &worker.key_space.model)).or_default();
             let (workers, recent) = of_model.entry(&worker.key_space).or_default();
             (*workers, *recent) = (*workers + 1, recent.plus(worker.recent));
@@ -82,7 +86,7 @@ mod tests {
         let (mut heard, tenant) = (KeySpaces::default(), TenantId::of("acme"));
         let mut add = |connection, model: &str, id: u64| {
             let key_space = KeySpace { model: model.into(), id: id.to_string() };
-            heard.add(ConnectionId(connection), tenant, key_space, Matches { found: 3, missed: u64::MAX });
+            heard.add(ConnectionId(connection), tenant, vec![(key_space, Matches { found: 3, missed: u64::MAX })]);
         };
         (0..100).for_each(|worker| add(worker, &format!("model {worker}"), 0));
         (100..600).for_each(|worker| add(worker, "split", worker.min(590)));

@@ -111,9 +111,9 @@ impl Master {
             // A driver of several masters passes lookups through a `LookupQueue` instead.
             let reply = self.lookups.answer_alone(tenant, &lookup, self.time.wall_unix_s);
             self.out.reply(caller, reply.unwrap_or(Reply::Overloaded));
-        } else if let Request::KeySpace(key_space, matches) = request {
-            match key_space.check() {
-                Ok(()) => self.key_spaces.add(caller.connection, tenant, *key_space, matches),
+        } else if let Request::KeySpace(named) = request {
+            match named.iter().try_for_each(|(key_space, _)| key_space.check()) {
+                Ok(()) => self.key_spaces.add(caller.connection, tenant, named),
                 Err(mistake) => self.out.reply(caller, Reply::Invalid(mistake)),
             }
         } else if let Request::Waiting = request {

@@ -9,6 +9,8 @@ use crate::wire::Wire;
 
 /// How often a worker names its key space, even if it is idle.
 pub const KEY_SPACE_PERIOD: Duration = Duration::from_secs(5);
+/// The most that one client names. Only a proxy for several workers has more than one.
+pub const MAX_KEY_SPACES: usize = 16;
 pub const MAX_NAME_BYTES: usize = 200;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Wire, Serialize, Deserialize)]

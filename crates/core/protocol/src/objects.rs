@@ -40,7 +40,7 @@ pub enum Request {
     /// The node at this address has answered the ping that the primary asked for. Not answered.
     Reached(NamespaceId, Address),
     /// The key space that this client uses, and what it has matched there since it last said so. Not answered.
-    KeySpace(Box<KeySpace>, Matches),
+    KeySpace(Vec<(KeySpace, Matches)>),
     /// To a standby: this client's calls are held up, so if that master is promoted, it should tell this client before the idle
     /// ones. Said at most once in a [`WAITING_PERIOD`]. Not answered.
     Waiting,

@@ -11,7 +11,10 @@ use std::{
 use kvkeep_client_core::{Answer, CallId, Location, PutOptions, encryption::EncryptedKeys};
 use kvkeep_net::{Endpoint, MasterLinks, Role, Security, Threads};
 use kvkeep_node_server::Node;
-use kvkeep_protocol::{TenantId, key_spaces::KeySpace};
+use kvkeep_protocol::{
+    TenantId,
+    key_spaces::{KeySpace, Matches},
+};
 
 use crate::{
     Completion, Config, Error, Operation, Origin, Prefix, Sink, Source, Ticket,
@@ -129,6 +132,13 @@ impl Client {
         let key_space = KeySpace { model: model.into(), id: id.into() };
         key_space.check().map_err(Error::Config)?;
         self.session.driver().map(|driver| driver.set_key_space(key_space))
+    }
+
+    /// As `set_key_space`, for a proxy that has looked blocks up for one of its workers. That is listed for ten minutes.
+    pub fn count_key_space(&self, model: &str, id: &str, found: u64, missed: u64) -> Result<(), Error> {
+        let key_space = KeySpace { model: model.into(), id: id.into() };
+        key_space.check().map_err(Error::Config)?;
+        self.session.driver().map(|driver| driver.count_key_space(key_space, Matches { found, missed }))
     }
 
     pub fn timeout(&self) -> Duration {

@@ -25,7 +25,7 @@ use kvkeep_protocol::{
     ConnectionId, NamespaceId, TenantId, Time,
     control::ToMaster,
     data::{DataRequest, Read, Refusal, TransferId},
-    key_spaces::KeySpace,
+    key_spaces::{KeySpace, Matches},
 };
 use rustix::{
     io::Errno,
@@ -235,6 +235,12 @@ impl Driver {
     pub fn set_key_space(self: &Arc<Self>, key_space: KeySpace) {
         let mut state = self.lock();
         state.machine.set_key_space(self.now(), key_space);
+        self.carry_out(state);
+    }
+
+    pub fn count_key_space(self: &Arc<Self>, key_space: KeySpace, matches: Matches) {
+        let mut state = self.lock();
+        state.machine.count_key_space(self.now(), key_space, matches);
         self.carry_out(state);
     }
 
