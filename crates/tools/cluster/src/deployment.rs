@@ -49,8 +49,9 @@ pub struct Deployment {
     /// Whether the clients serve their local caches to each other
     #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
     serve_peers: bool,
-    /// Have the clients encrypt each body under its key
-    #[arg(long)]
+    /// Whether the clients encrypt each body under its key
+    #[arg(long, value_name = "BOOL", default_value_t = false, action = clap::ArgAction::Set)]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     pub encrypt: bool,
 }
 

@@ -24,6 +24,8 @@ const OWN_CLUSTER: &str = "Its own cluster, without --masters";
 const EXISTING: &str = "A running cluster";
 
 #[derive(clap::Parser, Clone)]
+// As the engines' adapters do. See journal/encryption-at-rest.md.
+#[command(mut_arg("encrypt", |flag| flag.default_value("true")))]
 pub struct Args {
     /// Print one JSON object
     #[arg(long)]
