@@ -56,6 +56,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Disk I/O](disk-io.md) | Direct I/O or the page cache, threads or io_uring? |
 | | [Drive queues](drive-queues.md) | How do slow workers, slow drives and saves stay out of each other's way? |
 | | [A node's CPU](node-cpu.md) | What does a gigabyte cost, and what is the least that it could? |
+| | [Hand-offs and pacing](hand-offs-and-pacing.md) | What do io_uring, longer I/Os and unpaced lanes save? |
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
 | Data path | [Node scheduler](node-scheduler.md) | Who decides what moves when links are full? |
 | | [Recompute rate](recompute-rate.md) | What should a load do when it falls behind? |
@@ -73,6 +74,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [On time](on-time.md) | Where did the late and missed bytes go? |
 | | [Cutting saves into runs](cutting-runs.md) | Which blocks share an object, and how large may it be? |
 | | [The bytes of a run](run-bodies.md) | How is any range of its blocks stored, checked and sent? |
+| | [Long prefixes](long-prefixes.md) | What does each block cost before its bytes move? |
 | | [Ranges in the local cache](local-cache-ranges.md) | How does a machine keep part of a run? |
 | | [Racks](racks.md) | What keeps a lost rack to its own share? |
 | | [Spares on full disks](spares-on-full-disks.md) | Where does a hot prefix get room in a full cache? |

@@ -60,7 +60,7 @@ It found two things:
   removed bytes, where a lone key gave `MISS`. That is "that very object", as promised, but the docs say that only one "just removed" may be read. The recorder allows such a read, so its counts leave this out.
   The remedy is for a location to say that its run has several blocks, and for `Load::at` then to look its key up first. That is now done: [B640](bugs/b640-held-location-of-a-packed-block.md).
 - **One get of 110,000 keys ran out its 60 s** a third of the way through, with one of three nodes down and a load average near 500. Of that run's answers 63,181 were not
-  the model's. Only 14 were kept, all `UNAVAILABLE`, so the rest are unjudged. The same scenario then took 2.6 s, and 200 similar gets all finished, the slowest in 14 s. The cause was not found.
+  the model's. Only 14 were kept, all `UNAVAILABLE`, so the rest are unjudged. The same scenario then took 2.6 s, and 200 similar gets all finished, the slowest in 14 s. The cause was not found then. It was very likely [B680](bugs/b680-reads-that-changed-copies-for-ever.md).
 
 Not checked: later commits, among them the changes to dials and to lookups in a quarantine; power cuts, the engines, blocks over 3 MB and scale.
 

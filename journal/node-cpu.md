@@ -1,7 +1,7 @@
 # What does a node's CPU go on?
 
 **Chosen:** the lane that sends a chunk verifies it, just before it encrypts it. Reads stay at 1 MiB on disk threads, and lanes keep the
-host's congestion control.
+host's congestion control. Both of those have [since changed](hand-offs-and-pacing.md).
 
 ## The problem
 

@@ -64,7 +64,7 @@ Repeat all of these on an idle machine before relying on them.
 
 ## What is left
 
-Blocks of 112 KiB miss the target. These costs remain for each block, by reading the code. None has been timed by itself.
+Blocks of 112 KiB miss the target. These costs remain for each block, by reading the code. The first two were [taken up later](long-prefixes.md).
 
 - No read begins until every key is hashed and looked up, and 2,232 keys take three lookups, one after another. A local load lasts
   5 ms, so half a millisecond there is the whole allowance.
