@@ -1,6 +1,7 @@
 //! The `kvkeep` command.
 
 mod allocator;
+mod backup;
 mod check;
 mod credentials;
 mod disks;
@@ -70,6 +71,10 @@ enum Command {
     Masters(masters::Change),
     /// Go on when the masters wait for one that will not return, or have lost history
     Recover(recover::RecoverArgs),
+    /// Copy the masters' state to a file, while they serve
+    Backup(backup::BackupArgs),
+    /// Make a master's folder from a backup
+    Restore(backup::RestoreArgs),
     /// See who runs which release, or finish a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::Step),
@@ -138,6 +143,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
         Command::Recover(args) => recover::run(args),
+        Command::Backup(args) => backup::back_up(args),
+        Command::Restore(args) => backup::restore(args),
         Command::Upgrade(step) => upgrade::run(step),
         Command::Quota(args) => tenants::quota(args),
         Command::Purge(args) => tenants::purge(args),

@@ -74,12 +74,15 @@ impl Catalog {
     }
 
     pub(crate) fn raise_level(&mut self, to: Level, skip_dormant: bool, changes: &mut Vec<Change>) {
+        if to <= self.level() {
+            return;
+        }
         let counts = |it: &&Mounted| !(it.forgetting || skip_dormant && it.is_dormant());
         let is_behind = |it| self.release_of(it).is_none_or(|release| release.level < to);
         let disks = self.namespaces().map(|(_, namespace)| &namespace.mounted);
         if disks.filter(counts).any(is_behind) && !probe::broken(Guard::RaiseChecksMounts) {
             probe::reached("catalog: a mount overtook a raise of the level");
-        } else if to > self.level() {
+        } else {
             self.levels.cluster = to;
             changes.push(Change::LevelRaised);
         }

@@ -28,8 +28,8 @@ mod replica;
 
 pub use api::*;
 pub use disk::{
-    DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader, SnapshotStore, SnapshotWriter,
-    Span, StoreBatch, Stored, TransferDone, TransferJob, open, open_with,
+    BackupWriter, DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader, SnapshotStore,
+    SnapshotWriter, Span, StoreBatch, Stored, TransferDone, TransferJob, open, open_with,
 };
 pub use entry::SnapshotMeta;
 pub use limits::*;

@@ -51,7 +51,7 @@ use kvkeep_protocol::{ConnectionId, ExtentGeneration, Principal, TenantId, Time,
 
 pub use clock::Boot;
 pub use config::Config;
-pub use effect::Effect;
+pub use effect::{Effect, Export};
 pub use increments::IncrementJob;
 pub use job::{Finished, Job};
 pub use kvkeep_catalog::Task;

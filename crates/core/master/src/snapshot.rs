@@ -1,9 +1,9 @@
 //! Writing and loading snapshots, both on other threads than the master's.
 
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, BufWriter, Write};
 
 use kvkeep_catalog::{Catalog, Image, Ranks, RunAll, StoredIncrement, run_in_turn};
-use kvkeep_consensus::{SnapshotMeta, SnapshotStore, Span};
+use kvkeep_consensus::{BackupWriter, SnapshotMeta, SnapshotStore, Span};
 use kvkeep_eviction::{Rank, View};
 use kvkeep_protocol::tasks::map_all;
 
@@ -42,6 +42,13 @@ impl SnapshotJob {
             writer.finish()
         });
         SnapshotWritten { meta: self.meta, size_bytes }
+    }
+
+    /// On this thread alone, since `out` may wait for a slow reader.
+    pub fn back_up(self, out: impl Write + Send) -> io::Result<()> {
+        let mut writer = BufWriter::with_capacity(64 << 10, BackupWriter::new(out, &self.meta)?);
+        self.image.write(&mut writer, |slot| self.ranks.rank(slot).0)?;
+        writer.into_inner()?.finish()
     }
 }
 

@@ -74,6 +74,8 @@ pub enum AdminRequest {
     },
     /// The masters within reach, and the disks that have no other primary, go on as a new, empty cluster.
     StartNewCluster,
+    /// Answered by the parts of a `Backup`, and then `Done`.
+    Backup,
     /// Answered by `Upgrade`.
     UpgradeStatus,
     /// Raises the cluster's level to its target. Refused while a server is behind.
@@ -103,6 +105,8 @@ pub enum AdminReply {
     #[wire(unknown)]
     Unknown(String),
     Upgrade(Box<UpgradeStatus>),
+    /// The next bytes of its file.
+    Backup(Vec<u8>),
 }
 
 /// One master's view. Only the primary's is current.

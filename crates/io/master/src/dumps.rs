@@ -1,4 +1,4 @@
-//! Dumps, on threads of their own, each as fast as its reader takes it.
+//! Dumps and backups, on threads of their own, each as fast as its reader takes it.
 
 use std::{
     io,
@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::Image;
+use kvkeep_master::Export;
 use kvkeep_net::FrameSender;
 use kvkeep_protocol::{RequestId, admin::AdminReply, control::FromMaster};
 use tokio::{
@@ -28,25 +28,35 @@ pub struct Dumps {
 }
 
 struct Dump {
+    reader: Reader,
+    contents: Export,
+    turn: OwnedSemaphorePermit,
+}
+
+struct Reader {
     sender: FrameSender,
     request: RequestId,
-    image: Image,
-    turn: OwnedSemaphorePermit,
+    timers: Handle,
 }
 
 impl Dumps {
     pub fn start_threads(threads: &Threads) -> io::Result<Self> {
-        let timers = Handle::current();
-        let run = move |dump: Dump| {
-            timers.block_on(dump.run());
+        let run = |dump: Dump| {
+            dump.run();
             Ok(())
         };
         Ok(Self { queue: threads.pool("dump", MAX_DUMPS, run)?, turns: Arc::new(Semaphore::new(MAX_DUMPS)) })
     }
 
-    pub fn start(&self, sender: FrameSender, request: RequestId, image: Image) {
+    pub fn start(&self, sender: FrameSender, request: RequestId, contents: Export) {
         match self.turns.clone().try_acquire_owned() {
-            Ok(turn) => _ = self.queue.send(Dump { sender, request, image, turn }),
+            Ok(turn) => {
+                _ = self.queue.send(Dump {
+                    reader: Reader { sender, request, timers: Handle::current() },
+                    contents,
+                    turn,
+                })
+            }
             Err(_) => {
                 let refusal = AdminReply::Refused(format!("{MAX_DUMPS} other dumps are under way"));
                 sender.send(&FromMaster::Admin(request, refusal));
@@ -56,16 +66,39 @@ impl Dumps {
 }
 
 impl Dump {
-    async fn run(self) {
-        let Self { sender, request, image, turn } = self;
-        let send = |reply| sender.send(&FromMaster::Admin(request, reply));
-        for extents in image.into_extents().filter(|extents| !extents.is_empty()) {
-            send(AdminReply::Extents(extents));
-            if timeout(UNREAD_LIMIT, sender.flushed()).await != Ok(true) {
-                return sender.close();
+    fn run(self) {
+        let Self { mut reader, contents, turn } = self;
+        let sent = match contents {
+            Export::Extents(image) => {
+                let mut pages = image.into_extents().filter(|extents| !extents.is_empty());
+                pages.try_for_each(|extents| reader.send(AdminReply::Extents(extents)))
             }
-        }
+            Export::Backup(job) => job.back_up(&mut reader),
+        };
         drop(turn);
-        send(AdminReply::Done);
+        if sent.is_ok() {
+            reader.sender.send(&FromMaster::Admin(reader.request, AdminReply::Done));
+        }
+    }
+}
+
+impl Reader {
+    fn send(&self, page: AdminReply) -> io::Result<()> {
+        self.sender.send(&FromMaster::Admin(self.request, page));
+        if self.timers.block_on(async { timeout(UNREAD_LIMIT, self.sender.flushed()).await }) != Ok(true) {
+            self.sender.close();
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        Ok(())
+    }
+}
+
+impl io::Write for Reader {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.send(AdminReply::Backup(bytes.into())).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -10,8 +10,8 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, bail};
-use kvkeep_consensus::{File, Folder, Opened};
+use anyhow::{Context, ensure};
+use kvkeep_consensus::{File, Folder, Opened, SnapshotStore};
 
 use crate::identity;
 
@@ -25,12 +25,7 @@ struct Directory {
 /// Also says whether it is a copy.
 pub fn open(path: &Path) -> anyhow::Result<(Opened, bool)> {
     let open = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
-        let handle = fs::File::open(path)?;
-        if !kvkeep_host::lock_after_predecessor(&handle)? {
-            bail!("another master is running on it");
-        }
-        let directory = Arc::new(Directory { path: path.to_owned(), handle });
+        let directory = Directory::lock(path)?;
         let is_new = !directory.list()?.iter().any(|name| name.starts_with("log-"));
         if directory.list()?.iter().all(|name| name == "lost+found") {
             identity::renew(path)?;
@@ -47,6 +42,26 @@ pub fn open(path: &Path) -> anyhow::Result<(Opened, bool)> {
         anyhow::Ok((opened, !identity::is_original(path)))
     };
     open().with_context(|| format!("cannot use the data directory {}", path.display()))
+}
+
+/// Fills an empty directory from a backup, and gives the log position that it is from. With no identity, it counts as a copy.
+pub fn restore(path: &Path, backup: impl io::Read) -> anyhow::Result<u64> {
+    let directory = Directory::lock(path)?;
+    for entry in fs::read_dir(path)? {
+        ensure!(entry?.file_name() == "lost+found", "the directory is not empty: move what it holds aside first");
+    }
+    let position = SnapshotStore::new(directory.clone()).restore(backup)?;
+    rustix::fs::syncfs(&directory.handle)?;
+    Ok(position)
+}
+
+impl Directory {
+    fn lock(path: &Path) -> anyhow::Result<Arc<Self>> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let handle = fs::File::open(path)?;
+        ensure!(kvkeep_host::lock_after_predecessor(&handle)?, "another master is running on it");
+        Ok(Arc::new(Self { path: path.to_owned(), handle }))
+    }
 }
 
 impl Folder for Directory {

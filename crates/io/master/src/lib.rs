@@ -37,6 +37,7 @@ use std::{
 };
 
 pub use args::Args;
+pub use folder::restore;
 use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;

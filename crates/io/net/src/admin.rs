@@ -162,7 +162,7 @@ impl Admin {
         self.stream(request, timeout, |_| {})
     }
 
-    /// Asks the primary, and passes each `Extents` page to `page`. `timeout` bounds the wait for a primary, and then
+    /// Asks the primary, and passes each page of a dump or a backup to `page`. `timeout` bounds the wait for a primary, and then
     /// for each reply.
     pub fn stream(
         &mut self,
@@ -270,7 +270,7 @@ impl Admin {
                     AdminReply::NotPrimary => return Err(AdminError::NoPrimary),
                     AdminReply::Refused(why) => return Err(AdminError::Refused(why)),
                     AdminReply::Unknown(why) => return Err(AdminError::Unconfirmed(why)),
-                    AdminReply::Extents(_) => {
+                    AdminReply::Extents(_) | AdminReply::Backup(_) => {
                         page(reply);
                         (begun, deadline) = (true, Instant::now() + timeout);
                     }

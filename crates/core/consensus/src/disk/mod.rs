@@ -3,6 +3,7 @@
 //! A file gets its real name only once its beginning (a segment) or all of it (a snapshot) is durable. Opening returns
 //! the longest history that the files can vouch for, and says so when that is less than they once held.
 
+mod backup;
 #[cfg(test)]
 mod faulty_tests;
 mod folder;
@@ -20,6 +21,7 @@ mod transfer;
 
 use std::{io, sync::Arc};
 
+pub use backup::BackupWriter;
 pub use folder::{File, Folder};
 pub use increment::Span;
 use kvkeep_protocol::{

@@ -17,9 +17,9 @@ use super::{
 use crate::entry::{Position, SnapshotMeta};
 
 pub(super) const MAGIC: &[u8; 8] = b"kvkeepSN";
-const BLOCK_BYTES: usize = 1 << 20;
+pub(super) const BLOCK_BYTES: usize = 1 << 20;
 /// The length and the checksum.
-const BLOCK_HEADER_BYTES: usize = 16;
+pub(super) const BLOCK_HEADER_BYTES: usize = 16;
 /// Syncing as we go keeps gigabytes of dirty pages from stalling the log's syncs on the same disk.
 pub(super) const SYNC_EVERY_BYTES: u64 = 16 << 20;
 /// With the log from the older one, a damaged newest snapshot loses nothing.
@@ -37,6 +37,10 @@ pub(super) fn parse_name(text: &str) -> Option<Position> {
 
 fn checksum(last: Position, offset: u64, bytes: &[u8]) -> u64 {
     XxHash3_64::oneshot_with_seed(last.term.rotate_left(52) ^ last.index.rotate_left(36) ^ offset, bytes)
+}
+
+pub(super) fn block_header(last: Position, offset: u64, block: &[u8]) -> [[u8; 8]; 2] {
+    [block.len() as u64, checksum(last, offset, block)].map(u64::to_le_bytes)
 }
 
 fn damaged(what: &str) -> io::Error {
@@ -58,7 +62,7 @@ impl Clone for SnapshotStore {
 }
 
 impl SnapshotStore {
-    pub(super) fn new(folder: Arc<dyn Folder>) -> Self {
+    pub fn new(folder: Arc<dyn Folder>) -> Self {
         Self { folder, frames: Frames::default(), incoming: None }
     }
 
@@ -165,7 +169,7 @@ pub struct SnapshotWriter {
 
 impl SnapshotWriter {
     fn write_block(&mut self) -> io::Result<()> {
-        let header = [self.block.len() as u64, checksum(self.last, self.size, &self.block)].map(u64::to_le_bytes);
+        let header = block_header(self.last, self.size, &self.block);
         self.file.append(header.as_flattened())?;
         self.file.append(&self.block)?;
         let before = self.size;

@@ -15,6 +15,7 @@ impl Primary {
     pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
         match request {
             AdminRequest::Dump => self.reads.push(cx, Read::Dump(caller)),
+            AdminRequest::Backup => cx.out.backups_due.push_back(caller),
             AdminRequest::Forget(disk) => {
                 self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, None)
             }

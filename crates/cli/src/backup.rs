@@ -1,0 +1,79 @@
+//! `kvkeep backup` and `kvkeep restore`.
+
+use std::{
+    fs::File,
+    io::{self, IsTerminal, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use kvkeep_protocol::admin::{AdminReply, AdminRequest};
+
+use crate::{
+    operator::{OperatorArgs, explain},
+    output,
+};
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    #[command(flatten)]
+    operator: OperatorArgs,
+    /// Where to write it, or - for standard output. An earlier file is replaced only by a whole backup
+    file: PathBuf,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The backup, or - for standard input
+    file: PathBuf,
+    /// A stopped master's folder, which must be empty or missing
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+pub fn back_up(BackupArgs { operator, file }: BackupArgs) -> anyhow::Result<()> {
+    let size = if file == Path::new("-") {
+        ensure!(!io::stdout().is_terminal(), "a backup is not text: name a file, or redirect the output");
+        fetch(&operator, &mut io::stdout().lock())?
+    } else {
+        fetch_into(&operator, &file).with_context(|| format!("cannot back up to {}", file.display()))?
+    };
+    output::note(format_args!("backed up {}", output::size(size)));
+    Ok(())
+}
+
+/// Only its owner can read the file, which holds the secret that signs marks.
+fn fetch_into(operator: &OperatorArgs, path: &Path) -> anyhow::Result<u64> {
+    ensure!(path.is_file() || !path.exists(), "it is not a regular file");
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let folder = path.parent().unwrap_or(&path);
+    let mut file = tempfile::Builder::new().prefix(".kvkeep-").tempfile_in(folder)?;
+    let size = fetch(operator, &mut file)?;
+    file.as_file().sync_data()?;
+    file.persist(&path).map_err(|error| error.error)?;
+    File::open(folder).map_or(Ok(()), |folder| folder.sync_all())?;
+    Ok(size)
+}
+
+fn fetch(args: &OperatorArgs, out: &mut impl Write) -> anyhow::Result<u64> {
+    let mut written = Ok(0);
+    let write = |reply| {
+        if let (AdminReply::Backup(bytes), &Ok(size)) = (reply, &written) {
+            written = out.write_all(&bytes).map(|()| size + bytes.len() as u64);
+        }
+    };
+    args.open()?.admin.stream(AdminRequest::Backup, args.timeout, write).map_err(explain)?;
+    written.and_then(|size| out.flush().map(|()| size)).context("the backup could not be written")
+}
+
+pub fn restore(RestoreArgs { file, dir }: RestoreArgs) -> anyhow::Result<()> {
+    let restored = if file == Path::new("-") {
+        kvkeep_master_server::restore(&dir, io::stdin().lock())
+    } else {
+        File::open(&file).map_err(Into::into).and_then(|backup| kvkeep_master_server::restore(&dir, backup))
+    };
+    let position = restored.with_context(|| format!("cannot restore {} to {}", file.display(), dir.display()))?;
+    Ok(output::line(format_args!(
+        "restored log position {position}. Once every master is restored and started, run `kvkeep recover`"
+    ))?)
+}

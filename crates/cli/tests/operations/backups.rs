@@ -1,0 +1,123 @@
+//! docs/backup.md, with its own commands.
+
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
+
+use anyhow::Result;
+use kvkeep::Status;
+use kvkeep_cluster::{Objects, Process};
+
+use crate::support::*;
+
+const BACKUP: &str = "masters.backup";
+
+/// Runs the page's line for that command, with `dir` as the master's folder.
+fn step(site: &Site, name: &str, dir: &Path) -> Ran {
+    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/backup.md")).unwrap();
+    let line = page.lines().find(|line| line.starts_with(&format!("kvkeep {name} "))).unwrap();
+    let mut command = command(line.replace("/var/lib/kvkeep-master", dir.to_str().unwrap()).split(' ').skip(1));
+    command.env("KVKEEP_MASTERS", site.cluster.masters_flag()).env("KVKEEP_CREDENTIALS", site.credentials().unwrap());
+    command.current_dir(site.cluster.dir());
+    Ran::to_the_end(command)
+}
+
+/// With a quota, and enough objects for several blocks of the file.
+fn backed_up(masters: usize) -> Result<(Site, Objects)> {
+    let (site, objects) = (Site::secured(spec(masters, 3)), Objects::new("key", 3000, &[100]));
+    site.run(&["quota", "acme", "1GB"]).succeeds();
+    objects.put(&site.client("acme"))?;
+    step(&site, "backup", Path::new("")).succeeds();
+    assert_eq!(fs::metadata(site.cluster.dir().join(BACKUP))?.permissions().mode() & 0o777, 0o600);
+    Ok((site, objects))
+}
+
+fn restore(site: &mut Site, count: usize) -> Result<()> {
+    site.cluster.masters[..count].iter_mut().for_each(Process::freeze);
+    site.cluster.masters[..count].iter_mut().for_each(Process::kill);
+    for master in &site.cluster.masters[..count] {
+        master.wipe()?;
+        step(site, "restore", &master.data).succeeds();
+    }
+    site.cluster.start_all()
+}
+
+fn recover(site: &mut Site) -> Result<()> {
+    step(site, "recover", Path::new("")).succeeds();
+    site.cluster.wait_ready()?;
+    assert_eq!(site.run(&["status", "--json"]).json()["tenants"][0]["quota"], 1_000_000_000);
+    Ok(())
+}
+
+#[test]
+fn a_backup_of_the_last_state_brings_back_every_object() -> Result<()> {
+    let (mut site, objects) = backed_up(3)?;
+    let client = site.client("acme");
+    restore(&mut site, 3)?;
+    recover(&mut site)?;
+    assert_eq!(objects.hits(&client)?.len(), objects.len());
+    Ok(())
+}
+
+fn no_removed_value_returns(masters: usize) -> Result<()> {
+    let (mut site, objects) = backed_up(masters)?;
+    let (client, changed) = (site.client("acme"), objects.numbered(0..20));
+    // The second time, the backup is from before a recovery too.
+    for version in [1, 3] {
+        changed.remove(&client)?;
+        changed.numbered(0..10).version(version).put(&client)?;
+        restore(&mut site, masters)?;
+        eventually("the masters to wait", || {
+            site.cluster.status().is_ok_and(|it| it.problems.iter().any(|problem| problem.kind == "masters_stuck"))
+        });
+        let answers = changed.version(version).try_get(&client.with_timeout(Duration::from_secs(1)))?;
+        assert!(answers.iter().all(|answer| answer.status == Status::Unavailable), "{answers:?}");
+        recover(&mut site)?;
+        assert!(changed.hits(&client)?.is_empty());
+        changed.version(version + 1).put(&client)?;
+        assert_eq!(changed.version(version + 1).hits(&client)?.len(), changed.len());
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_masters_wait_for_recover_and_no_removed_value_returns() -> Result<()> {
+    no_removed_value_returns(3)
+}
+
+#[test]
+fn nor_does_one_return_from_a_sole_masters_backup() -> Result<()> {
+    no_removed_value_returns(1)
+}
+
+#[test]
+fn one_restored_master_catches_up_with_the_others() -> Result<()> {
+    let (mut site, objects) = backed_up(3)?;
+    let client = site.client("acme");
+    objects.numbered(0..20).remove(&client)?;
+    restore(&mut site, 1)?;
+    site.cluster.wait_ready()?;
+    site.run(&["handover", "--to", site.cluster.masters[0].address.as_str()]).succeeds();
+    assert_eq!(objects.hits(&client)?, objects.numbered(20..objects.len()));
+    Ok(())
+}
+
+#[test]
+fn a_backup_or_a_restore_that_fails_changes_nothing() -> Result<()> {
+    let (mut site, _) = backed_up(1)?;
+    let (file, fresh, used) =
+        (site.cluster.dir().join(BACKUP), site.cluster.dir().join("fresh"), site.cluster.masters[0].data.clone());
+    let (whole, tenant) = (fs::read(&file)?, site.credentials().unwrap().join("tenant-acme.pem"));
+    site.run(&["backup", file.to_str().unwrap(), "--credentials", tenant.to_str().unwrap()]).fails(1, "operator");
+    assert!(fs::read(&file)? == whole);
+
+    site.cluster.masters[0].kill();
+    step(&site, "restore", &used).fails(1, "not empty");
+    let mut flipped = whole.clone();
+    flipped[whole.len() / 2] ^= 1;
+    for (bytes, why) in [(&flipped[..], "checksum"), (&whole[..whole.len() - 16], "ends early"), (b"", "not a backup")]
+    {
+        fs::write(&file, bytes)?;
+        step(&site, "restore", &fresh).fails(1, why);
+        assert_eq!(fs::read_dir(&fresh)?.count(), 0);
+    }
+    Ok(())
+}
