@@ -127,6 +127,21 @@ fn a_new_primary_knows_what_was_evicted_and_how_busy_the_standbys_are() {
 }
 
 #[test]
+fn a_large_clusters_status_is_short_and_begins_with_its_trouble() {
+    let mut site = Site::open(spec(1, 23));
+    (0..25).for_each(|tenant| save(&site.client(&format!("t{tenant}")), "key"));
+    let last = site.cluster.status().unwrap().namespaces.pop().unwrap();
+    site.cluster.nodes.iter_mut().find(|node| node.address == last.address).unwrap().kill();
+    eventually("the dead disk to come first", || {
+        site.run(&["status"]).succeeds().contains(&format!("VERSION\n{}", last.id))
+    });
+    let [short, whole] = [&["status"][..], &["status", "--all"]].map(|words| site.run(words).succeeds());
+    assert!(short.contains("\nand 3 more, which --all lists") && short.contains("\nand 5 more,"), "{short}");
+    let tenants = |text: &str| (0..25).filter(|tenant| text.contains(&format!("\nt{tenant} "))).count();
+    assert_eq!([tenants(&short), tenants(&whole)], [20, 25]);
+}
+
+#[test]
 fn tenants_go_by_name_even_after_every_master_has_restarted() {
     let mut site = Site::open(spec(3, 1));
     save(&site.client("a \"b\""), "key");
