@@ -130,9 +130,9 @@ impl Tally {
     }
 }
 
-/// The masters count the blocks on disks that are offline themselves.
+/// Any other cause is that of a block before it, or of a disk that is offline, which the masters count themselves.
 fn is_unanswered(slot: &Slot) -> bool {
-    slot.answer.and_then(|answer| answer.cause).is_some_and(|cause| cause != Cause::Offline)
+    matches!(slot.answer.and_then(|answer| answer.cause), Some(Cause::NoPrimary | Cause::Disputed | Cause::NotReady))
 }
 
 #[cfg(test)]
