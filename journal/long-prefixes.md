@@ -33,7 +33,10 @@ The times of single calls are the best of 60, in one run each.
 | From the local cache, 112 KiB | 1.47, 1.40, 1.38 | **1.24, 1.35, 1.14** |
 
 The local cache misses the target. A call of 2,232 blocks still spends 1.3 ms on one thread, of which hashing the keys is 0.3 to 0.6. Here the whole load takes 10 to 15 ms.
-With more cores the bytes move sooner, so all these ratios would be higher. Hiding that time would take a call that begins before all its arguments are converted.
+Hiding that time would take a call that begins before all its arguments are converted.
+
+Three more runs used all 32 cores, at a load average of 80 to 90. For 112 KiB they gave 1.02, 1.20 and 1.03 from nodes (1.06, 1.07 and 1.11 before), and 1.03, 1.54 and 1.51 from the local cache
+(1.32, 1.29 and 1.65 before). So they show no gain through their noise. Many idle cores move the bytes sooner, which should raise every ratio. That was not measured after the last change.
 
 A long prompt costs about as much for each block as a short one, or less. These are two runs of `benchmarks/long_prompts.py`, in µs a block:
 
