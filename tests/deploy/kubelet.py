@@ -20,7 +20,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from lab import new_host, publish_names, run
+from lab import NEXT_RELEASE, new_host, publish_names, run
 
 IMAGE = "registry.example/kvkeep:"
 #: Seconds until a changed secret reaches a machine's pods. A real kubelet takes a minute or two.
@@ -73,6 +73,10 @@ class Pod:
         run("mount", "--bind", "--options", "nodev", self.root, self.root)
         run("mount", "--mkdir", "--types", "tmpfs", "none", self.root / "dev")
         self._mount("/etc/hosts", "/etc/hosts")
+        if self.container["image"] == f"{IMAGE}next":
+            self._mount(NEXT_RELEASE, "/usr/local/bin/kvkeep")
+            for library in re.findall(r"/\S+", run("ldd", NEXT_RELEASE)):
+                self._mount(library, library)
         for use in self.container.get("volumeMounts", []) + self.container.get("volumeDevices", []):
             self._attach(use, next(volume for volume in self.spec["volumes"] if volume["name"] == use["name"]))
         for first in self.spec.get("initContainers", []):

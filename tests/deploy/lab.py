@@ -1,12 +1,15 @@
 """Machines made of namespaces, and the guides' commands. scripts/test-deploy isolates this process."""
 
 import itertools
+import os
 import re
 import subprocess
 import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+#: What `scripts/test-upgrade --build` makes.
+NEXT_RELEASE = Path(ROOT, os.environ.get("CARGO_TARGET_DIR", "target"), "next/debug/kvkeep")
 GATEWAY = "10.88.0.1"
 PATIENCE = 300.0
 _addresses = itertools.count(2)

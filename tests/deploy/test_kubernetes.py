@@ -68,9 +68,9 @@ def start_kubernetes(stack, checkout):
     return api
 
 
-def write_values(heading):
+def write_values(heading, min_ready_seconds=MIN_READY_SECONDS):
     # /etc/hosts has no cache to wait for, so this need only be longer than a restart.
-    master = f"master: {{minReadySeconds: {MIN_READY_SECONDS}}}\n"
+    master = f"master: {{minReadySeconds: {min_ready_seconds}}}\n"
     Path("values.yaml").write_text(shrink(guide(PAGE, heading, "yaml")) + master)
 
 
@@ -196,6 +196,29 @@ def test_from_a_checkout_through_restarts_at_new_addresses(stack, checkout):
     # No path proves that a disk is gone, so the old ones are kept, and are no problem.
     assert {disk["id"] for disk in wait_healthy(disks=8)["namespaces"] if disk["departed"]} == lost
     assert [pod.name for pod in kubelet.started if pod.exits and pod is not console] == []
+
+
+def test_an_upgrade_under_load_is_rolled_back_and_then_finished(stack, checkout):
+    api = start_kubernetes(stack, checkout)
+    kubelet = stack.enter_context(Kubelet(api))
+    api.add_prometheus_kinds()
+    follow("Make the secrets")
+    write_values("Install", min_ready_seconds=0)
+    follow("Install")
+    wait_healthy(disks=6)
+    masters, saved = get("configmap/kvkeep-master")["data"]["masters"].split(","), ["first"]
+    client = stack.enter_context(Client(masters, tenant="acme", credentials="credentials", timeout=60))
+    assert client.put("first", value("first")) is Status.SAVED
+
+    chart = shutil.copytree("deploy/chart", Path("next/deploy/chart")) / "Chart.yaml"
+    chart.write_text(re.sub("appVersion: .*", "appVersion: next", chart.read_text()))
+    *roll, finish = guide("upgrades.md", "On Kubernetes").replace(" deploy/chart", " next/deploy/chart").splitlines()
+    with load(client, saved):
+        assert "Every server supports" in bash(EXEC + "\n".join(roll))
+        assert "+next" not in bash(EXEC + "\n".join(["helm rollback kvkeep", *roll[1:]]))
+        assert "finished" in bash(EXEC + "\n".join([*roll, finish])).splitlines()[-1]
+    assert len(saved) > 60 and all(client.get(key) == value(key) for key in saved)
+    assert [pod.name for pod in kubelet.started if pod.exits and "console" not in pod.name] == []
 
 
 def test_a_rotation_waits_for_secrets_that_arrive_late(stack, checkout):

@@ -10,18 +10,25 @@ import sys
 import time
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
 from engine import serve_metrics
-from lab import GATEWAY, bash, guide, new_host, publish_names, run, spawn, wait_for
+from lab import GATEWAY, NEXT_RELEASE, bash, guide, new_host, publish_names, run, spawn, wait_for
 
 from kvkeep import Client
 from kvkeep.adapter.store import Settings, Store
 
 PAGE = "systemd.md"
 #: No systemd runs here, so `Machine.start_unit` does the rest.
-STAND_INS = 'sudo() { "$@"; }; systemctl() { [[ "$1 $2" == "enable --now" ]] && echo "$3" >enabled; }\n'
+STAND_INS = """
+sudo() { "$@"; }
+systemctl() {
+    if [[ "$1 $2" == "enable --now" ]]; then echo "$3" >enabled; return; fi
+    [[ "$*" == "restart $(<enabled)" ]] && touch restarting && while [[ -e restarting ]]; do sleep 0.05; done
+}
+"""
 #: What makes each of these alerts right: 5% of the bytes were late, or 1% of the lookups passed the bucket below 20 ms.
 SLOWNESS = {
     "KvkeepLateLoads": "sum(kvkeep_cluster_on_time_bytes_total) < 0.95 * sum(kvkeep_cluster_found_bytes_total)",
@@ -145,3 +152,28 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     servers["node1"].kill()
     wait_for(lambda: query(*queries["Health"]) == [0] and query(*queries["Problems"]) == [2], "the node to be missed")
     wait_for(lambda: len(query('ALERTS{alertname="KvkeepDiskNotServing"}')) == 2, "an alert for each disk")
+
+
+def test_an_upgrade_one_machine_at_a_time(stack, checkout):
+    machines = {name: Machine(stack, name) for name in ["master1", "node1", "master2", "witness1", "master3"]}
+    publish_names({f"{name}.example": machine.address for name, machine in machines.items()})
+    bash(guide(PAGE, "Make credentials"))
+    servers = {name: set_up(machine, name[:-1]) for name, machine in machines.items()}
+    wait_for(lambda: bash(guide(PAGE, "Check it")).count(" open ") == 3, "every disk")
+    masters = [f"master{number}.example:7100" for number in (1, 2, 3)]
+    client = stack.enter_context(Client(masters, tenant="acme", credentials="credentials", timeout=60))
+    for name, machine in machines.items():
+        client.put(name, name.encode())
+        shutil.copy(NEXT_RELEASE, name)
+        port = {"master": "7100", "node": "7110", "witness": "7109"}[name[:-1]]
+        steps = guide("upgrades.md", "With systemd").replace("master", name[:-1]).replace("7100", port)
+        with ThreadPoolExecutor() as threads:
+            following = threads.submit(machine.bash, steps)
+            wait_for(Path(name, "restarting").exists, "the order to restart")
+            servers[name].terminate()
+            assert servers[name].wait() == 0
+            machine.start_unit()
+            Path(name, "restarting").unlink()
+            assert following.result() == "ok\n"
+    assert "finished" in bash(guide(PAGE, "Check it") + "PATH=dist\n" + guide("upgrades.md", "Finish"))
+    assert all(client.get(name) == name.encode() for name in machines)
