@@ -27,7 +27,7 @@ const GROWTH: f64 = 1.125;
 /// Of moves for one insert. Only a shard of a few buckets ever gets there, and then grows.
 const MOST_ROUNDS: usize = 200;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Entry {
     tag: u32,
     run: RunNumber,
@@ -62,12 +62,21 @@ impl Bucket {
         (self.high_tags[way], self.low_tags[way], self.runs[way]) = ((tag >> 16) as u8, tag as u16, run.0);
     }
 
+    /// A bit for each entry that may have this tag. Where it lies can't be predicted, so they are compared without a branch.
+    #[inline(always)]
+    fn ways(&self, tag: u32) -> u32 {
+        let is_such = |way: usize| self.low_tags[way] == tag as u16;
+        // In this form the first eight become one vector's comparison and mask.
+        let first = (0..WAYS - 1).fold(0u8, |ways, way| ways | u8::from(is_such(way)) << way);
+        (u32::from(first) | u32::from(is_such(WAYS - 1)) << (WAYS - 1)) & !(!0 << self.len)
+    }
+
     fn entries(&self) -> impl Iterator<Item = Entry> {
         (0..WAYS).take(self.len.into()).map(|way| self.get(way))
     }
 
     /// Without a branch, since most probes are for keys that are absent.
-    #[inline]
+    #[inline(always)]
     fn may_have(&self, tag: u32) -> bool {
         self.low_tags.iter().fold(false, |any, &low| any | (low == tag as u16))
     }
@@ -111,11 +120,12 @@ impl Shard {
         *self = Self::of(&entries, buckets);
     }
 
-    #[inline]
+    #[inline(always)]
     fn homes(&self, tag: u32) -> [usize; 2] {
         let mixed = tag.wrapping_mul(0x9e37_79b1);
         let mixed = (mixed ^ mixed >> 15).wrapping_mul(0x85eb_ca6b);
-        [tag << (32 - TAG_BITS), mixed].map(|bits| ((u64::from(bits) * self.buckets.len() as u64) >> 32) as usize)
+        let home = |bits: u32| ((u64::from(bits) * self.buckets.len() as u64) >> 32) as usize;
+        [home(tag << (32 - TAG_BITS)), home(mixed)]
     }
 
     #[inline]
@@ -169,18 +179,38 @@ impl BlockIndex {
     /// Offers the runs that may have this key until one is `found` to.
     #[inline]
     pub fn find<T>(&self, hash: u64, mut found: impl FnMut(RunNumber) -> Option<T>) -> Option<T> {
-        let (shard, tag) = (&self.shards[shard_of(hash)], tag_of(hash));
-        let buckets = shard.homes(tag).into_iter().filter_map(|at| shard.buckets.get(at));
-        buckets
-            .filter(|bucket| bucket.may_have(tag))
-            .find_map(|bucket| bucket.entries().filter(|entry| entry.tag == tag).find_map(|entry| found(entry.run)))
+        let tag = tag_of(hash);
+        for bucket in self.buckets(hash)? {
+            let mut ways = bucket.ways(tag);
+            while ways != 0 {
+                let entry = bucket.get(ways.trailing_zeros() as usize);
+                if let Some(it) = (entry.tag == tag).then(|| found(entry.run)).flatten() {
+                    return Some(it);
+                }
+                ways &= ways - 1;
+            }
+        }
+        None
+    }
+
+    /// False for nearly every key that is absent, and sooner than [`Self::find`] would show it.
+    #[inline(always)]
+    pub fn may_have(&self, hash: u64) -> bool {
+        self.buckets(hash).is_some_and(|[first, second]| first.may_have(tag_of(hash)) | second.may_have(tag_of(hash)))
+    }
+
+    #[inline(always)]
+    fn buckets(&self, hash: u64) -> Option<[&Bucket; 2]> {
+        let shard = &self.shards[shard_of(hash)];
+        let [first, second] = shard.homes(tag_of(hash));
+        Some([shard.buckets.get(first)?, shard.buckets.get(second)?])
     }
 
     pub fn prefetch(&self, hashes: &[u64]) {
         hashes.iter().for_each(|&hash| prefetch(&self.shards[shard_of(hash)]));
-        for &hash in hashes {
-            let shard = &self.shards[shard_of(hash)];
-            shard.homes(tag_of(hash)).into_iter().filter_map(|at| shard.buckets.get(at)).for_each(prefetch);
+        for [first, second] in hashes.iter().filter_map(|&hash| self.buckets(hash)) {
+            prefetch(first);
+            prefetch(second);
         }
     }
 
@@ -223,16 +253,11 @@ impl BlockIndex {
     pub fn remove(&mut self, hash: u64, run: RunNumber) {
         let (shard, tag) = (&mut self.shards[shard_of(hash)], tag_of(hash));
         let homes = shard.homes(tag);
-        // Where it is can't be predicted, so the runs are compared without a branch.
-        let [first, second] = homes.map(|at| {
-            let Bucket { runs, len, .. } = &shard.buckets[at];
-            (0..WAYS).fold(0u32, |ways, way| ways | u32::from(runs[way] == run.0) << way) & !(!0 << len)
-        });
-        let mut ways = second << 16 | first;
+        let mut ways = shard.buckets[homes[1]].ways(tag) << 16 | shard.buckets[homes[0]].ways(tag);
         while ways != 0 {
             let at = ways.trailing_zeros() as usize;
             let bucket = &mut shard.buckets[homes[at / 16]];
-            if bucket.get(at % 16).tag == tag {
+            if bucket.get(at % 16) == (Entry { tag, run }) {
                 bucket.len -= 1;
                 bucket.set(at % 16, bucket.get(bucket.len.into()));
                 shard.len -= 1;

@@ -6,10 +6,9 @@
 //! Invariant: a shard's words are in ascending order, each at or after its home with no vacancy in between. So a probe
 //! ends at the first greater word, and seldom leaves two cache lines.
 
-use std::mem;
+use std::{hash::BuildHasher, mem};
 
-use kvkeep_protocol::{KeyDigest, prefetch_whole, tasks::map_all};
-use twox_hash::XxHash3_64;
+use kvkeep_protocol::{KeyDigest, KeyedHash, prefetch, tasks::map_all};
 
 use crate::{RunAll, Slot, TenantNumber};
 
@@ -20,7 +19,6 @@ const GROWTH: f64 = 1.3;
 const VACANT: u64 = u64::MAX;
 /// These words lie in two cache lines.
 const WINDOW: usize = 9;
-const PREFETCHED: usize = 64;
 
 /// The room for a shard that holds `len` words, so that it is under three quarters full.
 ///
@@ -97,8 +95,13 @@ pub(crate) struct Index {
 }
 
 #[inline]
+pub(crate) fn hasher(seed: u64, tenant: TenantNumber) -> KeyedHash {
+    KeyedHash::new(seed.wrapping_add(tenant.0.into()))
+}
+
+#[inline]
 pub(crate) fn hash(seed: u64, tenant: TenantNumber, key: KeyDigest) -> u64 {
-    XxHash3_64::oneshot_with_seed(seed.wrapping_add(tenant.0.into()), &key.0)
+    hasher(seed, tenant).hash_one(key)
 }
 
 fn word(hash: u64, slot: Slot) -> u64 {
@@ -147,6 +150,20 @@ impl Index {
             .map(|&found| Slot(found as u32))
     }
 
+    /// False for nearly every key that is absent, and sooner than [`Self::candidates`] would show it.
+    #[inline(always)]
+    pub fn may_have(&self, hash: u64) -> bool {
+        let window = self.window(hash);
+        window.iter().fold(window[WINDOW - 1] < hash, |any, &word| any | ((word >> 32) as u32 == (hash >> 32) as u32))
+    }
+
+    /// The first words that a hash leads to.
+    #[inline(always)]
+    fn window(&self, hash: u64) -> &[u64; WINDOW] {
+        let shard = &self.shards[hash as usize % SHARDS];
+        shard.words[shard.home(hash)..].first_chunk().expect("a window follows each home")
+    }
+
     /// The slots that share their hash with others and are `wanted`, which is told how many share it.
     pub fn find_shared(&self, wanted: impl Fn(Slot, usize) -> bool + Sync, run_all: RunAll) -> Vec<Slot> {
         let find = |shard: &Shard| {
@@ -164,14 +181,10 @@ impl Index {
         if hashes.len() < 2 {
             return;
         }
-        let shard = |hash: u64| &self.shards[hash as usize % SHARDS];
-        for hashes in hashes.chunks(PREFETCHED) {
-            let mut windows = [&[VACANT; WINDOW]; PREFETCHED];
-            for (window, &hash) in windows.iter_mut().zip(hashes) {
-                *window =
-                    shard(hash).words[shard(hash).home(hash)..].first_chunk().expect("a window follows each home");
-            }
-            windows[..hashes.len()].iter().for_each(|&window| prefetch_whole(window));
+        for &hash in hashes {
+            let [first, .., last] = self.window(hash);
+            prefetch(first);
+            prefetch(last);
         }
     }
 
@@ -227,6 +240,7 @@ mod tests {
                 for key in 0..40 {
                     let found: Vec<_> = index.candidates(hash(key)).collect();
                     let expected: Vec<_> = model.iter().filter(|held| held.0 == key).map(|held| held.1).collect();
+                    prop_assert!(expected.is_empty() || index.may_have(hash(key)));
                     prop_assert_eq!(found, expected);
                 }
             }

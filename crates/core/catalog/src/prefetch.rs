@@ -7,7 +7,7 @@ use kvkeep_protocol::{Extent, KeyDigest, TenantId, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Allocation, Catalog, Command, Name, NamespaceNumber, ObjectCommand, Slot, TenantNumber};
+use crate::{Allocation, Catalog, Command, Name, NamespaceNumber, ObjectCommand, Slot, TenantNumber, index};
 
 /// Room to prefetch in, kept from one batch to the next.
 #[derive(Default)]
@@ -24,14 +24,14 @@ pub struct Prefetch {
 /// The copies of each of a batch of keys.
 pub struct Held {
     slots: SmallVec<[Slot; 4]>,
-    /// Key `n` has the slots from `bounds[n]` to `bounds[n + 1]`.
+    /// Key `n` has the slots from `bounds[n]` to `bounds[n + 1]`. It may be empty if they are.
     bounds: SmallVec<[usize; 4]>,
 }
 
 impl Held {
     #[inline]
     pub fn copies(&self, key: usize) -> &[Slot] {
-        &self.slots[self.bounds[key]..self.bounds[key + 1]]
+        if self.slots.is_empty() { &[] } else { &self.slots[self.bounds[key]..self.bounds[key + 1]] }
     }
 
     pub fn all(&self) -> &[Slot] {
@@ -62,6 +62,30 @@ impl Catalog {
         self.index.prefetch(&hashes);
         let lone = self.find_records(&keys, &hashes);
         if self.packed_blocks() == 0 { lone } else { self.add_packed(lone, &keys, &hashes) }
+    }
+
+    /// [`Self::find_all`] for the keys of these runs, which are probably all new.
+    pub fn find_new<'a>(&self, tenant: TenantId, runs: impl Iterator<Item = &'a [KeyDigest]> + Clone) -> Held {
+        if self.tenant_number(tenant).is_some_and(|tenant| runs.clone().any(|keys| self.holds_any(tenant, keys))) {
+            self.find_all(runs.flatten().map(|&key| Name { tenant, key }))
+        } else {
+            Held { slots: SmallVec::new(), bounds: SmallVec::new() }
+        }
+    }
+
+    /// A run has enough keys for their cache misses to overlap, so nobody need read ahead for this.
+    pub(crate) fn holds_any(&self, tenant: TenantNumber, keys: &[KeyDigest]) -> bool {
+        let mut holds = false;
+        index::hasher(self.hash_seed, tenant).in_batches(keys, |keys, hashes| {
+            self.index.prefetch(hashes);
+            self.runs.prefetch(hashes);
+            for (&key, &hash) in keys.iter().zip(hashes) {
+                if self.index.may_have(hash) | self.runs.may_have(hash) {
+                    holds |= self.copies_of_block(tenant, key).next().is_some();
+                }
+            }
+        });
+        holds
     }
 
     /// The records that are kept under these very keys.
@@ -137,14 +161,17 @@ impl Catalog {
         let mut tenant_number = self.tenant_numbers();
         let mut prefetch_unwitnessed = self.doubts.unwitnessed.prefetcher();
         for command in commands {
-            command.names(&mut prefetch_unwitnessed);
-            let hashes =
-                if let Command::Object(ObjectCommand::Save(_)) = command { &mut *saved } else { &mut *removed };
-            command.names(|name| hashes.extend(tenant_number(name.tenant).map(|it| self.hash(it, name.key))));
+            let mut add = |hashes: &mut Vec<_>, name: Name| {
+                prefetch_unwitnessed(name);
+                hashes.extend(tenant_number(name.tenant).map(|it| self.hash(it, name.key)));
+            };
             if let Command::Object(ObjectCommand::Save(save)) = command {
+                add(saved, save.name());
                 let first =
                     |place: &Allocation| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
                 arriving.extend(save.places.iter().filter_map(first));
+            } else {
+                command.names(|name| add(removed, name));
             }
         }
         self.index.prefetch(removed);

@@ -9,7 +9,6 @@
 
 use std::{
     io::{self, Write},
-    iter,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,8 +32,6 @@ const BLOCKS_PER_RECORD: u64 = 5;
 pub fn table_records(blocks: u64) -> u64 {
     (blocks + BLOCKS_PER_RECORD - 2) / BLOCKS_PER_RECORD
 }
-
-type Hashes = SmallVec<[u64; 64]>;
 
 /// What the records of this object are kept under, if it has several blocks.
 pub fn run_name(object: ObjectId) -> KeyDigest {
@@ -63,8 +60,10 @@ impl Runs {
         self.tables.pages.clone()
     }
 
-    fn hashes(&self, tenant: TenantNumber, keys: impl Iterator<Item = KeyDigest>) -> Hashes {
-        keys.map(|key| index::hash(self.hash_seed, tenant, key)).collect()
+    /// See [`BlockIndex::may_have`].
+    #[inline(always)]
+    pub fn may_have(&self, hash: u64) -> bool {
+        self.index.as_ref().is_some_and(|index| index.may_have(hash))
     }
 
     /// The run in which this key, which has this hash, is live, and its position there.
@@ -103,8 +102,9 @@ impl Runs {
 
     pub fn insert(&mut self, tenant: TenantNumber, name: KeyDigest, keys: &[KeyDigest]) {
         let run = self.tables.insert(tenant, name, keys);
-        let hashes = self.hashes(tenant, keys.iter().copied().chain([name]));
-        self.index.get_or_insert_with(BlockIndex::new).insert(&hashes, run);
+        let index = self.index.get_or_insert_with(BlockIndex::new);
+        index.insert(&[index::hash(self.hash_seed, tenant, name)], run);
+        index::hasher(self.hash_seed, tenant).in_batches(keys, |_, hashes| index.insert(hashes, run));
         self.count += 1;
         self.records += table_records(keys.len() as u64);
         self.live_blocks += keys.len() as u64;
@@ -113,9 +113,11 @@ impl Runs {
     /// Gives the keys that were live.
     pub fn remove(&mut self, tenant: TenantNumber, name: KeyDigest) -> Vec<KeyDigest> {
         let Some(run) = self.number(tenant, name) else { return Vec::new() };
-        let keys = Vec::from_iter(self.tables.pages.get(run).live_keys());
-        self.unindex(run, &self.hashes(tenant, keys.iter().copied().chain([name])));
-        self.records -= table_records(self.tables.pages.get(run).keys().len() as u64);
+        let table = self.tables.pages.get(run);
+        let keys = if table.dead_blocks() == 0 { Vec::from_iter(table.keys()) } else { table.live_keys().collect() };
+        self.records -= table_records(table.keys().len() as u64);
+        self.unindex(run, tenant, &keys);
+        self.unindex(run, tenant, &[name]);
         self.tables.remove(run);
         self.count -= 1;
         self.live_blocks -= keys.len() as u64;
@@ -126,14 +128,16 @@ impl Runs {
     pub fn mark_dead(&mut self, tenant: TenantNumber, name: KeyDigest, key: KeyDigest) {
         let run = self.number(tenant, name).expect("the key is live in it");
         self.tables.mark_dead(run, self.tables.pages.get(run).position(key).expect("the key is live in it"));
-        self.unindex(run, &self.hashes(tenant, iter::once(key)));
+        self.unindex(run, tenant, &[key]);
         self.live_blocks -= 1;
     }
 
-    fn unindex(&mut self, run: RunNumber, hashes: &[u64]) {
+    fn unindex(&mut self, run: RunNumber, tenant: TenantNumber, keys: &[KeyDigest]) {
         let index = self.index.as_mut().expect("it has a run");
-        index.prefetch(hashes);
-        hashes.iter().for_each(|&hash| index.remove(hash, run));
+        index::hasher(self.hash_seed, tenant).in_batches(keys, |_, hashes| {
+            index.prefetch(hashes);
+            hashes.iter().for_each(|&hash| index.remove(hash, run));
+        });
     }
 }
 

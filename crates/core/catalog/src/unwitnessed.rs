@@ -54,7 +54,7 @@ impl Unwitnessed {
 
     pub fn awaited_by_any(&self, tenant: TenantId, keys: &[KeyDigest]) -> Option<u64> {
         let backlog = self.tenants.get(&tenant)?;
-        keys.iter().filter_map(|&key| backlog.emptied.get(key)).max().max(backlog.unlisted)
+        backlog.emptied.latest_of(keys).max(backlog.unlisted)
     }
 
     /// Reads ahead for each name that it is given. Most should have the tenant of the one before.
@@ -65,7 +65,7 @@ impl Unwitnessed {
                 Some((same, backlog)) if same == name.tenant => backlog,
                 _ => last.insert((name.tenant, self.tenants.get(&name.tenant))).1,
             };
-            backlog.into_iter().for_each(|backlog: &Backlog| backlog.emptied.prefetch(&[name.key]));
+            backlog.into_iter().for_each(|backlog: &Backlog| backlog.emptied.prefetch(name.key));
         }
     }
 
@@ -77,22 +77,19 @@ impl Unwitnessed {
         self.withheld == 0
     }
 
-    pub(crate) fn emptied(&mut self, tenant: TenantId, keys: &[KeyDigest], position: u64, hash_seed: u64) {
+    pub(crate) fn emptied(&mut self, tenant: TenantId, mut keys: &[KeyDigest], position: u64, hash_seed: u64) {
         if keys.is_empty() {
             return;
         }
         let backlog = self.tenants.entry(tenant).or_insert_with(Backlog::new);
         backlog.latest = position;
-        // A run is dropped by its name, so nobody has read ahead for its keys.
-        if keys.len() > 1 {
-            backlog.emptied.prefetch(keys);
-        }
-        for &key in keys {
-            if self.emptied + (backlog.emptied.len() as u64) < MAX_EMPTIED {
-                self.emptied += u64::from(backlog.emptied.set(key, position, hash_seed));
-            } else {
-                backlog.unlisted = Some(position);
-            }
+        while !keys.is_empty() {
+            // A new key counts in both terms.
+            let room = MAX_EMPTIED.saturating_sub(self.emptied + backlog.emptied.len() as u64).div_ceil(2) as usize;
+            let Some(fitting @ [_, ..]) = keys.split_off(..room.min(keys.len())) else {
+                return backlog.unlisted = Some(position);
+            };
+            self.emptied += backlog.emptied.set(fitting, position, hash_seed) as u64;
         }
     }
 

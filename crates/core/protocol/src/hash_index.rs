@@ -61,7 +61,7 @@ impl HashIndex {
         (found != VACANT).then_some(found as u32)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, hash: u64, number: u32) {
         if 2 * self.len >= self.words.len() {
             self.rebuild(self.words.len());

@@ -2,11 +2,16 @@
 
 use std::{
     collections::HashMap,
-    hash::{BuildHasher, Hasher},
+    hash::{BuildHasher, Hash, Hasher},
 };
 
 use siphasher::sip::SipHasher13;
 use twox_hash::XxHash3_64;
+
+use crate::KeyDigest;
+
+/// About as many cache misses as overlap.
+const BATCH: usize = 32;
 
 /// Without the secret, nobody can find keys that collide. Most fast hashes have collisions that hold for every seed.
 /// None is known for XXH3 of 16 bytes, which mixes its seed into both halves. So ids take that, and all else SipHash.
@@ -25,6 +30,18 @@ impl KeyedHash {
     pub fn map<K, V>(secret: u64) -> KeyedMap<K, V> {
         HashMap::with_hasher(Self { secret })
     }
+
+    /// Visits the keys of a run with their hashes, a batch at a time, so that one hash serves both to read ahead and to probe.
+    #[inline(always)]
+    pub fn in_batches(self, keys: &[KeyDigest], mut visit: impl FnMut(&[KeyDigest], &[u64])) {
+        let mut hashes = [0; BATCH];
+        for keys in keys.chunks(BATCH) {
+            for (hash, key) in hashes.iter_mut().zip(keys) {
+                *hash = self.hash_one(key);
+            }
+            visit(keys, &hashes[..keys.len()]);
+        }
+    }
 }
 
 impl BuildHasher for KeyedHash {
@@ -33,6 +50,14 @@ impl BuildHasher for KeyedHash {
     #[inline]
     fn build_hasher(&self) -> KeyedHasher {
         KeyedHasher(self.secret)
+    }
+
+    /// Inlined, a loop over one tenant's keys hashes the tenant once.
+    #[inline(always)]
+    fn hash_one<T: Hash>(&self, value: T) -> u64 {
+        let mut hasher = KeyedHasher(self.secret);
+        value.hash(&mut hasher);
+        hasher.0
     }
 }
 
@@ -60,7 +85,6 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::KeyDigest;
 
     fn distinct_hashes(state: &impl BuildHasher) -> usize {
         // foldhash multiplies by the upper half less this constant, which is then zero.

@@ -102,6 +102,9 @@ impl Catalog {
         }
         let Some(tenant) = self.tenant_number(save.tenant) else { return Some(replaced) };
         let checked = if probe::broken(Guard::OneRunAtApply) { &save.keys()[..1] } else { save.keys() };
+        if is_run && !self.holds_any(tenant, checked) {
+            return Some(replaced);
+        }
         for &key in checked {
             if let Some(slot) = self.copies_of_block(tenant, key).next() {
                 let object = Some(self.record(slot).object).filter(|held| save.replaces.contains(held))?;

@@ -1,10 +1,9 @@
 //! A position in the log for each of some keys. Millions come and go each second, and nearly all go together.
 
-use std::{collections::BTreeMap, io};
+use std::{collections::BTreeMap, hash::BuildHasher, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{HashIndex, KeyDigest};
-use twox_hash::XxHash3_64;
+use kvkeep_protocol::{HashIndex, KeyDigest, KeyedHash};
 
 /// It is stored as a map in order of key.
 #[derive(Clone, Debug)]
@@ -29,8 +28,8 @@ impl Positions {
     }
 
     #[inline]
-    fn hash(&self, key: KeyDigest) -> u64 {
-        XxHash3_64::oneshot_with_seed(self.hash_seed.unwrap_or_default(), &key.0)
+    fn hasher(&self) -> KeyedHash {
+        KeyedHash::new(self.hash_seed.unwrap_or_default())
     }
 
     #[inline]
@@ -39,34 +38,44 @@ impl Positions {
     }
 
     #[inline]
-    pub fn prefetch(&self, keys: &[KeyDigest]) {
-        keys.iter().for_each(|&key| self.index.prefetch(&[self.hash(key)]));
+    pub fn prefetch(&self, key: KeyDigest) {
+        self.index.prefetch(&[self.hasher().hash_one(key)]);
     }
 
-    #[inline]
-    pub fn get(&self, key: KeyDigest) -> Option<u64> {
-        let at = match self.hash_seed {
-            Some(_) => self.find(self.hash(key), key),
-            None => self.entries.binary_search_by_key(&key, |entry| entry.0).ok(),
-        };
-        at.map(|at| self.entries[at].1)
+    pub fn latest_of(&self, keys: &[KeyDigest]) -> Option<u64> {
+        if self.hash_seed.is_none() {
+            let found = keys.iter().filter_map(|key| self.entries.binary_search_by_key(key, |entry| entry.0).ok());
+            return found.map(|at| self.entries[at].1).max();
+        }
+        let mut latest = None;
+        self.hasher().in_batches(keys, |keys, hashes| {
+            self.index.prefetch(hashes);
+            for at in keys.iter().zip(hashes).filter_map(|(&key, &hash)| self.find(hash, key)) {
+                latest = latest.max(Some(self.entries[at].1));
+            }
+        });
+        latest
     }
 
-    /// Says whether the key is new.
-    #[inline]
-    pub fn set(&mut self, key: KeyDigest, position: u64, hash_seed: u64) -> bool {
+    /// Says how many of the keys are new.
+    pub fn set(&mut self, keys: &[KeyDigest], position: u64, hash_seed: u64) -> usize {
         if self.hash_seed.is_none() {
             self.hash_seed = Some(hash_seed);
             self.fill_index();
         }
-        let hash = self.hash(key);
-        if let Some(at) = self.find(hash, key) {
-            self.entries[at].1 = position;
-            return false;
-        }
-        self.index.insert(hash, self.entries.len() as u32);
-        self.entries.push((key, position));
-        true
+        let before = self.len();
+        self.hasher().in_batches(keys, |keys, hashes| {
+            self.index.prefetch(hashes);
+            for (&key, &hash) in keys.iter().zip(hashes) {
+                if let Some(at) = self.find(hash, key) {
+                    self.entries[at].1 = position;
+                } else {
+                    self.index.insert(hash, self.entries.len() as u32);
+                    self.entries.push((key, position));
+                }
+            }
+        });
+        self.len() - before
     }
 
     pub fn keep_after(&mut self, position: u64) {
@@ -81,7 +90,7 @@ impl Positions {
 
     fn fill_index(&mut self) {
         for (at, &(key, _)) in (0..).zip(&self.entries) {
-            self.index.insert(self.hash(key), at);
+            self.index.insert(self.hasher().hash_one(key), at);
         }
     }
 }
@@ -113,11 +122,11 @@ mod tests {
     fn stored_keys_are_found_before_and_after_the_secret_comes() {
         let listed = Vec::from_iter((0..1000u64).rev().map(|key| (KeyDigest::from(u128::from(key)), key)));
         let mut positions = Positions::try_from_slice(&borsh::to_vec(&listed).unwrap()).unwrap();
-        let found = |it: &Positions| Vec::from_iter((0..2000u128).filter_map(|key| it.get(key.into())));
+        let found = |it: &Positions| Vec::from_iter((0..2000u128).filter_map(|key| it.latest_of(&[key.into()])));
         assert_eq!(found(&positions), Vec::from_iter(0..1000));
         positions.keep_after(99);
         assert_eq!(found(&positions), Vec::from_iter(100..1000));
-        assert!(!positions.set(500.into(), 500, 7) && positions.set(1000.into(), 1000, 7));
+        assert_eq!([500, 1000].map(|key| positions.set(&[u128::from(key).into()], key, 7)), [0, 1]);
         assert_eq!((found(&positions), positions.hash_seed), (Vec::from_iter(100..=1000), Some(7)));
         positions.keep_after(199);
         assert_eq!(found(&positions), Vec::from_iter(200..=1000));

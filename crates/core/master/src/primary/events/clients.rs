@@ -98,7 +98,7 @@ impl Primary {
         let ticket = self.ticket(&asked);
         let Reserving { caller, tenant, ref request, .. } = asked;
         self.abort(tenant, &request.given_up);
-        let held = cx.catalog.find_all(request.keys().map(|key| Name { tenant, key }));
+        let held = cx.catalog.find_new(tenant, request.objects.iter().map(|run| run.keys()));
         // A deposed primary's grants are harmless, but its "exists" could be of a key that has since been removed.
         if !held.all().is_empty() && !asked.is_confirmed {
             return self.reads.push(cx, Read::Reserve(asked));

@@ -23,20 +23,19 @@ impl Primary {
             }
         }
         let (mut wanted, mut written) = (Vec::new(), Vec::new());
-        let mut prefetch_unwitnessed = cx.catalog.doubts().unwitnessed.prefetcher();
         for &Asked { tenant, ref request, .. } in group {
             match request {
                 Request::Reserve(it) => {
-                    wanted.extend(it.keys().map(|key| Name { tenant, key }));
+                    it.keys().for_each(|key| cx.ranking.view.prefetch(&key));
                     let lone = it.objects.iter().filter(|run| run.keys.is_empty());
-                    lone.for_each(|run| prefetch_unwitnessed(Name { tenant, key: run.identity.key }));
+                    wanted.extend(lone.map(|run| Name { tenant, key: run.identity.key }));
                 }
                 Request::Commit(objects) => written.extend(objects.iter().map(|it| Name { tenant, key: it.key })),
                 _ => {}
             }
         }
         cx.catalog.prefetch_index(wanted.iter().copied());
-        wanted.iter().for_each(|name| cx.ranking.view.prefetch(&name.key));
+        wanted.into_iter().for_each(cx.catalog.doubts().unwitnessed.prefetcher());
         self.reservations.prefetch(written.into_iter());
 
         let grants = self.likely_grants(cx, group);

@@ -224,8 +224,10 @@ impl Reservations {
         self.later_blocks.first(name, has_it).unwrap_or(name)
     }
 
-    pub fn prefetch_blocks(&mut self, tenant: TenantId, keys: &[KeyDigest]) {
-        self.later_blocks.prefetch(tenant, keys);
+    /// False for nearly every run of which no block is reserved.
+    pub fn may_have_any(&self, tenant: TenantId, keys: &[KeyDigest]) -> bool {
+        self.later_blocks.may_have_any(tenant, keys)
+            || keys.iter().any(|&key| self.by_name.contains_key(&Name { tenant, key }))
     }
 
     pub fn prefetch(&self, names: impl Iterator<Item = Name>) {

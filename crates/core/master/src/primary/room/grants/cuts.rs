@@ -86,8 +86,10 @@ impl Granting<'_> {
     /// Marks the free blocks that another put has, or that come a second time.
     pub(super) fn mark_busy(&mut self, run: &Wanted, states: &mut [BlockState]) {
         let (tenant, keys) = (self.tenant, run.keys());
-        self.reservations.prefetch_blocks(tenant, &keys[1..]);
         let repeats = keys.len() > 1 && has_repeats(keys);
+        if !repeats && !self.reservations.may_have_any(tenant, keys) {
+            return;
+        }
         for (at, state) in states.iter_mut().enumerate().filter(|(_, state)| **state == BlockState::Free) {
             if repeats && keys[..at].contains(&keys[at]) {
                 *state = BlockState::Busy;
