@@ -12,6 +12,7 @@
 
 mod age;
 mod budget;
+mod endings;
 mod ghosts;
 mod history;
 mod model;
@@ -26,9 +27,10 @@ use kvkeep_catalog::Catalog;
 use kvkeep_protocol::KeyDigest;
 
 pub use budget::WriteBudget;
+pub use endings::Endings;
 pub use ghosts::ghost_key;
 pub use history::Rank;
-pub use kvkeep_catalog::{Slot, table_records};
+pub use kvkeep_catalog::Slot;
 pub use policy::{End, Policy, Victims};
 pub use table::LoadedQueues;
 pub use view::View;

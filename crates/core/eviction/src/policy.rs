@@ -4,6 +4,7 @@
 
 mod victims;
 
+use kvkeep_catalog::table_records;
 use kvkeep_protocol::{Few, KeyDigest, tasks::RunAll};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
@@ -30,6 +31,7 @@ const GHOST_WEIGHT: f64 = 0.5;
 /// The model forgets over this many events for each record, but never faster than it can gather evidence.
 const MEMORY_PER_RECORD: f64 = 16.0;
 const LEAST_MEMORY: f64 = 100_000.0;
+const SHORT_RUN_BLOCKS: usize = 6;
 
 fn weight(history: History, unless_tip: f64) -> f64 {
     if history.tip || history.last { 1.0 } else { unless_tip }
@@ -49,6 +51,7 @@ pub struct Policy {
     shortlists: FxHashMap<Queue, Shortlist>,
     /// About how many blocks the searches for victims have looked at.
     looks: usize,
+    /// The ghosts have room as for so many more records.
     table_records: usize,
 }
 
@@ -83,9 +86,11 @@ impl Policy {
         }
     }
 
-    /// Gives the ghosts room as for so many more records, which is what the tables of the stored runs count as.
-    pub fn set_table_records(&mut self, records: u64) {
-        self.table_records = records as usize;
+    /// How many more blocks are stored than objects. Short runs get the ghosts that their blocks would have had unpacked, and
+    /// long ones those of the records that they count as.
+    pub fn set_later_blocks(&mut self, blocks: u64) {
+        let of_short_runs = (blocks as usize).min((SHORT_RUN_BLOCKS - 1) * self.table.records());
+        self.table_records = of_short_runs.max(table_records(blocks) as usize);
     }
 
     /// Brings a view of this policy up to date.

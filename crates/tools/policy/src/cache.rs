@@ -2,7 +2,7 @@
 //!
 //! Invariant: a block is in the index exactly while the policy knows its slot and a free map lacks its extents.
 
-use kvkeep_eviction::{Hint, Policy, Queue, Rank, Save, Slot, Used, WriteBudget, ghost_key, table_records};
+use kvkeep_eviction::{Endings, Hint, Policy, Queue, Rank, Save, Slot, Used, WriteBudget, ghost_key};
 use kvkeep_protocol::{Extent, KeyDigest, TenantId, Time};
 use kvkeep_space::{FreeMap, Headroom, Next, Stripe, Turns, longest_chain, weight};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -53,6 +53,7 @@ pub struct Cache {
     pub counts: Counts,
     settings: Settings,
     policy: Policy,
+    endings: Endings,
     turns: Turns<usize>,
     rng: SmallRng,
     index: FxHashMap<u64, Slot>,
@@ -72,6 +73,7 @@ impl Cache {
             counts: Counts::default(),
             settings,
             policy: Policy::new(settings.seed),
+            endings: Endings::default(),
             turns: Turns::default(),
             rng: SmallRng::seed_from_u64(settings.seed),
             index: FxHashMap::default(),
@@ -123,8 +125,7 @@ impl Cache {
             }));
         }
         self.requests += 1;
-        self.policy
-            .set_table_records(table_records((self.index.len() + self.vacant.len() - self.records.len()) as u64));
+        self.policy.set_later_blocks((self.index.len() + self.vacant.len() - self.records.len()) as u64);
         let hits = Vec::from_iter(chain.iter().map_while(|block| self.index.get(block).copied()));
         self.touch(&hits);
         self.save(now, chain, &hits, bytes);
@@ -158,10 +159,19 @@ impl Cache {
         let earlier = parent.into_iter().flat_map(|parent| self.policy.branch(parent));
         let earlier = earlier.flat_map(|slot| Some(self.records[slot.0 as usize].as_ref()?.disk));
         let mut stripe = Stripe::new(kvkeep_space::stripe_width(self.disks.len(), u64::MAX), earlier);
+        if let Some(&parent) = hits.last().filter(|_| self.settings.run_blocks > 1 && !keys.is_empty()) {
+            let run = &self.records[parent.0 as usize].as_ref().expect("it is indexed").blocks;
+            let blocks_after = run.iter().rev().take_while(|&&block| block != chain[hits.len() - 1]).count();
+            self.endings.saw_save(&self.policy.view(), parent, blocks_after);
+        }
         let are_new = |a: &u64, b: &u64| !self.contains(*a) && !self.contains(*b);
         let runs = chain[hits.len()..].chunk_by(are_new).flat_map(|blocks| blocks.chunks(self.settings.run_blocks));
         let mut end = 0;
-        for blocks in Vec::from_iter(runs) {
+        let mut runs = Vec::from_iter(runs);
+        if let Some(last) = runs.pop_if(|run| self.endings.cuts_last_of(run.len())) {
+            runs.extend(last.chunks(last.len() - 1));
+        }
+        for blocks in runs {
             let (run, depth, block_bytes, count) =
                 (end..end + blocks.len(), hits.len() + end, bytes, blocks.len() as u64);
             end = run.end;

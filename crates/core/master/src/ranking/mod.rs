@@ -14,7 +14,6 @@ use std::mem;
 
 use kvkeep_catalog::{
     Catalog, Cause, Change, Command, Move, Name, PinCommand, PolicyHint, Ranks, RunAll, Slot, TenantNumber,
-    table_records,
 };
 use kvkeep_eviction::{End, Hint, Rank, Used, View, ghost_key};
 use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
@@ -57,7 +56,7 @@ pub(crate) struct Ranking {
     /// The uses that should go into the log.
     news: Vec<Command>,
     /// As of the last save.
-    table_records: u64,
+    later_blocks: u64,
 }
 
 impl Ranking {
@@ -76,7 +75,7 @@ impl Ranking {
             early: KeyedHash::map(seed),
             newest: None,
             news: Vec::new(),
-            table_records: 0,
+            later_blocks: 0,
         }
     }
 
@@ -124,7 +123,7 @@ impl Ranking {
     /// Starts a turn, unless one is under way. With less work than `least_handed_off`, it is done here and now.
     pub fn begin_turn(&mut self, now: Time, least_handed_off: usize, effects: &mut Vec<Effect>) -> Option<Advice> {
         let mut ranker = self.ranker.take()?;
-        ranker.policy.set_table_records(self.table_records);
+        ranker.policy.set_later_blocks(self.later_blocks);
         let work = self.notes.weight() + self.orders.len();
         let notes = mem::replace(&mut self.notes, mem::take(&mut self.spare_notes));
         let turn = PolicyTurn { ranker, now, notes, orders: mem::take(&mut self.orders), origin: self.origin };
@@ -203,7 +202,7 @@ impl Ranking {
     fn saved(&mut self, catalog: &Catalog, slot: Slot, PolicyHint { rank, parent: follows }: PolicyHint) {
         let record = catalog.record(slot);
         let copies = |key| catalog.copies_of_block(record.tenant, key);
-        self.table_records = table_records(catalog.blocks().saturating_sub(catalog.objects()));
+        self.later_blocks = catalog.blocks().saturating_sub(catalog.objects());
         let (first, last) = catalog.end_keys(record);
         let is_replicated = record.terms().copies > 1;
         let nth = is_replicated.then(|| copies(record.key).position(|copy| copy == slot)).flatten().unwrap_or(0);

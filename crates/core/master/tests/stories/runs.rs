@@ -9,6 +9,7 @@ use kvkeep_protocol::{
     objects::{BlockState::*, *},
     *,
 };
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
 
@@ -206,4 +207,89 @@ fn the_record_limit_counts_the_tables_of_runs_and_pins_leave_room_under_it() {
     }
     // Each run counts as six records.
     assert_eq!((stage.master.status().objects, stage.master.catalog().pinned().records), (100 * 24, 75));
+}
+
+#[test]
+fn last_blocks_are_cut_off_only_while_the_next_turns_replace_them() {
+    let mut stage = with_room(4);
+    let mut heads = (0..).step_by(100);
+    // Two turns. Says whether the first was to be cut again.
+    let mut converse = |replaces: bool| {
+        let head = heads.next().unwrap();
+        let [is_cut, _] = [head..head + 4, head + 4 - u128::from(replaces)..head + 8].map(|depths| {
+            let mut keys = Vec::from_iter(depths.clone());
+            *keys.last_mut().unwrap() += if replaces { 50 } else { 0 };
+            let (parent, last) = ((depths.start > head).then(|| depths.start - 1), keys.len() - 1);
+            let whole = Reserve::new(vec![run_of(&mut stage, &keys, parent)], 1000);
+            match stage.reserve(CLIENT, &whole) {
+                Reserved::Granted(grants) => return stage.commit(CLIENT, &whole, &grants) != Some(Committed::Saved),
+                answer => assert_eq!(answer, Reserved::Recut { blocks: vec![Free; keys.len()], most: last as u16 }),
+            }
+            for (keys, parent) in [(&keys[..last], parent), (&keys[last..], Some(keys[last - 1]))] {
+                let part = Reserve::new(vec![run_of(&mut stage, keys, parent)], 1000);
+                stage.save(CLIENT, &part);
+            }
+            true
+        });
+        is_cut
+    };
+    assert!((0..50).all(|_| !converse(false)));
+    for replaces in [true, false] {
+        let cuts = Vec::from_iter((0..50).map(|_| converse(replaces)));
+        assert!(cuts[0] != replaces && cuts[20..].iter().all(|&is_cut| is_cut == replaces), "{cuts:?}");
+    }
+}
+
+/// Conversations of like bytes on four small disks. A third of them have blocks of `large` units, and the rest of one. Gives the hit
+/// bytes over those of an LRU that holds as much.
+fn hits_over_lru(run_blocks: usize, large: usize, seed: u64) -> f64 {
+    const DISK: usize = 5000;
+    let (mut stage, mut rng) = (Stage::with_nodes(0), SmallRng::seed_from_u64(seed));
+    (0..4).for_each(|node| stage.add_disk(node.into(), DISK as u64 * 4096, 1 << 16));
+    let mut sessions = vec![(0, 0, Vec::<u128>::new()); 40];
+    let (mut lru, mut lru_units, mut hits, mut lru_hits) = (lru::LruCache::unbounded(), 0, 0, 0);
+    for _ in 0..std::env::var("N").unwrap().parse().unwrap() {
+        let (size, units, keys) = &mut sessions[rng.random_range(0..40).min(rng.random_range(0..40))];
+        if *units == 0 || *units > 1800 || rng.random_bool(0.15) {
+            (*size, *units, *keys) = ([1, 1, large][rng.random_range(0..3)], 400, Vec::new());
+        }
+        *units += rng.random_range(40..200);
+        keys.resize_with(*units / *size, || rng.random());
+        let counts = keys.chunks(1024).map(|keys| load(&mut stage, keys.to_vec()).iter().map(|hit| hit.2).sum::<u16>());
+        let found = counts.reduce(|found, more| found + if found == 1024 { more } else { 0 }).map_or(0, usize::from);
+        hits += found * *size;
+        lru_hits += keys.iter().take_while(|key| lru.contains(*key)).count() * *size;
+        lru_units += keys.iter().rev().filter(|&&key| lru.put(key, *size).is_none()).count() * *size;
+        while lru_units > 4 * DISK * 96 / 100 {
+            lru_units -= lru.pop_lru().unwrap().1;
+        }
+        let is_new = |at: &usize| {
+            stage.master.catalog().holder(kvkeep_catalog::Name { tenant: tenant(), key: keys[*at].into() }).is_none()
+        };
+        let new = Vec::from_iter((found..keys.len()).filter(is_new));
+        for run in new.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(run_blocks.div_ceil(*size))) {
+            let (depth, object) = (run[0], u128::from(stage.fresh()).into());
+            let run_keys = run.iter().map(|&at| keys[at].into()).collect();
+            let blocks = Blocks { object, block_size: *size as u64 * SMALL, first: 0, keys: run_keys };
+            let parent = depth.checked_sub(1).map(|at| keys[at].into());
+            let link = Link { parent, depth: depth as u16, is_last: depth + run.len() == keys.len() };
+            let reserve = Reserve::new(vec![Wanted::new(&blocks, blocks.shape().footprint(), Some(link))], 1000);
+            let answer = std::iter::repeat_with(|| {
+                let answer = stage.reserve(CLIENT, &reserve);
+                stage.pass_ms(if answer == Reserved::Later { 10 } else { 0 });
+                answer
+            });
+            let Some(Reserved::Granted(grants)) = answer.take(100).find(|it| *it != Reserved::Later) else { break };
+            stage.commit(CLIENT, &reserve, &grants);
+        }
+        stage.pass_ms(20);
+    }
+    hits as f64 / lru_hits as f64
+}
+
+#[test]
+fn mixedexp() {
+    std::thread::scope(|s| for (r, l) in [(1, 1), (1, 350), (24, 1), (24, 350), (4, 350)] {
+        s.spawn(move || println!("{r} {l} {:.3?}", [1, 2].map(|seed| hits_over_lru(r, l, seed))));
+    });
 }

@@ -20,6 +20,7 @@ use std::{collections::BTreeSet, mem};
 use kvkeep_catalog::{
     Catalog, Cause, Command, CopyName, Move, NamespaceNumber, ObjectCommand, Record, Removal, Slot, TenantNumber,
 };
+use kvkeep_eviction::Endings;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     Few, Time,
@@ -54,6 +55,7 @@ pub(crate) struct Evictions {
     debts: FxHashMap<Scope, u64>,
     surplus: Surplus,
     pub growing: Growing,
+    pub endings: FxHashMap<TenantNumber, Endings>,
     /// As of the last review.
     pub over_share: OverShare,
     pub unswept: Unswept,
@@ -80,6 +82,7 @@ impl Evictions {
             debts: FxHashMap::default(),
             surplus: Surplus::default(),
             growing: Growing::new(hash_seed),
+            endings: FxHashMap::default(),
             over_share: OverShare::default(),
             unswept: Unswept::default(),
             departed: Departed::default(),

@@ -6,7 +6,7 @@ mod chain;
 mod cuts;
 mod declined;
 
-use std::time::Duration;
+use std::{borrow::Cow, time::Duration};
 
 use kvkeep_catalog::{Catalog, Held, MAX_TENANTS, Name, NamespaceNumber, PolicyHint, Save, StorageOptions};
 use kvkeep_eviction::Rank;
@@ -107,7 +107,10 @@ pub(crate) fn unsaved(cx: &mut Context, tenant: TenantId, blocks: &[Wanted]) {
 
 /// One rank for each run of a chain, which is not empty.
 fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Few<Rank> {
-    let keys: Few<_> = blocks.iter().flat_map(Wanted::keys).copied().collect();
+    let keys: Cow<[_]> = match blocks {
+        [run] => run.keys().into(),
+        _ => blocks.iter().flat_map(Wanted::keys).copied().collect(),
+    };
     let parent = parent(&blocks[0]).and_then(|key| cx.catalog.copies(Name { tenant, key }).next());
     let ends_chain = blocks[blocks.len() - 1].link.is_none_or(|link| link.is_last);
     let save = kvkeep_eviction::Save { keys: &keys, parent, depth: depth(&blocks[0]), ends_chain, pinned };
@@ -139,6 +142,7 @@ impl Granting<'_> {
         let Some(head) = blocks.get(existing) else { return };
 
         self.placement.refresh(cx, self.namespaces, self.evictions);
+        self.note_ending(cx, head);
         let unsaved = &blocks[existing..];
         let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, request);
         let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));

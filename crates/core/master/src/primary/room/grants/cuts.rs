@@ -14,8 +14,8 @@ use kvkeep_protocol::{
 };
 use smallvec::SmallVec;
 
-use super::Granting;
-use crate::context::Context;
+use super::{Granting, chain::parent};
+use crate::{context::Context, primary::room::eviction::Charge};
 
 /// A run is evicted whole, so it takes at most one part in this many of a node or a quota. Then a full one, of which puts
 /// under way may hold 5%, can also take it.
@@ -103,6 +103,29 @@ impl Granting<'_> {
         }
     }
 
+    /// Learns from where the first new run of a save goes on.
+    pub(super) fn note_ending(&mut self, cx: &Context, head: &Wanted) {
+        let catalog = cx.catalog;
+        if let Some(key) = parent(head).filter(|_| catalog.packed_blocks() > 0)
+            && let Some(tenant) = catalog.tenant_number(self.tenant)
+        {
+            let in_run = catalog.run_of(tenant, key).map(|(table, at)| (table.name, table.keys().len() - 1 - at));
+            let (name, blocks_after) = in_run.unwrap_or((key, 0));
+            // Later copies are not linked to their chain.
+            if let Some(slot) = catalog.copies_in(tenant, name).min_by_key(|&slot| catalog.record(slot).generation) {
+                self.evictions.endings.entry(tenant).or_default().saw_save(&cx.ranking.view, slot, blocks_after);
+            }
+        }
+    }
+
+    /// It trades a record for room on disk, so not while the records run short.
+    fn cuts_last_block(&self, cx: &Context, run: &Wanted) -> bool {
+        let endings = cx.catalog.tenant_number(self.tenant).and_then(|tenant| self.evictions.endings.get(&tenant));
+        endings.is_some_and(|endings| endings.cuts_last_of(run.keys().len()))
+            && run.link.is_some_and(|link| link.is_last)
+            && self.evictions.is_far_from_limits(cx, Charge::NONE)
+    }
+
     /// How many blocks like these a run of this writer's may have.
     pub(super) fn most_blocks(&self, cx: &Context, run: &Wanted) -> usize {
         let (catalog, blocks) = (cx.catalog, run.keys().len() as u64);
@@ -118,6 +141,6 @@ impl Granting<'_> {
         let bytes = room.map(|room| (room / LARGEST_PART).max(SMALL_RUN_BYTES.min(room / 4)));
         bytes
             .map_or(MAX_RUN_BLOCKS, |bytes| (bytes / run.identity.size.min(run.footprint / blocks)) as usize)
-            .clamp(1, MAX_RUN_BLOCKS)
+            .clamp(1, if self.cuts_last_block(cx, run) { run.keys().len() - 1 } else { MAX_RUN_BLOCKS })
     }
 }
