@@ -62,7 +62,12 @@ impl LookupService {
         }
         let mut queue = self.queue.lock();
         let now = self.now();
-        lookups.drain(..).for_each(|(caller, tenant, lookup)| queue.push(now, caller, tenant, lookup));
+        for (caller, tenant, mut lookup) in lookups.drain(..) {
+            // A connection whose window is full replaces each lookup as it is answered. Its own would always be the newest,
+            // and bury those of other clients for as long as it kept sending.
+            lookup.yields |= caller._room.semaphore().available_permits() < lookup.weight();
+            queue.push(now, caller, tenant, lookup);
+        }
         drop(queue);
         self.has_work.notify_one();
     }
