@@ -34,6 +34,7 @@ use crate::{
     pins::StoredPins,
     record::{ADOPTED, BEREFT},
     rows::PAGE_RECORDS,
+    runs::StoredRuns,
     section::{Row, Section},
 };
 
@@ -278,8 +279,8 @@ impl Catalog {
         if catalog.objects > catalog.records {
             return Err(invalid("fewer records than objects"));
         }
-        catalog.derive_all(run_all);
-        runs.insert(0, legacy::read_if(version >= 9, input)?);
+        let read_runs = || if version >= 9 { StoredRuns::read(input, run_all) } else { Ok(StoredRuns::default()) };
+        runs.insert(0, join(run_all, read_runs, || catalog.derive_all(run_all)).0?);
         catalog.load_runs(runs, run_all);
         catalog.count_all_extra(run_all);
         catalog.load_pins(pins);

@@ -7,9 +7,7 @@
 //! Invariant: a key is live in at most one run, and then has no record of its own. A run has its table for as long as it has a
 //! record, and at least one live block.
 
-use std::{
-    io::{self, Write},
-};
+use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
@@ -287,6 +285,12 @@ pub(crate) struct StoredRuns {
     /// Each tenant's number and name. They bear only on the runs from before it.
     pub ended: Vec<(u16, KeyDigest)>,
     pub added: StoredTables,
+}
+
+impl StoredRuns {
+    pub fn read(input: &mut (impl io::Read + Send), run_all: RunAll) -> io::Result<Self> {
+        Ok(Self { ended: Vec::deserialize_reader(input)?, added: StoredTables::read(input, run_all)? })
+    }
 }
 
 /// What has become of runs, for an increment. One that loses a block ends, and is added again as it is then.

@@ -11,11 +11,15 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
     iter,
+    ops::Range,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{KeyDigest, MAX_RUN_BLOCKS, prefetch};
+use kvkeep_protocol::{
+    KeyDigest, MAX_RUN_BLOCKS, prefetch,
+    tasks::{RunAll, join, map_all, run_in_turn, shares},
+};
 
 use crate::TenantNumber;
 
@@ -29,6 +33,8 @@ const PAGE_ROWS: usize = 256;
 const GROUP_PAGES: usize = 64;
 /// Shared pages are copied after all once one row in this many is vacant, or clones that never end would add pages for ever.
 const MOST_VACANT_PART: usize = 8;
+/// They are read back 32 MiB at a time.
+const PAGES_AT_ONCE: usize = 1024;
 
 /// Where a run's table is in this master's memory.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -227,10 +233,20 @@ impl TablePages {
 #[derive(Default)]
 pub(crate) struct StoredTables(Vec<Page>);
 
-impl BorshDeserialize for StoredTables {
-    fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
-        let mut pages = Vec::new();
-        while let blocks @ 1.. = u16::deserialize_reader(input)?.into() {
+/// Some stored pages, as they were read.
+#[derive(Default)]
+struct Batch {
+    /// The length of each one's runs, and where its rows lie in `bytes`.
+    pages: Vec<(usize, Range<usize>)>,
+    bytes: Vec<u8>,
+    is_last: bool,
+}
+
+impl Batch {
+    fn read(&mut self, input: &mut impl Read, most_pages: usize) -> io::Result<()> {
+        self.pages.clear();
+        while self.pages.len() < most_pages {
+            let blocks @ 1.. = u16::deserialize_reader(input)?.into() else { break };
             let rows = usize::from(u16::deserialize_reader(input)?);
             if !(2..=MAX_RUN_BLOCKS).contains(&blocks) || !(1..=rows_per_page(blocks)).contains(&rows) {
                 return Err(io::Error::new(
@@ -238,10 +254,49 @@ impl BorshDeserialize for StoredTables {
                     "the snapshot holds an impossible page of runs",
                 ));
             }
+            let start = self.pages.last().map_or(0, |(_, rows)| rows.end);
+            let rows = start..start + rows * row_bytes(blocks);
+            self.bytes.resize(self.bytes.len().max(rows.end), 0);
+            input.read_exact(&mut self.bytes[rows.clone()])?;
+            self.pages.push((blocks, rows));
+        }
+        self.is_last = self.pages.len() < most_pages;
+        Ok(())
+    }
+
+    fn decode(&self, run_all: RunAll) -> impl Iterator<Item = Page> + use<> {
+        let decode = |&(blocks, ref rows): &(usize, Range<usize>)| {
             let mut page = Page::new(blocks);
-            input.read_exact(&mut Arc::make_mut(&mut page.bytes)[..rows * row_bytes(blocks)])?;
-            (0..rows).for_each(|row| page.flip(row));
-            pages.push(page);
+            Arc::make_mut(&mut page.bytes)[..rows.len()].copy_from_slice(&self.bytes[rows.clone()]);
+            (0..rows.len() / row_bytes(blocks)).for_each(|row| page.flip(row));
+            page
+        };
+        map_all(run_all, shares(&self.pages), |share| Vec::from_iter(share.iter().map(decode))).into_iter().flatten()
+    }
+}
+
+impl StoredTables {
+    /// The first touch of a page's memory costs more than reading it, so other threads do that meanwhile.
+    pub fn read(input: &mut (impl Read + Send), run_all: RunAll) -> io::Result<Self> {
+        let (mut pages, mut batch, mut next) = (Vec::new(), Batch::default(), Batch::default());
+        while !batch.is_last {
+            let (read, decoded) = join(run_all, || next.read(input, PAGES_AT_ONCE), || batch.decode(run_all));
+            read?;
+            pages.extend(decoded);
+            (batch, next) = (next, batch);
+        }
+        pages.extend(batch.decode(run_all));
+        Ok(Self(pages))
+    }
+}
+
+/// For increments, which each have a thread already.
+impl BorshDeserialize for StoredTables {
+    fn deserialize_reader<R: Read>(input: &mut R) -> io::Result<Self> {
+        let (mut pages, mut batch) = (Vec::new(), Batch::default());
+        while !batch.is_last {
+            batch.read(input, 1)?;
+            pages.extend(batch.decode(run_in_turn));
         }
         Ok(Self(pages))
     }
@@ -358,6 +413,20 @@ mod tests {
     fn contents(pages: &TablePages) -> BTreeMap<KeyDigest, Vec<KeyDigest>> {
         let tables = (0..pages.limit()).flat_map(|page| pages.runs_in(page)).map(|run| pages.get(run));
         tables.map(|table| (table.name, table.live_keys().collect())).collect()
+    }
+
+    #[test]
+    fn pages_are_read_back_whether_or_not_they_fill_their_last_batch() {
+        for pages in [0, PAGES_AT_ONCE, PAGES_AT_ONCE + 1] {
+            let (mut tables, mut read, mut bytes) = (Tables::default(), Tables::default(), Vec::new());
+            for name in (0..(pages * rows_per_page(250)) as u128).map(|run| run << 8) {
+                tables.insert(TenantNumber(0), name.into(), &Vec::from_iter((1..=250).map(|at| (name | at).into())));
+            }
+            tables.pages.clone().write(&mut bytes).unwrap();
+            read.add_stored(StoredTables::read(&mut &bytes[..], run_in_turn).unwrap());
+            assert!(contents(&read.pages) == contents(&tables.pages));
+            assert!(StoredTables::read(&mut &bytes[..bytes.len() - 1], run_in_turn).is_err());
+        }
     }
 
     #[test]
