@@ -5,8 +5,10 @@
 
 use crate::{Slot, View};
 
-/// So many more turns must have replaced a last block than have gone on from one. Twice as many are remembered.
-const LEAD: u8 = 16;
+/// Turns that replaced a last block must lead those that went on from one by this much. Twice as much is remembered.
+const LEAD: u8 = 32;
+/// So it is enough if a quarter of a tenant's turns do.
+const REPLACED_WEIGHT: u8 = 3;
 /// In a longer run one block wastes under 3% of the room, which is not worth a record.
 const LONGEST_CUT_RUN: usize = 32;
 
@@ -22,7 +24,7 @@ impl Endings {
             // Its last block was cut off, and has been evicted since.
             (0, false) if self.0 >= LEAD && policy.rank(parent).history().tip => self.0,
             (0, false) => self.0.saturating_sub(1),
-            (1, false) | (0, true) if !policy.is_shared(parent) => (self.0 + 1).min(2 * LEAD),
+            (1, false) | (0, true) if !policy.is_shared(parent) => (self.0 + REPLACED_WEIGHT).min(2 * LEAD),
             _ => self.0,
         };
     }

@@ -8,6 +8,7 @@
 
 use kvkeep_protocol::probe;
 use rand::Rng;
+use rustc_hash::FxHashMap;
 
 use super::{MAX_WALK, Policy};
 use crate::{
@@ -186,6 +187,18 @@ impl Policy {
             State::Expendable => Some(0.0),
             _ => None,
         }
+    }
+
+    /// About how many bytes follow this block on its newest branch, and would be lost with it. `known` has those of the blocks
+    /// that earlier calls have walked, and bounds the work of them all.
+    pub fn bytes_behind(&self, slot: Slot, known: &mut FxHashMap<Slot, u64>) -> u64 {
+        let most = if known.len() < MAX_CHAIN { MAX_WALK } else { 2 };
+        let next = |&slot: &Slot| self.table.get(slot).child().filter(|_| !known.contains_key(&slot));
+        let path = Vec::from_iter(std::iter::successors(Some(slot), next).take(most));
+        let at_end = path.last().and_then(|last| known.get(last)).copied().unwrap_or(0);
+        path.windows(2).rev().fold(at_end, |behind, pair| {
+            *known.entry(pair[0]).or_insert(behind + self.table.get(pair[1]).size().bytes())
+        })
     }
 
     /// The least valuable block of the last sample that has not been used since, or else of a new one.

@@ -226,8 +226,9 @@ fn last_blocks_are_cut_off_only_while_the_next_turns_replace_them() {
                 answer => assert_eq!(answer, Reserved::Recut { blocks: vec![Free; keys.len()], most: last as u16 }),
             }
             for (keys, parent) in [(&keys[..last], parent), (&keys[last..], Some(keys[last - 1]))] {
-                let part = Reserve::new(vec![run_of(&mut stage, keys, parent)], 1000);
-                stage.save(CLIENT, &part);
+                let mut part = run_of(&mut stage, keys, parent);
+                part.link.as_mut().unwrap().is_last = keys.len() == 1;
+                stage.save(CLIENT, &Reserve::new(vec![part], 1000));
             }
             true
         });
@@ -236,60 +237,26 @@ fn last_blocks_are_cut_off_only_while_the_next_turns_replace_them() {
     assert!((0..50).all(|_| !converse(false)));
     for replaces in [true, false] {
         let cuts = Vec::from_iter((0..50).map(|_| converse(replaces)));
-        assert!(cuts[0] != replaces && cuts[20..].iter().all(|&is_cut| is_cut == replaces), "{cuts:?}");
+        assert!(cuts[0] != replaces && cuts[40..].iter().all(|&is_cut| is_cut == replaces), "{cuts:?}");
     }
-}
-
-/// Conversations of like bytes on four small disks. A third of them have blocks of `large` units, and the rest of one. Gives the hit
-/// bytes over those of an LRU that holds as much.
-fn hits_over_lru(run_blocks: usize, large: usize, seed: u64) -> f64 {
-    const DISK: usize = 5000;
-    let (mut stage, mut rng) = (Stage::with_nodes(0), SmallRng::seed_from_u64(seed));
-    (0..4).for_each(|node| stage.add_disk(node.into(), DISK as u64 * 4096, 1 << 16));
-    let mut sessions = vec![(0, 0, Vec::<u128>::new()); 40];
-    let (mut lru, mut lru_units, mut hits, mut lru_hits) = (lru::LruCache::unbounded(), 0, 0, 0);
-    for _ in 0..std::env::var("N").unwrap().parse().unwrap() {
-        let (size, units, keys) = &mut sessions[rng.random_range(0..40).min(rng.random_range(0..40))];
-        if *units == 0 || *units > 1800 || rng.random_bool(0.15) {
-            (*size, *units, *keys) = ([1, 1, large][rng.random_range(0..3)], 400, Vec::new());
-        }
-        *units += rng.random_range(40..200);
-        keys.resize_with(*units / *size, || rng.random());
-        let counts = keys.chunks(1024).map(|keys| load(&mut stage, keys.to_vec()).iter().map(|hit| hit.2).sum::<u16>());
-        let found = counts.reduce(|found, more| found + if found == 1024 { more } else { 0 }).map_or(0, usize::from);
-        hits += found * *size;
-        lru_hits += keys.iter().take_while(|key| lru.contains(*key)).count() * *size;
-        lru_units += keys.iter().rev().filter(|&&key| lru.put(key, *size).is_none()).count() * *size;
-        while lru_units > 4 * DISK * 96 / 100 {
-            lru_units -= lru.pop_lru().unwrap().1;
-        }
-        let is_new = |at: &usize| {
-            stage.master.catalog().holder(kvkeep_catalog::Name { tenant: tenant(), key: keys[*at].into() }).is_none()
-        };
-        let new = Vec::from_iter((found..keys.len()).filter(is_new));
-        for run in new.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(run_blocks.div_ceil(*size))) {
-            let (depth, object) = (run[0], u128::from(stage.fresh()).into());
-            let run_keys = run.iter().map(|&at| keys[at].into()).collect();
-            let blocks = Blocks { object, block_size: *size as u64 * SMALL, first: 0, keys: run_keys };
-            let parent = depth.checked_sub(1).map(|at| keys[at].into());
-            let link = Link { parent, depth: depth as u16, is_last: depth + run.len() == keys.len() };
-            let reserve = Reserve::new(vec![Wanted::new(&blocks, blocks.shape().footprint(), Some(link))], 1000);
-            let answer = std::iter::repeat_with(|| {
-                let answer = stage.reserve(CLIENT, &reserve);
-                stage.pass_ms(if answer == Reserved::Later { 10 } else { 0 });
-                answer
-            });
-            let Some(Reserved::Granted(grants)) = answer.take(100).find(|it| *it != Reserved::Later) else { break };
-            stage.commit(CLIENT, &reserve, &grants);
-        }
-        stage.pass_ms(20);
-    }
-    hits as f64 / lru_hits as f64
 }
 
 #[test]
-fn mixedexp() {
-    std::thread::scope(|s| for (r, l) in [(1, 1), (1, 350), (24, 1), (24, 350), (4, 350)] {
-        s.spawn(move || println!("{r} {l} {:.3?}", [1, 2].map(|seed| hits_over_lru(r, l, seed))));
-    });
+fn a_large_put_among_small_blocks_takes_the_ends_of_chains() {
+    const LENGTH: usize = 200;
+    const LARGE: usize = 350;
+    let (mut stage, mut rng) = (Stage::with_nodes(0), SmallRng::seed_from_u64(1));
+    stage.add_disk(0.into(), 4200 * 4096, 1 << 16);
+    let chains = [(); 20].map(|()| [(); LENGTH].map(|()| rng.random::<u128>()));
+    for keys in &chains {
+        for (depth, &key) in keys.iter().enumerate() {
+            let (mut block, parent) = (stage.wanted(key, SMALL), keys[..depth].last().map(|&key| key.into()));
+            block.objects[0].link = Some(Link { parent, depth: depth as u16, is_last: depth + 1 == LENGTH });
+            stage.save(CLIENT, &block);
+        }
+    }
+    let large = stage.wanted(0, LARGE as u64 * SMALL);
+    stage.save(CLIENT, &large);
+    let lost: usize = chains.into_iter().map(|keys| LENGTH - load(&mut stage, keys).len()).sum();
+    assert!((LARGE / 2..2 * LARGE).contains(&lost), "{lost} blocks can't be reached");
 }

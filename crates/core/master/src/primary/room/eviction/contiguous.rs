@@ -2,6 +2,7 @@
 //!
 //! It may take at most 64 ranges. The least valuable small objects lie scattered, so evicting in order of
 //! value would empty most of the disk before enough of their holes met. So whole windows of the disk are evicted instead.
+//! A window costs all that follows its blocks too, so those that hold the ends of chains go first.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use kvkeep_catalog::{NamespaceNumber, Record, Slot};
 use kvkeep_protocol::Time;
 use kvkeep_space::FreeMap;
 use rand::Rng;
+use rustc_hash::FxHashMap;
 
 use super::{
     Evictions,
@@ -43,12 +45,13 @@ impl Evictions {
         let step = (grid.count / (grid.needed * CHOICES)).max(1);
         let first = cx.out.rng.random_range(0..step);
         let windows = grid.survey(cx.catalog, home, free, (first..grid.count).step_by(step as usize));
-        let loss = |&slot: &Slot| {
+        let mut walked = FxHashMap::default();
+        let mut loss = |&slot: &Slot| {
             let hits = ranker.policy.expected_hits(slot).filter(|_| !spares(cx.catalog.record(slot)))?;
-            Some(hits * cx.catalog.record(slot).footprint() as f64)
+            Some(hits * (cx.catalog.record(slot).footprint() + ranker.policy.bytes_behind(slot, &mut walked)) as f64)
         };
         let mut candidates: Vec<_> = (windows.into_iter())
-            .filter_map(|(_, records)| Some((records.iter().map(loss).sum::<Option<f64>>()?, records)))
+            .filter_map(|(_, records)| Some((records.iter().map(&mut loss).sum::<Option<f64>>()?, records)))
             .collect();
         candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
         let Some(chosen) = candidates.get(..grid.needed as usize) else { return false };

@@ -48,7 +48,8 @@ impl LaterBlocks {
             Some(vacant) => *vacant = first,
             None => self.firsts.push(first),
         }
-        self.hasher(save.tenant).in_batches(later, |_, hashes| hashes.iter().for_each(|&hash| self.index.insert(hash, run)));
+        self.hasher(save.tenant)
+            .in_batches(later, |_, hashes| hashes.iter().for_each(|&hash| self.index.insert(hash, run)));
     }
 
     pub fn remove(&mut self, save: &Save) {
