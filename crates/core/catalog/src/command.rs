@@ -219,7 +219,7 @@ impl Command {
         match self {
             Command::Object(ObjectCommand::Drop { copies, .. })
             | Command::Disk(DiskCommand::SetAbsence { copies, .. }) => copies.len().max(1),
-            Command::Object(ObjectCommand::Save(save)) => save.keys().len(),
+            Command::Object(ObjectCommand::Save(save)) => save.keys().len().min(4),
             Command::Pin(PinCommand::Used { chain, .. }) => chain.len().max(1),
             _ => 1,
         }

@@ -18,6 +18,7 @@ pub struct Prefetch {
     pub arriving: Vec<(NamespaceNumber, Extent)>,
     saved: Vec<u64>,
     removed: Vec<u64>,
+    parents: Vec<u64>,
     slots: Vec<Slot>,
 }
 
@@ -138,6 +139,16 @@ impl Catalog {
         slots.for_each(|slot| self.record(slot).prefetch());
     }
 
+    /// One copy of each of these keys, which are probably stored, found so that the cache misses overlap.
+    pub fn find_stored(&self, names: &[Name]) -> impl Iterator<Item = Slot> {
+        let mut tenant_number = self.tenant_numbers();
+        let hashes: SmallVec<[_; 16]> =
+            names.iter().filter_map(|name| Some(self.hash(tenant_number(name.tenant)?, name.key))).collect();
+        self.index.prefetch(&hashes);
+        self.prefetch_runs(&hashes);
+        names.iter().filter_map(|&name| self.copies(name).next())
+    }
+
     /// Reads ahead for keys that are probably absent.
     pub fn prefetch_index(&self, names: impl Iterator<Item = Name>) {
         let mut tenant_number = self.tenant_numbers();
@@ -154,10 +165,11 @@ impl Catalog {
 
     /// For commands that are about to be applied.
     pub fn prefetch_for(&self, commands: &[Command], room: &mut Prefetch) {
-        let Prefetch { leaving, arriving, saved, removed, slots } = room;
+        let Prefetch { leaving, arriving, saved, removed, parents, slots } = room;
         arriving.clear();
         saved.clear();
         removed.clear();
+        parents.clear();
         let mut tenant_number = self.tenant_numbers();
         let mut prefetch_unwitnessed = self.doubts.unwitnessed.prefetcher();
         for command in commands {
@@ -167,6 +179,9 @@ impl Catalog {
             };
             if let Command::Object(ObjectCommand::Save(save)) = command {
                 add(saved, save.name());
+                if let Some(key) = save.hint.parent.filter(|_| save.keys().len() > 1) {
+                    add(parents, Name { tenant: save.tenant, key });
+                }
                 let first =
                     |place: &Allocation| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
                 arriving.extend(save.places.iter().filter_map(first));
@@ -178,6 +193,7 @@ impl Catalog {
         self.runs.prefetch(removed);
         self.index.prefetch(saved);
         self.runs.prefetch(saved);
+        self.prefetch_runs(parents);
         self.runs.prefetch_tables(removed);
         slots.clear();
         removed.iter().for_each(|&hash| self.index.candidates(hash).for_each(|slot| slots.push(slot)));

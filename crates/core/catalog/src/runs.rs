@@ -81,8 +81,8 @@ impl Runs {
     }
 
     /// Of the run that a key with this hash is probably in.
-    pub fn likely_name(&self, hash: u64) -> Option<KeyDigest> {
-        self.index.as_ref()?.find(hash, |run| Some(self.tables.pages.get(run).name))
+    pub fn likely_name(&self, hash: u64) -> Option<(TenantNumber, KeyDigest)> {
+        self.index.as_ref()?.find(hash, |run| Some(self.tables.pages.get(run))).map(|table| (table.tenant, table.name))
     }
 
     pub fn prefetch(&self, hashes: &[u64]) {

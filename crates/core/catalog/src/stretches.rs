@@ -28,10 +28,17 @@ pub struct Stretch<'a> {
 impl Catalog {
     fn read_ahead<'a>(&self, tenant: TenantNumber, keys: impl Iterator<Item = &'a KeyDigest>) {
         let hashes: SmallVec<[_; SAMPLES]> = keys.map(|&key| self.hash(tenant, key)).collect();
-        self.runs.prefetch(&hashes);
-        self.runs.prefetch_tables(&hashes);
+        self.prefetch_runs(&hashes);
+    }
+
+    /// Reads ahead all the way to the records, for keys that are probably in runs.
+    pub(crate) fn prefetch_runs(&self, hashes: &[u64]) {
+        self.runs.prefetch(hashes);
+        if !self.runs.prefetch_tables(hashes) {
+            return;
+        }
         let names = hashes.iter().filter_map(|&hash| self.runs.likely_name(hash));
-        let names: SmallVec<[_; SAMPLES]> = names.map(|name| self.hash(tenant, name)).collect();
+        let names: SmallVec<[_; SAMPLES]> = names.map(|(tenant, name)| self.hash(tenant, name)).collect();
         self.index.prefetch(&names);
         let slots: SmallVec<[_; SAMPLES]> =
             names.iter().filter_map(|&hash| self.index.candidates(hash).next()).collect();

@@ -69,6 +69,11 @@ impl View {
         self.entries.branch(slot)
     }
 
+    /// Reads ahead for so many blocks of each one's [`Self::branch`].
+    pub fn prefetch_branches(&self, slots: Vec<Slot>, blocks: usize) {
+        self.entries.prefetch_branches(slots, blocks);
+    }
+
     /// The block before this one, if that is known.
     pub fn follows(&self, slot: Slot) -> Option<Slot> {
         self.entries.follows(slot)

@@ -17,6 +17,8 @@ use crate::{Master, context::Caller, primary::Primary, role::Role};
 /// Requests are served once they name this many keys, or at the next flush. That is enough for their cache misses to
 /// overlap, and few enough for what was fetched to stay cached.
 const GROUPED_KEYS: usize = 64;
+/// A run counts as no more, since it reads ahead for its own blocks.
+const MOST_KEYS_OF_RUN: usize = 4;
 
 /// A tenant's request, other than a lookup.
 pub(crate) struct Asked {
@@ -131,7 +133,10 @@ impl Master {
             if let Request::Slow(reads) = &request {
                 self.slow_disks.report(&self.lookups.read(), tenant, reads);
             }
-            self.group.keys += request.batch_len().max(1);
+            self.group.keys += match &request {
+                Request::Reserve(it) => request.batch_len().min(MOST_KEYS_OF_RUN * it.objects.len()).max(1),
+                _ => request.batch_len().max(1),
+            };
             self.group.requests.push(Asked { caller, tenant, request });
             if self.group.keys >= GROUPED_KEYS {
                 self.serve_group(now);

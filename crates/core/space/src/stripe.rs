@@ -7,7 +7,7 @@
 use kvkeep_protocol::probe;
 
 /// About the length at which a prefix reaches its full width. Most prompts are shorter, and need less.
-const WIDENING_BLOCKS: usize = 16;
+pub const WIDENING_BLOCKS: usize = 16;
 
 /// Asking one more node costs a load about what moving this much does. Tiny blocks would only multiply its packets.
 const LEAST_RUN_BYTES: u64 = 64 << 10;

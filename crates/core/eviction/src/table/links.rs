@@ -61,6 +61,14 @@ impl Entries {
         newer.take(MAX_WALK).find_map(|slot| self.parent(slot))
     }
 
+    /// Walks these chains back in step, since one's cache misses depend on each other, and not on another's.
+    pub fn prefetch_branches(&self, mut slots: Vec<Slot>, blocks: usize) {
+        for _ in 0..blocks {
+            slots.iter().for_each(|&slot| self.prefetch(slot));
+            slots.retain_mut(|slot| linked(self.links(self.get(*slot)).before).map(|it| *slot = it).is_some());
+        }
+    }
+
     pub fn older_sibling(&self, entry: Entry) -> Option<Slot> {
         linked(self.links(entry).older)
     }

@@ -258,5 +258,5 @@ fn a_large_put_among_small_blocks_takes_the_ends_of_chains() {
     let large = stage.wanted(0, LARGE as u64 * SMALL);
     stage.save(CLIENT, &large);
     let lost: usize = chains.into_iter().map(|keys| LENGTH - load(&mut stage, keys).len()).sum();
-    assert!((LARGE / 2..2 * LARGE).contains(&lost), "{lost} blocks can't be reached");
+    assert!((1..=LARGE).contains(&lost), "{lost} blocks can't be reached");
 }

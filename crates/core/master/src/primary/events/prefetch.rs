@@ -8,6 +8,7 @@ use kvkeep_protocol::{
     objects::{Request, Reserve},
     prefetch,
 };
+use kvkeep_space::WIDENING_BLOCKS;
 use smallvec::SmallVec;
 
 use crate::{context::Context, primary::Primary, requests::Asked};
@@ -22,11 +23,13 @@ impl Primary {
                 _ => {}
             }
         }
-        let (mut wanted, mut written) = (Vec::new(), Vec::new());
+        let (mut wanted, mut parents, mut written) = (Vec::new(), Vec::new(), Vec::new());
         for &Asked { tenant, ref request, .. } in group {
             match request {
                 Request::Reserve(it) => {
                     it.keys().for_each(|key| cx.ranking.view.prefetch(&key));
+                    parents
+                        .extend(it.objects.first().and_then(|head| head.link?.parent).map(|key| Name { tenant, key }));
                     let lone = it.objects.iter().filter(|run| run.keys.is_empty());
                     wanted.extend(lone.map(|run| Name { tenant, key: run.identity.key }));
                 }
@@ -37,6 +40,10 @@ impl Primary {
         cx.catalog.prefetch_index(wanted.iter().copied());
         wanted.into_iter().for_each(cx.catalog.doubts().unwitnessed.prefetcher());
         self.reservations.prefetch(written.into_iter());
+        if parents.len() > 1 {
+            let walked = kvkeep_space::stripe_width(self.placement.node_count(), u64::MAX).max(WIDENING_BLOCKS);
+            cx.ranking.view.prefetch_branches(cx.catalog.find_stored(&parents).collect(), walked);
+        }
 
         let grants = self.likely_grants(cx, group);
         grants.iter().for_each(|&(home, _)| cx.catalog.prefetch_namespace(home));

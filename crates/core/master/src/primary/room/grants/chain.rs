@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Record, Slot};
 use kvkeep_eviction::View;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
@@ -16,7 +16,7 @@ use crate::{
     primary::room::{
         eviction::Evictions,
         placement::{NodeNumber, Placement, Prefer, RackStripe},
-        reservations::Reservations,
+        reservations::{Reservation, Reservations},
     },
 };
 
@@ -94,10 +94,10 @@ impl Chain {
         let beside = placement.has_racks().then(|| led().or_else(|| stays_by(own))).flatten();
         let beside = beside.map(|disk| placement.node_of(disk));
         let largest =
-            blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.footprint)).max();
+            blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.footprint())).max();
         let (last, count) = (&blocks[blocks.len() - 1], |run: &Wanted| run.keys().len() as u64);
         let block_bytes = blocks.iter().map(|run| run.footprint.div_ceil(count(run)));
-        let block_bytes = block_bytes.chain(ancestors().take(1).map(|it| it.footprint / it.blocks)).max();
+        let block_bytes = block_bytes.chain(ancestors().take(1).map(|it| it.footprint() / it.blocks())).max();
         let at_most = (u64::from(depth(last)) + count(last)) * block_bytes.unwrap_or(0);
         let width = stripe_width(placement.node_count(), largest.unwrap_or(0));
 
@@ -106,14 +106,14 @@ impl Chain {
         let size = (at_most > most_in_cache.min(most_on_own_disk)).then(|| {
             // The ancestors that can be found stand for the rest.
             let (found, sum) =
-                ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + it.blocks, sum + it.footprint));
+                ancestors().take(MAX_ANCESTORS).fold((0, 0), |(n, sum), it| (n + it.blocks(), sum + it.footprint()));
             let bytes = u64::from(depth(head)) * sum.checked_div(found).unwrap_or(head.footprint / count(head));
             // Its pinned ancestors are among the pins, whose room has been left out already.
             let is_on_a_node = |disk| cx.catalog.namespace(disk).mounted.owner.is_none();
             let linked = ancestors()
                 .take(MAX_ANCESTORS)
-                .filter(|it| it.is_pinned && is_on_a_node(it.disk))
-                .map(|it| it.footprint)
+                .filter(|it| it.is_pinned() && is_on_a_node(it.disk))
+                .map(|it| it.footprint())
                 .sum();
             // Links can be missing, but a save with `pin` names its whole chain.
             let named = request.leading.iter().filter_map(|&key| cx.catalog.copies(Name { tenant, key }).next());
@@ -158,38 +158,59 @@ impl Chain {
     }
 }
 
-struct Ancestor {
+struct Ancestor<'a> {
     disk: NamespaceNumber,
-    footprint: u64,
-    blocks: u64,
-    is_pinned: bool,
+    /// Most walks want only the disks, and so read no record.
+    object: Object<'a>,
+}
+
+enum Object<'a> {
+    Reserved(&'a Reservation),
+    Stored(&'a Record),
+}
+
+impl Ancestor<'_> {
+    fn footprint(&self) -> u64 {
+        match self.object {
+            Object::Reserved(held) => held.footprint(),
+            Object::Stored(record) => record.footprint(),
+        }
+    }
+
+    fn blocks(&self) -> u64 {
+        match self.object {
+            Object::Reserved(held) => held.save.keys().len() as u64,
+            Object::Stored(record) => record.blocks(),
+        }
+    }
+
+    fn is_pinned(&self) -> bool {
+        matches!(self.object, Object::Stored(record) if record.is_pinned())
+    }
 }
 
 /// The run of this block and those before it, whether reserved or stored. Links can be missing, so it
 /// may end early, and clients can make a ring, so it may never end.
-fn ancestors(
-    cx: &Context,
-    reservations: &Reservations,
+fn ancestors<'a>(
+    cx: &'a Context,
+    reservations: &'a Reservations,
     tenant: TenantId,
     key: KeyDigest,
-) -> impl Iterator<Item = Ancestor> {
+) -> impl Iterator<Item = Ancestor<'a>> {
     let keys = std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.hint.parent);
     keys.flat_map(move |key| {
         let (name, catalog) = (Name { tenant, key }, cx.catalog);
-        let reserved = reservations.get(name).and_then(|held| {
-            let (disk, blocks) = (held.homes(catalog).next()?, held.save.keys().len() as u64);
-            Some(Ancestor { disk, footprint: held.footprint(), blocks, is_pinned: false })
-        });
+        let reserved = reservations
+            .get(name)
+            .and_then(|held| Some(Ancestor { disk: held.homes(catalog).next()?, object: Object::Reserved(held) }));
         // Later copies are not linked to their chain.
         let first_stored =
             catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation).filter(|_| reserved.is_none());
         let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.view.branch(slot));
         // The policy may not have heard of the latest removals.
         let stored = stored.take_while(|&slot| catalog.is_occupied(slot));
-        let stored = stored.map(|slot| {
-            let (disk, record) = (catalog.namespace_of(slot), catalog.record(slot));
-            Ancestor { disk, footprint: record.footprint(), blocks: record.blocks(), is_pinned: record.is_pinned() }
-        });
+        let stored = stored
+            .map(|slot| Ancestor { disk: catalog.namespace_of(slot), object: Object::Stored(catalog.record(slot)) });
         reserved.into_iter().chain(stored)
     })
 }
