@@ -142,6 +142,12 @@ fn a_replay_goes_on_while_a_rack_is_killed_and_returns_empty() -> Result<()> {
 }
 
 #[test]
+fn a_replay_goes_on_while_a_rack_is_frozen() -> Result<()> {
+    assert_rack_left_and_returned(&replay_on_racks("--fault freeze-rack --return-after 6s")?);
+    Ok(())
+}
+
+#[test]
 fn a_replay_goes_on_through_a_wave_of_restarts() -> Result<()> {
     let report = replay_on_racks("--fault restart-wave")?;
     assert!(report["servers"]["failovers"].as_u64() > Some(0) && report["fault"]["first_get_ms"].is_f64(), "{report}");

@@ -54,8 +54,18 @@ impl<'a> Faults<'a> {
             3 => self.lose_history(&status),
             4 => self.turn_back(&status),
             5 => self.take_a_disk_away(&status),
+            6 => self.restart_wave(),
             _ => self.overlap(&status),
         }
+    }
+
+    /// Kills the primary, and restarts every second node and lender during the promotion.
+    fn restart_wave(&mut self) -> Result<()> {
+        let (primary, wave) = (self.stage.cluster.primary()?, self.stage.disk_holders().step_by(2));
+        [primary].into_iter().chain(wave.clone()).try_for_each(|index| self.kill(index).map(drop))?;
+        wave.into_iter().try_for_each(|index| self.stage.revive(index))?;
+        self.pause(LEASE / 3);
+        self.stage.revive(primary)
     }
 
     /// A round of the one kind.

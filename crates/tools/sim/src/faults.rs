@@ -67,6 +67,8 @@ faults! {
     LoseHistory,
     /// Most masters, or the only one, come back with old disks.
     TurnBack,
+    /// The primary and every second node are killed at once.
+    RestartWave,
 }
 
 impl World {
@@ -132,6 +134,10 @@ impl World {
         match fault {
             Fault::Kill | Fault::PowerCut => self.bounce(host, fault == Fault::PowerCut)?,
             Fault::Blackout => everyone.for_each(|host| _ = self.bounce(host, true)),
+            Fault::RestartWave => {
+                let nodes = self.node_hosts().step_by(2 * self.plan.disks_per_node);
+                nodes.chain([self.primary()?.0]).for_each(|host| _ = self.bounce(host, false));
+            }
             Fault::Freeze => {
                 tracing::info!(host, "frozen");
                 let (hosts, up) = (self.same_process(host), self.hosts[host].up);

@@ -36,11 +36,10 @@ fn puts_through(loss: Loss, clients: usize) -> Goodput {
     goodput
 }
 
-/// Not all are, even with no fault: this network reorders relayed commits, and one that is overtaken is sent again after a second.
 fn assert_puts_on_time(clients: usize) {
     for loss in [Loss::Killed, Loss::Frozen] {
         let Goodput { offered, on_time, .. } = puts_through(loss, clients);
-        assert!(offered > 1000 && on_time * 100 >= offered * 99, "{loss:?}: {on_time} of {offered}");
+        assert!(offered > 1000 && on_time == offered, "{loss:?}: {on_time} of {offered}");
     }
 }
 
@@ -50,7 +49,6 @@ fn no_put_waits_for_thousands_of_idle_clients_to_hear_of_a_new_primary() {
 }
 
 #[test]
-#[ignore = "met for a killed primary, but not yet for a frozen one: see journal/announcing-a-primary.md"]
 fn nor_for_tens_of_thousands() {
     assert_puts_on_time(30_000);
 }
