@@ -66,6 +66,8 @@ pub(crate) struct Masters {
     next_slow_hint: Time,
     /// Until then the standbys remember that this client has said it is waiting.
     said_waiting_until: Time,
+    /// The last answer said that the route does not lead to the primary.
+    is_misdirected: bool,
     last_id: u64,
 }
 
@@ -137,8 +139,10 @@ impl Masters {
             return None;
         }
         let held_up_at = match &self.route {
-            None => self.asks.values().next().map(|ask| ask.began),
-            Some(_) => self.sendings.values().next().map(|oldest| self.asks[oldest].sent + PROBABLY_FROZEN_AFTER),
+            Some(_) if !self.is_misdirected => {
+                self.sendings.values().next().map(|oldest| self.asks[oldest].sent + PROBABLY_FROZEN_AFTER)
+            }
+            _ => self.asks.values().next().map(|ask| ask.began),
         };
         Some(held_up_at?.max(self.said_waiting_until))
     }
@@ -218,7 +222,7 @@ impl Masters {
         if self.route == route {
             return;
         }
-        self.route = route;
+        (self.route, self.is_misdirected) = (route, false);
         self.sendings.clear();
         self.relayed = Relayed::default();
         // Thousands of clients would otherwise send all that they have gathered at once.
@@ -349,6 +353,7 @@ impl Masters {
         let mut ask = self.asks.remove(&id).expect("a sending is forgotten with its ask");
         let (queue, keys) = (&mut self.queues[ask.queue()], ask.request.batch_len());
         queue.sent_keys -= keys;
+        self.is_misdirected = reply == Reply::NotPrimary;
         if !matches!(reply, Reply::NotPrimary | Reply::Overloaded) {
             // Each put would ask again every 32 ms until its deadline, so here they wait and ask one at a time.
             if self.pace.is_crowded && is_all_later(&reply) {

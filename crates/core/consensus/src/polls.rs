@@ -51,6 +51,10 @@ impl LogEnd {
         PollReply { round, cluster: self.members.cluster, last: self.last }
     }
 
+    pub fn primary(&self) -> Option<&Address> {
+        self.primary.as_ref()
+    }
+
     /// Whether it need ask no one.
     pub fn is_sole_voter(&self) -> bool {
         self.members.has_quorum(|who| *who == self.me)

@@ -38,6 +38,13 @@ pub struct RelayedReply {
     pub reply: Reply,
 }
 
+impl RelayedRequest {
+    /// Has the client send it again. An earlier copy of it may have taken effect.
+    pub fn refusal(&self) -> RelayedReply {
+        RelayedReply { client: self.client, id: self.id, reply: Reply::NotPrimary }
+    }
+}
+
 impl Relay {
     /// Gives whom to send it to. Any master answers a lookup, so that is never relayed.
     pub fn pass_on(self, client: ConnectionId, tenant: TenantId) -> Option<(Address, RelayedRequest)> {
@@ -50,7 +57,8 @@ impl Relay {
 /// At the primary, the way that one client's last request came. Replies go back that way.
 ///
 /// A client's ids rise, and when it changes its way it sends again all that awaits an answer. So a request that has been
-/// overtaken, on either way, is stale: a late reserve could block its key for seconds.
+/// overtaken, on either way, is stale: a late reserve could block its key for seconds. A relayed one is answered with
+/// [`RelayedRequest::refusal`], since its client still waits for it if it was overtaken between the masters.
 #[derive(Clone, Debug, Default)]
 pub struct Route {
     last: RequestId,

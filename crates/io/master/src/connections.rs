@@ -122,7 +122,10 @@ impl Connections {
                     lookups.push((Caller { sender: sender.clone(), request, _room }, tenant, lookup));
                 }
                 (ToMaster::Relay(relay), &Principal::Tenant(tenant)) => {
-                    if let Some((primary, request)) = relay.pass_on(connection.id, tenant) {
+                    let Some((primary, request)) = relay.pass_on(connection.id, tenant) else { continue };
+                    if self.lookups.state.is_replaced(&primary) {
+                        self.relayed_reply(request.refusal());
+                    } else {
                         self.relay.pass_on(primary, request);
                     }
                 }
@@ -148,8 +151,11 @@ impl Connections {
         let is_its_own = |connection: &Arc<Connection>| connection.peer == Principal::Tenant(relayed.tenant);
         let Some(connection) = self.get(relayed.ticket).filter(is_its_own) else { return };
         let mut route = connection.route.lock();
-        if connection.sender.queued_bytes() > MAX_UNREAD_BYTES || !route.came_via(standby, &relayed) {
+        if connection.sender.queued_bytes() > MAX_UNREAD_BYTES {
             return;
+        }
+        if !route.came_via(standby, &relayed) {
+            return self.peers.queue(standby, &Frame::Reply(relayed.refusal()));
         }
         metrics::counter!("kvkeep_master_relayed_requests_total").increment(1);
         let message = ToMaster::Request(relayed.id, relayed.request);

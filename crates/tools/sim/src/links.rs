@@ -170,7 +170,11 @@ impl World {
             }
             ToMaster::Relay(relay) => {
                 let (primary, request) = relay.pass_on(id, self.tenant_of(from)).expect("clients relay no lookups");
-                self.post(host, host_at(&primary), Frame::Request(request));
+                if self.running(host).master.lookups().is_replaced(&primary) {
+                    self.relayed_reply(host, request.refusal());
+                } else {
+                    self.post(host, host_at(&primary), Frame::Request(request));
+                }
             }
             ToMaster::Request(request, ref body) if !self.link(id).route.came_directly(request, body) => {}
             message => self.pass_to_core(host, id, message),
@@ -180,11 +184,14 @@ impl World {
     pub fn relayed_request(&mut self, host: HostId, standby: HostId, relayed: RelayedRequest) {
         let process = self.process(host);
         let link = self.link(relayed.ticket);
-        if link.master == process && link.route.came_via(&address(standby), &relayed) {
-            probe::reached("master: took a relayed request");
-            let message = ToMaster::Request(relayed.id, relayed.request);
-            self.pass_to_core(host, relayed.ticket, message);
+        if link.master != process {
+            return;
         }
+        if !link.route.came_via(&address(standby), &relayed) {
+            return self.post(host, standby, Frame::Reply(relayed.refusal()));
+        }
+        probe::reached("master: took a relayed request");
+        self.pass_to_core(host, relayed.ticket, ToMaster::Request(relayed.id, relayed.request));
     }
 
     pub fn relayed_reply(&mut self, host: HostId, RelayedReply { client, id, reply }: RelayedReply) {

@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 use kvkeep_catalog::Catalog;
 use kvkeep_consensus::{Consensus, LogEnd, PollReply, Round};
 use kvkeep_protocol::{
-    TenantId,
+    Address, TenantId,
     admin::Totals,
     objects::{Found, Lookup, Reply},
 };
@@ -62,6 +62,12 @@ impl Lookups {
     /// The reply to another master's poll, unless this one's word counts for nothing. It waits for no other thread.
     pub fn polled(&self, round: Round) -> Option<PollReply> {
         Some(self.published().log.as_ref()?.reply(round))
+    }
+
+    /// Whether this master knows of another primary than that one. It then relays nothing there and says [`Reply::NotPrimary`],
+    /// since a frozen master says nothing, and the client might be the last of thousands to hear of its successor.
+    pub fn is_replaced(&self, primary: &Address) -> bool {
+        self.published().log.as_ref().and_then(LogEnd::primary).is_some_and(|known| known != primary)
     }
 
     /// Answers a lookup that a [`Turn`] has cleared. With `None`, [`LookupQueue::put_off`] must take it back.
