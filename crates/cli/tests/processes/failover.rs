@@ -53,6 +53,20 @@ fn half_full_disks_survive_a_frozen_primary_and_restarted_nodes() -> Result<()> 
 }
 
 #[test]
+fn a_primarys_lifelines_close_when_it_is_killed_and_not_before() -> Result<()> {
+    let mut rig = Rig::with(spec(1))?;
+    let objects = rig.put("before", 8, &[MB])?;
+    let primary = rig.primary()?;
+    let said = format!("lifeline has closed master={}", rig.masters[primary].address);
+    let count = |rig: &Rig, said: &str| rig.masters.iter().filter(|it| it.log_tail(1000).contains(said)).count();
+    eventually("the lifelines to open", || Ok(count(&rig, &said.replace("has closed", "is open")) == 2))?;
+    assert_eq!(count(&rig, &said), 0);
+    rig.masters[primary].kill();
+    eventually("both standbys to notice", || Ok(count(&rig, &said) == 2))?;
+    rig.all_hit(&objects)
+}
+
+#[test]
 fn a_namespace_that_is_not_rebuilt_neither_allocates_nor_serves_while_others_do() -> Result<()> {
     hold_a_namespace_in_quarantine(spec(2))
 }

@@ -4,7 +4,7 @@
 //! Invariant: a connection has at most a window of work waiting, and is not read while its replies go unread. So no
 //! peer can make the master hold more than a bounded amount for it.
 
-use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::{Duration, Instant}};
 
 use kvkeep_master::{
     Effect,
@@ -23,7 +23,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedReceiver},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -36,6 +36,8 @@ use crate::{
 };
 
 const MAX_UNREAD_BYTES: usize = 256 << 10;
+/// By then the core thread has usually heard that a master's link has closed, and no more is relayed there.
+const CLOSE_IS_KNOWN_AFTER: Duration = Duration::from_millis(5);
 
 pub struct Connections {
     events: Events,
@@ -54,6 +56,8 @@ struct Connection {
     /// Held while a request is queued for the core thread, so that requests keep their order whichever way they come.
     route: Mutex<Route>,
     large_replies: LargeReplies,
+    /// On a standby: where its last relayed request went, until that is answered, and the answer if it is lost.
+    unanswered: Mutex<Option<(Address, RelayedReply)>>,
 }
 
 impl Connection {
@@ -82,7 +86,8 @@ impl Connections {
         let Link { peer, mut reader, sender } = accepted.into_link()?;
         let window = Arc::new(Semaphore::new(MAX_MESSAGE_WORK as usize));
         let large_replies = LargeReplies::new();
-        let connection = Arc::new(Connection { id, peer, sender, window, route: Mutex::default(), large_replies });
+        let (route, unanswered) = Default::default();
+        let connection = Arc::new(Connection { id, peer, sender, window, route, large_replies, unanswered });
         let open = metrics::gauge!("kvkeep_master_connections");
         open.increment(1);
         self.open.write().insert(id, connection.clone());
@@ -126,6 +131,9 @@ impl Connections {
                     if self.lookups.state.is_replaced(&primary) {
                         self.relayed_reply(request.refusal());
                     } else {
+                        if matches!(request.request, Request::Reserve(_) | Request::Commit(_) | Request::Remove { .. }) {
+                            *connection.unanswered.lock() = Some((primary.clone(), request.refusal()));
+                        }
                         self.relay.pass_on(primary, request);
                     }
                 }
@@ -168,8 +176,17 @@ impl Connections {
     /// On a standby. A client that leaves its replies unread loses them.
     pub fn relayed_reply(&self, RelayedReply { client, id, reply }: RelayedReply) {
         if let Some(connection) = self.get(client).filter(|it| it.sender.queued_bytes() <= MAX_UNREAD_BYTES) {
+            connection.unanswered.lock().take_if(|(_, refusal)| refusal.id == id);
             connection.sender.queue(&FromMaster::Reply(id, reply));
         }
+    }
+
+    /// On a standby, whose link from that master has closed. If it was killed, clients' own links to it may close much later.
+    pub async fn refuse_relayed_to(&self, master: &Address) {
+        sleep(CLOSE_IS_KNOWN_AFTER).await;
+        let lost = |connection: &Arc<Connection>| connection.unanswered.lock().take_if(|(to, _)| to == master);
+        let lost = Vec::from_iter(self.open.read().values().filter_map(lost));
+        lost.into_iter().for_each(|(_, refusal)| self.relayed_reply(refusal));
     }
 
     /// One task, so that each connection's messages stay in order. The system calls are left to the links' own tasks.

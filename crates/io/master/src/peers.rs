@@ -2,6 +2,8 @@
 //!
 //! They run on a thread of their own, so no client load delays them. A message that can't be sent soon is dropped.
 
+mod lifeline;
+
 use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
 
 use kvkeep_consensus::{PollReply, Round};
@@ -20,6 +22,7 @@ use tokio::{
     time::{Interval, MissedTickBehavior, interval},
 };
 
+use self::lifeline::Lifelines;
 use crate::{
     connections::Connections,
     event::{Event, Events},
@@ -52,19 +55,22 @@ pub enum Frame {
     /// Stalls a link whose path drops large packets. Heartbeats alone would pass, and so keep a primary that no
     /// request can reach.
     Padding(Vec<u8>),
+    /// The only frame of a [`lifeline`].
+    Lifeline,
 }
 
 pub struct Peers {
     progress: Progress,
     endpoint: Endpoint,
     links: RwLock<BTreeMap<Address, Dialled>>,
+    lifelines: Lifelines,
     /// Where links to and from masters are served.
     runtime: Handle,
 }
 
 impl Peers {
     pub fn new(endpoint: Endpoint, runtime: Handle, progress: Progress) -> Arc<Self> {
-        Arc::new(Self { progress, endpoint, links: RwLock::default(), runtime })
+        Arc::new(Self { progress, endpoint, links: RwLock::default(), lifelines: Lifelines::default(), runtime })
     }
 
     /// Closes the links to all others.
@@ -169,7 +175,10 @@ async fn keep(endpoint: &Endpoint, to: &Address, current: &watch::Sender<Option<
         let mut link = dial(endpoint, to).await;
         tracing::info!(master = %to, "connected to a master");
         current.send_replace(Some(link.sender.clone()));
-        let error = keep_alive(&mut link).await;
+        let error = tokio::select! {
+            error = keep_alive(&mut link) => error,
+            never = async { lifeline::hold(dial(endpoint, to).await).await } => match never {},
+        };
         current.send_replace(None);
         tracing::info!(master = %to, %error, "lost the link to a master");
     }
@@ -247,19 +256,27 @@ impl Receiver {
         from: Address,
         accepted: Accepted,
     ) -> io::Result<Infallible> {
-        if let Some(release) = accepted.release() {
-            self.events.urgent(Event::Release(connection, accepted.peer().clone(), release));
+        let (release, mut link) = (accepted.release(), accepted.into_link()?);
+        let mut next = link.reader.next().await?;
+        if let Frame::Lifeline = next {
+            return self.peers.lifelines.watch(&from, link).await;
         }
-        let mut link = accepted.into_link()?;
+        self.peers.lifelines.note_link(&from, &link.sender);
+        if let Some(release) = release {
+            self.events.urgent(Event::Release(connection, link.peer.clone(), release));
+        }
         let window = Arc::new(Semaphore::new(WINDOW));
         let error = loop {
             let room = window.clone().acquire_owned().await.expect("it is never closed");
+            self.pass_on(connection, &from, next, room);
             match link.reader.next().await {
-                Ok(frame) => self.pass_on(connection, &from, frame, room),
+                Ok(frame) => next = frame,
                 Err(error) => break error,
             }
         };
-        self.events.urgent(Event::PeerClosed(connection, from));
+        self.events.urgent(Event::PeerClosed(connection, from.clone()));
+        let connections = self.connections.clone();
+        self.io_runtime.spawn(async move { connections.refuse_relayed_to(&from).await });
         Err(error)
     }
 
@@ -281,7 +298,7 @@ impl Receiver {
             Frame::PollReply(reply) => self.lookups.poll_replied(from, reply),
             Frame::Request(request) => self.connections.relayed_request(from, request),
             Frame::Reply(reply) => self.connections.relayed_reply(reply),
-            Frame::Padding(_) => {}
+            Frame::Padding(_) | Frame::Lifeline => {}
         }
     }
 }

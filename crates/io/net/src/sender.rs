@@ -3,6 +3,7 @@
 use std::{
     future::poll_fn,
     io,
+    os::fd::{AsFd, OwnedFd},
     pin::{Pin, pin},
     sync::{Arc, Mutex},
     task::{Context, Poll, Waker, ready},
@@ -14,6 +15,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWrite},
     sync::Notify,
 };
+use tokio_util::either::Either;
 
 use crate::{handshake::Transport, stream::Stream};
 
@@ -153,6 +155,14 @@ impl FrameSender {
         let writer = wire.writer.clone();
         drop(wire);
         writer.wake();
+    }
+
+    /// Keeps the connection open once the link is dropped.
+    pub fn duplicate_socket(&self) -> io::Result<OwnedFd> {
+        match self.0.wire.lock().unwrap().socket.as_ref().ok_or(io::ErrorKind::NotConnected)? {
+            Either::Left(socket) => socket.as_fd().try_clone_to_owned(),
+            Either::Right(tls) => tls.get_ref().0.as_fd().try_clone_to_owned(),
+        }
     }
 
     pub fn is_same_link(&self, other: &Self) -> bool {

@@ -26,6 +26,7 @@ const CHECKED_SAVES: usize = 32;
 /// Enough to find nearly all of 400 nodes.
 const SAMPLED_BLOCKS: usize = 4096;
 const DIALS_AT_ONCE: usize = 16;
+const CLIENTS_DIALLING_AT_ONCE: usize = 2;
 /// A client's own descriptors, beside one for each master and node.
 const DESCRIPTORS: usize = 9;
 
@@ -111,16 +112,17 @@ impl Worker {
                 key_on_node.entry(location.copies[0].address.clone()).or_insert(*key);
             }
         }
-        let mut keys = Vec::from_iter(key_on_node.into_values());
-        for client in &self.clients {
+        let connect = |client: &Client| {
+            let mut keys = Vec::from_iter(key_on_node.values().copied());
             keys.shuffle(&mut rand::rng());
             for keys in keys.chunks(DIALS_AT_ONCE) {
                 client
                     .run(Operation::get_many_into(keys, keys.iter().map(|key| vec![MARKER; ledger::size(key)])))?
                     .answers?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        self.clients.chunks(CLIENTS_DIALLING_AT_ONCE).try_for_each(|clients| clients.par_iter().try_for_each(connect))
     }
 
     pub fn offer(&self, streams: &[Stream]) -> Traffic {

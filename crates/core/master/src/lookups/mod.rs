@@ -64,10 +64,10 @@ impl Lookups {
         Some(self.published().log.as_ref()?.reply(round))
     }
 
-    /// Whether this master knows of another primary than that one. It then relays nothing there and says [`Reply::NotPrimary`],
-    /// since a frozen master says nothing, and the client might be the last of thousands to hear of its successor.
+    /// Whether this master no longer takes that one for the primary. It then relays nothing there, and says
+    /// [`Reply::NotPrimary`]. Otherwise the client might be the last of thousands to hear of a successor.
     pub fn is_replaced(&self, primary: &Address) -> bool {
-        self.published().log.as_ref().and_then(LogEnd::primary).is_some_and(|known| known != primary)
+        self.published().log.as_ref().is_some_and(|log| log.primary() != Some(primary))
     }
 
     /// Answers a lookup that a [`Turn`] has cleared. With `None`, [`LookupQueue::put_off`] must take it back.
