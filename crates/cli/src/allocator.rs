@@ -5,6 +5,13 @@
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Gives free memory back to the system now. Otherwise that waits for later allocations.
+#[allow(unsafe_code)]
+pub fn purge() {
+    // SAFETY: any thread may call it at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) }
+}
+
 #[allow(unsafe_code)]
 pub fn let_a_master_steer() {
     /// `mi_option_purge_delay`, which the bindings leave out.
@@ -14,8 +21,7 @@ pub fn let_a_master_steer() {
     let allocator = kvkeep_master_server::Allocator {
         // SAFETY: it stores one word, which other threads only read as a hint.
         keep_free_memory: || unsafe { libmimalloc_sys::mi_option_set_default(PURGE_DELAY, DAY_MS) },
-        // SAFETY: any thread may call it at any time.
-        purge: || unsafe { libmimalloc_sys::mi_collect(true) },
+        purge,
     };
     allocator.register();
 }

@@ -130,7 +130,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Demo(args) => kvkeep_replay::demo(args),
         Command::Up(args) => up::run(args),
         Command::Master(args) => kvkeep_master_server::run(args),
-        Command::Node(args) => kvkeep_node_server::run(args),
+        Command::Node(args) => kvkeep_node_server::run(args, allocator::purge),
         Command::Put(args) => objects::put(args),
         Command::Get(args) => objects::get(args),
         Command::Remove(args) => objects::remove(args),

@@ -4,7 +4,13 @@
 //! Invariant: a connection has at most a window of work waiting, and is not read while its replies go unread. So no
 //! peer can make the master hold more than a bounded amount for it.
 
-use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::{Duration, Instant}};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kvkeep_master::{
     Effect,
@@ -131,7 +137,8 @@ impl Connections {
                     if self.lookups.state.is_replaced(&primary) {
                         self.relayed_reply(request.refusal());
                     } else {
-                        if matches!(request.request, Request::Reserve(_) | Request::Commit(_) | Request::Remove { .. }) {
+                        if matches!(request.request, Request::Reserve(_) | Request::Commit(_) | Request::Remove { .. })
+                        {
                             *connection.unanswered.lock() = Some((primary.clone(), request.refusal()));
                         }
                         self.relay.pass_on(primary, request);

@@ -77,8 +77,9 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
     if rate >= 1_000_000 { Ok(rate) } else { Err("expected at least 1MB".into()) }
 }
 
-/// Serves until SIGINT or SIGTERM, or until every disk has stopped for good.
-pub fn run(args: Args) -> anyhow::Result<()> {
+/// Serves until SIGINT or SIGTERM, or until every disk has stopped for good. `purge` has the allocator give back the
+/// scratch space of the indexes' load.
+pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
     // A node that has lost a thread would look alive and serve badly. One that restarts loses nothing.
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |details| {
@@ -119,6 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })?);
     started.get_or_init(|| Arc::downgrade(&node));
     tracing::info!(address = node.address().map(Address::as_str), "serving");
+    purge();
 
     while !interrupted.load(Relaxed) {
         let is_opening = node.is_opening();
