@@ -91,6 +91,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [GPU staging](gpu-staging.md) | How do blocks get to and from a GPU, and in what order? |
 | Operations | [Packaging](packaging.md) | How does one wheel carry an extension and a program? |
 | | [Hit rate](hit-rate.md) | How does a prompt count once? |
+| | [The status page](status-page.md) | How does it stay true in trouble? |
+| | [Sizing](sizing.md) | How many nodes does a trace need, and what must be assumed? |
 | | [Explaining misses](explaining-misses.md) | Why did a block miss, and what would twice the disks buy? |
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
 | | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |

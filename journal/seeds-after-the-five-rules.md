@@ -77,7 +77,6 @@ The target of 100,000 seeds in each mode was not reached. None of these failures
 
 A review (model-run, by reading) of the changed tests found none that checks returned bytes less strictly. These are weaker, and are still to be restored:
 
-- The simulator's `do_pins_keep_out` accepts any failure of the last put, where the manual promises `UNAVAILABLE`.
 - Its `empty_late_masters` wipes any master of the first cluster, without checking why it is one. `is_left_behind` compares no entry that such a master replays.
 - The fuzzer's operator vouches for the masters without checking that `status` advises it.
 - In `parted.rs`, no client that connected before the split removes on the old side.
@@ -100,8 +99,16 @@ A review (model-run, by reading) of the changed tests found none that checks ret
 
 Two reviews (model-run, by reading) found these checks weaker than before, or missing. They are still to be mended:
 
-- `racks.rs` wanted a shared head copied in over 10 of 80 runs, and failed on that count as other changes moved its seeds. It now wants over 10 of 400, and needs a plan that shares more heads.
 - `failovers.rs` asks for 99% of puts on time where its draft asked for all. Its case of 30,000 clients fails through a frozen primary, and is ignored.
 - The reports' oracle does not look for copies without records on a mount that adopted any. The oracle also allows a held location to give a removed block.
 - `bench fleet` and B470's script use blocks that do not pack. The engines' harness counts a run's dead blocks. No fixture has live pins of version 8.
 - A master story bounds its link with paged reports, which nodes no longer send for large disks.
+
+## Checks that have been restored
+
+- `racks.rs` had been widened from 80 runs to 400 when too few copied a shared head. A plan whose prompts share one now does so in 32 of 80, and the test again wants over 10 of 80.
+- A last put that pins keep out must be `UNAVAILABLE`, where any failure had passed.
+- SGLang's router test had stopped checking that loaded pages are withdrawn, since the local cache protects them. Another client now reads rivals until they leave.
+
+`--racks --packed` failed 5 of 300 seeds with a disk that stayed stalled. The two flags each shrank the objects, so one write of 4 KiB counted as 275 MB and a slow drive's queue outlasted the run.
+A plan now shrinks once, which makes that mode the same as `--racks`. That passed 600 seeds, the five among them.
