@@ -9,6 +9,8 @@ import time
 import pytest
 import torch
 
+from kvkeep.adapter.facts import Facts
+from kvkeep.adapter.harmless import Harmless
 from kvkeep.adapter.identity import Keyspace, Unsupported
 from kvkeep.adapter.releases import Release
 from kvkeep.adapter.settings import Settings
@@ -20,6 +22,15 @@ def test_importing_kvkeep_imports_no_engine():
     engines = "{'torch', 'numpy', 'vllm', 'sglang', 'lmcache', 'transformers'}"
     check = f"import sys, kvkeep, kvkeep.lmcache; assert not {engines} & set(sys.modules)"
     subprocess.run([sys.executable, "-c", check], check=True)
+
+
+def test_settings_and_weights_have_the_digests_of_the_last_release():
+    """tests/python/test_released_keys.py says when they may change."""
+    facts = Facts(Harmless())
+    config = {"rope": {"theta": 1e4, "kind": None}, "dtype": torch.bfloat16, "layers": [1, 2], "names": {"b", "a"}}
+    facts.add("config", config)
+    assert facts.digest("server").startswith("290c66782cdac8d0")
+    assert digest_tensors([("w", torch.arange(12).reshape(3, 4).bfloat16())]).startswith("6943a885f3fe2dd3")
 
 
 def test_a_block_key_covers_every_token_before_it():

@@ -42,7 +42,7 @@ from kvkeep.vllm.cpu_rope import watch_cpu_rope
 from kvkeep.vllm.groups import describe_groups
 from kvkeep.vllm.lookup import Lookup, Lookups
 from kvkeep.vllm.messages import Inspection, Load, Plan, Report, Save, Transfer, Weights
-from kvkeep.vllm.names import Medium
+from kvkeep.vllm.names import Medium, Names
 from kvkeep.vllm.provenance import Provenance
 from kvkeep.vllm.tracked import Tracked
 from kvkeep.vllm.tracker import Tracker
@@ -788,3 +788,10 @@ def test_the_cpus_rope_kernel_is_watched_in_a_model_that_is_already_compiled(how
             assert rope.has_gone_wrong == is_wrong
     finally:
         rope.has_gone_wrong = False
+
+
+def test_a_chunk_has_the_name_that_the_last_release_gave_it():
+    """tests/python/test_released_keys.py says when it may change."""
+    request = SimpleNamespace(mm_features=[], cache_salt="salt", all_token_ids=list(range(40)), prompt_embeds=None)
+    names = Names(SimpleNamespace(num_prefill_lookahead_tokens=0), request, 16, None)
+    assert names.of(1).hex().startswith("86f66a3b5b4639e2")

@@ -71,9 +71,12 @@ impl Fleet {
         self.cluster.credentials().expect("it has a tenant")
     }
 
+    pub fn config(&self) -> Config {
+        Config { credentials: Some(self.credentials()), ..Config::new(self.cluster.addresses(), "acme") }
+    }
+
     pub fn client(&self) -> Result<Client> {
-        let config = Config::new(self.cluster.addresses(), "acme");
-        Ok(Client::new(Config { credentials: Some(self.credentials()), ..config })?)
+        Ok(Client::new(self.config())?)
     }
 
     pub fn history(&self) -> PathBuf {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use kvkeep::Client;
+use kvkeep::{Client, Config, Disk};
 use kvkeep_cluster::{Driver, Objects, Spec, eventually, spawn_tied};
 use kvkeep_protocol::Level;
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
@@ -156,6 +156,10 @@ fn finishing_names_each_server_that_is_behind_and_one_that_returns_later_is_refu
     assert!(fleet.refusal(standby)?.contains(TOO_OLD));
     fleet.process(standby).wipe()?;
     assert!(fleet.refusal(standby)?.contains(TOO_OLD));
+    // An old worker goes on without the disk that it would lend.
+    let disk = Some(Disk::new(fleet.cluster.dir().join("late.disk"), 16 << 20));
+    let lender = Client::new(Config { disk, ..fleet.config() })?;
+    Objects::new("late", 4, &[1000]).put(&lender)?;
     assert_eq!((fleet.status().level, fleet.status().servers.len()), (NEXT_LEVEL, 7));
     fleet.roll(standby, Next)?;
     fleet.roll(Node(2), Next)?;
