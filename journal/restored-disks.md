@@ -40,7 +40,7 @@ A crash can keep an index entry and lose its body, so such a copy must not displ
 | Adopt it as unreadable, and let the node's trial show it | Not built. The next mount shows every unreadable copy, verified or not |
 | **Verify it before the disk opens** | No new state: every record is of a copy that was acknowledged or read through. A backup from before a drain opens only once one thread has read it |
 
-A copy that the file's former id has on record is not read. Another disk's record would not do: generations are counted for each disk, so a
+A copy that the file's former id has on record is not read, [unless the node has restarted since](bugs/b720-torn-copy-adopted-again.md). Another disk's record would not do: generations are counted for each disk, so a
 torn copy can have the generation of a good one elsewhere.
 
 An adopted copy is still the first to go as surplus, so undoing a restore costs the original nothing.

@@ -108,7 +108,8 @@ impl Node {
             metrics::counter!("kvkeep_node_damaged_index_slots_total").increment(copies.damaged_at_start as u64);
             tracing::warn!(namespace = %superblock.namespace, slots = copies.damaged_at_start, "index slots are damaged");
         }
-        let mut updated = superblock.clone();
+        // Writes under its present id may have torn a copy, so the records of its former id no longer vouch for any.
+        let mut updated = Superblock { former: NamespaceId::default(), ..superblock.clone() };
         let newest = restored::newest(&mut updated, &copies);
         Self {
             session: Session::new(config.instance, superblock.mount, newest),

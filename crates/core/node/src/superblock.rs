@@ -83,6 +83,7 @@ pub(crate) struct Superblock {
     pub whole_through: ExtentGeneration,
     /// The file's first id and its last before this one. Both are zero until it has been found to be behind.
     pub first: NamespaceId,
+    /// Only the process that took the new id uses this.
     pub former: NamespaceId,
     /// The latest that a master has ordered. Before version 5, padding reads as none.
     pub recovery: Recovery,

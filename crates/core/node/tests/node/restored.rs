@@ -261,3 +261,24 @@ fn a_new_id_lasts_from_its_first_fence_and_the_file_keeps_its_mark_and_its_copie
         assert_eq!((rig.node.namespace(), rig.node.objects()), (*id, 3));
     }
 }
+
+/// A copy may have been evicted and partly overwritten since, and have kept its index entry through a power cut (B720).
+#[test]
+fn a_former_id_vouches_for_no_copy_after_a_restart() {
+    let (mut rig, writes, _) = with_a_slow_put();
+    let former = rig.node.namespace();
+    for (is_behind, named) in [(true, former), (false, NamespaceId::default())] {
+        rig.disk.crash(|| false);
+        rig.node = Node::open(&rig.disk, config()).unwrap();
+        rig.announce();
+        if is_behind {
+            order(&mut rig, NodeOrder::Refused(MountRefusal::OlderCopy));
+        }
+        let (mark, mount) = (rig.mark(), MountGeneration(if is_behind { 8 } else { 9 }));
+        order(&mut rig, NodeOrder::Fence { mark, mount, key: data::GrantKey([0; 16]), level: Default::default() });
+        let copies = Generations(vec![writes[0].grant.generation]);
+        let answers = order(&mut rig, NodeOrder::Describe { token: 7, copies, verify: false });
+        let [(id, NodeMessage::Described(described))] = &answers[..] else { panic!() };
+        assert!(*id != former && (described.former, described.copies.len()) == (named, 1));
+    }
+}
