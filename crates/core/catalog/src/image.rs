@@ -101,7 +101,7 @@ pub struct Image {
     old_pins: OldPins,
     former_tenants: FormerTenants,
     levels: Levels,
-    keep_lag_ms: u64,
+    keep_time_s: u32,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
     pub(crate) runs: TablePages,
@@ -168,7 +168,7 @@ impl Image {
         (&self.header.history.signing, &self.header.history.forgiven).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)?;
         self.levels.write(out)?;
-        self.keep_lag_ms.serialize(out)
+        self.keep_time_s.serialize(out)
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -231,7 +231,7 @@ impl Catalog {
             old_pins: self.old_pins.clone(),
             former_tenants: self.former_tenants.clone(),
             levels: self.levels.clone(),
-            keep_lag_ms: self.pins.keep_lag_ms,
+            keep_time_s: self.pins.keep_time_s,
             pins: self.pins.shards.clone(),
             namespaces,
             runs: TablePages::default(),

@@ -87,7 +87,7 @@ pub(crate) struct Preamble {
     pub levels: Levels,
     pub old_pins: OldPins,
     pub former_tenants: FormerTenants,
-    pub keep_lag_ms: u64,
+    pub keep_time_s: u32,
     pub pins: StoredPins,
 }
 
@@ -154,7 +154,7 @@ impl Preamble {
         header.history.forgiven = legacy::read_if(version >= 9, input)?;
         let labels = legacy::read_if(version >= 9, input)?;
         let levels = Levels::read(input, version)?;
-        let keep_lag_ms = legacy::read_if(version >= 10, input)?;
+        let keep_time_s = legacy::read_if(version >= 10, input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
         Ok(Self {
@@ -169,7 +169,7 @@ impl Preamble {
             adopted_in,
             labels,
             levels,
-            keep_lag_ms,
+            keep_time_s,
             old_pins,
             former_tenants,
             pins,
@@ -248,7 +248,7 @@ impl Catalog {
             changes.push((increment.ticks, increment.disks));
             runs.push(increment.runs);
         }
-        let keep_lag_ms = preamble.keep_lag_ms;
+        let keep_time_s = preamble.keep_time_s;
         let has_old_pins = preamble.version < 8;
         let (given_up, adopted_in) = (mem::take(&mut preamble.given_up), mem::take(&mut preamble.adopted_in));
         let labels = mem::take(&mut preamble.labels);
@@ -284,7 +284,7 @@ impl Catalog {
         catalog.load_runs(runs, run_all);
         catalog.count_all_extra(run_all);
         catalog.load_pins(pins);
-        catalog.pins.keep_lag_ms = keep_lag_ms;
+        catalog.pins.keep_time_s = keep_time_s;
         for (tenant, key, is_held) in mem::take(&mut ranks.old_pins) {
             catalog.note_old_pin(Name { tenant: catalog.tenant(TenantNumber(tenant)).id, key }, is_held);
         }

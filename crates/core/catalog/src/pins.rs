@@ -159,8 +159,7 @@ pub struct Pins {
     in_runs: KeyedMap<Name, (KeyDigest, u32)>,
     tenants: BTreeMap<TenantId, TenantPins>,
     all: Pinned,
-    /// How far the keeps' clock is behind the catalog's.
-    pub(crate) keep_lag_ms: u64,
+    pub(crate) keep_time_s: u32,
 }
 
 #[derive(Debug, Default)]
@@ -177,7 +176,7 @@ impl Pins {
     pub(crate) fn new(hash_seed: u64) -> Self {
         let shards = Shards((0..=u8::MAX).map(|_| Arc::new(KeyedHash::map(hash_seed))).collect());
         let (followers, in_runs) = (KeyedHash::map(hash_seed), KeyedHash::map(hash_seed));
-        Self { shards, followers, in_runs, tenants: BTreeMap::new(), all: Pinned::default(), keep_lag_ms: 0 }
+        Self { shards, followers, in_runs, tenants: BTreeMap::new(), all: Pinned::default(), keep_time_s: 0 }
     }
 
     pub fn get(&self, name: Name) -> Option<&Pin> {

@@ -135,36 +135,26 @@ fn an_earlier_releases_pins_are_noted_until_a_primary_has_taken_them_over() {
 }
 
 #[test]
-fn a_keep_ends_late_by_what_the_catalogs_clock_has_gained_but_barely_for_a_wall_clock_that_was_set_right() {
-    const DAY_MS: i64 = 86_400_000;
-    for (leads_ms, delay_s) in
-        [([0, DAY_MS], 0), ([DAY_MS, 0], 60), ([DAY_MS, DAY_MS - 9000], 9), ([0, -DAY_MS], 86_400)]
-    {
-        let mut catalog = with_a_disk();
-        let (base, mut recorder) = (snapshot(&catalog), Recorder::new(&catalog));
-        let keep = |until_s| Command::Pin(PinCommand::Keep { name: name(0), object: 0.into(), until_s });
-        let leads =
-            leads_ms.map(|wall_ms| Command::Clock(ClockCommand::ClockLeads(ClockLeads { wall_ms, uptime_ms: None })));
-        let unpin = Command::Pin(PinCommand::Unpin(name(0)));
-        for command in [save(0, 1, false), keep(1000), keep(500), unpin].iter().chain(&leads) {
-            apply(&mut catalog, command).iter().for_each(|change| recorder.observe(&catalog, change));
-        }
-        let mut increment = Vec::new();
-        recorder.finish(&catalog).write(&mut increment, 0, |_| u32::MAX).unwrap();
-        let increments = vec![StoredIncrement::read(&mut &increment[..]).unwrap()];
-        for mut catalog in [
-            Catalog::read_with(&mut &base[..], increments, 3, |rank, _| rank, run_in_turn).unwrap().0,
-            Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0,
-            catalog,
-        ] {
-            for (unix_s, bytes) in [(999 + delay_s, 4096), (1000 + delay_s, 0)] {
-                apply(&mut catalog, &Command::Pin(PinCommand::EndKeep { name: name(0), unix_s }));
-                assert_eq!(
-                    [catalog.pins().kept_bytes(name(0).tenant), catalog.pinned().bytes],
-                    [bytes; 2],
-                    "{leads_ms:?}"
-                );
-            }
+fn a_keep_ends_by_its_own_clock_alone_also_after_a_load() {
+    let mut catalog = with_a_disk();
+    let (base, mut recorder) = (snapshot(&catalog), Recorder::new(&catalog));
+    let keep = |until_s| PinCommand::Keep { name: name(0), object: 0.into(), until_s };
+    let commands = [keep(3), keep(1), PinCommand::Unpin(name(0)), PinCommand::KeepSecond].map(Command::Pin);
+    for command in [save(0, 1, false)].iter().chain(&commands).chain([&Command::Clock(ClockCommand::Clock(9000))]) {
+        apply(&mut catalog, command).iter().for_each(|change| recorder.observe(&catalog, change));
+    }
+    let mut increment = Vec::new();
+    recorder.finish(&catalog).write(&mut increment, 0, |_| u32::MAX).unwrap();
+    let increments = vec![StoredIncrement::read(&mut &increment[..]).unwrap()];
+    for mut catalog in [
+        Catalog::read_with(&mut &base[..], increments, 3, |rank, _| rank, run_in_turn).unwrap().0,
+        Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0,
+        catalog,
+    ] {
+        for bytes in [4096, 0] {
+            apply(&mut catalog, &Command::Pin(PinCommand::KeepSecond));
+            apply(&mut catalog, &Command::Pin(PinCommand::EndKeep(name(0))));
+            assert_eq!([catalog.pins().kept_bytes(name(0).tenant), catalog.pinned().bytes], [bytes; 2]);
         }
     }
 }

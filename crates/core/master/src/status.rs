@@ -55,15 +55,15 @@ impl Master {
             let message = format!(
                 "Tenant {} has more kept than its quota, which waits for those objects: {} s at most. `kvkeep purge` ends them now.",
                 self.tenant_names.of(tenant).unwrap_or_else(|| tenant.id.to_string()),
-                self.kept_seconds(catalog, tenant.id),
+                Self::kept_seconds(catalog, tenant.id),
             );
             Problem::new("quota_waits", tenant.id, message)
         })
     }
 
-    fn kept_seconds(&self, catalog: &Catalog, tenant: TenantId) -> u32 {
+    fn kept_seconds(catalog: &Catalog, tenant: TenantId) -> u32 {
         let (pins, last) = (catalog.pins(), catalog.pins().keeps(tenant).next_back());
-        last.map_or(0, |(until_s, _)| until_s.saturating_sub(pins.keep_time(self.time.unix_s)))
+        last.map_or(0, |(until_s, _)| until_s.saturating_sub(pins.keep_time()))
     }
 
     /// Those that the log names, and on the primary any others that it has refused, each with its lender.
@@ -154,7 +154,7 @@ impl Master {
                     pinned: catalog.pinned_by(number).bytes,
                     kept: catalog.pins().kept_bytes(tenant.id),
                     keep_limit: keep_limits[&tenant.id],
-                    kept_seconds: self.kept_seconds(catalog, tenant.id),
+                    kept_seconds: Self::kept_seconds(catalog, tenant.id),
                     outcomes: self.reports.counts.since_start(Some(tenant.id)),
                     misses: self.ranking.misses.counts.since_start(Some(tenant.id)),
                     last_minute: self.last_minute(Some(tenant.id)),

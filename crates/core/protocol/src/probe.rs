@@ -97,7 +97,7 @@ pub enum Guard {
     PolicyHearsPinsFirst,
     /// Broken: a save with `keep` asks only for the blocks that it has buffers for.
     KeepCoversChain,
-    /// Broken: keeps end at once after the primary's clock has jumped.
+    /// Broken: a jump of the cluster's time counts toward the ends of keeps.
     KeepsOutwaitJumps,
     /// Broken: a process listens to whichever cluster has spoken last.
     OneCluster,

@@ -373,9 +373,7 @@ impl World {
         }
         if let Call::Put { ref keys, prefix, keep: Some(keep), .. } = pending.call {
             let is_kept = |answer: &Answer| matches!(answer.status, Status::Saved | Status::Exists);
-            // Only other masters can show one that its steady clock has jumped.
-            let can_tell_time = self.plan.masters > 1 || !self.plan.faults.contains(&crate::Fault::ClockJump);
-            for (at, _) in (keys.len() - answers.len()..).zip(&answers).filter(|(_, it)| can_tell_time && is_kept(it)) {
+            for (at, _) in (keys.len() - answers.len()..).zip(&answers).filter(|(_, it)| is_kept(it)) {
                 for &key in &keys[if prefix { 0 } else { at }..=at] {
                     self.oracle.kept(Name { key, ..pending.names[0] }, pending.began, pending.began_at + keep);
                 }

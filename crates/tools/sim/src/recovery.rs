@@ -103,12 +103,10 @@ impl World {
             && quota.is_some_and(|quota| catalog.pins().held_by(tenant).bytes + footprint(size) > quota)
     }
 
-    /// Each time that the wall clocks fall back may add a minute.
     fn require_keeps_to_end(&mut self) {
-        let do_clocks_agree = self.plan.wall_skew_s == 0 && !self.plan.faults.contains(&crate::Fault::ClockJump);
-        let deadline = self.now + Duration::from_secs(if do_clocks_agree { 10 } else { 600 });
+        let deadline = self.now + Duration::from_secs(10);
         let is_any = |pins: &kvkeep_catalog::Pins| pins.tenants().any(|(tenant, _)| pins.kept_bytes(tenant) > 0);
-        while self.oracle.violation.is_none() && self.oracle.trusts_clocks() && is_any(self.oracle.catalog.pins()) {
+        while self.oracle.violation.is_none() && !self.oracle.is_blind() && is_any(self.oracle.catalog.pins()) {
             self.run_for(Duration::from_secs(1));
             if self.now > deadline {
                 self.oracle.violate(Promise::Kept, "a keep never ended".into());

@@ -22,10 +22,7 @@ impl Catalog {
     pub(crate) fn apply_clock(&mut self, command: &ClockCommand) {
         match *command {
             ClockCommand::Clock(unix_s) => self.clock_unix_s = self.clock_unix_s.max(unix_s),
-            ClockCommand::ClockLeads(leads) => {
-                self.pins.wall_lead_moved(self.clock_leads.wall_ms, leads.wall_ms);
-                self.clock_leads = leads;
-            }
+            ClockCommand::ClockLeads(leads) => self.clock_leads = leads,
         }
     }
 }

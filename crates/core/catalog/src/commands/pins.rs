@@ -20,12 +20,14 @@ pub enum PinCommand {
     ClearOldPins = 131,
     /// Pins an object until this second of [the keeps' clock](crate::Pins::keep_time), at least.
     Keep { name: Name, object: ObjectId, until_s: u32 } = 132,
-    /// Void unless the keep is over at this second of the catalog's clock.
-    EndKeep { name: Name, unix_s: u32 } = 133,
+    /// Void unless the keep is over.
+    EndKeep(Name) = 133,
+    /// The primary has seen a second pass, which moves the keeps' clock on.
+    KeepSecond = 134,
 }
 
 impl PinCommand {
-    pub(crate) const TAGS: &[u8] = &[128, 129, 130, 131, 132, 133];
+    pub(crate) const TAGS: &[u8] = &[128, 129, 130, 131, 132, 133, 134];
 }
 
 impl Catalog {
@@ -52,9 +54,10 @@ impl Catalog {
                     changes.push(Change::Pin(name));
                 }
             }
-            PinCommand::EndKeep { name, unix_s } => {
-                changes.extend(self.end_keep(name, unix_s).then_some(Change::Pin(name)));
+            PinCommand::EndKeep(name) => {
+                changes.extend(self.end_keep(name).then_some(Change::Pin(name)));
             }
+            PinCommand::KeepSecond => self.pins.count_second(),
             PinCommand::ClearOldPins => self.old_pins = Default::default(),
         }
     }

@@ -48,7 +48,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
         adopted_in,
         labels,
         levels,
-        keep_lag_ms: 0,
+        keep_time_s: 0,
         old_pins,
         former_tenants,
         pins,

@@ -404,16 +404,14 @@ impl Pins {
                 self.release(name);
             }
         }
-        let may_end_keeps = self.review_keeps(cx, reservations);
+        self.review_inherited(reservations);
         if self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
             let mut names = ending::due(cx, being_renewed);
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
-            if may_end_keeps {
-                for name in ending::kept_long_enough(cx, being_renewed) {
-                    cx.out.propose(&Command::Pin(PinCommand::EndKeep { name, unix_s: cx.unix_s }));
-                    names.push(name);
-                }
+            for name in ending::kept_long_enough(cx, being_renewed) {
+                cx.out.propose(&Command::Pin(PinCommand::EndKeep(name)));
+                names.push(name);
             }
             names.sort_unstable();
             if !names.is_empty() {

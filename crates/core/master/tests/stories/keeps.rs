@@ -245,3 +245,17 @@ fn a_copy_that_is_made_while_its_keep_is_in_the_log_is_not_evicted() {
     stage.pass_ms(100);
     assert_eq!((stage.reply(asked.unwrap()), stage.hits(0..1)), (Some(Reply::Kept(vec![(Yes, 1)])), 1));
 }
+
+#[test]
+fn a_block_whose_disk_is_back_is_not_kept_while_a_put_may_still_replace_it() {
+    let mut stage = keep_on_first(0..1, 1);
+    stage.node(0).beating = false;
+    stage.pass_ms(5000);
+    let put = stage.wanted(0, SMALL);
+    let Reserved::Granted(grants) = stage.reserve(CLIENT, &Reserve { hold_ms: 9000, ..put.clone() }) else { panic!() };
+    stage.node(0).beating = true;
+    stage.pass_ms(1000);
+    assert_eq!((stage.hits(0..1), keep(&mut stage, 0..1, 60)), (1, vec![(Later, 1)]));
+    assert_eq!(stage.commit(CLIENT, &put, &grants), Some(Committed::Saved));
+    assert_eq!(keep(&mut stage, 0..1, 60), [(Yes, 1)]);
+}

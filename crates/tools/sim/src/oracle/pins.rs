@@ -76,7 +76,7 @@ impl Oracle {
                     format!("pins hold {bytes} bytes, and may hold {most}")
                 });
             }
-            Command::Pin(PinCommand::EndKeep { name, .. }) if !is_kept(catalog, name) => {
+            Command::Pin(PinCommand::EndKeep(name)) if !is_kept(catalog, name) => {
                 probe::reached("oracle: a keep was ended");
                 if pins.kept.remove(&name) && !pins.asked.contains(&name) && !pins.is_followed(catalog, name) {
                     pins.held.remove(&name);

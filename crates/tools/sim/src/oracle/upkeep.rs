@@ -210,10 +210,6 @@ impl Oracle {
         });
     }
 
-    pub fn trusts_clocks(&self) -> bool {
-        !self.upkeep.distrusts_clocks
-    }
-
     pub fn distrust_clocks(&mut self) {
         self.upkeep.distrusts_clocks = true;
     }

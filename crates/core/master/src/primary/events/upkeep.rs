@@ -42,6 +42,7 @@ impl Primary {
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
             self.evictions.review(cx);
+            self.pins.count_time(cx, gap);
             self.pins.review(cx, &self.reservations);
             let ended = self.reservations.review_stalls(cx, &mut self.evictions, &mut self.placement.stalls);
             if !ended.is_empty() {

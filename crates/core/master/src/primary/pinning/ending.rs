@@ -42,7 +42,7 @@ pub(super) fn due(cx: &Context, being_renewed: impl Fn(Name) -> bool) -> Vec<Nam
 
 /// The objects whose keeps are over.
 pub(super) fn kept_long_enough(cx: &Context, being_renewed: impl Fn(Name) -> bool) -> Vec<Name> {
-    let (pins, now_s) = (cx.catalog.pins(), cx.catalog.pins().keep_time(cx.unix_s));
+    let (pins, now_s) = (cx.catalog.pins(), cx.catalog.pins().keep_time());
     let over = pins.tenants().flat_map(|(tenant, _)| {
         pins.keeps(tenant).take_while(|&(until_s, _)| until_s <= now_s).map(move |(_, key)| Name { tenant, key })
     });

@@ -7,10 +7,10 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Command, Name, PinCommand, Record, Slot};
+use kvkeep_catalog::{Catalog, Command, Name, PinCommand, Record, Slot, Stretch};
 use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
-    KeyDigest, ObjectId, TenantId, Time,
+    KeyDigest, ObjectId, TenantId,
     limits::{MAX_KEEP, MAX_KEEP_LEAD},
     objects::{Found, Keep, Kept, NotKept, Reply, Reserve, Reserved},
     probe::{self, Guard},
@@ -21,14 +21,15 @@ use crate::context::{Caller, Context};
 
 /// The keys of requests that wait for the log: 16 MiB.
 const MAX_WAITING_KEYS: usize = 1 << 20;
-/// One second is for rounding the time, and one for how closely masters can compare their clocks.
-const MARGIN_S: u32 = 2;
+/// For a second that is logged ahead of a keep. If there are more, its client is told to ask again.
+const MARGIN_S: u32 = 1;
+/// A primary's clock may run fast by one part in this many.
+const DRIFT_PART: u32 = 1024;
 /// An end is rounded up by at most this part of the lifetime, so a head that many saves share is logged only so often.
 const ROUNDING_PART: u32 = 32;
-/// A longer gap between rounds may have been a jump of this master's clock.
-const LONGEST_GAP: Duration = Duration::from_millis(500);
-/// After one, no keep ends until the clocks have had this long to be compared.
-const SETTLING: Duration = Duration::from_secs(2);
+/// A longer gap between two rounds may have been a jump of this master's clock.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
+const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Keeps {
@@ -39,8 +40,8 @@ pub(super) struct Keeps {
     waiting_keys: usize,
     /// The room of each put that takes over a keep.
     inherited: BTreeMap<Name, Charges>,
-    last_round: Option<Time>,
-    settled_at: Time,
+    /// The time that this primary has seen pass, and not yet logged.
+    uncounted: Duration,
 }
 
 /// A request that waits for the log.
@@ -73,10 +74,14 @@ pub(crate) fn keep_limits(catalog: &Catalog, max_records: u64) -> BTreeMap<Tenan
     catalog.known_tenants().map(|(_, tenant)| (tenant.id, most_for(tenant.id))).collect()
 }
 
-fn end_after(cx: &Context, seconds: u32) -> u32 {
-    let now_s = cx.catalog.pins().keep_time(cx.unix_s.max(cx.time.latest_unix_s));
+/// The present second may be all but over.
+fn earliest_end(catalog: &Catalog, seconds: u32) -> u32 {
+    catalog.pins().keep_time().saturating_add(1 + seconds + seconds / DRIFT_PART)
+}
+
+fn end_after(catalog: &Catalog, seconds: u32) -> u32 {
     let step = 1 << (seconds / ROUNDING_PART).max(1).ilog2();
-    now_s.saturating_add(seconds + MARGIN_S).checked_next_multiple_of(step).unwrap_or(u32::MAX)
+    earliest_end(catalog, seconds).saturating_add(MARGIN_S).checked_next_multiple_of(step).unwrap_or(u32::MAX)
 }
 
 fn kept_until(catalog: &Catalog, name: Name) -> u32 {
@@ -91,7 +96,6 @@ fn survey(
     (tenant, request): (TenantId, &Keep),
     mut judge: impl FnMut(Name, &Record, &[Slot]) -> Kept,
 ) -> Vec<(Kept, u32)> {
-    let held = catalog.find_all(request.keys.iter().map(|&key| Name { tenant, key }));
     let last_second = unix_s.saturating_add(request.least_life_ms.div_ceil(1000));
     let mut readable = Vec::new();
     let mut of_object = |copies: &[Slot]| match directory.find(catalog, copies, &mut readable) {
@@ -103,22 +107,22 @@ fn survey(
         Err(Found::Miss) => Kept::No(NotKept::Missing),
         Err(_) => Kept::No(NotKept::Offline),
     };
-    let (mut answers, mut last) = (Vec::new(), None);
-    for (at, &key) in request.keys.iter().enumerate() {
-        let answer = match last {
-            // The put may be about to replace what the key holds.
-            _ if reservations.get(Name { tenant, key }).is_some() => Kept::Later,
-            Some((copies, answer)) if copies == held.copies(at) => answer,
-            _ => last.insert((held.copies(at), of_object(held.copies(at)))).1,
-        };
+    let mut answers = Vec::new();
+    let mut add = |answer, keys: usize| {
         match answers.last_mut() {
-            Some((same, count)) if *same == answer => *count += 1,
-            _ => answers.push((answer, 1)),
+            Some((same, count)) if *same == answer => *count += keys as u32,
+            _ => answers.push((answer, keys as u32)),
         }
-        if request.prefix && answer != Kept::Yes {
-            break;
+        answer == Kept::Yes || !request.prefix
+    };
+    catalog.find_stretches(tenant, &request.keys, |Stretch { keys, copies, .. }| {
+        let answer = of_object(copies);
+        if !copies.is_empty() && !reservations.may_replace_any() {
+            return add(answer, keys.len());
         }
-    }
+        keys.iter()
+            .all(|&key| add(if reservations.get(Name { tenant, key }).is_some() { Kept::Later } else { answer }, 1))
+    });
     answers
 }
 
@@ -137,7 +141,7 @@ impl Pins {
         if cx.out.is_backed_up() || self.keeps.waiting_keys > MAX_WAITING_KEYS {
             return cx.out.reply(caller, Reply::Overloaded);
         }
-        let (catalog, bounds, until_s) = (cx.catalog, Bounds::lazy(cx), end_after(cx, request.seconds));
+        let (catalog, bounds, until_s) = (cx.catalog, Bounds::lazy(cx), end_after(cx.catalog, request.seconds));
         let (mut granted, mut charges, mut refused) = (Vec::new(), Charges::default(), BTreeMap::new());
         survey((catalog, cx.unix_s), directory, reservations, (tenant, &request), |name, record, copies| {
             let in_log = self.keeps.granted.get(&name).filter(|it| it.0 == record.object).map(|it| it.1);
@@ -214,6 +218,7 @@ impl Pins {
                     self.shield(cx, name);
                 }
             }
+            let until_s = until_s.max(earliest_end(catalog, request.seconds));
             let judge = |name, _: &Record, _: &[Slot]| match refused.get(&name) {
                 _ if kept_until(catalog, name) >= until_s => Kept::Yes,
                 Some(&why) => Kept::No(why),
@@ -268,15 +273,22 @@ impl Pins {
         }
     }
 
-    /// Call each round. Says whether keeps may end now.
-    pub(super) fn review_keeps(&mut self, cx: &Context, reservations: &Reservations) -> bool {
+    /// Call each round, with the time since the last.
+    pub fn count_time(&mut self, cx: &mut Context, gap: Duration) {
+        if (gap <= LONGEST_GAP || probe::broken(Guard::KeepsOutwaitJumps)) && cx.catalog.pins().has_keeps() {
+            self.keeps.uncounted += gap;
+        }
+        while let Some(rest) = self.keeps.uncounted.checked_sub(SECOND) {
+            self.keeps.uncounted = rest;
+            cx.out.propose(&Command::Pin(PinCommand::KeepSecond));
+        }
+    }
+
+    /// Frees the room of the puts that have ended.
+    pub(super) fn review_inherited(&mut self, reservations: &Reservations) {
         let is_over = |&name: &Name| reservations.get(name).is_none_or(|put| put.kept_until_s == 0);
         for name in Vec::from_iter(self.keeps.inherited.keys().copied().filter(is_over)) {
             self.release_inherited(name);
         }
-        if self.keeps.last_round.replace(cx.now).is_none_or(|last| cx.now - last > LONGEST_GAP) {
-            self.keeps.settled_at = cx.now + SETTLING;
-        }
-        cx.now >= self.keeps.settled_at || probe::broken(Guard::KeepsOutwaitJumps)
     }
 }

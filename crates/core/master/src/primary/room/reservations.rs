@@ -144,6 +144,8 @@ pub(crate) struct Reservations {
     pub saving: SavingLog,
     by_name: KeyedMap<Name, Box<Reservation>>,
     later_blocks: LaterBlocks,
+    /// How many of them would replace a stored block.
+    replacing: usize,
     /// Those that have just ended. They are still in the CPU's cache, which new memory would not be.
     #[expect(clippy::vec_box, reason = "the boxes are what is kept")]
     spare: Vec<Box<Reservation>>,
@@ -162,6 +164,7 @@ impl Reservations {
             saving: SavingLog::new(hash_seed),
             later_blocks: LaterBlocks::new(*by_name.hasher()),
             by_name,
+            replacing: 0,
             spare: Vec::new(),
             commits: VecDeque::new(),
             barriers: Barriers::default(),
@@ -171,6 +174,10 @@ impl Reservations {
 
     pub fn len(&self) -> usize {
         self.by_name.len()
+    }
+
+    pub fn may_replace_any(&self) -> bool {
+        self.replacing > 0
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Reservation> {
@@ -237,6 +244,7 @@ impl Reservations {
     pub fn insert(&mut self, reservation: Reservation) {
         let name = reservation.name();
         self.later_blocks.insert(&reservation.save);
+        self.replacing += usize::from(!reservation.save.replaces.is_empty());
         let boxed = match self.spare.pop() {
             Some(mut spare) => {
                 *spare = reservation;
@@ -321,6 +329,7 @@ impl Reservations {
         (held.get().save.identity.object == object && held.get().is_proposed() == proposed).then(|| {
             self.saving.set(name, false);
             self.later_blocks.remove(&held.get().save);
+            self.replacing -= usize::from(!held.get().save.replaces.is_empty());
             held.remove()
         })
     }
@@ -334,6 +343,7 @@ impl Reservations {
             probe::reached("master: a reservation lapsed");
             self.saving.set(name, false);
             self.later_blocks.remove(&held.save);
+            self.replacing -= usize::from(!held.save.replaces.is_empty());
             *held
         };
         lapsed.map(take).collect()
