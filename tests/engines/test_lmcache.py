@@ -147,7 +147,7 @@ def test_the_models_path_is_in_no_key_that_our_connector_made(options):
 
 
 def test_what_is_saved_is_kept_if_the_server_asks(cluster, options):
-    with contextlib.closing(Connector(**options, model_id="m@1", keep=60, encrypt=True, **ANY)) as connector:
+    with contextlib.closing(Connector(**options, model_id="m@1", keep=60, encrypt=False, **ANY)) as connector:
         assert finish(connector, connector.submit_batch_set(["key"], [memoryview(os.urandom(10**5))]))[0]
         wait_for(lambda: cluster.kept_bytes(options["tenant"]) > 10**5, "the keep")
         assert finish(connector, connector.submit_batch_get(["key"], [memoryview(bytearray(10**5))]))[1] == [True]

@@ -113,7 +113,7 @@ def test_a_batch_is_saved_as_one_run(cluster, make, named):
 
 
 def test_what_is_saved_is_kept_if_the_server_asks(cluster, make, named):
-    options = named | {"keep": 60, "encrypt": True}
+    options = named | {"keep": 60, "encrypt": False}
     fill(make(options))
     wait_for(lambda: cluster.kept_bytes(named["tenant"]) > 4 * 16_000, "the keep")
     assert make(options).batch_exists(KEYS) == 4

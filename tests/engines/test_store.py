@@ -62,11 +62,11 @@ def test_copies_and_ttl_reach_the_cluster(connect, options):
     assert len(store.client.locate(KEYS[0]).addresses) == 2
 
 
-def test_encrypted_state_is_found_only_with_the_option_and_rests_unreadable(connect, cluster, options):
+def test_state_rests_encrypted_by_default(connect, cluster, options):
     bodies, buffers = [os.urandom(1000) for _ in KEYS], [bytearray(1000) for _ in KEYS]
-    assert connect(options | {"encrypt": True}).save(KEYS, bodies, soon()) == 3
-    assert connect(options).match(KEYS) == []
-    assert (connect(options | {"encrypt": True}).load(KEYS, buffers, soon()), buffers) == (3, bodies)
+    assert connect(options).save(KEYS, bodies, soon()) == 3
+    assert connect(options | {"encrypt": False}).match(KEYS) == []
+    assert (connect(options).load(KEYS, buffers, soon()), buffers) == (3, bodies)
     for extent in cluster.extents():
         with open(cluster.processes[cluster.node_of(extent)]["data"], "rb") as disk:
             assert bodies[0][:32] not in os.pread(disk.fileno(), extent["length"], extent["offset"])

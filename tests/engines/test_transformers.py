@@ -63,7 +63,7 @@ def test_only_the_common_prefix_is_loaded_and_never_the_last_token(options):
 
 def test_a_save_learns_that_its_keep_was_declined(cluster, options):
     model = tiny_model()
-    with PrefixCache(model, **options, encrypt=True) as cache:
+    with PrefixCache(model, **options, encrypt=False) as cache:
         model(torch.tensor([PROMPT]), past_key_values=(past := cache.load(PROMPT)))
         with pytest.raises(ValueError, match='"keep" must be'):
             cache.save(PROMPT, past, keep=-1)

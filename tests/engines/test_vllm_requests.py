@@ -18,7 +18,6 @@ from kvkeep.adapter.store import Store
 
 SEEDS = itertools.count()
 CHUNK = 128
-OPTIONS = PATIENT | {"encrypt": True}
 
 
 class Engine:
@@ -112,7 +111,7 @@ def test_the_canary_takes_no_block_that_the_longest_request_needs(tmp_path, opti
 
 def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_covers_them(tmp_path):
     with Cluster(tmp_path, nodes=4, disk_size="128MiB", racks=4) as cluster:
-        engine = Engine(models.gemma3(tmp_path / "model"), {"masters": cluster.masters, "keep": 600, **OPTIONS})
+        engine = Engine(models.gemma3(tmp_path / "model"), {"masters": cluster.masters, "keep": 600, **PATIENT})
         seen, racks = set(), []
         try:
             for _ in range(6):
@@ -130,7 +129,7 @@ def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_cover
 @pytest.fixture(scope="module")
 def far(cluster):
     """Prompts that another machine has saved, with their answers."""
-    engine = Engine(models.gemma3(cluster.folder / "model"), {"masters": cluster.masters, **OPTIONS})
+    engine = Engine(models.gemma3(cluster.folder / "model"), {"masters": cluster.masters, **PATIENT})
     saved = [(prompt, engine.ask(prompt)[0].expected) for prompt in map(prompt_of, [8] * 2)]
     engine.close()
     return saved
@@ -139,7 +138,7 @@ def far(cluster):
 @pytest.fixture(scope="module")
 def engine(cluster, far):
     local = {"local_cache": str(cluster.folder / "local"), "local_cache_size": "256MiB"}
-    engine = Engine(cluster.folder / "model", {"masters": cluster.masters, **OPTIONS, **local})
+    engine = Engine(cluster.folder / "model", {"masters": cluster.masters, **PATIENT, **local})
     yield engine
     engine.close()
 

@@ -29,7 +29,7 @@ class Settings:
     copies: int = 1
     ttl: float | None = None
     keep: float | None = None
-    encrypt: bool = False
+    encrypt: bool = True
     disk: str | None = None
     disk_size: int | str | None = None
     listen: str | None = None
