@@ -14,7 +14,9 @@ The docs said that both adapters refuse DeepSeek V4, and vLLM's refused context 
 | Prefill context parallelism | Each rank gets its own blocks back. Equal ones are stored more than once | Only the keys |
 | V4 in SGLang | Its main pool only numbers the pages. The first pool with bytes now stands for it in lookups | SGLang's own pools and controller, with every byte compared |
 
-All but the first need `"experimental": true` until `scripts/test-gpu` has run them.
+Once, outside CI, two V4 servers of different sizes shared 2,816 tokens, with log-probabilities equal to the last bit. At that length the indexer has to choose among keys.
+
+All but the first row need `"experimental": true` until `scripts/test-gpu` has run them.
 
 **Replayed windows stay refused.** By default V4.1 rebuilds or skips its windows, which SGLang's help calls not numerically equivalent to a full prefill.
 What is computed on top of that is not what its tokens name. The refusal gives the flag that turns replay off.
