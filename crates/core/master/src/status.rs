@@ -34,6 +34,7 @@ impl Master {
             problems.extend(self.reports.problem());
             problems.extend(self.slack.problems());
             problems.extend(self.waiting_quotas(catalog));
+            problems.extend(self.waiting_record_limit(catalog));
         }
         for (disk, owner) in self.witnesses_of_lost_history(catalog) {
             let message = match owner {
@@ -47,6 +48,12 @@ impl Master {
             problems.push(Problem::new("history_lost", disk, message));
         }
         problems
+    }
+
+    fn waiting_record_limit(&self, catalog: &Catalog) -> Option<Problem> {
+        let message = "Kept objects take all of `--max-records`, so no put fits until they end. Raise the limit, or `kvkeep purge` their tenant.";
+        let is_full = catalog.pinned().extents + catalog.pinned().tables >= self.config.max_records;
+        (is_full && catalog.pins().has_keeps()).then(|| Problem::new("record_limit_waits", "cluster", message))
     }
 
     fn waiting_quotas(&self, catalog: &Catalog) -> impl Iterator<Item = Problem> {

@@ -259,3 +259,64 @@ fn a_block_whose_disk_is_back_is_not_kept_while_a_put_may_still_replace_it() {
     assert_eq!(stage.commit(CLIENT, &put, &grants), Some(Committed::Saved));
     assert_eq!(keep(&mut stage, 0..1, 60), [(Yes, 1)]);
 }
+
+#[test]
+fn a_put_that_would_expire_first_does_not_replace_a_kept_block() {
+    let mut stage = keep_on_first(0..2, 60);
+    let both = Reserve { avoid: vec![1.into()], ttl_s: 600, ..stage.wanted(2, SMALL) };
+    stage.save(CLIENT, &both);
+    assert_eq!(keep(&mut stage, 2..3, 599), [(Yes, 1)]);
+    stage.node(0).beating = false;
+    stage.pass_ms(2000);
+    let brief = Reserve { ttl_s: 50, ..stage.wanted(0, SMALL) };
+    assert_eq!(stage.reserve(CLIENT, &brief), Reserved::Declined);
+    // The second keep's end was rounded up, past the time to live of either value.
+    for (key, ttl_s) in [(1, 70), (2, 599)] {
+        let lasting = Reserve { ttl_s, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &lasting);
+    }
+    stage.node(0).beating = true;
+    stage.pass_ms(57_000);
+    assert_eq!((stage.hits(0..3), kept_blocks(&stage)), (3, 3));
+}
+
+#[test]
+fn a_tenant_at_its_limit_can_save_again_what_it_kept_on_a_disk_that_is_away() {
+    let mut stage = keep_on_first(0..10, 60);
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(40 * 4096) });
+    assert_eq!(own(&stage).kept, own(&stage).keep_limit);
+    stage.node(0).beating = false;
+    stage.pass_ms(2000);
+    let larger = stage.wanted(0, 2 * SMALL);
+    assert_eq!(stage.reserve(CLIENT, &larger), Reserved::Declined);
+    (0..10).for_each(|key| _ = stage.put(key));
+    flood(&mut stage);
+    assert_eq!((stage.hits(0..10), kept_blocks(&stage)), (10, 10));
+}
+
+#[test]
+fn a_drain_of_kept_blocks_leaves_room_for_puts() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 2048 * 4096, 10_000);
+    put_and_keep(&mut stage, 0..400, 30);
+    stage.add_disk(1.into(), 256 * 4096, 10_000);
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    stage.pass_ms(15_000);
+    flood(&mut stage);
+    assert!((192..230).contains(&(400 - stage.namespace(0).objects)));
+    assert_eq!((keep(&mut stage, 0..400, 30), stage.hits(0..400)), (vec![(No(DiskLimit), 1)], 400));
+    assert!(problem(&stage, "copies_stuck").unwrap().contains("kept"));
+    stage.pass_ms(30_000);
+    assert_eq!(stage.namespace(0).objects, 0);
+}
+
+#[test]
+fn status_says_when_keeps_fill_a_lowered_record_limit() {
+    let mut stage = Stage::with_nodes(1);
+    put_and_keep(&mut stage, 0..16, 20);
+    stage.configure = |config| config.max_records = 12;
+    stage.restart();
+    assert!(stage.hits(0..16) == 16 && problem(&stage, "record_limit_waits").is_some());
+    stage.pass_ms(25_000);
+    assert!(stage.hits(0..16) <= 12 && problem(&stage, "record_limit_waits").is_none());
+}

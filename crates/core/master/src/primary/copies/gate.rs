@@ -15,10 +15,13 @@ use kvkeep_protocol::objects::{NoRoom, Reserved};
 use super::{MAX_UNCHECKED, found::Found};
 use crate::{
     context::Context,
-    primary::room::{
-        eviction::{Charge, Evictions},
-        loads::DiskLoad,
-        placement::{Debt, FreeRoom, Need, Placement, Position, Prefer, Put, Unplaced},
+    primary::{
+        pinning::copy_awaits_keeps,
+        room::{
+            eviction::{Charge, Evictions},
+            loads::DiskLoad,
+            placement::{Debt, FreeRoom, Need, Placement, Position, Prefer, Put, Unplaced},
+        },
     },
 };
 
@@ -128,6 +131,9 @@ impl Gate {
         name: Name,
         found: &Found,
     ) -> Result<Admitted, NotAdmitted> {
+        if copy_awaits_keeps(cx, name) {
+            return Err(Reserved::Refused(NoRoom::Pinned).into());
+        }
         let Parts { namespaces, evictions, placement } = parts;
         let record = cx.catalog.holder(name).expect("it has sources");
         let (bytes, is_move) = (record.footprint(), !found.draining.is_empty());

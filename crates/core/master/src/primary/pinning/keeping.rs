@@ -88,6 +88,25 @@ fn kept_until(catalog: &Catalog, name: Name) -> u32 {
     catalog.pins().get(name).map_or(0, |pin| pin.kept_until_s)
 }
 
+/// A put's charges, but for those that the objects which it ends make up for. `replaced` has the object of each block that it replaces.
+fn growing(catalog: &Catalog, charges: &Charges, replaced: &[(Name, &Record)]) -> Charges {
+    let mut freed = Charges::default();
+    for blocks in replaced.chunk_by(|a, b| a.0 == b.0) {
+        let (name, record) = blocks[0];
+        if blocks.len() == catalog.keys_of(record).count() {
+            freed.add(&Charges::of_stored(catalog, catalog.copies(name)));
+        }
+    }
+    let grows = |&(bound, room): &(Bound, Room)| freed.0.get(&bound).is_none_or(|&it| room.less(it) != Room::NONE);
+    Charges(charges.0.clone().into_iter().filter(grows).collect())
+}
+
+/// Whether a drain or repair of this object must wait for keeps to end, so that puts are left their part of the nodes' disks.
+/// It waits only once the bound is passed, when no keep is extended, and so not for ever.
+pub(crate) fn copy_awaits_keeps(cx: &Context, name: Name) -> bool {
+    kept_until(cx.catalog, name) > 0 && !Bounds::lazy(cx).has_room(Bound::NodesInService, Room::NONE)
+}
+
 /// Answers for each of the request's keys. `judge` does so for the objects that can be read, and will live long enough.
 fn survey(
     (catalog, unix_s): (&Catalog, u32),
@@ -230,8 +249,8 @@ impl Pins {
         }
     }
 
-    /// Call with each answer to a reserve. A put that replaces a kept block, whose disk is away, takes its keep over. If that does
-    /// not fit, the put is declined, and is among those given, which are to be aborted.
+    /// Call with each answer to a reserve. A put that replaces a kept block, whose disk is away, takes its keep over. If it does
+    /// not fit, or would expire first, the put is declined, and is among those given, which are to be aborted.
     pub fn hand_down_keeps(
         &mut self,
         cx: &mut Context,
@@ -248,12 +267,18 @@ impl Pins {
             let name = Name { tenant, key: wanted.identity.key };
             let Some(put) = reservations.get(name).filter(|put| !put.save.replaces.is_empty()) else { continue };
             let replaced = put.save.keys().iter().filter_map(|&key| catalog.live_holder(Name { tenant, key }));
-            let until_s = replaced.map(|record| kept_until(catalog, Name { tenant, key: record.key })).max();
-            let Some(until_s) = until_s.filter(|&it| it > 0) else { continue };
+            let mut kept = Vec::from_iter(replaced.map(|record| (Name { tenant, key: record.key }, record)));
+            kept.retain(|&(old, _)| kept_until(catalog, old) > 0);
+            let Some(until_s) = kept.iter().map(|&(old, _)| kept_until(catalog, old)).max() else { continue };
+            let expires_first = kept.iter().any(|&(old, record)| {
+                let left_s = kept_until(catalog, old).saturating_sub(catalog.pins().keep_time());
+                let end = put.save.terms.expires_unix_s;
+                put.save.terms.expired(cx.unix_s.saturating_add(left_s)) && !record.terms().expired(end)
+            });
             let size = (put.footprint(), put.save.keys().len() as u64);
             let charges = Charges::of(catalog, tenant, size, put.homes(catalog).map(Some));
             self.release_inherited(name);
-            if self.lack_of_room(&bounds, &charges).is_some() {
+            if expires_first || self.lack_of_room(&bounds, &growing(catalog, &charges, &kept)).is_some() {
                 *answer = Reserved::Declined;
                 cx.out.totals.declined += size.1;
                 declined.push((name.key, wanted.identity.object));
