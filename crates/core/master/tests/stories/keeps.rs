@@ -320,3 +320,20 @@ fn status_says_when_keeps_fill_a_lowered_record_limit() {
     stage.pass_ms(25_000);
     assert!(stage.hits(0..16) <= 12 && problem(&stage, "record_limit_waits").is_none());
 }
+
+/// B710.
+#[test]
+fn a_kept_object_is_repaired_and_drained_while_a_lowered_quota_waits_for_it() {
+    let mut stage = Stage::with_nodes(4);
+    let put = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
+    let grants = stage.save(CLIENT, &put);
+    assert_eq!(keep(&mut stage, 0..1, 600), [(Yes, 1)]);
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(1) });
+    stage.nodes.get_mut(&grants[0].namespace).unwrap().beating = false;
+    stage.pass_ms(2000);
+    stage.admin(AdminRequest::Forget(grants[0].namespace));
+    stage.admin(AdminRequest::Drain { namespace: grants[1].namespace, on: true });
+    stage.pass_ms(5000);
+    let Found::Hit(stored) = stage.find(0) else { panic!() };
+    assert!(stored.copies.len() == 2 && stored.copies.iter().all(|it| it.namespace != grants[1].namespace));
+}

@@ -150,7 +150,7 @@ impl Gate {
         let is_bereft = is_short && record.is_bereft();
         let was_evicted = is_short && !is_bereft && !is_move;
         let stands_in_for = found.draining.first().filter(|_| !is_bereft).map(|&slot| cx.catalog.namespace_of(slot));
-        let is_counted = is_bereft || was_evicted;
+        let is_counted = is_bereft && !is_kept_past_quota(cx.catalog, name) || was_evicted;
         let charge = if is_counted { Charge::of(cx.catalog, name.tenant, bytes, 1) } else { Charge::NONE };
         let is_within_limits = match was_evicted {
             true => evictions.is_far_from_limits(cx, charge),
@@ -244,6 +244,13 @@ pub(super) fn admit_spare(
     let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, FreeRoom::Spare(&has_time));
     let home = place(&need).or_else(|| has_racks.then(|| place(&anywhere))?)?;
     Some(Admitted { home, charge, debt: None, stands_in_for: None })
+}
+
+/// A lowered quota waits for such an object, with all of the copies that it asked for.
+fn is_kept_past_quota(catalog: &Catalog, name: Name) -> bool {
+    let quota = catalog.tenant_number(name.tenant).and_then(|tenant| catalog.tenant(tenant).quota);
+    catalog.pins().get(name).is_some_and(|pin| pin.kept_until_s > 0)
+        && quota.is_some_and(|quota| catalog.pins().held_by(name.tenant).bytes > quota)
 }
 
 fn need(name: Name, bytes: u64, found: &Found) -> Need<'_> {
