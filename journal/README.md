@@ -43,6 +43,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Space speed](space-speed.md) | How do taking and releasing space stay cheap on a cold fleet? |
 | | [Eviction policy](eviction-policy.md) | Which blocks stay? |
 | | [Pins](pins.md) | What is pinned, who says so, and when does it end? |
+| | [Keeps](keeps.md) | How is a save promised a lifetime, and by which clock? |
 | | [Key spaces](key-spaces.md) | How does an operator see that a fleet is split? |
 | | [Room](room.md) | What does a put do when it finds no room, and who goes first? |
 | | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
