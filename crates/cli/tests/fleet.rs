@@ -40,6 +40,7 @@ fn shape(nodes: usize, objects: u64) -> Shape {
         records: RECORDS,
         ballast: 0,
         ballast_run: 1,
+        ballast_disks: 0,
         masters: 3,
         nodes,
         disks_per_node: 1,

@@ -87,8 +87,8 @@ struct Disk {
 
 impl Ballast {
     /// Mounts disks that `records` will just fill.
-    pub fn mount(cluster: &Cluster, records: u64, run_blocks: usize) -> Result<Self> {
-        let count = records.div_ceil(RECORDS_PER_DISK) as usize;
+    pub fn mount(cluster: &Cluster, records: u64, run_blocks: usize, least_disks: u64) -> Result<Self> {
+        let count = records.div_ceil(RECORDS_PER_DISK).max(least_disks.min(records)) as usize;
         let each = records.div_ceil(count.max(1) as u64);
         let start = |host: usize| {
             let disks = (host..count).step_by(HOSTS).map(|number| Disk::new(number, each)).collect::<Result<_>>()?;

@@ -126,6 +126,7 @@ fn start(args: &CrowdArgs) -> Result<Fleet> {
         records: args.records,
         ballast: 0,
         ballast_run: 1,
+        ballast_disks: 0,
         masters: 3,
         nodes: args.nodes,
         disks_per_node: 2,

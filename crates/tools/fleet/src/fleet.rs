@@ -39,6 +39,8 @@ pub struct Shape {
     pub ballast: u64,
     /// The blocks of each of those records.
     pub ballast_run: u16,
+    /// The fewest that it lies on.
+    pub ballast_disks: u16,
     pub masters: usize,
     pub nodes: usize,
     pub disks_per_node: usize,
@@ -116,7 +118,7 @@ impl Fleet {
         Ok(Self {
             worker: Worker::new(vec![cluster.client_config(TENANT); shape.clients], Ledger::default())?,
             lenders: None,
-            ballast: Ballast::mount(&cluster, shape.ballast, shape.ballast_run.into())?,
+            ballast: Ballast::mount(&cluster, shape.ballast, shape.ballast_run.into(), shape.ballast_disks.into())?,
             findings: Findings::default(),
             admin: cluster.admin()?,
             evicted: 0,

@@ -5,6 +5,7 @@
 mod ballast;
 mod crowd;
 mod fleet;
+mod idle;
 mod ledger;
 mod phases;
 mod remote;
@@ -48,6 +49,12 @@ pub struct Args {
     /// Make each record of ballast a run of this many blocks, and each save one such run.
     #[arg(long, default_value_t = 1, value_name = "BLOCKS", value_parser = clap::value_parser!(u16).range(1..=256))]
     ballast_run: u16,
+    /// Spread the ballast over at least this many disks. By default each holds 150,000 records.
+    #[arg(long, default_value_t = 0, value_name = "DISKS", requires = "ballast", value_parser = clap::value_parser!(u16).range(..=30_000))]
+    ballast_disks: u16,
+    /// After the fill, open this many more connections to the primary, which ask for nothing.
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    idle_connections: usize,
     /// Before the cold phase, put ballast until a snapshot is due, so that the start replays the most log that it can.
     #[arg(long, requires = "ballast")]
     longest_log: bool,
@@ -134,6 +141,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         records,
         ballast: args.ballast,
         ballast_run: args.ballast_run,
+        ballast_disks: args.ballast_disks,
         masters,
         nodes,
         disks_per_node: disks,
@@ -145,6 +153,7 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         master_args: Vec::new(),
     };
     let mut run = Run::start(&args, Fleet::start(shape)?, report)?;
+    let _idle = (args.idle_connections > 0).then(|| run.connect_idle()).transpose()?;
     for &phase in Phase::value_variants().iter().filter(|phase| args.only.is_empty() || args.only.contains(phase)) {
         run.phase(phase)?;
     }

@@ -21,6 +21,7 @@ use crate::{
     Kind::{Get, Lookup, Put},
     Stream, Tally, Traffic, disk_bytes,
     fleet::TENANT,
+    idle,
     report::Report,
 };
 
@@ -118,6 +119,16 @@ impl<'a> Run<'a> {
             Phase::Cold => self.cold(),
         }?;
         self.audit(false)
+    }
+
+    pub fn connect_idle(&mut self) -> Result<impl Sized + use<>> {
+        let (primary, count) = (self.fleet.primary()?.0, self.args.idle_connections);
+        let master = &self.fleet.cluster.masters[primary];
+        let before = Resources::of(master)?.resident_bytes;
+        let connections = idle::connect(&self.fleet.cluster, &master.address, count)?;
+        let grown = Resources::of(master)?.resident_bytes.saturating_sub(before);
+        self.report.measured("bytes_per_idle_connection", grown as f64 / count as f64)?;
+        Ok(connections)
     }
 
     /// Lets other programs load the cluster.
