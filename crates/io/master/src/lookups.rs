@@ -62,11 +62,10 @@ impl LookupService {
         }
         let mut queue = self.queue.lock();
         let now = self.now();
-        for (caller, tenant, mut lookup) in lookups.drain(..) {
-            // A connection whose window is full replaces each lookup as it is answered. Its own would always be the newest,
-            // and bury those of other clients for as long as it kept sending.
-            lookup.yields |= caller._room.semaphore().available_permits() < lookup.weight();
-            queue.push(now, caller, tenant, lookup);
+        for (caller, tenant, lookup) in lookups.drain(..) {
+            // Each unanswered lookup holds a reference to its connection's window.
+            let unanswered = Arc::strong_count(caller._room.semaphore());
+            queue.push_one_of(unanswered, now, caller, tenant, lookup);
         }
         drop(queue);
         self.has_work.notify_one();

@@ -3,6 +3,9 @@
 //! The newest go first. In an overload most are then still on time, where in order of arrival all would be late. The rest
 //! stay unanswered, which costs nothing and is what slows their clients: a client sends nothing more to a master that is
 //! late with an answer. They are answered as soon as there is time, so the clients are back when the overload ends.
+//!
+//! A connection that keeps sending regardless would always have the newest, and bury the others' for good. So past a number, its
+//! lookups go after all others.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -15,6 +18,8 @@ use super::{Lookups, Source};
 const TURN_WEIGHT: usize = 256;
 /// A master that has other lookups to get on with polls no more often than this.
 const BUSY_POLL_PERIOD: Duration = Duration::from_millis(1);
+/// Unanswered lookups of one connection. They are a millisecond of work.
+const EXCESS_FROM: usize = 256;
 /// How often a lookup that was put off is tried again.
 const PUT_OFF_FOR: Duration = Duration::from_millis(3);
 
@@ -26,6 +31,7 @@ pub struct LookupQueue<T> {
     unconfirmed: VecDeque<Waiting<T>>,
     timely: VecDeque<Waiting<T>>,
     yielding: VecDeque<Waiting<T>>,
+    excess: VecDeque<Waiting<T>>,
     /// With when to try each again.
     put_off: VecDeque<(Time, Waiting<T>)>,
 }
@@ -36,6 +42,7 @@ pub struct Waiting<T> {
     pub lookup: Lookup,
     pub arrived: Time,
     round: Round,
+    is_excess: bool,
 }
 
 /// What to do now.
@@ -63,17 +70,22 @@ impl<T> LookupQueue<T> {
             unconfirmed: VecDeque::new(),
             timely: VecDeque::new(),
             yielding: VecDeque::new(),
+            excess: VecDeque::new(),
             put_off: VecDeque::new(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.unconfirmed.is_empty() && self.timely.is_empty() && self.yielding.is_empty() && self.put_off.is_empty()
+        self.unconfirmed.is_empty() && !self.has_confirmed() && self.put_off.is_empty()
     }
 
     /// Whether any lookup waits only for a turn.
     pub fn has_cleared(&self) -> bool {
-        self.lookups.can_answer() && !(self.timely.is_empty() && self.yielding.is_empty())
+        self.lookups.can_answer() && self.has_confirmed()
+    }
+
+    fn has_confirmed(&self) -> bool {
+        !(self.timely.is_empty() && self.yielding.is_empty() && self.excess.is_empty())
     }
 
     /// Whether a turn might give more now than the last did, if this master's log has grown.
@@ -82,7 +94,13 @@ impl<T> LookupQueue<T> {
     }
 
     pub fn push(&mut self, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
-        self.unconfirmed.push_back(Waiting { caller, tenant, lookup, arrived: now, round: self.polls.next_round() });
+        self.push_one_of(1, now, caller, tenant, lookup);
+    }
+
+    /// For a lookup whose connection has so many `unanswered`.
+    pub fn push_one_of(&mut self, unanswered: usize, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
+        let (round, is_excess) = (self.polls.next_round(), unanswered > EXCESS_FROM);
+        self.unconfirmed.push_back(Waiting { caller, tenant, lookup, arrived: now, round, is_excess });
     }
 
     /// Takes back a lookup that could not be answered yet.
@@ -97,7 +115,7 @@ impl<T> LookupQueue<T> {
     /// Call after each push or reply, after a turn that cleared any, and every few milliseconds while any wait.
     pub fn take_turn(&mut self, now: Time) -> Turn<T> {
         let mut turn = Turn { polls: Vec::new(), cleared: Vec::new(), dropped: Vec::new() };
-        for queue in [&mut self.unconfirmed, &mut self.timely, &mut self.yielding] {
+        for queue in [&mut self.unconfirmed, &mut self.timely, &mut self.yielding, &mut self.excess] {
             turn.dropped.extend(std::iter::from_fn(|| queue.pop_front_if(|oldest| oldest.is_too_late(now))));
         }
         let published = self.lookups.published();
@@ -129,7 +147,11 @@ impl<T> LookupQueue<T> {
     fn admit_confirmed(&mut self, log: &LogEnd) {
         let confirmed = self.polls.confirmed(log);
         while let Some(waiting) = self.unconfirmed.pop_front_if(|waiting| waiting.round <= confirmed) {
-            if waiting.lookup.yields { &mut self.yielding } else { &mut self.timely }.push_back(waiting);
+            match (waiting.is_excess, waiting.lookup.yields) {
+                (true, _) => self.excess.push_back(waiting),
+                (false, true) => self.yielding.push_back(waiting),
+                (false, false) => self.timely.push_back(waiting),
+            }
         }
     }
 
@@ -138,6 +160,6 @@ impl<T> LookupQueue<T> {
         if due.is_some() || !can_answer {
             return due;
         }
-        self.timely.pop_back().or_else(|| self.yielding.pop_back())
+        self.timely.pop_back().or_else(|| self.yielding.pop_back()).or_else(|| self.excess.pop_back())
     }
 }

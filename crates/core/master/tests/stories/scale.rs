@@ -298,3 +298,25 @@ fn a_burst_of_puts_on_a_full_disk_takes_little_of_any_one_flush() {
     let catalog = crowd.stage.master.catalog();
     assert!(growing.iter().all(|&key| catalog.holder(kvkeep_catalog::Name { tenant: tenant(), key }).is_some()));
 }
+
+#[test]
+fn a_connection_that_never_stops_asking_buries_no_other_lookup() {
+    let stage = Stage::with_nodes(1);
+    let (mut queue, now) =
+        (kvkeep_master::LookupQueue::new(stage.master.lookups(), 1), kvkeep_protocol::Time(stage.now));
+    let lookup = |yields| Lookup { yields, ..Lookup::of(vec![1.into()]) };
+    queue.push(now, "timely", tenant(), lookup(false));
+    queue.push(now, "yielding", tenant(), lookup(true));
+    let (mut unanswered, mut others) = (0, Vec::new());
+    for _ in 0..20 {
+        while unanswered < 2000 {
+            unanswered += 1;
+            queue.push_one_of(unanswered, now, "flood", tenant(), lookup(false));
+        }
+        for waiting in queue.take_turn(now).cleared {
+            if waiting.caller == "flood" { unanswered -= 1 } else { others.push(waiting.caller) }
+        }
+        assert!(unanswered < 2000);
+    }
+    assert_eq!(others, ["timely", "yielding"]);
+}
