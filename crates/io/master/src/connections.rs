@@ -21,7 +21,7 @@ use kvkeep_protocol::{
     Address, ConnectionId, Principal,
     control::{FromMaster, ToMaster},
     frame,
-    limits::{LOOKUP_WINDOW, MAX_PREFIX_BATCH, max_lookup_keys},
+    limits::max_lookup_keys,
     objects::Request,
     relay::{RelayedReply, RelayedRequest, Route},
 };
@@ -36,7 +36,7 @@ use crate::{
     dumps::{Dumps, UNREAD_LIMIT},
     event::{Event, Events, Received},
     large_replies::LargeReplies,
-    lookups::{Caller, LookupService},
+    lookups::{self, Caller, LookupService},
     peers::{Frame, MAX_RELAYED_BYTES, Peers},
     relay::Relay,
 };
@@ -108,7 +108,7 @@ impl Connections {
 
     async fn read(&self, connection: &Connection, reader: &mut FrameReader) -> io::Result<Infallible> {
         let sender = &connection.sender;
-        let lookup_window = Arc::new(Semaphore::new(LOOKUP_WINDOW + MAX_PREFIX_BATCH));
+        let lookup_window = Arc::new(Semaphore::new(lookups::WINDOW));
         // Lookups that came together are queued together, so that their replies leave in one packet too.
         let mut lookups = Vec::new();
         loop {

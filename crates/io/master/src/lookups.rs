@@ -15,6 +15,7 @@ use kvkeep_protocol::{
     Address, RequestId, TenantId, Time,
     control::FromMaster,
     frame,
+    limits::{LOOKUP_WINDOW, MAX_PREFIX_BATCH},
     objects::{Lookup, Reply},
 };
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ use crate::peers::{Frame, Peers};
 
 /// How often lookups that wait are looked over when nothing happens.
 const RECHECK: Duration = Duration::from_millis(2);
+/// The weight of lookups that are read from one connection before any is answered.
+pub const WINDOW: usize = LOOKUP_WINDOW + MAX_PREFIX_BATCH;
 
 pub struct Caller {
     pub sender: FrameSender,
@@ -63,9 +66,8 @@ impl LookupService {
         let mut queue = self.queue.lock();
         let now = self.now();
         for (caller, tenant, lookup) in lookups.drain(..) {
-            // Each unanswered lookup holds a reference to its connection's window.
-            let unanswered = Arc::strong_count(caller._room.semaphore());
-            queue.push_one_of(unanswered, now, caller, tenant, lookup);
+            let others = WINDOW - caller._room.semaphore().available_permits() - lookup.weight();
+            queue.push_beside(others, now, caller, tenant, lookup);
         }
         drop(queue);
         self.has_work.notify_one();

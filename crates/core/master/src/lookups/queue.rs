@@ -4,7 +4,7 @@
 //! stay unanswered, which costs nothing and is what slows their clients: a client sends nothing more to a master that is
 //! late with an answer. They are answered as soon as there is time, so the clients are back when the overload ends.
 //!
-//! A connection that keeps sending regardless would always have the newest, and bury the others' for good. So past a number, its
+//! A connection that keeps sending regardless would always have the newest, and bury the others' for good. So past a limit, its
 //! lookups go after all others.
 
 use std::{collections::VecDeque, time::Duration};
@@ -18,8 +18,8 @@ use super::{Lookups, Source};
 const TURN_WEIGHT: usize = 256;
 /// A master that has other lookups to get on with polls no more often than this.
 const BUSY_POLL_PERIOD: Duration = Duration::from_millis(1);
-/// Unanswered lookups of one connection. They are a millisecond of work.
-const EXCESS_FROM: usize = 256;
+/// The weight of one connection's unanswered lookups: 256 lone keys, or two prompts of 1,024 blocks.
+const EXCESS_FROM: usize = 2048;
 /// How often a lookup that was put off is tried again.
 const PUT_OFF_FOR: Duration = Duration::from_millis(3);
 
@@ -94,12 +94,12 @@ impl<T> LookupQueue<T> {
     }
 
     pub fn push(&mut self, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
-        self.push_one_of(1, now, caller, tenant, lookup);
+        self.push_beside(0, now, caller, tenant, lookup);
     }
 
-    /// For a lookup whose connection has so many `unanswered`.
-    pub fn push_one_of(&mut self, unanswered: usize, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
-        let (round, is_excess) = (self.polls.next_round(), unanswered > EXCESS_FROM);
+    /// For a lookup whose connection has `others` of this weight unanswered.
+    pub fn push_beside(&mut self, others: usize, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
+        let (round, is_excess) = (self.polls.next_round(), others >= EXCESS_FROM);
         self.unconfirmed.push_back(Waiting { caller, tenant, lookup, arrived: now, round, is_excess });
     }
 

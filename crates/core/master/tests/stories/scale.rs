@@ -311,7 +311,7 @@ fn a_connection_that_never_stops_asking_buries_no_other_lookup() {
     for _ in 0..20 {
         while unanswered < 2000 {
             unanswered += 1;
-            queue.push_one_of(unanswered, now, "flood", tenant(), lookup(false));
+            queue.push_beside((unanswered - 1) * lookup(false).weight(), now, "flood", tenant(), lookup(false));
         }
         for waiting in queue.take_turn(now).cleared {
             if waiting.caller == "flood" { unanswered -= 1 } else { others.push(waiting.caller) }
