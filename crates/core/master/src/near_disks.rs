@@ -46,23 +46,27 @@ pub(crate) struct NearDisk {
     heard: Time,
 }
 
-/// By link too, since a disk and its clone each store a recovery for themselves.
 #[derive(Default)]
-pub(crate) struct NearDisks(BTreeMap<(NamespaceId, ConnectionId), NearDisk>);
+pub(crate) struct NearDisks {
+    /// By link too, since a disk and its clone each store a recovery for themselves.
+    files: BTreeMap<(NamespaceId, ConnectionId), NearDisk>,
+    /// The latest recovery to be ordered, with the marks that the master which took that order had been shown.
+    ordered: (Recovery, Vec<Mark>),
+}
 
 impl NearDisks {
     pub fn heard(&mut self, now: Time, link: ConnectionId, disk: NamespaceId, is_lent: bool) -> &mut NearDisk {
-        let near = self.0.entry((disk, link)).or_default();
+        let near = self.files.entry((disk, link)).or_default();
         (near.link, near.is_lent, near.heard) = (link, is_lent, now);
         near
     }
 
     pub fn tick(&mut self, now: Time) {
-        self.0.retain(|_, near| now - near.heard < BELIEVED_FOR);
+        self.files.retain(|_, near| now - near.heard < BELIEVED_FOR);
     }
 
     pub fn all(&self) -> impl Iterator<Item = (NamespaceId, &NearDisk)> {
-        self.0.iter().map(|(&(disk, _), near)| (disk, near))
+        self.files.iter().map(|(&(disk, _), near)| (disk, near))
     }
 
     pub fn of_nodes(&self) -> impl Iterator<Item = (NamespaceId, &NearDisk)> {
@@ -71,7 +75,7 @@ impl NearDisks {
 
     /// Of a node's files with this id, the one that has stored the latest recovery.
     pub fn of_node(&self, disk: NamespaceId) -> Option<&NearDisk> {
-        let files = self.0.range((disk, ConnectionId(0))..=(disk, ConnectionId(u64::MAX)));
+        let files = self.files.range((disk, ConnectionId(0))..=(disk, ConnectionId(u64::MAX)));
         files.map(|(_, near)| near).filter(|near| !near.is_lent && !near.is_false).max_by_key(|near| near.stored)
     }
 
@@ -83,4 +87,28 @@ impl NearDisks {
     pub fn latest_recovery(&self) -> Recovery {
         self.of_nodes().map(|(_, near)| near.latest).max().unwrap_or_default()
     }
+
+    pub fn marks(&self) -> Vec<Mark> {
+        self.of_nodes().filter_map(|(_, near)| near.seen).collect()
+    }
+
+    pub fn note_order(&mut self, recovery: Recovery, marks: Vec<Mark>) {
+        self.ordered = (recovery, marks);
+    }
+
+    /// The marks of the disks that this recovery has reached. The master that wins its election may not have heard them itself.
+    pub fn shown_to(&self, recovery: Recovery) -> Vec<Mark> {
+        let (ordered, marks) = &self.ordered;
+        [self.marks(), if *ordered == recovery { marks.clone() } else { Vec::new() }].concat()
+    }
+}
+
+#[test]
+fn marks_that_were_shown_at_an_order_count_for_that_recovery_alone() {
+    let (mut disks, recovery) = (NearDisks::default(), Recovery { number: 1, id: 7 });
+    let [earlier, present] = [5, 9].map(|position| Mark { epoch: Epoch(1), position, nonce: 0, signature: 0 });
+    disks.note_order(recovery, vec![earlier]);
+    disks.heard(Time::default(), ConnectionId(1), 1.into(), false).seen = Some(present);
+    assert_eq!(disks.shown_to(recovery), [present, earlier]);
+    assert_eq!(disks.shown_to(Recovery { id: 8, ..recovery }), [present]);
 }

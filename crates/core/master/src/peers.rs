@@ -1,7 +1,12 @@
 //! What a master says to the others, apart from the polls that lookups make on their own threads.
 
 use kvkeep_consensus::PeerMessage;
-use kvkeep_protocol::{Address, Time, admin::Busy, wire::Wire};
+use kvkeep_protocol::{
+    Address, Time,
+    admin::Busy,
+    mount::{Mark, Recovery},
+    wire::Wire,
+};
 
 use crate::{Effect, Master, briefing::Briefing, lookups::Uses, role::Role};
 
@@ -17,6 +22,8 @@ pub enum ToPeer {
     Busy(Busy),
     /// Where the sender stands.
     Rack(Option<String>),
+    /// Ahead of an order to recover: the marks of the disks that the sender has within reach.
+    Shown(Recovery, Vec<Mark>),
 }
 
 impl Master {
@@ -27,6 +34,7 @@ impl Master {
             ToPeer::Briefing(_) => {}
             ToPeer::Uses(uses) => self.lookups.add_uses(uses),
             ToPeer::Rack(rack) => self.master_racks.heard(from, rack),
+            ToPeer::Shown(recovery, marks) => self.near_disks.note_order(recovery, marks),
             ToPeer::Busy(busy) => self.slack.heard(now, from, busy),
         }
     }

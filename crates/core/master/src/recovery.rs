@@ -20,7 +20,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use crate::{
-    Master,
+    Effect, Master, ToPeer,
     context::Caller,
     departures::{departed, location},
     near_disks::{may_be_genuine, sign},
@@ -67,8 +67,17 @@ impl Master {
         if self.consensus.reaches_every_member() || times == self.catalog().times_forced().unwrap_or(0) {
             return TermCommand::Forced { times, at_start, without_loss: false };
         }
-        let shown = self.near_disks.of_nodes().filter_map(|(_, near)| near.seen).collect();
+        let shown = self.near_disks.shown_to(self.consensus.latest_recovery_in_reach());
         TermCommand::ForcedApart { times, at_start, shown }
+    }
+
+    fn force_recovery(&mut self, order: Order) -> Result<(), Refused> {
+        let marks = self.near_disks.marks();
+        for to in self.consensus.peers() {
+            self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Shown(order.recovery, marks.clone()) });
+        }
+        self.near_disks.note_order(order.recovery, marks);
+        self.consensus.force_recovery(order)
     }
 
     /// Call with every message from a disk, and returns whether the primary is to see it.
@@ -258,7 +267,7 @@ impl Master {
                 // A roll call that names no witnesses would end on silence.
                 let has_witnesses = are_most_witnesses(&self.catalog(), |_| true).is_some();
                 let keeps = if has_witnesses { Keeps::IfWitnessed } else { Keeps::IfIntact };
-                self.consensus.force_recovery(Order { recovery, keeps })
+                self.force_recovery(Order { recovery, keeps })
             }
         };
         self.begun_recovery.take_if(|_| begun.is_ok());
@@ -323,7 +332,7 @@ impl Master {
         }
         let recovery = self.next_recovery(self.near_disks.latest_recovery());
         (self.begun_recovery, self.news) = (None, true);
-        self.consensus.force_recovery(Order { recovery, keeps })
+        self.force_recovery(Order { recovery, keeps })
     }
 
     /// Whether the purge waits for a promotion, which this begins. A lent disk's mark from an epoch before its tenant's
