@@ -7,7 +7,7 @@
 
 mod slots;
 
-use std::{collections::BTreeSet, mem, ops::Range, time::Duration};
+use std::{collections::BTreeSet, mem, ops::Range};
 
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
@@ -527,12 +527,6 @@ impl Task for Load {
 
     fn queued(&mut self, cx: &mut Context, id: TransferId, buffer: usize, backlog: Backlog) {
         let Some(index) = self.reader(buffer) else { return };
-        // A read that will be on time here gains nothing by moving, and what a peer can serve should spare the node.
-        let done_at = cx.now + Duration::from_micros(backlog.micros.into());
-        if self.terms.recompute.is_some() && done_at <= self.terms.due(self.bytes_ahead[index]).min(self.terms.deadline)
-        {
-            return;
-        }
         let slot = &mut self.slots[index];
         if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
             if referral.leave_if_busier(cx, backlog) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvkeep_client_core::*;
 use kvkeep_protocol::{
-    data::{Backlog, Refusal},
+    data::Refusal,
     objects::{Found, Reply},
 };
 
@@ -132,18 +132,6 @@ fn one_node_fills_the_window_only_if_no_other_has_anything_to_send() {
         let mut stage = Stage::new();
         load_from(&mut stage, &Vec::from_iter(homes.chunks(1)));
         assert_eq!(Vec::from_iter(stage.running.iter().map(|job| job.buffer).take(4)), begun);
-    }
-}
-
-#[test]
-fn a_read_leaves_a_queue_only_if_it_would_be_late_there() {
-    for (micros, moves) in [(90_000, false), (110_000, true)] {
-        let mut stage = Stage::new();
-        load_from(&mut stage, &[&[1, 2]]);
-        let first = stage.running[0].clone();
-        stage.machine.queued(stage.now, first.begin.id, Backlog { micros, own_micros: 1000 });
-        stage.collect();
-        assert_eq!(stage.running[0].node != first.node, moves);
     }
 }
 
