@@ -61,6 +61,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Growing a disk](growing-a-disk.md) | Where does the index go when a disk grows? |
 | Data path | [Node scheduler](node-scheduler.md) | Who decides what moves when links are full? |
 | | [Recompute rate](recompute-rate.md) | What should a load do when it falls behind? |
+| | [Catching up](catching-up.md) | What limits capacity past 100 requests a second? |
 | | [Tenants' turns](tenants-turns.md) | How do tenants share a node's link? |
 | | [Lanes](lanes.md) | How do bytes get between a client and 400 nodes? |
 | | [Encrypting bodies](encrypting-bodies.md) | TLS on every body, or bodies encrypted once? |

@@ -37,7 +37,7 @@ A trace of every read, at full size and 110 a second, had 69% of found bytes on 
 
 - Most losses were heads that were cut while their next block was queued or moving.
 - The sign of overload, that a twentieth of recent bytes came late, was often on. It made every load cut at its first delay.
-- In a surge that sign went off again after about ten good loads, though nothing had changed. Loads then fell behind, and lost their heads too.
+- In a surge, loads still fell behind and lost their heads: 8.3% of found bytes came late, against 3.4% now. That sign came on only after such losses, and ten good loads ended it.
 - A cut left 10 ms to return. On a busy machine the client counted 88.0% on time, and the replay 85.5%.
 - Four neighbouring blocks lie on one node, and a whole prompt may lie on one peer. One busy source could so fill a window.
 

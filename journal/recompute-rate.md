@@ -1,7 +1,7 @@
 # What should a load do when it falls behind?
 
 **Chosen:** the caller states its recompute rate. The client asks for blocks as they fall due, within a window. A load may fall behind, unless
-that has lately wasted bytes. [The manual](../docs/under-load.md#the-recompute-rate) has the rules.
+that has lately wasted bytes. [The manual](../docs/under-load.md#the-recompute-rate) has the rules. [A later entry](catching-up.md) replaced the rule for falling behind.
 
 ## The problem
 
