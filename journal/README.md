@@ -21,6 +21,9 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Seeds after the five rules](seeds-after-the-five-rules.md) | Which of the simulator's failures were the product's, and which its own? |
 | | [No guess drops data](no-guess-drops-data.md) | When is a disk gone, its holder dead, or an object's time over? |
 | | [Cluster name](cluster-name.md) | Which cluster does a process believe, when an address can lead to another? |
+| | [Levels](levels.md) | When may a new release write what the last can't read, and what does an upgrade cost? |
+| | [Backups](backups.md) | What can a backup of the masters safely bring back? |
+| | [Naming the commit](naming-the-commit.md) | How does `--version` know it, without needless rebuilds? |
 | | [Signed marks](signed-marks.md) | Why can't one disk stop the cluster by claiming lost history? |
 | | [Security](security.md) | What do certificates name, and how are they rotated? |
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |
