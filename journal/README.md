@@ -41,6 +41,10 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Put threads](put-threads.md) | What can leave the core thread, and why are grants and apply still serial? |
 | | [Starts and pauses](starts-and-pauses.md) | How does a master of 60 million records start, take over and snapshot without a long wait? |
 | | [Finding blocks in runs](finding-blocks-in-runs.md) | How do the masters hold billions of small blocks, and what does that cost in CPU and hits? |
+| | [What a run costs](run-speed.md) | Where do an evicting save's instructions go? |
+| | [Packed hit rate](packed-hit-rate.md) | What do partial last blocks and large neighbours cost in hits? |
+| | [Buried lookups](buried-lookups.md) | Why did a busy master keep lookups for five seconds? |
+| | [The masters' ceilings](master-ceilings.md) | What stopped billions of blocks, other than memory? |
 | | [One master group](one-master-group.md) | Where does it run out, why not several, and what would ten times the fleet take? |
 | Space | [Extents](extents.md) | One extent an object, or several? |
 | | [Space speed](space-speed.md) | How do taking and releasing space stay cheap on a cold fleet? |

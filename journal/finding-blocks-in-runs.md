@@ -1,5 +1,7 @@
 # Finding blocks in runs
 
+Later entries change its [speed](run-speed.md), [hit rate](packed-hit-rate.md), [ceilings](master-ceilings.md) and [slow lookups](buried-lookups.md).
+
 ## The problem
 
 A block cost a master 130 bytes and 7 µs, whatever its size. The agent fleet holds 13 billion, which would take 1.7 TB. So consecutive

@@ -46,6 +46,28 @@ of the changes that it has seen.
 **Chosen:** one group. It takes 1.3 to 3.5 times the design's puts in prefixes, which is how engines save. It has no slack at the design's peak in lone keys, and at 60 million records
 falls short of it.
 
+## Where a group ends with runs
+
+These are single runs of `kvkeep bench fleet` with `--ballast-disks` and `--idle-connections`, at load averages of 60 to 160 on 32 cores. A process there may have 20,000 files open, so 30,000 connections were not tried.
+
+| Size | Measured |
+|---|---|
+| 432 million blocks in runs of 24, one master | 37 bytes a block after the fill, and 34 after a start. A snapshot takes 9 to 10 s, and the folder 16 GB. The slowest lookup took 18 ms beside evicting saves, and 60 through a snapshot. A cold start took 6.6 s |
+| 2,000 disks and 4 million records, three masters | All disks were open 0.4 s after a kill and 1.1 s after a freeze, with half of them remounting |
+| The same with 18,000 idle connections, one master | 110,000 evicting puts a second. Each connection takes 24 KB, and all of them half a core. A status is 1.5 MB, and takes 110 ms |
+
+Neither disks nor connections broke anything. What runs out, in order, by arithmetic from those:
+
+| | Runs out at | At 13 billion blocks |
+|---|---|---|
+| A cold start of 15 s. One thread reads the snapshot | 1 billion blocks | 200 s, and as long for a standby's load |
+| Saves, on [one thread](run-speed.md) | 4 times the agent fleet's 156,000 a second | |
+| Memory | 11 billion blocks in three quarters of 512 GB | 440 GB |
+| `--max-records`, which stops at 4 billion | 16 billion blocks | |
+| `--max-connections`, 32,768 by default | 30,000 clients and 2,000 nodes just fit | |
+
+So starts and memory call for groups before speed does. Sixteen groups would each hold 800 million blocks in 28 GB, and start in 13 s. They take all that is listed below, and one thing more: a lone `get` or `remove` of a packed block names no chain, so its key must carry its route.
+
 ## Ten times the fleet, on paper
 
 That is 60,000 workers, 4,000 disks, 600 million records, 800,000 puts and 3 million gets a second.
