@@ -105,3 +105,22 @@ fn the_command_keeps_an_object_for_its_time_or_says_why_not() {
     assert!(put(&["--keep=30m", "--json"]).out.contains("EXISTS"));
     assert!(status_of_acme(&site).kept_seconds > 1500 && holds(&site.client("acme"), "key"));
 }
+
+#[test]
+fn kept_conversations_go_on_at_the_limit_while_a_node_is_away() {
+    let mut site = Site::open(spec(1, 3));
+    let (acme, talks) = (site.client("acme"), Vec::from_iter((0..24).map(|at| prompt(&format!("talk {at}"), 0, 6))));
+    for keys in talks.iter().flat_map(|keys| [&keys[..2], &keys[..5]]) {
+        assert!(keeping(&acme, 3600).save_prefix(keys, blocks(keys)).unwrap().iter().all(is_granted));
+    }
+    let kept = status_of_acme(&site).kept;
+    site.run(&["quota", "acme", &(4 * kept).to_string()]).succeeds();
+    site.cluster.nodes[0].kill();
+    eventually("a hidden prompt", || talks.iter().any(|keys| acme.match_prefix(keys).unwrap() < 5));
+    for keys in &talks {
+        let answers = acme.save_prefix(keys, blocks(keys)).unwrap();
+        assert!(answers.iter().all(is_granted), "{answers:?}");
+        assert_eq!(acme.match_prefix(keys).unwrap(), 6);
+    }
+    assert_eq!(status_of_acme(&site).kept, kept);
+}

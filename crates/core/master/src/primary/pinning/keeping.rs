@@ -12,7 +12,7 @@ use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
     KeyDigest, ObjectId, TenantId,
     limits::{MAX_KEEP, MAX_KEEP_LEAD},
-    objects::{Found, Keep, Kept, NotKept, Reply, Reserve, Reserved},
+    objects::{BlockState, Found, Keep, Kept, NotKept, Reply, Reserve, Reserved},
     probe::{self, Guard},
 };
 
@@ -250,7 +250,7 @@ impl Pins {
     }
 
     /// Call with each answer to a reserve. A put that replaces a kept block, whose disk is away, takes its keep over. If it does
-    /// not fit, or would expire first, the put is declined, and is among those given, which are to be aborted.
+    /// not fit, or would expire first, the put is cut again or declined, and is among those given, which are to be aborted.
     pub fn hand_down_keeps(
         &mut self,
         cx: &mut Context,
@@ -279,8 +279,20 @@ impl Pins {
             let charges = Charges::of(catalog, tenant, size, put.homes(catalog).map(Some));
             self.release_inherited(name);
             if expires_first || self.lack_of_room(&bounds, &growing(catalog, &charges, &kept)).is_some() {
-                *answer = Reserved::Declined;
-                cx.out.totals.declined += size.1;
+                // Cut as the old runs were, its parts take only the room that those give up.
+                let object_of = |&key| catalog.live_holder(Name { tenant, key }).map(|record| record.object);
+                let keys = put.save.keys();
+                *answer = match keys.iter().position(|key| object_of(key) != object_of(&keys[0])) {
+                    Some(first_part) => {
+                        let mut blocks = vec![BlockState::Free; first_part];
+                        blocks.resize(keys.len(), BlockState::Later);
+                        Reserved::Recut { blocks, most: keys.len() as u16 }
+                    }
+                    None => {
+                        cx.out.totals.declined += size.1;
+                        Reserved::Declined
+                    }
+                };
                 declined.push((name.key, wanted.identity.object));
             } else {
                 probe::reached("master: a put took over a keep");
