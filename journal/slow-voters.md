@@ -43,3 +43,21 @@ Real masters, with the slow one behind a token bucket. One run each. Packing had
 
 Puts can't go on while the other is away, since a commit needs two logs. They wait for its return, or until the slow one has drained its backlog.
 The stories are in `core/consensus/tests/group/lagging.rs`.
+
+## An independent test
+
+`history_survives_restarts_beside_slow_links` slows one or two standbys of three to five masters. It then restarts any master with its own disk, an old one or an empty one.
+No entry was lost and no read was stale. It found three ways for commits to stall, and each now has a story that failed first.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| B770: a sound link carried one piece for each round trip, for as long as the load lasted | The path's own delay was measured again only when the link was idle. So a rise of over 75 ms passed for a queue, and one of over 37 ms stopped the window from growing | After 0.5 s at one piece, the quickest trip is the path's. Between those delays a full window grows by one |
+| B771: four or five masters stepped down in turn, up to eight times in 8 s | Only the former primary waited for every voter, so another won with a majority. Each winner also sent a slow master its full window, and the next votes queued behind that | The others hold back too, and a ballot that has a majority is not repeated meanwhile. A new primary begins with one piece for a master that lags |
+| B772: puts stopped for over 30 s, if a voter died within seconds of another's link slowing | The slow one took up to 13 s to find that it lagged, as heartbeats queued behind the first window. The dead voter's demotion was logged meanwhile, and then waited for the whole backlog | A demotion needs a quorum of the rest that holds all that is committed. A standby also times its lag by the primary's clock |
+
+A first fix for B772 asked for a recent heartbeat's reply instead. It missed the 2 s between the queue's end and the verdict.
+The fixes were not measured one by one. With all of them 990 rounds pass, 540 of them on seeds that had not been tried.
+
+The test's first draft let messages overtake each other, which TCP does not. A standby with a slow disk then lags at 4 MB/s on any link, so its delays are now constant.
+
+One limit remains. What is in flight when a link slows, up to 8 MiB, must cross it before that master is named or can vote.

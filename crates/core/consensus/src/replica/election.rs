@@ -127,6 +127,17 @@ impl Consensus {
         self.election.awaits_all_until = self.clock + 2 * self.config.timings.election;
     }
 
+    /// Whether every voter is at hand, and commits will wait for one that lags unless they all vote.
+    fn would_a_majority_lag(&self) -> bool {
+        let have_quorum = |is_fit: fn(&Standing) -> bool| {
+            self.members.has_quorum(|who| self.standing(who).is_some_and(|it| is_fit(&it)))
+        };
+        self.members.all_voters().all(|who| self.is_reachable(who))
+            && have_quorum(|it| !it.recovering)
+            && have_quorum(|it| !it.lagging)
+            && !have_quorum(|it| !it.recovering && !it.lagging)
+    }
+
     fn settles_for_majority(&self, votes: &Votes) -> bool {
         self.clock >= self.election.awaits_all_until && self.is_majority(votes)
     }
@@ -289,7 +300,13 @@ impl Consensus {
     pub(super) fn on_poll(&mut self, from: &Address, term: u64, sender: Standing, round: u64, last: Position) {
         if term >= self.raft.term {
             // A leader polls only after stepping down.
+            let has_led = self.election.leader.as_ref().is_some_and(|(leader, _)| leader == from);
             self.leader_gone(from);
+            if has_led && self.would_a_majority_lag() {
+                // It wants every voter. If this master won first with fewer, it would only step down in its turn.
+                self.postpone_election();
+                self.await_every_voter();
+            }
         }
         let timings = self.config.timings;
         let led =
@@ -365,6 +382,10 @@ impl Consensus {
         let every_voter = self.is_every_voter(&ballot.votes) && ballot.votes.iter().all(polled);
         let by_majority = self.is_majority(&ballot.votes);
         if !every_voter && !self.settles_for_majority(&ballot.votes) {
+            if by_majority {
+                // A new ballot would throw away the votes that are on their way.
+                self.election.due = self.election.due.max(self.election.awaits_all_until);
+            }
             self.election.ballot = Some(ballot);
             return;
         }

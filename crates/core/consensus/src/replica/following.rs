@@ -25,6 +25,9 @@ const LAGS_AFTER: u32 = 7;
 pub(super) struct Backlog {
     through: LogIndex,
     since: Duration,
+    /// The same time by the clock of that term's leader.
+    sent: Duration,
+    term: u64,
 }
 
 impl Consensus {
@@ -47,7 +50,7 @@ impl Consensus {
                 // The index rests on what some boot acknowledged, and this one may hold less.
                 let commit = if for_this_boot { commit.min(self.log().last().index) } else { 0 };
                 self.step(Message { commit, ..message(MessageType::MsgHeartbeat, from, term) });
-                self.measure_lag(stored);
+                self.measure_lag(stored, Duration::from_micros(sent_us));
                 self.send(from, Body::HeartbeatReply { sent_us });
             }
             Body::Append { after, entries, commit } if entries.is_empty() || self.has_room().is_ok() => {
@@ -62,11 +65,14 @@ impl Consensus {
         }
     }
 
-    fn measure_lag(&mut self, stored_by_leader: LogIndex) {
-        let (waited, limit) = (self.clock - self.backlog.since, LAGS_AFTER * self.config.timings.election);
+    fn measure_lag(&mut self, stored_by_leader: LogIndex, sent: Duration) {
+        let (term, limit) = (self.raft.term, LAGS_AFTER * self.config.timings.election);
+        // Heartbeats that have queued behind the log arrive together.
+        let by_leader = if term == self.backlog.term { sent.saturating_sub(self.backlog.sent) } else { Duration::ZERO };
+        let waited = by_leader.max(self.clock - self.backlog.since);
         if self.raft.raft_log.persisted >= self.backlog.through.min(stored_by_leader) {
             self.me.lagging &= waited > limit / 2;
-            self.backlog = Backlog { through: stored_by_leader, since: self.clock };
+            self.backlog = Backlog { through: stored_by_leader, since: self.clock, sent, term };
         } else if waited > limit {
             probe::reached("consensus: a standby lags");
             self.me.lagging = true;

@@ -190,6 +190,8 @@ impl Consensus {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
         self.me.lagging = false;
+        // A full window would take seconds to cross a slow link, and every poll and vote would wait behind it.
+        self.peers.values_mut().filter(|it| it.standing.lagging).for_each(|it| it.window.resize(self.clock, 1));
         self.lead = Some(Leading { voted: voted.clone(), ..Leading::default() });
         self.settle();
         if let Some((make, is_copied)) = self.config.doubt.zip(doubt)

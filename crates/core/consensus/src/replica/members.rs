@@ -113,7 +113,10 @@ impl Consensus {
             return;
         }
         let next = self.members.towards(voters);
-        if next.has_quorum(|who| self.keeps_up(who)) {
+        // A standby takes seconds to find that it lags. A demotion that waited for it could not be taken back.
+        let is_level =
+            |who: &Address| next.voters.len() >= next.outgoing.len() || self.matched(who) >= self.committed();
+        if next.has_quorum(|who| self.keeps_up(who) && is_level(who)) {
             probe::reached(if next.voters.len() < next.outgoing.len() {
                 "consensus: demoted"
             } else {

@@ -153,7 +153,7 @@ impl Consensus {
         self.members.voters.contains(who) && committed.voters.contains(who) && !joining
     }
 
-    fn standing(&self, who: &Address) -> Option<Standing> {
+    pub(super) fn standing(&self, who: &Address) -> Option<Standing> {
         let standing = if *who == self.config.me { self.me } else { self.peers.get(who)?.standing };
         self.is_reachable(who).then_some(standing)
     }

@@ -10,6 +10,8 @@ pub(super) const PIECE_BYTES: u64 = 16 << 10;
 const FIRST_PIECES: usize = 32;
 /// 8 MiB.
 const MOST_PIECES: usize = 512;
+/// After this long with a window of one piece, the quickest trip in that time is the path's own.
+const MEASURE_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Window {
     pub pieces: usize,
@@ -20,12 +22,20 @@ pub(super) struct Window {
     echo: Duration,
     /// With nothing queued.
     round_trip: Duration,
+    quickest_since_resize: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
         let (used_at, resized_at, echo) = Default::default();
-        Self { pieces: FIRST_PIECES, used_at, resized_at, echo, round_trip: Duration::MAX }
+        Self {
+            pieces: FIRST_PIECES,
+            used_at,
+            resized_at,
+            echo,
+            round_trip: Duration::MAX,
+            quickest_since_resize: Duration::MAX,
+        }
     }
 }
 
@@ -48,12 +58,19 @@ impl Window {
         if sent < self.resized_at {
             return;
         }
-        if queued > target && in_flight > 1 {
-            self.pieces = ((in_flight as f64 * target.div_duration_f64(queued)) as usize).clamp(1, self.pieces);
-            self.resized_at = now;
-        } else if queued < target / 2 && in_flight >= self.pieces {
-            self.pieces = MOST_PIECES.min(2 * self.pieces);
-            self.resized_at = now;
+        self.quickest_since_resize = self.quickest_since_resize.min(now - sent);
+        if self.pieces == 1 && sent - self.resized_at > MEASURE_AGAIN_AFTER {
+            // Under load the link never drains, and a path that has grown longer would pass for a queue for ever.
+            self.round_trip = self.quickest_since_resize;
+            self.resize(now, 1);
+        } else if queued > target && in_flight > 1 {
+            self.resize(now, ((in_flight as f64 * target.div_duration_f64(queued)) as usize).min(self.pieces));
+        } else if queued <= target && in_flight >= self.pieces {
+            self.resize(now, if queued < target / 2 { 2 * self.pieces } else { self.pieces + 1 });
         }
+    }
+
+    pub fn resize(&mut self, now: Duration, pieces: usize) {
+        (self.pieces, self.resized_at, self.quickest_since_resize) = (pieces.clamp(1, MOST_PIECES), now, Duration::MAX);
     }
 }
