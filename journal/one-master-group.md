@@ -53,6 +53,7 @@ These are single runs of `kvkeep bench fleet` with `--ballast-disks` and `--idle
 | Size | Measured |
 |---|---|
 | 432 million blocks in runs of 24, one master | 37 bytes a block after the fill, and 34 after a start. A snapshot takes 9 to 10 s, and the folder 16 GB. The slowest lookup took 18 ms beside evicting saves, and 60 through a snapshot. A cold start took 6.6 s |
+| 800 million blocks, with no I/O (`bench policy --puts 42000000 --run-blocks 24`, stopped after five minutes of evicting) | 28.3 GB, or 35.4 bytes a block, for a target of 32. The count is what its record limit of 200 million allows. The structures add up to 31.6, and the rest was not traced |
 | 2,000 disks and 4 million records, three masters | All disks were open 0.4 s after a kill and 1.1 s after a freeze, with half of them remounting |
 | The same with 18,000 idle connections, one master | 110,000 evicting puts a second. Each connection takes 24 KB, and all of them half a core. A status is 1.5 MB, and takes 110 ms |
 
@@ -62,7 +63,7 @@ Neither disks nor connections broke anything. What runs out, in order, by arithm
 |---|---|---|
 | A cold start of 15 s. One thread reads the snapshot | 1 billion blocks | 200 s, and as long for a standby's load |
 | Saves, on [one thread](run-speed.md) | 4 times the agent fleet's 156,000 a second | |
-| Memory | 11 billion blocks in three quarters of 512 GB | 440 GB |
+| Memory | 11 billion blocks in three quarters of 512 GB | 460 GB |
 | `--max-records`, which stops at 4 billion | 16 billion blocks | |
 | `--max-connections`, 32,768 by default | 30,000 clients and 2,000 nodes just fit | |
 

@@ -44,7 +44,7 @@ The first learner undid itself. Cut blocks are evicted first, and the next turn 
 ## Long chains beside large blocks
 
 Long chains of small blocks got gaps in their middles beside blocks of 40 MB. A put that is over 64 times the mean object evicts whole windows of the disk, and a window was priced by its own blocks alone. So one put cut dozens of chains, and
-all that followed each cut was lost. A window now costs those blocks too.
+all that followed each cut was lost. A window now costs those blocks too. In its test a put of 350 blocks made 1,002 unreachable, and now 174.
 
 A real master with stand-in nodes held four disks of 5,000 units. It served 1,500 turns of 40 conversations, of 400 to 2,000 units each. A third had blocks of 350 units, and the rest of one. These are hit bytes over those of an LRU of 96% of the disks, for two seeds.
 
