@@ -47,7 +47,8 @@ impl Master {
     pub(crate) fn brief_standbys(&mut self, now: Time, is_tick: bool) {
         let Role::Primary(primary) = &mut self.role else { return };
         let Some(briefing) = primary.briefing(now, &self.lookups.read(), is_tick) else { return };
-        for to in self.consensus.peers() {
+        // Briefings grow with the puts and wait for no window, so they alone could fill a slow link.
+        for to in self.consensus.peers().into_iter().filter(|to| !self.consensus.lags(to)) {
             self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Briefing(briefing.clone()) });
         }
     }

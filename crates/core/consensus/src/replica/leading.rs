@@ -171,7 +171,8 @@ impl Consensus {
         self.is_live(who) && !self.lags(who)
     }
 
-    fn lags(&self, who: &Address) -> bool {
+    /// Whether that master last said that it can't keep up with the log.
+    pub fn lags(&self, who: &Address) -> bool {
         self.peers.get(who).is_some_and(|peer| peer.standing.lagging)
     }
 
