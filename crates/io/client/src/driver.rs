@@ -54,7 +54,6 @@ pub(crate) type OwnDisk = Box<dyn Fn() -> Option<NamespaceId> + Send>;
 pub(crate) struct Driver {
     state: Mutex<State>,
     alarm_moved: Condvar,
-    first_dials: tokio::sync::Semaphore,
     origin: Instant,
     endpoint: Endpoint,
     tenant: TenantId,
@@ -155,7 +154,6 @@ impl Driver {
                 closed: false,
             }),
             alarm_moved: Condvar::new(),
-            first_dials: tokio::sync::Semaphore::new(4),
             origin: Instant::now(),
             endpoint: endpoint.clone(),
             tenant: TenantId::of(&config.tenant),
@@ -435,12 +433,7 @@ impl Driver {
     /// A session goes on without a further lane that fails to open. Any that breaks may have lost chunks, and ends it.
     async fn run_lane(self: &Arc<Self>, session: &Session, number: u8) {
         let node = &session.node;
-        // The wait is short, or dials to dead hosts would hold up the rest.
-        let patience = std::time::Duration::from_millis(if number == 0 { 25 } else { 0 });
-        let turn = tokio::time::timeout(patience, self.first_dials.acquire()).await;
-        let dialled = Box::pin(self.endpoint.connect_data(node, self.tenant)).await;
-        drop(turn);
-        let was_open = match dialled {
+        let was_open = match Box::pin(self.endpoint.connect_data(node, self.tenant)).await {
             Ok(lane) => {
                 self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
                 let on_event = |event| match event {
