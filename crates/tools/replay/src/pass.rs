@@ -117,6 +117,7 @@ pub fn measure(
         Ok((cost, Some(Struck { sent, held })))
     })?;
     outcomes.extend(later);
+    cluster.iter_mut().try_for_each(Cluster::check_alive)?;
     let cost = Cost::so_far(cluster.as_ref())?.since(cost);
     let links = match (&network, links_before, args.deployment.topology()) {
         (Some(network), Some(before), Some(topology)) => Reading::take(network)?.since(&before, topology),
@@ -125,7 +126,6 @@ pub fn measure(
 
     let (mut checked, mut servers) = (None, None);
     if let Some((cluster, before)) = cluster.as_mut().zip(before) {
-        cluster.check_alive()?;
         checked = Some(overlaps(&cluster.dump()?).len());
         servers = Some(Servers::since(&before, cluster)?);
     }
