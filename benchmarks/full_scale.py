@@ -138,7 +138,9 @@ class Machine:
 
     def finish(self, workers: list[subprocess.Popen[bytes]]) -> None:
         if failed := sum(worker.wait() != 0 for worker in workers):
-            sys.exit(f"{failed} workers failed: see the logs in {self.options.out}")
+            lines = [line for log in self.options.out.glob("worker-*.log") for line in log.read_text().splitlines()]
+            errors = {line for line in lines if line.startswith("error")}
+            sys.exit("\n".join([f"{failed} workers failed. Their logs are in {self.options.out}", *errors]))
 
     def fill(self) -> None:
         keys = self.options.records * TRAFFIC[self.options.traffic].blocks_to_a_record // self.all_workers
@@ -218,7 +220,8 @@ def rehearse(options: argparse.Namespace) -> None:
         machine.kvkeep(words, "credentials", stdout=subprocess.DEVNULL).wait()
         machine.start()
         machine.fill()
-        options.start_at = int(time.time()) + options.lead_seconds + WARM_UP_S
+        lead_seconds = options.lead_seconds or 10 + options.clients * options.nodes // 3000
+        options.start_at = int(time.time()) + lead_seconds + WARM_UP_S
         machine.run()
         machine.verify()
     finally:
@@ -248,7 +251,7 @@ def parse() -> argparse.Namespace:
     add("--load", type=float, default=1, help="a share of its rates")
     add("--steps", type=listed, default="quiet,kill,freeze,wave", help=f"of {', '.join(STEPS)}")
     add("--start-at", type=int, help="a Unix time, late enough for every client to connect to every node")
-    add("--lead-seconds", type=int, default=15, help="how long a rehearsal gives them")
+    add("--lead-seconds", type=int, help="how long a rehearsal gives them, by default more for more dials")
     add("--dir", type=Path, default="/dev/shm", help="for the masters' folders, the disks and the workers' ledgers")
     add("--out", type=Path, help="for logs and figures")
     add("--credentials")

@@ -31,6 +31,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Lookups without a primary](lookups-without-a-primary.md) | How do loads go on through a failover? |
 | | [Clients at standbys](clients-at-standbys.md) | How can any master answer a lookup, and what were the primary's packets? |
 | | [Announcing a new primary](announcing-a-primary.md) | Who hears first, among 30,000 clients? |
+| | [Noticing a killed primary](noticing-a-kill.md) | Why did a dead master's links stay open? |
+| | [A rig for the fleet's faults](full-scale-rig.md) | What do a failover, a wave of restarts and a lost rack cost real processes? |
 | | [A frozen primary](frozen-primary.md) | Why are lookups late after a promotion? |
 | | [What a dial costs](dials.md) | Where does a redial's CPU go, and why is there no TLS resumption? |
 | | [Overload](overload.md) | What keeps a collapse from outlasting its cause, and what is still missing? |

@@ -31,7 +31,7 @@ In the simulator, with one node and 1,250 puts in the second after a kill. "Befo
 | 30,000 clients | 516 | 1,250 |
 
 The first test asked for all of them. But the simulator reorders frames between masters, so now and then a relayed commit is overtaken, and is sent again after
-a second. That happens with no fault too, so the test asks for 99%.
+a second. That happens with no fault too, so for a while the test asked for 99%.
 
 Behind a frozen primary, with 3,000 clients and the first wait of 40 ms, the share within 100 ms by when the put began:
 
@@ -44,10 +44,20 @@ Behind a frozen primary, with 3,000 clients and the first wait of 40 ms, the sha
 
 So it has a cost where the disks are nearly full of writes: the puts that piled up now all come at once, and new ones wait behind them.
 
-## What is not met
+## Clients that have yet to hear
 
-With the wait of 250 ms, eight nodes and 30,000 simulated clients, 1,249 of 1,250 puts are on time after a kill. After a freeze only 694 are, of those that begin in the second
-from half a second on. A client that has yet to hear still sends its put to the frozen master, and waits 250 ms before it says so. The ignored test for 30,000 clients fails on that.
+With the wait of 250 ms and 30,000 clients, only half of the puts were on time in the second from half a second after a freeze. A client that had yet to hear still sent its put to the
+frozen master, and waited 250 ms before it said so.
 
-Real processes were timed only at a load average of about 200, which hides the target of 100 ms. With 3,000 clients and a killed primary, in alternate runs, the slowest put took 760 and 820 ms before,
-and 3,000, 620 and 380 ms after. A third run of the old build could not start its clients in time. Repeat this on an idle machine.
+But that put goes through a standby, which knows better. It now answers `NotPrimary` and relays nothing, and the client says `Waiting` at once. That adds no message before the election.
+Telling idle clients ten times as fast was not built: 30,000 would still take 230 ms.
+
+The primary also answers `NotPrimary` to a relayed request that was overtaken, which it used to drop. The client sends it again after a millisecond and not a second. Real links reorder only across a redial.
+
+| Of 1,250 puts, those within 100 ms | Before | After |
+|---|---|---|
+| 3,000 clients, killed. The loss was to overtaken requests | 1,245 | All |
+| 30,000, killed | All | All |
+| 30,000, frozen | 675 | All |
+
+The tests ask for all again. With real processes the limit was elsewhere, in [noticing the kill](noticing-a-kill.md).

@@ -28,7 +28,12 @@ They were not timed apart.
 An earlier pair, on nodes whose threads had yet to run, gave 1.41 against 1.33 at the node and 1.55 against 1.58 at the client. A restarted node begins in that state.
 The share on time through a wave of restarts was not measured again, and a fifth less CPU will not by itself take it to 97%.
 
-A limit on a client's first lanes was not built. Apart from probes, which have their own limit, each is dialled for a call that waits, so there is nothing to put behind it.
+## A budget for first dials, taken out
+
+At f477fc02 a client dials four nodes at a time, and further dials wait for up to 25 ms. [The rig](full-scale-rig.md) ran both builds side by side, three times, with 300 agents through a wave of 12 restarts.
+With the budget 99.3, 98.6 and 99.0% were on time, and without it 99.6, 99.3 and 98.9%. Each first lane is dialled for a call that waits, so there is nothing to put behind it.
+
+What a wave loses, it loses while the nodes are away. In a profile of one, no routine of public-key arithmetic had over 0.6% of the samples. So resumption was not built either.
 
 ## Resumption, not built
 

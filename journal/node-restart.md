@@ -68,4 +68,15 @@ The final code was then run with one part switched off at a time, in turn, on a 
 | One thread | 1,300 to 3,618 | 221 to 332 | 2,809, 3,920, 1,600 |
 | No direct I/O, which gains nothing on tmpfs | 499 to 736 | 161 to 352 | 789, 1,145, 831 |
 
-The node then held 407 to 454 MB. So neither target has been shown on an aged disk. The time needs an idle machine, and the memory a smaller row.
+The node then held 407 to 454 MB.
+
+On an idle machine, with 40% replaced and the file on tmpfs, the disk opened in 313, 322, 311, 316 and 325 ms. That meets the target, and leaves room for the 0.11 s of a fast drive.
+
+The memory still misses it. The allocator kept the load's scratch space, since an idle node allocates nothing that would set off a purge. The node now asks for one after its start.
+
+| | Held, MB | Peak |
+|---|---|---|
+| No purge, 20% replaced | 440 to 461 | The same |
+| **One purge,** in the idle machine's runs | 410 to 420 | 447 to 458 |
+| Every free is purged at once, 20% replaced. Not kept, since every later free would pay | 389 to 391 | 424 to 431 |
+| No huge pages, 20% replaced. Not kept, since the chunk buffers need them | 398 to 399 | The same |

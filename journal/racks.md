@@ -22,6 +22,8 @@ The target for the worst rack was 85%. These are single runs, with four system p
 
 The row with no system prompt is what the stripes gain alone. System prompts are a third of the bytes and always load, which lifts the others above 7/8.
 In two packed runs, at a load average of 200, only 99.0% and 99.5% loaded with every rack up. The script did not yet count failed saves. Two later runs had none, and loaded all.
+Failed saves are the likely cause. With six of the servers at a time paused for up to 1.2 s, two runs loaded 98%, and each of their 38 gaps began at a block whose save had answered `UNAVAILABLE`.
+Six runs with no pause, or pauses of up to 0.2 s, loaded all.
 
 ## Within a rack, or across racks
 
@@ -38,6 +40,9 @@ The scale model at a 32nd of its sizes and speeds, in four racks whose uplinks c
 The packed rows say little, since the shrunken blocks pack into runs that hold most of a prompt. A pair of cedab111 and 9037ab12 met a load average of 1,000,
 and had under 19% on time on both sides.
 
+Three later pairs had lone blocks of 1 MiB, and no labels for stripes across racks. At half size and 68 requests a second, 36.0% were on time within and 33.4% across, on a machine that got half of its cores.
+Two smaller pairs on a busy machine gave 24.5 against 22.4%, and 18.9 against 13.7%. No link was over 57% full, so these give no capacity either.
+
 Stripes within a rack stay, for what a rack's loss costs. No pair shows that they cost capacity, but a quiet machine has yet to confirm that.
 They should cost some where an uplink is no faster than a few workers' links.
 
@@ -46,6 +51,7 @@ They should cost some where an uplink is no faster than a few workers' links.
 At 35 requests a second, which fills a third of the nodes' links, 99.7% of the found bytes were on time with no fault, 99.6% after a rack returned full, and 97.7% after it
 returned empty (one run each, at 9475dce6). An empty disk got three times its share until it was half busy. But a conversation's reads come after its placement, and stay with its rack.
 So an empty rack now gets more than its share only as far as that would leave it 35% busy. That figure is a guess, and what it gains is not known: every replay with it was starved of CPU, and had 5 to 78% on time. It costs evictions elsewhere while the rack fills.
+One later run at half size had 97.6% after the return, and 97.4% while the rack was away, with no link over 36% full on average. Three that shared a machine which was short of CPU had 28 to 57% after the return, and 93 to 99% before it. So 99% has not been shown.
 Without labels nothing has changed, so nodes that return empty can still be flooded there.
 
 ## Shared heads
