@@ -171,6 +171,8 @@ def test_unknown_weights_are_refused_unless_named(tmp_path):
         ({"masters": "127.0.0.1:1", "harmless": ["*"]}, "harmless"),
         ({"masters": "127.0.0.1:1", "harmless": ["$*"]}, "harmless"),
         ({"masters": "127.0.0.1:1", "ttl": -1}, "ttl"),
+        ({"masters": "127.0.0.1:1", "keep": 1e-12}, "keep"),
+        ({"masters": "127.0.0.1:1", "ttl": 60, "keep": 61}, "keep"),
         ({"masters": "127.0.0.1:1", "local_cache_size": 1 << 30}, "local_cache"),
     ],
 )

@@ -547,7 +547,7 @@ def test_an_image_that_attends_both_ways_is_saved_only_if_it_is_computed_whole(f
     provenance.bind(hash_tokens=32, block_tokens=32)
 
     def admit(local_tokens):
-        request = SimpleNamespace(lora_request=None, resumable=False, block_hashes=list(range(10)))
+        request = SimpleNamespace(lora_request=None, resumable=False, block_hashes=list(range(10)), max_tokens=16)
         request.num_computed_tokens, request.prompt_is_token_ids, request.kv_transfer_params = local_tokens, None, None
         names = SimpleNamespace(media=[Medium("image", 100, 300, "digest", is_adapted=False)])
         tracked = Tracked(request, 0, Keyspace(), None, names, is_named=True, local_tokens=local_tokens)

@@ -5,20 +5,21 @@ import json
 
 import pytest
 import vllm_models as models
-from harness import Vllm, assert_same, connector, free_port, together, tokens
+from harness import Vllm, assert_same, byte_tokenizer, connector, free_port, together, tokens
 
-FLAGS = ("--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32")
+FLAGS = ("--dtype", "float32", "--block-size", "32")
 #: What the proxies of vLLM, llm-d and Dynamo send to the prefill server.
 TO_PREFILL = {"max_tokens": 1, "kv_transfer_params": {"do_remote_decode": True, "do_remote_prefill": False}}
 
 
 @pytest.fixture(scope="module")
 def model(tmp_path_factory):
-    return models.llama(tmp_path_factory.mktemp("model"))
+    byte_tokenizer().save_pretrained(folder := tmp_path_factory.mktemp("model"))
+    return models.llama(folder)
 
 
 @pytest.mark.parametrize("roles", [("kv_producer", "kv_consumer"), ("kv_both", "kv_both")], ids=["apart", "both"])
-def test_the_decode_server_waits_for_the_prefill_servers_saves(tmp_path, model, options, roles):
+def test_the_decode_server_waits_for_the_prefill_servers_saves(tmp_path, cluster, model, options, roles):
     servers = [Vllm(tmp_path / f"{n}.log", options, *FLAGS, model=model, threads=1, role=roles[n]) for n in (0, 1)]
     with together(*servers) as (prefill, decode):
         for seed in range(6):
@@ -27,6 +28,13 @@ def test_the_decode_server_waits_for_the_prefill_servers_saves(tmp_path, model, 
             answer = decode.complete(prompt)
             assert decode.loaded_tokens() - before == 2944
             assert_same(answer, prefill.complete(prompt))
+
+        # Only a whole server shows this, as it is there that a beam search loses its limits.
+        prompt, before = tokens(6, 300), cluster.objects()
+        prefill.complete(prompt, max_tokens=2, n=2, use_beam_search=True, kv_transfer_params={"max_offload_tokens": 0})
+        prefill.settle()
+        assert cluster.objects() <= before
+        assert decode.ask(prompt)[1] == 0
 
 
 def hand_over(prefill, decode, prompt, **changes):

@@ -11,6 +11,7 @@ os.environ |= vllm_environment(threads=1)
 
 import vllm_models as models
 from vllm import LLM, SamplingParams
+from vllm.logging_utils.dump_input import prepare_object_to_dump
 
 from kvkeep import Origin
 from kvkeep.adapter.costs import Costs
@@ -34,9 +35,9 @@ class Engine:
         self.close = self.llm.llm_engine.engine_core.shutdown
         self.ended = {}
 
-    def add(self, prompt, max_tokens=2, salt=None, **params):
-        how = {"temperature": 0, "logprobs": 0, "ignore_eos": True, "extra_args": {"kv_transfer_params": params}}
-        sampling = SamplingParams(max_tokens=max_tokens, **how)
+    def add(self, prompt, max_tokens=2, salt=None, logprobs=0, **params):
+        how = {"temperature": 0, "ignore_eos": True, "extra_args": {"kv_transfer_params": params}}
+        sampling = SamplingParams(max_tokens=max_tokens, logprobs=logprobs, **how)
         request = {"prompt_token_ids": prompt} | ({"cache_salt": salt} if salt else {})
         self.llm.llm_engine.add_request(name := str(next(SEEDS)), request, sampling)
         return name
@@ -189,9 +190,38 @@ def test_a_request_learns_how_much_of_it_is_kept(engine, cluster):
     assert engine.ask(brief)[1] == 3
 
 
+def test_a_request_that_waits_for_its_keep_moves_nobodys_log_probabilities(engine):
+    prompts = [prompt_of(1) for _ in range(4)]
+
+    def answers(**keep):
+        names = [
+            engine.add(prompts[0], 4, logprobs=5, **keep),
+            engine.add(prompts[1], 8, logprobs=None, **keep),
+            engine.add(prompts[2], 16, logprobs=2),
+            engine.add(prompts[3], 20, logprobs=1, **keep),
+        ]
+        engine.finish(names[0])
+        outputs = [engine.ended[name].outputs[0] for name in names]
+        steps = [step for output in outputs for step in output.logprobs or ()]
+        return {(at, token): it.logprob for at, step in enumerate(steps) for token, it in step.items()}
+
+    expected = answers(max_offload_tokens=0)
+    assert len(expected) == 4 * 5 + 16 * 2 + 20
+    assert answers(**{"kvkeep.keep": 600}) == pytest.approx(expected, abs=1e-3)
+
+
+def test_a_preempted_request_keeps_its_prompt_and_not_its_answer(engine):
+    name = engine.add(tokens(next(SEEDS), 3 * CHUNK - 1), max_tokens=6, **{"kvkeep.keep": 600})
+    engine.step_until(lambda: any(request.num_tokens > 3 * CHUNK + 1 for request in engine.scheduler.running), steps=1)
+    assert engine.llm.reset_prefix_cache(reset_running_requests=True)
+    engine.finish(name)
+    assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == 2 * CHUNK
+
+
 def test_a_request_sets_its_own_time_to_live(engine, cluster):
     before = cluster.objects()
     engine.ask(prompt_of(3), **{"kvkeep.ttl": -1})
+    engine.ask(prompt_of(1), **{"kvkeep.ttl": 1e-12})
     engine.ask(prompt_of(3), **{"kvkeep.ttl": 1})
     score, _ = engine.ask(lasting := prompt_of(1), **{"kvkeep.ttl": 600})
     wait_for(lambda: len(cluster.objects() - before) == 3, "the brief objects to expire")
@@ -209,6 +239,21 @@ def test_every_key_covers_the_salt(engine, monkeypatch):
     monkeypatch.setattr(Store, "save", noting)
     assert [engine.ask(prompt, salt=salt)[1] for salt in (None, "alice", "bob", "alice")] == [0, 0, 0, 3]
     assert len(set(keys)) == len(keys) == 3 * 3 * 3
+
+
+def test_what_vllm_logs_of_a_failed_step_opens_no_object(engine, monkeypatch):
+    schedule, shown = engine.scheduler.schedule, []
+
+    def dumping(*arguments, **options):
+        plan = (step := schedule(*arguments, **options)).kv_connector_metadata
+        text, moves = prepare_object_to_dump(step) + repr(step), [*plan.loads.values(), *plan.saves.values()]
+        shown.extend(repr(key) in text for it in moves for t in it.transfers for key in (*t.names, *t.options.beside))
+        return step
+
+    monkeypatch.setattr(engine.scheduler, "schedule", dumping)
+    prompt = prompt_of(2)
+    assert [engine.ask(prompt, salt="alice")[1] for _ in range(2)] == [0, 2]
+    assert set(shown) == {False}
 
 
 @contextlib.contextmanager

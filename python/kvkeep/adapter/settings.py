@@ -64,6 +64,8 @@ class Settings:
         for name in _LONGEST:
             if mistake := mistaken_seconds(name, options.get(name)):
                 raise Unsupported(mistake)
+        if settings.keep and settings.ttl and settings.keep > settings.ttl:
+            raise Unsupported('"keep" is longer than "ttl", so every keep would be declined')
         if type(settings.copies) is not int or not 1 <= settings.copies <= _MOST_COPIES:
             raise Unsupported(f'"copies" must be a whole number from 1 to {_MOST_COPIES}, not {settings.copies!r}')
         for name in ("serve_peers", "encrypt", "experimental"):
@@ -106,7 +108,8 @@ class Settings:
 def mistaken_seconds(name: str, seconds: Any) -> str | None:
     """What is wrong with this value of an option that is a time, if anything."""
     is_number = isinstance(seconds, (int, float)) and not isinstance(seconds, bool)
-    if seconds is None or (is_number and 0 < seconds <= _LONGEST[name]):
+    # The client counts in nanoseconds.
+    if seconds is None or (is_number and 0 < round(seconds, 9) <= _LONGEST[name]):
         return None
     allowed = "a positive number of" if name == "ttl" else f"0 to {_LONGEST[name]}"
     return f'"{name}" must be {allowed} seconds, not {seconds!r}'

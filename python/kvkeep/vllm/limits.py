@@ -11,7 +11,7 @@ from ..adapter.settings import mistaken_seconds
 
 def most_saved_tokens(request: Any) -> int:
     """Nothing that depends on a later token may be stored."""
-    if seconds(request, "ttl") == 0:
+    if seconds(request, "ttl") == 0 or _is_beam(request):
         return 0
     return _limit(request, "lmcache.skip_save", "max_offload_tokens", "lmcache.max_offload_tokens")
 
@@ -26,6 +26,11 @@ def seconds(request: Any, option: str) -> float | None:
     if mistake := mistaken_seconds(option, value := (request.kv_transfer_params or {}).get(f"kvkeep.{option}")):
         log.warning("kvkeep: a request's %s, so it is taken as 0", mistake)
     return 0 if mistake else value
+
+
+def _is_beam(request: Any) -> bool:
+    """vLLM's server runs each step of a beam search as a request of its own, and drops the caller's limits."""
+    return request.max_tokens == 1 and "-beam-" in request.request_id and not request.kv_transfer_params
 
 
 def _limit(request: Any, switch: str, *names: str) -> int:

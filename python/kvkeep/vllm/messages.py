@@ -27,6 +27,13 @@ class Transfer:
     blocks: list[list[int]]
     options: SaveOptions = PLAIN_SAVE
 
+    def __repr__(self) -> str:
+        """Its names, and the keys in its options, would open encrypted objects."""
+        return f"Transfer(group={self.group}, blocks={self.blocks})"
+
+    #: vLLM logs a step that fails, with every field of each object that lacks this method.
+    anon_repr = __repr__
+
 
 @dataclass
 class Load:

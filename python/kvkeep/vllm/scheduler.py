@@ -209,7 +209,9 @@ class Scheduler:
         kept: Future[int] = Future()
         seconds = self._store.settings.keep if tracked.keep is None else tracked.keep
         if seconds and (lookup := tracked.lookup) and self._saves_on:
-            most = min(lookup.most, tracked.savable_chunks(tracked.request.num_tokens))
+            # After a preemption, the lookup covers a part of the answer too.
+            prompt = self._lookup_of(tracked.names, tracked.request.num_prompt_tokens)
+            most = min(prompt.most, tracked.savable_chunks(tracked.request.num_tokens))
             tracked.after_saves(lambda: self._lookups.keep(replace(lookup, most=most), seconds, kept))
         else:
             kept.set_result(0)

@@ -1,0 +1,15 @@
+# B790: a request with `kvkeep.keep` gave its neighbours the wrong log-probabilities
+
+**Found by** sending `kvkeep.keep` to `vllm serve` 0.36 with `logprobs`. It was never released.
+
+**How it showed.** The request got HTTP 500. Those after it in the same step got the rows of another request, whether or not they had asked for a keep.
+
+**Cause.** The connector takes the last output out of its batch until the keep is decided. vLLM 0.32 has log-probabilities in each output, but 0.36 packs them beside the outputs, by position.
+The test ran one request at a time, and did not compare its log-probabilities.
+
+**Fix.** An output's rows leave the batch with it, and are packed again into the batch that it joins.
+Holding back only the finish reason would move nothing, but vLLM needs that beside the last token, to leave a stop token out of the text.
+
+**Test.** `test_a_request_that_waits_for_its_keep_moves_nobodys_log_probabilities` runs four requests of different widths together.
+
+**What is left.** `kvkeep.qualify` sends no keep, so it would not notice a release that packs something else by position.
