@@ -86,6 +86,25 @@ disks shows a lost mark with another digest, and `recover` then offers only a ne
 two disks were being seated. A panel of just the disks within reach now passes too, and most of those must store the number. The exception is a panel whose disks the other side's operator has forgotten as gone for good,
 and which then turn up beside the stale log. They hold no such mark, so [the other side's first disk raises the alarm](bugs/b490-merge-after-the-seats-moved.md). Neither the model nor the simulator covers this rule.
 
+## An interrupted recovery
+
+The master that was asked stores the number on the disks, and then wins an ordinary election. If the command had ended by then, the cluster served with no problem in `status`,
+`recover` said that there was nothing to recover, and the next failover stopped every master (`--turn-back` 3000588 at 0a302822, and [B521](bugs/b521-election-overtakes-a-recovery.md)).
+
+| Option | Verdict |
+|---|---|
+| The primary stands down and carries out the order by itself | With a master and a disk away it would be refused, and a working cluster would have stopped with nobody watching |
+| Any primary takes over a number that no master within reach has logged | Unsafe. It can't tell an abandoned number from one whose masters are cut off, or whose log has been put back |
+| The primary that drew the number logs it, as a recovery that lost nothing | Chosen. Only that process could have carried it out, and it knows that it has not |
+
+It waits until most witnesses hold that very recovery, since another master may have drawn the same number, and until no roll call, alarm or lost mark puts its log in doubt.
+It costs one promotion. Until then, or if the number is more than one ahead, `status` lists `recovery_unfinished`, and `recover` acts on that.
+If that master restarts first, or another wins, the masters still stand down at once and ask for `recover`.
+
+The first version trusted the roll call alone. A log with no objects holds none, so the story's master finished before any disk had mounted. It now reads the marks that the disks have shown.
+
+The simulated operator now runs `recover` whenever `status` asks for either reason. The oracle follows the log through that second recovery.
+
 ## What no rule prevents
 
 **The split.** Told that the absent nodes are lost, a master sees the same whether they are dead or cut off, and must go on in the first case. The others

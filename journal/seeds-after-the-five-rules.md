@@ -77,9 +77,7 @@ The target of 100,000 seeds in each mode was not reached. None of these failures
 
 A review (model-run, by reading) of the changed tests found none that checks returned bytes less strictly. These are weaker, and are still to be restored:
 
-- Its `empty_late_masters` wipes any master of the first cluster, without checking why it is one. `is_left_behind` compares no entry that such a master replays.
-- The fuzzer's operator vouches for the masters without checking that `status` advises it.
-- In `parted.rs`, no client that connected before the split removes on the old side.
+- In `parted.rs`, a client that connected before the split may answer `UNAVAILABLE` to a remove on the old side, since it may have met the new cluster.
 - `test_lmcache_hit_rate` counts the server's one read of its own note as a miss.
 - `two_clusters_that_share_a_name_are_both_refused` failed once, by a race: it wanted a client to refuse both clusters before the second had answered, although most
   of its list was the first. It now demands that at once of an evenly split list. Of the other it demands our own bytes until the dispute, and none after.
@@ -100,15 +98,19 @@ A review (model-run, by reading) of the changed tests found none that checks ret
 Two reviews (model-run, by reading) found these checks weaker than before, or missing. They are still to be mended:
 
 - `failovers.rs` asks for 99% of puts on time where its draft asked for all. Its case of 30,000 clients fails through a frozen primary, and is ignored.
-- The reports' oracle does not look for copies without records on a mount that adopted any. The oracle also allows a held location to give a removed block.
 - `bench fleet` and B470's script use blocks that do not pack. The engines' harness counts a run's dead blocks. No fixture has live pins of version 8.
-- A master story bounds its link with paged reports, which nodes no longer send for large disks.
+
+The oracle also allows a held location to give a removed block. That stays, since [`read_into`](../docs/python.md) promises no more.
 
 ## Checks that have been restored
 
 - `racks.rs` had been widened from 80 runs to 400 when too few copied a shared head. A plan whose prompts share one now does so in 32 of 80, and the test again wants over 10 of 80.
 - A last put that pins keep out must be `UNAVAILABLE`, where any failure had passed.
 - SGLang's router test had stopped checking that loaded pages are withdrawn, since the local cache protects them. Another client now reads rivals until they leave.
+- A master that was left behind may replay only entries that some master had applied. One that the operator empties must never have served the second cluster.
+- The reports' oracle excuses only the copies that a mount adopted, and no longer all of that mount's.
+- The fuzzer's operator vouches for the masters only on the advice of `status`, which must come. Three of 5,000 scripts get there.
+- The story that bounds a node's link runs with digests too.
 
 `--racks --packed` failed 5 of 300 seeds with a disk that stayed stalled. The two flags each shrank the objects, so one write of 4 KiB counted as 275 MB and a slow drive's queue outlasted the run.
 A plan now shrinks once, which makes that mode the same as `--racks`. That passed 600 seeds, the five among them.

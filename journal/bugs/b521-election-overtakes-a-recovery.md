@@ -12,5 +12,4 @@ The command's next request is answered as done, and the cluster serves. When ano
 
 **Test.** `a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object`, on real processes.
 
-**What is left.** The seed still fails. The simulated operator stops asking once there is a primary, where the command asks until it hears that the work is done.
-So the simulator does not cover this fix.
+**If the request is never repeated,** the primary now [finishes the recovery itself](../recover.md#an-interrupted-recovery).

@@ -14,3 +14,8 @@ If the message is lost, or the winner restarts before it logs them, the alarm st
 Forgiving everything in a new cluster would have mended this seed, but not an ordinary recovery.
 
 **Test.** With the fix on 0a302822, the seed takes the same course, and the disk mounts with no alarm.
+`a_recovery_forgives_what_a_disk_showed_to_the_master_that_lost_its_election_and_nothing_later` runs three real masters, and fails if the marks are not passed on.
+
+**A review** (model-run, not by the author) found no mark that this forgives and B490's rule must not. Each was on a disk before the order, and so before the cache was emptied.
+The master that took the order would have logged the same ones had it won, and their signatures are checked as the entry is applied.
+It found one fault on the safe side: late word of an earlier attempt replaced the marks of a later one. They are now kept for each recovery.

@@ -43,7 +43,8 @@ fn ahead(status: &ClusterStatus) -> usize {
 }
 
 fn is_well(status: &ClusterStatus) -> bool {
-    status.primary.is_some() && ahead(status) == 0
+    let is_unfinished = status.problems.iter().any(|problem| problem.kind == "recovery_unfinished");
+    status.primary.is_some() && ahead(status) == 0 && !is_unfinished
 }
 
 pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
@@ -92,6 +93,10 @@ fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatu
         Some(why) => (
             AdminRequest::StartNewCluster,
             format!("{why}, so the masters and disks within reach would become a new, empty cluster"),
+        ),
+        None if status.primary.is_some() && ahead(status) == 0 => (
+            AdminRequest::Recover { nodes_lost },
+            "the masters within reach would finish the recovery that was interrupted".into(),
         ),
         None if status.primary.is_some() => (
             AdminRequest::Recover { nodes_lost },

@@ -135,6 +135,8 @@ fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_th
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let objects = rig.put("twice", 10, &[KB])?;
     let old_cluster = rig.status()?.cluster;
+    let (early, far) = (Objects::new("early", 1, &[KB]), client_of(rig.primary_process()?)?);
+    early.put(&far)?;
     let [primary, standby, lone] = leave_one_master(&mut rig, 1)?;
     recover_at(&rig, lone, &["--nodes-lost"])?.fails(1, NEW_CLUSTER);
     assert!(recover_at(&rig, lone, WITHOUT_NODES)?.succeeds().contains(NEW_CLUSTER));
@@ -149,6 +151,15 @@ fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_th
     rig.nodes[1..].iter_mut().for_each(Process::wake);
     [primary, standby].into_iter().for_each(|master| rig.masters[master].wake());
     objects.remove(&client_of(&rig.masters[primary])?)?;
+    // A client from before the split may have met the new cluster. It removes on the old side, or says that it can't.
+    let left = match far.with_timeout(3 * BRIEFLY).remove(&early.keys()[0])?.status {
+        Status::Removed => 0..=0,
+        Status::Unavailable => 0..=1,
+        other => anyhow::bail!("a remove was {other}"),
+    };
+    assert!(
+        left.contains(&count(&early.try_get(&client_of(&rig.masters[primary])?.with_timeout(BRIEFLY))?, Status::Hit))
+    );
     // A client that has moved on does not go back.
     assert_eq!(count(&objects.try_get(&near.with_timeout(3 * BRIEFLY))?, Status::Unavailable), objects.len());
     start_part(&mut rig, lone, 0)?;

@@ -265,6 +265,7 @@ impl Master {
         });
         self.connections = connections;
         self.purge_after_leap(now);
+        self.finish_recovery(now);
         self.brief_standbys(now, true);
         self.pass_on_uses();
         self.slow_disks.tick(now);

@@ -50,8 +50,8 @@ pub(crate) struct NearDisk {
 pub(crate) struct NearDisks {
     /// By link too, since a disk and its clone each store a recovery for themselves.
     files: BTreeMap<(NamespaceId, ConnectionId), NearDisk>,
-    /// The latest recovery to be ordered, with the marks that the master which took that order had been shown.
-    ordered: (Recovery, Vec<Mark>),
+    /// For each recovery that an operator has ordered, the marks that the master which took the order had been shown.
+    ordered: BTreeMap<Recovery, Vec<Mark>>,
 }
 
 impl NearDisks {
@@ -93,13 +93,12 @@ impl NearDisks {
     }
 
     pub fn note_order(&mut self, recovery: Recovery, marks: Vec<Mark>) {
-        self.ordered = (recovery, marks);
+        self.ordered.insert(recovery, marks);
     }
 
     /// The marks of the disks that this recovery has reached. The master that wins its election may not have heard them itself.
     pub fn shown_to(&self, recovery: Recovery) -> Vec<Mark> {
-        let (ordered, marks) = &self.ordered;
-        [self.marks(), if *ordered == recovery { marks.clone() } else { Vec::new() }].concat()
+        [self.marks(), self.ordered.get(&recovery).cloned().unwrap_or_default()].concat()
     }
 }
 
@@ -108,6 +107,8 @@ fn marks_that_were_shown_at_an_order_count_for_that_recovery_alone() {
     let (mut disks, recovery) = (NearDisks::default(), Recovery { number: 1, id: 7 });
     let [earlier, present] = [5, 9].map(|position| Mark { epoch: Epoch(1), position, nonce: 0, signature: 0 });
     disks.note_order(recovery, vec![earlier]);
+    // Word of an earlier attempt may come late.
+    disks.note_order(Recovery { id: 6, ..recovery }, Vec::new());
     disks.heard(Time::default(), ConnectionId(1), 1.into(), false).seen = Some(present);
     assert_eq!(disks.shown_to(recovery), [present, earlier]);
     assert_eq!(disks.shown_to(Recovery { id: 8, ..recovery }), [present]);

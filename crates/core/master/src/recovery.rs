@@ -38,14 +38,15 @@ fn entry(command: &Command) -> Bytes {
     bytes.into()
 }
 
+fn lossless(times: u32) -> Command {
+    Command::Term(TermCommand::Forced { times, at_start: times.saturating_sub(1), without_loss: true })
+}
+
 /// Adds what a leader logs with its election itself.
 pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_consensus::Config {
-    let lossless = |times: u32| {
-        entry(&Command::Term(TermCommand::Forced { times, at_start: times.saturating_sub(1), without_loss: true }))
-    };
     kvkeep_consensus::Config {
         doubt: Some(|is_copied| entry(&Command::Witness(WitnessCommand::Doubt { is_copied }))),
-        lossless: Some(lossless),
+        lossless: Some(|times| entry(&lossless(times))),
         ..config
     }
 }
@@ -102,7 +103,14 @@ impl Master {
                 let near = self.near_disks.heard(now, link, disk, is_lent);
                 (near.latest, near.seen) = (latest, seen);
             }
-            NodeMessage::Heartbeat(..) if is_primary && !is_lent => _ = self.near_disks.heard(now, link, disk, false),
+            NodeMessage::Heartbeat(..) if is_primary && !is_lent => {
+                let stored = self.near_disks.heard(now, link, disk, false).stored;
+                if let Some(begun) = self.unfinished_recovery().filter(|it| it.number > stored.number)
+                    && self.catalog().doubts().lost.is_empty()
+                {
+                    self.out.order(link, disk, NodeOrder::Recover(begun));
+                }
+            }
             NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
                 let recovery = self.consensus.committed_recovery();
                 let near = self.near_disks.heard(now, link, disk, false);
@@ -232,13 +240,43 @@ impl Master {
             || self.recovery_on_disks().number > self.consensus.latest_recovery_in_reach().number
     }
 
+    /// One that an election has overtaken. Disks hold its number, so the next primary would have to stand down.
+    pub(crate) fn unfinished_recovery(&self) -> Option<Recovery> {
+        self.begun_recovery.filter(|it| it.number > self.consensus.forced_recoveries())
+    }
+
+    /// The epoch to leap past, if a disk or a master has history that this primary lacks.
+    fn alarm(&mut self, now: Time) -> Option<Epoch> {
+        let has_diverged = self.consensus.status().problems.iter().any(|problem| problem.kind == "master_diverged");
+        self.lost_epoch(now).or(has_diverged.then_some(Epoch(0)))
+    }
+
+    /// A primary whose history is in no doubt logs such a number by itself, which drops no master and no object. Most
+    /// witnesses must hold it, so that no other recovery can have been carried out under the same one.
+    pub(crate) fn finish_recovery(&mut self, now: Time) {
+        let (Role::Primary(_), Some(begun)) = (&self.role, self.unfinished_recovery()) else { return };
+        let is_safe = {
+            let catalog = self.catalog();
+            let has_stored = |disk| self.near_disks.of_node(disk).is_some_and(|near| near.stored == begun);
+            begun.number == self.consensus.forced_recoveries() + 1
+                && !self.lacks_history(&catalog)
+                && !self.near_disks.marks().into_iter().any(|mark| catalog.has_lost(mark, None))
+                && catalog.doubts().calls.is_empty()
+                && !catalog.doubts().awaits_operator
+                && are_most_witnesses(&catalog, has_stored) == Some(true)
+        };
+        if is_safe && self.alarm(now).is_none() && self.consensus.accept_loss(begun).is_ok() {
+            probe::reached("master: finished a recovery that an election had overtaken");
+            self.begun_recovery = None;
+            self.out.propose(&lossless(begun.number));
+            self.promote(now, Epoch(0));
+        }
+    }
+
     /// Takes the next step. The operator's command repeats it for as long as it is busy.
     pub(crate) fn recover(&mut self, now: Time, nodes_lost: bool) -> AdminReply {
-        let lost = self.lost_epoch(now);
-        let has_diverged = self.consensus.status().problems.iter().any(|problem| problem.kind == "master_diverged");
-        let lost = lost.or(has_diverged.then_some(Epoch(0)));
-        // An election has overtaken it. The disks hold its number, so the next primary would have to stand down.
-        if let Some(begun) = self.begun_recovery.filter(|it| it.number > self.consensus.forced_recoveries())
+        let lost = self.alarm(now);
+        if let Some(begun) = self.unfinished_recovery()
             && lost.is_none()
             && (self.consensus.primary().is_some() || self.consensus.is_forcing())
         {

@@ -47,6 +47,11 @@ impl Master {
             };
             problems.push(Problem::new("history_lost", disk, message));
         }
+        let is_alarmed = problems.iter().any(|it| ["history_lost", "master_diverged"].contains(&&*it.kind));
+        if matches!(self.role, Role::Primary(_)) && self.unfinished_recovery().is_some() && !is_alarmed {
+            let message = "A recovery was interrupted, so the masters would stop at the next failover. Run `kvkeep recover` before you restart this one.";
+            problems.push(Problem::new("recovery_unfinished", &self.config.consensus.me, message));
+        }
         problems
     }
 

@@ -27,6 +27,8 @@ pub enum Guard {
     PlanBeforeEvicting,
     /// Broken: an object's copies go to different hosts, in any racks.
     CopiesInOtherRacks,
+    /// Broken: a save that names another chain goes to any rack.
+    FollowsLead,
     /// Broken: a panel keeps all its seats, though one rack then holds half of them.
     SeatsOverRacks,
     /// Broken: a master answers lookups, or a primary's other reads, without asking a majority.

@@ -148,11 +148,13 @@ impl World {
     /// A late message from the first cluster's leader may have been the first that an empty master heard.
     fn empty_late_masters(&mut self) {
         let first = self.clusters.first;
-        if self.primary().is_none_or(|(host, _)| self.cluster_of(host) == first) {
-            return;
-        }
+        let led = self.primary().and_then(|(host, _)| self.cluster_of(host));
+        let Some(second) = led.filter(|_| led != first) else { return };
         for host in Vec::from_iter(self.master_hosts().filter(|&host| self.cluster_of(host) == first)) {
             probe::reached("sim: emptied a master of the first cluster");
+            if self.masters[&host].served.contains(&second) {
+                self.oracle.violate(Promise::OneHistory, format!("master {host} went back to the first cluster"));
+            }
             self.kill(host, false);
             self.masters.insert(host, Default::default());
             self.start(host);

@@ -12,7 +12,7 @@ use kvkeep_consensus::{
 };
 use kvkeep_master::{Config, Effect, LookupQueue, Master, ToPeer};
 use kvkeep_protocol::{
-    MountGeneration, NamespaceId, Time,
+    ClusterId, MountGeneration, NamespaceId, Time,
     admin::{NamespaceState, Role},
     control::FromMaster,
     data::Grant,
@@ -27,6 +27,7 @@ use crate::{
     core_thread::CoreThread,
     lookups::LookupThread,
     operator::OPERATOR,
+    oracle::Oracle,
     world::{HostId, World, address, host_at},
 };
 
@@ -49,6 +50,8 @@ pub struct MasterHost {
     pub running: Option<Running>,
     /// It has at some time been a full member.
     pub joined: bool,
+    /// The clusters for which it has answered.
+    pub served: BTreeSet<ClusterId>,
 }
 
 pub struct Running {
@@ -164,9 +167,10 @@ impl World {
         let mut entries = Vec::new();
         let mut watch = |index, entry: &[u8]| entries.push((index, entry.to_vec()));
         let effects = master.flush_watching(now, &mut watch).map(Vec::from_iter);
-        if !self.oracle.is_left_behind(master) {
-            entries.iter().for_each(|(index, entry)| self.oracle.applied(*index, entry));
-        }
+        let judge = if self.oracle.is_left_behind(master) { Oracle::replayed } else { Oracle::applied };
+        entries.iter().for_each(|(index, entry)| judge(&mut self.oracle, *index, entry));
+        let takes_part = !entries.is_empty() && master.consensus().log_end().is_some();
+        let cluster = master.consensus().cluster().filter(|_| takes_part);
         let effects = match effects {
             Ok(effects) => effects,
             Err(error) => {
@@ -178,6 +182,7 @@ impl World {
             self.oracle.find_history_again(master);
             self.check_founding(host);
         }
+        self.masters.entry(host).or_default().served.extend(cluster);
         let running = self.masters.get_mut(&host).and_then(|master| master.running.as_mut()).expect("it is up");
         if effects.iter().any(|effect| matches!(effect, Effect::LoadSnapshot(_))) {
             let catalog = running.master.catalog();
@@ -200,7 +205,10 @@ impl World {
             Effect::Send(OPERATOR, message) => self.answered(&message),
             Effect::Send(connection, message) => {
                 self.check_quarantine(host, &message);
-                grants(&message).for_each(|grant| self.oracle.granted(grant));
+                for grant in grants(&message) {
+                    self.oracle.granted(grant);
+                    self.oracle.note_racks(grant, &self.masters[&host].running.as_ref().expect("it is up").opened);
+                }
                 if let FromMaster::Node(disk, NodeOrder::Fence { .. }) = message {
                     self.oracle.accepted(disk);
                     self.check_cluster(host, disk);

@@ -128,6 +128,7 @@ struct DiskAccount {
     has_lost_a_superblock: bool,
     /// The copies that have left the log, and so may have been released.
     dropped: BTreeSet<ExtentGeneration>,
+    adopted: BTreeSet<(MountGeneration, ExtentGeneration)>,
     /// The bytes that have been unreadable at some time.
     unreadable: Vec<std::ops::Range<u64>>,
     reports: BTreeMap<MountGeneration, BTreeSet<ExtentGeneration>>,
@@ -140,6 +141,8 @@ pub struct Oracle {
     now: Duration,
     moment: Moment,
     log: BTreeMap<u64, u64>,
+    /// The entries of every history, lost or not.
+    ever_applied: BTreeSet<(u64, u64)>,
     /// Each object's blocks.
     runs: BTreeMap<ObjectId, Rc<[Rc<Value>]>>,
     written: BTreeMap<(NamespaceId, CopyId), Moment>,
@@ -152,6 +155,8 @@ pub struct Oracle {
     last_grants: BTreeMap<(NamespaceId, Epoch), ExtentGeneration>,
     /// The position that each grant carried.
     grant_marks: BTreeMap<(NamespaceId, ExtentGeneration), u64>,
+    /// How many racks had a node's disk open at the master that made each grant.
+    racks_at_grant: BTreeMap<(NamespaceId, ExtentGeneration), usize>,
     pins: pins::Pins,
     keeps: keeps::Keeps,
     sealed: privacy::Sealed,
@@ -167,6 +172,7 @@ impl Oracle {
             now: Duration::ZERO,
             moment: Moment(0),
             log: BTreeMap::new(),
+            ever_applied: BTreeSet::new(),
             runs: BTreeMap::new(),
             written: BTreeMap::new(),
             tenures: BTreeMap::new(),
@@ -176,6 +182,7 @@ impl Oracle {
             ever_removed: BTreeSet::new(),
             last_grants: BTreeMap::new(),
             grant_marks: BTreeMap::new(),
+            racks_at_grant: BTreeMap::new(),
             pins: Default::default(),
             keeps: Default::default(),
             sealed: Default::default(),
@@ -358,12 +365,19 @@ impl Oracle {
         true
     }
 
+    /// A master that [was left behind](Self::is_left_behind) has applied this entry. It may commit nothing new.
+    pub fn replayed(&mut self, index: u64, entry: &[u8]) {
+        let is_known = self.ever_applied.contains(&(index, XxHash3_64::oneshot(entry)));
+        self.require(is_known, Promise::OneHistory, || format!("a history that was given up grew at index {index}"));
+    }
+
     /// A master has applied this entry.
     pub fn applied(&mut self, index: u64, entry: &[u8]) {
+        let digest = XxHash3_64::oneshot(entry);
+        self.ever_applied.insert((index, digest));
         if !self.follows(index) {
             return;
         }
-        let digest = XxHash3_64::oneshot(entry);
         if self.log.last_key_value().is_some_and(|(&last, _)| index <= last) {
             return self.require(self.log.get(&index) == Some(&digest), Promise::OneHistory, || {
                 format!("two entries at index {index}")

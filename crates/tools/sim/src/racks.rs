@@ -3,8 +3,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use kvkeep_catalog::Name;
 use kvkeep_client_core::{Call, PutOptions, Status};
-use kvkeep_protocol::probe;
+use kvkeep_protocol::{NamespaceId, objects::Lead, probe};
 use rand::Rng;
 
 use crate::{
@@ -67,11 +68,33 @@ impl World {
         }
     }
 
+    /// Saves that name a stored block lie in its rack, and those that name the same absent one lie together.
+    fn audit_leads(&mut self, open: &BTreeSet<NamespaceId>) -> Option<()> {
+        let host = self.client_hosts().end - 1;
+        // A lender's saves go to its own disk.
+        if self.lent_host().is_some() && host == self.client_hosts().start {
+            return Some(());
+        }
+        let tenant = self.tenant_of(host);
+        let name = |nth: u128| Name { tenant, key: (u128::MAX - 2 - nth).into() };
+        for (nth, lead) in [(0, None), (1, Some(0)), (2, Some(4)), (3, Some(4))] {
+            let (key, beside) = (name(nth).key, lead.map(|lead| Lead { key: name(lead).key, parent: None }));
+            let (sizes, options) = (vec![self.size_of(key)], PutOptions::default());
+            let put = Call::Put { keys: vec![key], skipped: 0, beside, sizes, prefix: true, options, keep: None };
+            self.call(host, put, TIMEOUT);
+            self.answers()?;
+        }
+        self.oracle.check_beside(name(0), name(1), open);
+        self.oracle.check_beside(name(2), name(3), open);
+        Some(())
+    }
+
     /// Follows the usual audit.
     pub fn audit_racks(&mut self) -> Option<()> {
         let open = BTreeSet::from_iter(self.live_disks().into_iter().map(|(_, id)| id));
         self.wait_until("the witnesses are apart", |world| world.oracle.are_seats_apart(&open))?;
         self.wait_until("the copies are apart", |world| world.oracle.are_copies_apart(&open))?;
+        self.audit_leads(&open)?;
 
         let rack = self.rng.random_range(0..self.plan.racks);
         let is_lost = |host: HostId| self.rack_of(host) == Some(rack);

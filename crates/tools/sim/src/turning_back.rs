@@ -102,10 +102,7 @@ impl World {
         }
         match self.primary().map(|(host, master)| (host, master.status())) {
             None if self.now >= force_at && self.oracle.is_forked() => {
-                // As the command does, the operator keeps to the master that has applied the most.
-                let running = self.masters.iter().filter_map(|(&host, it)| Some((host, it.running.as_ref()?)));
-                let best = running.max_by_key(|(_, it)| it.master.consensus().applied()).map(|(host, _)| host);
-                if let Some(host) = best.filter(|&host| self.others_are_down_or_near(host)) {
+                if let Some(host) = self.master_to_recover() {
                     if self.now >= force_at + PATIENCE && self.running_masters_are_empty() {
                         self.attend_to_emptied_masters(host);
                     } else {
@@ -113,6 +110,7 @@ impl World {
                     }
                 }
             }
+            None if self.now >= force_at => self.recover_again_if_advised(force_at),
             None => {}
             Some((host, status)) => {
                 for problem in status.problems.iter().filter(|problem| problem.kind == "master_diverged") {
@@ -137,9 +135,38 @@ impl World {
                     probe::reached("sim: recovered after an alarm");
                     self.order_recovery(host, force_at);
                 }
+                let is_unfinished = status.problems.iter().any(|problem| problem.kind == "recovery_unfinished");
+                if is_unfinished && all_follow && self.rng.random_ratio(1, 8) {
+                    probe::reached("sim: was told to finish a recovery");
+                    self.ask(host, AdminRequest::Recover { nodes_lost: false });
+                    force_at = self.now;
+                }
             }
         }
         self.later(POLL, move |world| world.attend_to_fork(force_at));
+    }
+
+    /// As the command does, the operator keeps to the master that has applied the most.
+    fn master_to_recover(&self) -> Option<HostId> {
+        let running = self.masters.iter().filter_map(|(&host, it)| Some((host, it.running.as_ref()?)));
+        let best = running.max_by_key(|(_, it)| it.master.consensus().applied()).map(|(host, _)| host);
+        best.filter(|&host| self.others_are_down_or_near(host))
+    }
+
+    /// Every master has stood down for a number that no log holds. The oracle goes on following the log through this one.
+    fn recover_again_if_advised(&mut self, since: Duration) {
+        let Some(host) = self.master_to_recover() else { return };
+        let status = self.running(host).master.status();
+        let is_advised = status.problems.iter().any(|it| it.message.contains("`kvkeep recover` empties the cache"));
+        let mut others = status.masters.iter().filter(|it| !self.hosts[host_at(&it.address)].lost);
+        let number = self.masters[&host].running.as_ref().map(|it| it.master.consensus().superseded_by());
+        let has_gone_on =
+            number <= self.masters[&host].running.as_ref().map(|it| it.master.consensus().latest_recovery_in_reach());
+        if is_advised && !has_gone_on && others.all(|it| it.role != Role::Unreachable) {
+            probe::reached("sim: recovered again after an interruption");
+            self.oracle.may_empty_the_cache();
+            self.ask(host, AdminRequest::Recover { nodes_lost: self.now >= since + PATIENCE });
+        }
     }
 
     /// It is refused while a disk is away. In the end the operator says that those are lost, and at last gives up the cluster.

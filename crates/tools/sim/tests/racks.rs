@@ -48,6 +48,11 @@ fn putting_two_copies_in_one_rack_is_caught() {
 }
 
 #[test]
+fn ignoring_the_chain_that_a_save_names_is_caught() {
+    caught(Guard::FollowsLead, "is not in the rack of");
+}
+
+#[test]
 fn giving_one_rack_half_of_the_seats_is_caught() {
     caught(Guard::SeatsOverRacks, "the witnesses are apart");
 }

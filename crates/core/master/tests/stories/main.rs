@@ -15,6 +15,7 @@ mod plans;
 mod puts;
 mod queue;
 mod racks;
+mod recoveries;
 mod relief;
 mod restored_disks;
 mod runs;

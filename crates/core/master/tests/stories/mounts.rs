@@ -351,8 +351,28 @@ fn a_disk_that_never_reports_is_named_as_a_problem() {
 
 #[test]
 fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
+    // As far apart as they can be, so that none is encoded short.
+    mount_many_full_disks(|mount, from, page| {
+        let to = COPIES.min(from + u64::from(page));
+        let copies = Generations((from..to).map(|at| ExtentGeneration(at | at << 63)).collect());
+        NodeMessage::Report { mount, from, copies, next: (to < COPIES).then_some(to) }
+    });
+}
+
+#[test]
+fn a_node_whose_digests_all_differ_never_has_much_on_its_link_either_way() {
+    mount_many_full_disks(|mount, from, page| report::page(mount, from, page, sparse_copies(ExtentGeneration(from))));
+}
+
+const COPIES: u64 = 150_000;
+
+fn sparse_copies(from: ExtentGeneration) -> impl Iterator<Item = ExtentGeneration> {
+    const STEP: u64 = u64::MAX / COPIES;
+    (from.0.div_ceil(STEP)..COPIES).map(|at| ExtentGeneration(at * STEP))
+}
+
+fn mount_many_full_disks(page_of: fn(MountGeneration, u64, u32) -> NodeMessage) {
     const DISKS: u128 = 28;
-    const COPIES: u64 = 150_000;
     let (mut stage, link) = (Stage::with_nodes(1), ConnectionId(5));
     stage.master.connected(link, Principal::Node);
     for disk in 1..=DISKS {
@@ -367,12 +387,8 @@ fn a_node_of_many_full_disks_never_has_much_on_its_link_either_way() {
             bytes_down += wire::to_vec(&order).len();
             let answer = match order {
                 NodeOrder::Fence { mark, mount, .. } => NodeMessage::Fenced { epoch: mark.epoch, mount },
-                NodeOrder::SendReport { mount, from, page } => {
-                    let to = COPIES.min(from + u64::from(page));
-                    // As far apart as they can be, so that none is encoded short.
-                    let copies = Generations((from..to).map(|at| ExtentGeneration(at | at << 63)).collect());
-                    NodeMessage::Report { mount, from, copies, next: (to < COPIES).then_some(to) }
-                }
+                NodeOrder::SendReport { mount, from, page } => page_of(mount, from, page),
+                NodeOrder::ListRanges { token, ranges } => report::listing(token, &ranges, sparse_copies).unwrap(),
                 NodeOrder::Describe { token, .. } => {
                     NodeMessage::Described(Described { token, ..Described::default() })
                 }

@@ -176,7 +176,17 @@ fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
 /// Hidden objects are not moved, so an operator must answer a roll call that only the liar could end.
 fn vouch_if_a_roll_call_waits_for_the_liar(world: &mut World) {
     let liar = world.disks[LYING_NODE].id;
-    if world.judge.catalog.doubts().calls.iter().any(|call| call.names(liar) && !call.is_heard(|disk| disk != liar)) {
+    let waits = |world: &World| {
+        world.judge.catalog.doubts().calls.iter().any(|call| call.names(liar) && !call.is_heard(|disk| disk != liar))
+    };
+    // A roll call listens for a lease before it asks for an operator.
+    if waits(world) {
+        world.pass(2 * LEASE);
+    }
+    if waits(world) {
+        let problems = world.host.master.status().problems;
+        let is_advised = problems.iter().any(|it| it.message.contains("--masters-are-current"));
+        assert!(is_advised, "a roll call waits, and the status gives no way on: {problems:?}");
         let request = AdminRequest::ForgetAnd(liar, kvkeep_protocol::admin::Choice::MastersAreCurrent);
         world.send(world.operator, ToMaster::Admin(RequestId(0), request));
         world.pass(LEASE);

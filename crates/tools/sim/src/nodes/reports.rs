@@ -46,15 +46,15 @@ impl World {
         let (held, (namespace, mount)) = (BTreeSet::from_iter(node.durable_copies()), report.of);
         let catalog = &self.oracle.catalog;
         let logged = catalog.namespace_number(namespace).map(|disk| &catalog.namespace(disk).mounted);
-        // An adopted copy may have lost its record again, and is then released only as any other is.
-        let has_adopted = logged.is_some_and(|logged| logged.adopted_in == mount);
         if logged.is_none_or(|logged| logged.mount != mount) || self.oracle.has_lost_history() {
             return;
         }
         probe::reached("oracle: a report was compared with a whole one");
         let records = self.records_on(namespace);
         for copy in &report.copies {
-            if held.contains(copy) && !records.contains(copy) && !report.records.contains(copy) && !has_adopted {
+            // An adopted copy may have lost its record again, and is then released only as any other is.
+            let was_adopted = self.oracle.was_adopted(namespace, mount, *copy);
+            if held.contains(copy) && !records.contains(copy) && !report.records.contains(copy) && !was_adopted {
                 self.oracle
                     .violate(Promise::ReportReplaces, format!("{namespace} opened with {copy:?}, which has no record"));
             } else if !held.contains(copy) && records.contains(copy) {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Mounted, Namespace, Save};
-use kvkeep_protocol::{NamespaceId, probe};
+use kvkeep_catalog::{Mounted, Name, Namespace, Save};
+use kvkeep_protocol::{NamespaceId, data::Grant, probe};
 
 use super::{Oracle, Promise};
 
@@ -52,10 +52,30 @@ impl Oracle {
         })
     }
 
-    /// With no fault about, a put's copies go to different racks at once.
+    pub fn note_racks(&mut self, grant: &Grant, open: &BTreeSet<NamespaceId>) {
+        let racks = BTreeSet::from_iter(self.nodes_among(open).filter_map(|it| it.mounted.rack())).len();
+        self.racks_at_grant.insert((grant.namespace, grant.generation), racks);
+    }
+
+    /// A chain that names another must begin in that one's rack, if all of these disks have plenty of room.
+    pub fn check_beside(&mut self, first: Name, follower: Name, open: &BTreeSet<NamespaceId>) {
+        let catalog = &self.catalog;
+        let rack_of = |slot| catalog.namespace(catalog.namespace_of(slot)).mounted.rack();
+        let [due, used] = [first, follower].map(|name| BTreeSet::from_iter(catalog.copies(name).map(rack_of)));
+        let has_room = self.half_empty_nodes(open).count() == self.nodes_among(open).count();
+        if has_room && !due.is_empty() && !used.is_empty() {
+            probe::reached("oracle: checked the rack of a save that names another");
+            let is_beside = !due.is_disjoint(&used);
+            self.require(is_beside, Promise::Racks, || format!("{follower:?} is not in the rack of {first:?}"));
+        }
+    }
+
+    /// With no fault about, a put's copies go to different racks at once, of those that were open when it was granted.
     pub(super) fn check_racks_of(&mut self, save: &Save) {
         let nodes = self.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
         let available = BTreeSet::from_iter(nodes.filter(|it| it.is_in_service()).filter_map(Mounted::rack)).len();
+        let at_grant = save.places.iter().map(|place| self.racks_at_grant[&(place.namespace, place.generation)]);
+        let available = at_grant.fold(available, usize::min);
         let disks = save.places.iter().filter_map(|place| self.catalog.kept_disk(place.namespace));
         let (used, due) = (BTreeSet::from_iter(disks.map(Mounted::rack)).len(), save.places.len().min(available));
         if due > 1 && self.is_calm() {

@@ -10,7 +10,7 @@ use kvkeep_catalog::{
     WitnessCommand, run_in_turn,
 };
 use kvkeep_master::Master;
-use kvkeep_protocol::{ExtentGeneration, NamespaceId, ObjectId, mount::Recovery};
+use kvkeep_protocol::{ExtentGeneration, MountGeneration, NamespaceId, ObjectId, mount::Recovery};
 
 use super::{Moment, Oracle, Promise};
 
@@ -40,6 +40,8 @@ pub(super) struct Upkeep {
     history: History,
     /// The one with which the log was found again.
     recovery: Recovery,
+    /// An operator who was told that it would has ordered another recovery.
+    may_empty_the_cache: bool,
 }
 
 #[derive(Default, PartialEq)]
@@ -59,6 +61,10 @@ impl Oracle {
 
     pub fn was_damaged(&self, namespace: NamespaceId) -> bool {
         self.disks.get(&namespace).is_some_and(|disk| disk.damaged != Moment::default())
+    }
+
+    pub fn was_adopted(&self, namespace: NamespaceId, mount: MountGeneration, copy: ExtentGeneration) -> bool {
+        self.disks.get(&namespace).is_some_and(|disk| disk.adopted.contains(&(mount, copy)))
     }
 
     pub(super) fn is_calm(&self) -> bool {
@@ -109,6 +115,9 @@ impl Oracle {
                 self.check_save_has_witnesses();
                 self.putting_for(Duration::ZERO);
             }
+            Command::Disk(DiskCommand::Adopt { namespace, mount, ref copy }) => {
+                self.disks.entry(namespace).or_default().adopted.insert((mount, copy.generation));
+            }
             Command::Disk(DiskCommand::Drain { .. }) => self.upkeep.had_drain = true,
             _ => {}
         }
@@ -157,6 +166,10 @@ impl Oracle {
             Command::Term(TermCommand::Recover | TermCommand::Forced { .. } | TermCommand::ForcedApart { .. }) => {
                 let catalog = &self.catalog;
                 self.upkeep.drained.retain(|&disk| catalog.namespace_number(disk).is_some());
+                let is_emptied = catalog.namespaces().all(|(_, it)| it.mounted.forgetting);
+                if is_emptied && std::mem::take(&mut self.upkeep.may_empty_the_cache) {
+                    self.end_tenures(|_, _| true);
+                }
             }
             Command::Disk(DiskCommand::Drain { namespace, on: false }) => _ = self.upkeep.drained.remove(&namespace),
             Command::Disk(DiskCommand::Forget { namespace, .. }) => {
@@ -212,6 +225,10 @@ impl Oracle {
 
     pub fn distrust_clocks(&mut self) {
         self.upkeep.distrusts_clocks = true;
+    }
+
+    pub fn may_empty_the_cache(&mut self) {
+        self.upkeep.may_empty_the_cache = true;
     }
 
     pub fn may_forget(&mut self, namespace: NamespaceId) {

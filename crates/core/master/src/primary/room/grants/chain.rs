@@ -7,6 +7,7 @@ use kvkeep_eviction::View;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
     objects::{Lead, Reserve, Wanted},
+    probe::{self, Guard},
 };
 use kvkeep_space::{longest_chain, stripe_width};
 
@@ -87,7 +88,8 @@ impl Chain {
         };
         // A chain that begins or branches goes where its lead is, or would.
         let led = || {
-            let lead = **request.beside.as_ref().filter(|_| is_branch || ancestors().next().is_none())?;
+            let lead = request.beside.as_ref().filter(|_| !probe::broken(Guard::FollowsLead));
+            let lead = **lead.filter(|_| is_branch || ancestors().next().is_none())?;
             let noted = placement.leads.disk_of(cx, Name { tenant, key: lead.key });
             noted.or_else(|| disk_of(lead.key)).or_else(|| stays_by(lead))
         };

@@ -1,0 +1,227 @@
+//! Recoveries among three real masters, where it matters which one takes the order and which wins.
+
+use std::{sync::Arc, time::Duration};
+
+use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
+use kvkeep_master::{Config, Effect, Master};
+use kvkeep_protocol::{admin::*, control::*, mount::*, *};
+
+use crate::stage::{OPERATOR, Stage, tenant};
+
+const NODE: ConnectionId = ConnectionId(3);
+const RECOVER: AdminRequest = AdminRequest::Recover { nodes_lost: false };
+
+fn address(master: usize) -> Address {
+    format!("master:{}", master + 1).as_str().into()
+}
+
+/// With one scripted disk, which is the only witness.
+struct Group {
+    folders: [MemoryFolder; 3],
+    running: [Option<(Master, LogStore, SnapshotStore)>; 3],
+    starts: u8,
+    now: Duration,
+    mount: Mount,
+    stored: Recovery,
+    mounted_on: Option<usize>,
+}
+
+impl Group {
+    fn new() -> Self {
+        let mount = Mount {
+            seen: None,
+            replaces: None,
+            newest: Newest::default(),
+            ..Stage::with_nodes(1).node(0).mount.clone()
+        };
+        let (folders, running, now, stored) = Default::default();
+        let mut group = Self { folders, running, starts: 0, now, mount, stored, mounted_on: None };
+        (0..3).for_each(|master| group.start(master));
+        group.pass_ms(2000);
+        group.mount();
+        assert!(group.master(group.primary()).catalog().doubts().names_witnesses());
+        group
+    }
+
+    fn start(&mut self, nth: usize) {
+        let opened = kvkeep_consensus::open(Arc::new(self.folders[nth].clone())).unwrap();
+        let config = Config::new(kvkeep_consensus::Config::new(address(nth), (0..3).map(address).collect()));
+        self.starts += 1;
+        let mut master = Master::new(config, opened.restored, [self.starts; 32], Time(self.now), self.now);
+        master.connected(OPERATOR, Principal::Operator);
+        self.running[nth] = Some((master, opened.log, opened.snapshots));
+    }
+
+    fn master(&mut self, nth: usize) -> &mut Master {
+        &mut self.running[nth].as_mut().unwrap().0
+    }
+
+    fn primary(&self) -> usize {
+        let leads = |it: &Option<(Master, _, _)>| it.as_ref().is_some_and(|it| it.0.announced().leads.is_some());
+        self.running.iter().position(leads).expect("there is a primary")
+    }
+
+    fn ask(&mut self, nth: usize, request: AdminRequest) {
+        let now = Time(self.now);
+        self.master(nth).receive(now, OPERATOR, ToMaster::Admin(RequestId(1), request));
+        self.pass_ms(10);
+    }
+
+    fn say(&mut self, nth: usize, message: NodeMessage) {
+        let now = Time(self.now);
+        self.master(nth).receive(now, NODE, ToMaster::Node(0.into(), message));
+    }
+
+    fn say_leaderless(&mut self, nth: usize) {
+        self.master(nth).connected(NODE, Principal::Node);
+        self.say(nth, NodeMessage::Leaderless { latest: self.stored, seen: self.mount.seen });
+    }
+
+    fn recovered(&self) -> NodeMessage {
+        NodeMessage::Recovered { latest: self.stored, is_durable: true, seen: self.mount.seen }
+    }
+
+    /// Gives the status of the master that it mounted on.
+    fn mount(&mut self) -> ClusterStatus {
+        let primary = self.primary();
+        self.master(primary).connected(NODE, Principal::Node);
+        self.say(primary, self.recovered());
+        self.say(primary, NodeMessage::Mount(self.mount.clone()));
+        self.mounted_on = Some(primary);
+        self.pass_ms(500);
+        self.mounted_on = None;
+        self.master(primary).status()
+    }
+
+    fn pass_ms(&mut self, ms: u64) {
+        for _ in 0..ms / 10 {
+            self.now += Duration::from_millis(10);
+            self.running.iter_mut().flatten().for_each(|(master, ..)| master.tick(Time(self.now), self.now));
+            if let Some(primary) = self.mounted_on {
+                self.say(primary, NodeMessage::Heartbeat(Health::Good, Load::default()));
+            }
+            while (0..3).any(|nth| self.turn(nth)) {}
+        }
+    }
+
+    fn turn(&mut self, nth: usize) -> bool {
+        let (now, Some((master, ..))) = (Time(self.now), &mut self.running[nth]) else { return false };
+        let effects = Vec::from_iter(master.flush(now).unwrap());
+        let is_busy = !effects.is_empty();
+        for effect in effects {
+            let (master, log, snapshots) = self.running[nth].as_mut().unwrap();
+            match effect {
+                Effect::Store(batch) => master.stored(now, log.write(&[batch]).unwrap()),
+                Effect::Run(job) => master.finished(now, job.run()),
+                Effect::LoadSnapshot(job) => drop(master.snapshot_loaded(job.run(snapshots).unwrap())),
+                Effect::Send(_, FromMaster::Node(_, order)) => self.obey(nth, order),
+                Effect::SendToPeer { to, message } => {
+                    if let Some((peer, ..)) = &mut self.running[(0..3).find(|&it| address(it) == to).unwrap()] {
+                        peer.peer_message(now, &address(nth), message);
+                    }
+                }
+                _ => {}
+            }
+        }
+        is_busy
+    }
+
+    fn obey(&mut self, from: usize, order: NodeOrder) {
+        let answer = match order {
+            NodeOrder::Recover(recovery) => {
+                self.stored = recovery;
+                self.recovered()
+            }
+            NodeOrder::Fence { mark, mount, .. } => {
+                (self.mount.replaces, self.mount.newest.mount, self.mount.seen) =
+                    (Some(mount), Some(mount), Some(mark));
+                NodeMessage::Fenced { epoch: mark.epoch, mount }
+            }
+            NodeOrder::SendReport { mount, .. } => {
+                NodeMessage::Report { mount, from: 0, copies: Generations(Vec::new()), next: None }
+            }
+            NodeOrder::Witness(mark) => NodeMessage::Witnessed(*self.mount.seen.insert(mark)),
+            NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
+            NodeOrder::Remount => NodeMessage::Mount(self.mount.clone()),
+            _ => return,
+        };
+        self.say(from, answer);
+    }
+
+    /// Restarts two masters, which then wait for the third. Gives the one that is ahead, the other, and the third.
+    fn restart_two(&mut self) -> [usize; 3] {
+        let [ahead, behind, absent] = [0, 1, 2].map(|nth| (self.primary() + nth) % 3);
+        for stopped in [behind, absent] {
+            self.running[stopped] = None;
+            self.ask(ahead, AdminRequest::SetQuota { tenant: tenant(), bytes: Some(1 << (30 + stopped)) });
+        }
+        [ahead, behind].into_iter().for_each(|master| self.start(master));
+        self.pass_ms(2000);
+        [ahead, behind, absent]
+    }
+}
+
+fn has(status: &ClusterStatus, kind: &str) -> bool {
+    status.problems.iter().any(|problem| problem.kind == kind)
+}
+
+#[test]
+fn a_recovery_forgives_what_a_disk_showed_to_the_master_that_lost_its_election_and_nothing_later() {
+    for (order, went_on) in [RECOVER, AdminRequest::StartNewCluster].iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut group = Group::new();
+        let primary = group.primary();
+        let lost = Mark { epoch: Epoch(7), position: 100, nonce: 7, signature: 0 };
+        let marks =
+            [0, went_on].map(|more| group.master(primary).catalog().sign(Mark { position: 100 + more, ..lost }));
+        let [ahead, behind, _] = group.restart_two();
+        group.mount.seen = Some(marks[0]);
+        // After an attempt that a restart has cut short, the next empties the cache.
+        group.say_leaderless(behind);
+        group.ask(behind, RECOVER);
+        group.start(behind);
+        group.pass_ms(2000);
+        group.say_leaderless(behind);
+        for _ in 0..2 {
+            group.ask(behind, order.clone());
+            group.pass_ms(300);
+        }
+        group.pass_ms(2000);
+        assert_eq!(group.primary(), ahead);
+
+        group.mount.seen = Some(marks[1]);
+        let status = group.mount();
+        assert_eq!(has(&status, "history_lost"), went_on > 0, "{order:?}: {status:?}");
+        assert_eq!(status.namespaces.iter().any(|it| it.state == NamespaceState::Open), went_on == 0);
+    }
+}
+
+#[test]
+fn a_primary_finishes_a_recovery_that_its_election_overtook_unless_history_was_lost() {
+    for (is_lost, silence_ms) in [(false, 0), (false, 10_000), (true, 0), (true, 10_000)] {
+        let mut group = Group::new();
+        let primary = group.primary();
+        let lost =
+            group.master(primary).catalog().sign(Mark { epoch: Epoch(7), position: 100, nonce: 7, signature: 0 });
+        let [ahead, _, absent] = group.restart_two();
+        group.mount.seen = if is_lost { Some(lost) } else { group.mount.seen };
+        group.say_leaderless(ahead);
+        group.ask(ahead, RECOVER);
+        group.pass_ms(silence_ms);
+        group.start(absent);
+        group.pass_ms(2000);
+        assert_eq!((group.primary(), group.stored.number), (ahead, 1));
+        assert_eq!(has(&group.master(ahead).status(), "recovery_unfinished"), is_lost || silence_ms > 0);
+
+        let status = group.mount();
+        assert_eq!((has(&status, "history_lost"), has(&status, "recovery_unfinished")), (is_lost, false));
+        assert_eq!(group.master(ahead).consensus().forced_recoveries(), u32::from(!is_lost));
+        if !is_lost {
+            group.running[ahead] = None;
+            group.pass_ms(2000);
+            let status = group.mount();
+            // A recovery that empties the cache leaps over a thousand epochs.
+            assert_eq!((status.epoch, status.namespaces[0].state), (Epoch(4), NamespaceState::Open));
+            assert!(status.primary.is_some());
+        }
+    }
+}
