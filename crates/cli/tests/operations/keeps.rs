@@ -2,7 +2,7 @@
 
 use std::{thread, time::Duration};
 
-use kvkeep::{Answer, Cause, Client, NotKept, Status};
+use kvkeep::{Answer, Cause, Client, Config, Disk, NotKept, Status};
 use kvkeep_cluster::{Spec, Value};
 use kvkeep_protocol::{TenantId, admin::TenantStatus};
 
@@ -123,4 +123,41 @@ fn kept_conversations_go_on_at_the_limit_while_a_node_is_away() {
         assert_eq!(acme.match_prefix(keys).unwrap(), 6);
     }
     assert_eq!(status_of_acme(&site).kept, kept);
+}
+
+/// B764.
+#[test]
+fn a_lender_keeps_more_than_its_disk_holds_and_takes_none_of_it_away() {
+    let site = Site::open(Spec { disk_size: 32 << 20, ..spec(1, 2) });
+    let disk = Some(Disk::new(site.cluster.dir().join("lent.disk"), 4 << 20));
+    let lender = Client::new(Config { disk, ..site.config("acme") }).unwrap();
+    save(&lender, "own");
+    let talks = Vec::from_iter((0..20).map(|at| prompt(&format!("talk {at}"), 2, 16)));
+    for keys in &talks {
+        assert!(keeping(&lender, 3600).save_prefix(keys, blocks(keys)).unwrap().iter().all(is_granted));
+    }
+    drop(lender);
+    let acme = site.client("acme");
+    for keys in &talks {
+        let mut loaded = vec![vec![0; BLOCK]; keys.len()];
+        acme.load_prefix(keys, &mut loaded).unwrap();
+        assert!(loaded == blocks(keys), "{keys:?}");
+    }
+}
+
+/// B763.
+#[test]
+fn one_tenants_scattered_keeps_are_moved_whole_for_anothers_large_puts() {
+    let site = Site::open(Spec { disk_size: 32 << 20, ..spec(1, 1) });
+    let (acme, rival) = (keeping(&site.client("acme"), 3600), site.client("rival"));
+    let (keys, value) = (prompt("kept", 0, 600), |key: &str, size| Value::new(key.as_bytes(), 0).to_vec(size));
+    for key in &keys {
+        assert_eq!(acme.put(key, value(key, 3000)).unwrap().status, Status::Saved);
+        rival.put(key, value(key, 50_000)).unwrap();
+    }
+    for (key, size) in [("first", 4 << 20), ("second", 8 << 20), ("third", 8 << 20)] {
+        assert_eq!(rival.put(key, value(key, size)).unwrap().status, Status::Saved);
+        assert!(rival.get(key).unwrap().unwrap()[..] == value(key, size));
+    }
+    assert!(keys.iter().all(|key| acme.get(key).unwrap().unwrap()[..] == value(key, 3000)));
 }

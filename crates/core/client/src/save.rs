@@ -271,6 +271,7 @@ impl Save {
             pin: self.options.pin,
             leading: leading[..leading.len().min(MAX_LEADING)].to_vec(),
             beside: self.chain.beside.map(Box::new),
+            will_keep: self.keep.is_some(),
         };
         let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
         let id = ask(&mut cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);

@@ -208,6 +208,8 @@ pub struct Reserve {
     pub leading: Vec<KeyDigest>,
     /// The objects are of use only together with this block, so they should lie in its rack.
     pub beside: Option<Box<Lead>>,
+    /// A [`Keep`] will follow, so the objects should lie where they can be kept.
+    pub will_keep: bool,
 }
 
 /// A block of another chain, which may not be stored yet, or ever.
@@ -237,6 +239,7 @@ impl Reserve {
             pin: false,
             leading: Vec::new(),
             beside: None,
+            will_keep: false,
         }
     }
 }

@@ -56,6 +56,7 @@ impl Draw {
             pin: self.0.random_bool(0.1),
             leading: Vec::new(),
             beside: self.lead(),
+            will_keep: self.0.random_bool(0.1),
         }
     }
 

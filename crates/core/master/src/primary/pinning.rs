@@ -23,7 +23,7 @@ use kvkeep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-pub(crate) use self::keeping::{copy_awaits_keeps, keep_limits};
+pub(crate) use self::keeping::{copy_awaits_keeps, is_kept, keep_limits};
 use self::{
     bounds::{Bound, Bounds, Charges, Room},
     keeping::Keeps,

@@ -337,3 +337,99 @@ fn a_kept_object_is_repaired_and_drained_while_a_lowered_quota_waits_for_it() {
     let Found::Hit(stored) = stage.find(0) else { panic!() };
     assert!(stored.copies.len() == 2 && stored.copies.iter().all(|it| it.namespace != grants[1].namespace));
 }
+
+/// Fills a disk with a kept object of `kept` blocks after each of `plain` blocks. Gives the kept keys.
+fn among_scattered_keeps(disk_bytes: u64, kept: u64, plain: u64) -> (Stage, Range<u128>) {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), disk_bytes, 1 << 18);
+    let keys = 0..(disk_bytes / 4096 / (kept + plain)).into();
+    for key in keys.clone() {
+        for (key, blocks) in [(1_000_000 + key, plain), (key, kept)] {
+            let put = stage.wanted(key, blocks * SMALL);
+            stage.save(CLIENT, &put);
+        }
+        assert_eq!(keep(&mut stage, key..key + 1, 600), [(Yes, 1)]);
+    }
+    (stage, keys)
+}
+
+fn is_saved(stage: &mut Stage, key: u128, size: u64) -> bool {
+    let put = stage.wanted(key, size);
+    match (0..100).map(|_| (stage.pass_ms(10), stage.reserve(CLIENT, &put)).1).find(|it| *it != Reserved::Later) {
+        Some(Reserved::Granted(grants)) => stage.commit(CLIENT, &put, &grants) == Some(Committed::Saved),
+        _ => false,
+    }
+}
+
+/// B763.
+#[test]
+fn scattered_keeps_move_aside_for_large_puts_on_a_full_disk() {
+    for (kept, plain) in [(1, 12), (1, 4)] {
+        let (mut stage, keys) = among_scattered_keeps(32 << 20, kept, plain);
+        let mut last_size = 0;
+        for (key, size) in (2_000_000..).zip([4 << 20, 8 << 20, 4 << 20]) {
+            let used = stage.namespace(0).used;
+            assert!(is_saved(&mut stage, key, size));
+            assert!(stage.namespace(0).used + size + last_size > used, "twice its size goes, and one large object");
+            last_size = size;
+        }
+        stage.restart_node(0.into());
+        assert_eq!((stage.hits(keys.clone()) as u128, u128::from(kept_blocks(&stage))), (keys.end, keys.end));
+    }
+}
+
+/// B764.
+#[test]
+fn a_lenders_keeps_go_to_the_nodes_and_then_to_its_own_disk_up_to_the_limit_shown() {
+    let mut stage = Stage::with_nodes(1);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 16 * 4096, 1000);
+    let mut save = |key, will_keep| {
+        let put = Reserve { own_disk: Some(9.into()), will_keep, ..stage.wanted(key, SMALL) };
+        let home = stage.save(CLIENT, &put)[0].namespace;
+        (home, will_keep && keep(&mut stage, key..key + 1, 600) == [(Yes, 1)])
+    };
+    assert_eq!(save(100, false), (9.into(), false));
+    (0..16).for_each(|key| assert_eq!(save(key, true), (0.into(), true)));
+    (16..29).for_each(|key| assert_eq!(save(key, true), (9.into(), key < 28)));
+    assert_eq!(own(&stage).kept, own(&stage).keep_limit);
+    stage.node(9).beating = false;
+    stage.pass_ms(2000);
+    assert_eq!(stage.hits(0..16), 16);
+}
+
+#[test]
+fn scattered_keeps_move_aside_while_small_puts_are_always_under_way() {
+    let (mut stage, keys) = among_scattered_keeps(512 << 20, 1, 12);
+    let large = stage.wanted(2_000_000, 8 << 20);
+    assert!((3_000_000..3_000_100).any(|key| {
+        let small = stage.wanted(key, 12 * SMALL);
+        stage.reserve(CLIENT, &small);
+        stage.pass_ms(10);
+        matches!(stage.reserve(CLIENT, &large), Reserved::Granted(_))
+    }));
+    assert_eq!(stage.hits(keys.clone()) as u128, keys.end);
+}
+
+/// B765.
+#[test]
+fn a_keep_brings_back_a_copy_that_a_lent_disk_had_evicted_though_the_nodes_are_full() {
+    let mut stage = Stage::with_nodes(2);
+    flood(&mut stage);
+    stage.lent.push(9.into());
+    stage.add_node(9.into());
+    let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &twice);
+    for key in 1000..2000 {
+        let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+    let copies = |stage: &mut Stage| {
+        stage.pass_ms(2000);
+        let Found::Hit(stored) = stage.find(0) else { panic!() };
+        stored.copies.len()
+    };
+    assert_eq!(copies(&mut stage), 1);
+    assert_eq!(keep(&mut stage, 0..1, 600), [(Yes, 1)]);
+    assert_eq!(copies(&mut stage), 2);
+}

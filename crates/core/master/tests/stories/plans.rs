@@ -30,13 +30,18 @@ fn last_answer(stage: &mut Stage, put: &Reserve) -> Reserved {
     answers.into_iter().find(|answer| *answer != Reserved::Later).expect("it is always later")
 }
 
-/// A put needs windows on a full disk that has pins all over it, and also room on another disk or in its quota.
+/// A put needs windows on a full disk that has pins all over it and can't move them, and also room on another disk or in its quota.
 fn evicted_for_a_declined_put(has_quota: bool) -> u64 {
     let mut stage = with_disks(1, 4000, |_| {});
     for key in 0..3900 {
         let small = Reserve { pin: key % 6 == 0, ..stage.wanted(key, SMALL) };
         stage.save(CLIENT, &small);
     }
+    stage.node(0).refuses_copies = true;
+    let first = stage.wanted(8999, 1000 * SMALL);
+    let mut answers = (0..100).map(|_| (stage.pass_ms(100), stage.reserve(CLIENT, &first)).1);
+    assert_eq!(answers.find(|answer| *answer != Reserved::Later), Some(Reserved::Declined));
+    (stage.namespace(0).objects..3900).for_each(|key| _ = stage.put(10_000 + u128::from(key)));
     if has_quota {
         stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(4000 * 4096) });
     } else {

@@ -93,6 +93,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         pin: draw.0.random_ratio(1, 10),
         leading: Vec::new(),
         beside: None,
+        will_keep: false,
     };
     world.request(client, Request::Reserve(reserve));
 }

@@ -113,6 +113,8 @@ impl Primary {
             Err(answer)
         } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)
+        } else if self.pins.sends_to_nodes(cx, request) {
+            Ok(None)
         } else {
             self.own_disk(cx.catalog, tenant, request)
         };

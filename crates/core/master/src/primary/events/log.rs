@@ -9,7 +9,7 @@ use kvkeep_protocol::{
 
 use crate::{
     context::Context,
-    primary::{Primary, history::removals, reads::Read},
+    primary::{Primary, history::removals, pinning::is_kept, reads::Read},
 };
 
 impl Primary {
@@ -39,7 +39,13 @@ impl Primary {
             Change::AbsenceSet(name) => self.copies.check(name),
             Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
-            Change::Pin(name) => self.pins.changed(cx, name),
+            Change::Pin(name) => {
+                self.pins.changed(cx, name);
+                let asked = || cx.catalog.holder(name).map_or(0, |record| record.copies_asked());
+                if is_kept(cx.catalog, name) && cx.catalog.copies(name).count() < asked() {
+                    self.copies.check(name);
+                }
+            }
             Change::LevelRaised => self.level_raised(cx),
             Change::Promoted { .. } | Change::Inserted { .. } | Change::BlockEnded { .. } => {}
         }

@@ -88,6 +88,10 @@ fn kept_until(catalog: &Catalog, name: Name) -> u32 {
     catalog.pins().get(name).map_or(0, |pin| pin.kept_until_s)
 }
 
+pub(crate) fn is_kept(catalog: &Catalog, name: Name) -> bool {
+    kept_until(catalog, name) > 0
+}
+
 /// A put's charges, but for those that the objects which it ends make up for. `replaced` has the object of each block that it replaces.
 fn growing(catalog: &Catalog, charges: &Charges, replaced: &[(Name, &Record)]) -> Charges {
     let mut freed = Charges::default();
@@ -104,7 +108,7 @@ fn growing(catalog: &Catalog, charges: &Charges, replaced: &[(Name, &Record)]) -
 /// Whether a drain or repair of this object must wait for keeps to end, so that puts are left their part of the nodes' disks.
 /// It waits only once the bound is passed, when no keep is extended, and so not for ever.
 pub(crate) fn copy_awaits_keeps(cx: &Context, name: Name) -> bool {
-    kept_until(cx.catalog, name) > 0 && !Bounds::lazy(cx).has_room(Bound::NodesInService, Room::NONE)
+    is_kept(cx.catalog, name) && !Bounds::lazy(cx).has_room(Bound::NodesInService, Room::NONE)
 }
 
 /// Answers for each of the request's keys. `judge` does so for the objects that can be read, and will live long enough.
@@ -188,12 +192,28 @@ impl Pins {
         self.keeps.unproposed.push(Keeping { caller, tenant, request, until_s, granted, charges, refused });
     }
 
-    fn lack_of_room(&self, bounds: &Bounds, charges: &Charges) -> Option<NotKept> {
+    /// Whether a lender's save should pass over its own disk, which leaves with it. That takes only the keeps that the nodes can't.
+    pub fn sends_to_nodes(&self, cx: &Context, request: &Reserve) -> bool {
+        if !request.will_keep || request.own_disk.is_none() {
+            return false;
+        }
+        let (bounds, copies) = (Bounds::lazy(cx), u64::from(request.copies));
+        let bytes: u64 = request.objects.iter().map(|wanted| wanted.footprint).sum();
+        let room = Room { bytes: bytes * copies, records: request.objects.len() as u64 * copies };
+        let charges = Charges([(Bound::Nodes, room), (Bound::NodesInService, room)].into());
+        bounds.has_nodes() && self.bound_passed(&bounds, &charges).is_none()
+    }
+
+    fn bound_passed(&self, bounds: &Bounds, charges: &Charges) -> Option<Bound> {
         // What lies on a draining disk must come to fit on the others.
         let for_drains = charges.0.contains_key(&Bound::Nodes).then_some((&Bound::NodesInService, &Room::NONE));
         let promised = |bound| self.promised.get(&bound).copied().unwrap_or_default();
         let mut all = charges.0.iter().chain(for_drains).filter(|_| !probe::broken(Guard::PinsFit));
-        let (bound, _) = all.find(|&(&bound, room)| !bounds.has_room(bound, room.plus(promised(bound))))?;
+        all.find(|&(&bound, room)| !bounds.has_room(bound, room.plus(promised(bound)))).map(|(&bound, _)| bound)
+    }
+
+    fn lack_of_room(&self, bounds: &Bounds, charges: &Charges) -> Option<NotKept> {
+        let bound = self.bound_passed(bounds, charges)?;
         probe::reached("master: a keep did not fit its bound");
         Some(match bound {
             Bound::Tenant(_) => NotKept::TenantLimit,
@@ -268,7 +288,7 @@ impl Pins {
             let Some(put) = reservations.get(name).filter(|put| !put.save.replaces.is_empty()) else { continue };
             let replaced = put.save.keys().iter().filter_map(|&key| catalog.live_holder(Name { tenant, key }));
             let mut kept = Vec::from_iter(replaced.map(|record| (Name { tenant, key: record.key }, record)));
-            kept.retain(|&(old, _)| kept_until(catalog, old) > 0);
+            kept.retain(|&(old, _)| is_kept(catalog, old));
             let Some(until_s) = kept.iter().map(|&(old, _)| kept_until(catalog, old)).max() else { continue };
             let expires_first = kept.iter().any(|&(old, record)| {
                 let left_s = kept_until(catalog, old).saturating_sub(catalog.pins().keep_time());

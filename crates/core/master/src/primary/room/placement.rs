@@ -161,7 +161,7 @@ impl Placement {
         }
         let suits = |&disk: &_| search.has_bytes_to_spare(disk) && self.pools[disk].is_within_budget(cx.now, need);
         let first = home.or_else(|| self.pools.in_turn(need.name.tenant).find(suits));
-        let joiner = first.and_then(|first| self.joining.choose(&search, first, &waiter));
+        let joiner = first.and_then(|first| self.joining.choose(&search, first, &waiter, false));
         let chosen = joiner.and_then(Result::ok);
         chosen
             .filter(|_| chosen != home)

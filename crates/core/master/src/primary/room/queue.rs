@@ -54,11 +54,13 @@ pub(in crate::primary) struct Step {
     pub has_evicted: bool,
     /// Whether whole windows of the disk have been evicted for it.
     pub has_windows: bool,
+    /// Whether pinned objects are left in those, which the disk must move.
+    pub has_pins_to_move: bool,
 }
 
 impl Step {
     pub fn to(home: NamespaceNumber) -> Self {
-        Self { home, has_evicted: false, has_windows: false }
+        Self { home, has_evicted: false, has_windows: false, has_pins_to_move: false }
     }
 }
 

@@ -3,11 +3,13 @@
 //! It may take at most 64 ranges. The least valuable small objects lie scattered, so evicting in order of
 //! value would empty most of the disk before enough of their holes met. So whole windows of the disk are evicted instead.
 //! A window costs all that follows its blocks too, so those that hold the ends of chains go first.
+//! If too few windows are clear of pins, the pinned objects stay in the rest, for the disk to move.
+//! See journal/bugs/b763-scattered-pins-shut-out-large-puts.md.
 
 use std::time::Duration;
 
 use kvkeep_catalog::{NamespaceNumber, Record, Slot};
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{Extent, Time};
 use kvkeep_space::FreeMap;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -21,6 +23,15 @@ use crate::context::Context;
 /// A scan reads each of the disk's records in some 10 ns. Scans get a tenth of the master's time at most.
 pub(in crate::primary) const REST_PER_RECORD: Duration = Duration::from_nanos(100);
 
+/// A window that could be evicted.
+struct Candidate {
+    victims: Vec<Slot>,
+    /// Its bytes, less those that its pinned objects need elsewhere.
+    room: u64,
+    has_pins: bool,
+    loss_per_byte: f64,
+}
+
 impl Evictions {
     /// Whether a put may begin to call [`Self::evict_windows`], for one disk after another.
     pub fn may_scan(&self, now: Time) -> bool {
@@ -28,7 +39,8 @@ impl Evictions {
     }
 
     /// Evicts about `bytes` from the disk, in ranges that one object can take. An object's other copies stay, since they are
-    /// in nobody's way. Evicts nothing, and says so, if too few windows are clear of pins, of puts under way and of what it `spares`.
+    /// in nobody's way. Says whether pins must be moved first. Evicts nothing, and gives `None`, if too few windows are clear of
+    /// puts under way and of what it `spares`.
     pub fn evict_windows(
         &mut self,
         cx: &mut Context,
@@ -36,7 +48,7 @@ impl Evictions {
         free: &FreeMap,
         bytes: u64,
         spares: impl Fn(&Record) -> bool,
-    ) -> bool {
+    ) -> Option<bool> {
         let logged = cx.catalog.namespace(home);
         let ranker = cx.ranking.at_hand(cx.now);
         self.next_scan = self.next_scan.max(cx.now) + REST_PER_RECORD * logged.usage.records as u32;
@@ -46,16 +58,27 @@ impl Evictions {
         let first = cx.out.rng.random_range(0..step);
         let windows = grid.survey(cx.catalog, home, free, (first..grid.count).step_by(step as usize));
         let mut walked = FxHashMap::default();
-        let mut loss = |&slot: &Slot| {
-            let hits = ranker.policy.expected_hits(slot).filter(|_| !spares(cx.catalog.record(slot)))?;
-            Some(hits * (cx.catalog.record(slot).footprint() + ranker.policy.bytes_behind(slot, &mut walked)) as f64)
+        let record = |slot: &Slot| cx.catalog.record(*slot);
+        let mut loss = |slot: &Slot| {
+            let hits = ranker.policy.expected_hits(*slot)?;
+            Some(hits * (record(slot).footprint() + ranker.policy.bytes_behind(*slot, &mut walked)) as f64)
         };
-        let mut candidates: Vec<_> = (windows.into_iter())
-            .filter_map(|(_, records)| Some((records.iter().map(&mut loss).sum::<Option<f64>>()?, records)))
-            .collect();
-        candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let Some(chosen) = candidates.get(..grid.needed as usize) else { return false };
-        chosen.iter().flat_map(|(_, records)| records).for_each(|&slot| self.add_victim(cx.catalog, slot));
-        true
+        let candidate = |(range, mut victims): (Extent, Vec<Slot>)| {
+            let pins = victims.extract_if(.., |slot| record(slot).is_pinned());
+            let pinned: u64 = pins.map(|slot| record(&slot).footprint()).sum();
+            let room = range.length.checked_sub(pinned).filter(|&room| room > 0)?;
+            let loss_per_byte = victims.iter().map(&mut loss).sum::<Option<f64>>()? / room as f64;
+            Some(Candidate { victims, room, has_pins: pinned > 0, loss_per_byte })
+        };
+        let allowed = windows.into_iter().filter(|(_, records)| !records.iter().map(record).any(&spares));
+        let mut candidates = Vec::from_iter(allowed.filter_map(candidate));
+        candidates.sort_by(|a, b| a.has_pins.cmp(&b.has_pins).then(a.loss_per_byte.total_cmp(&b.loss_per_byte)));
+        let mut room = 0;
+        let last = candidates.iter().position(|window| {
+            room += window.room;
+            room >= bytes
+        })?;
+        candidates[..=last].iter().flat_map(|it| &it.victims).for_each(|&slot| self.add_victim(cx.catalog, slot));
+        Some(candidates[last].has_pins)
     }
 }

@@ -11,6 +11,7 @@ use kvkeep_protocol::{
 use kvkeep_space::exceeds_allowance;
 
 use super::{
+    joining::Joining,
     need::Unplaced,
     search::{DISKS_TRIED, Search},
 };
@@ -29,9 +30,12 @@ pub(super) struct DiskRoom<'a> {
     pub evictions: &'a mut Evictions,
     pub stalls: &'a mut Stalls,
     pub search: &'a Search<'a>,
+    pub joining: &'a Joining,
     pub waiter: &'a Waiter,
     pub has_policy: bool,
     pub may_scan: bool,
+    /// The first disk that had too few windows clear of pins, and could move them. It does if it is tried again.
+    pub could_move_pins: Option<NamespaceNumber>,
 }
 
 /// Why a disk can't make the room. The last of these that any disk gives decides the answer.
@@ -64,6 +68,11 @@ impl DiskRoom<'_> {
                     Ok(step) => return Ok(step),
                     Err(here) => lack = lack.max(here),
                 }
+            }
+            if let Some(home) = self.could_move_pins
+                && let Ok(step) = self.make_on(cx, home, earlier.filter(|step| step.home == home), only_of, effort)?
+            {
+                return Ok(step);
             }
             match lack {
                 Lack::Windows => return Err(Reserved::Declined.into()),
@@ -137,8 +146,8 @@ impl DiskRoom<'_> {
                 return Ok(Err(Lack::BesidePins));
             }
             return Ok(match self.evict_windows(cx, home)? {
-                true => Ok(Step { has_evicted: true, has_windows: true, ..step }),
-                false => Err(if being_written > 0 { Lack::NotYet } else { Lack::Windows }),
+                Some(has_pins_to_move) => Ok(Step { has_evicted: true, has_windows: true, has_pins_to_move, ..step }),
+                None => Err(if being_written > 0 { Lack::NotYet } else { Lack::Windows }),
             });
         }
         let over_share = self.evictions.over_share.of_slots.filter(|_| wanted.bytes == 0 && only_of.is_none());
@@ -151,7 +160,7 @@ impl DiskRoom<'_> {
         Ok(if has_evicted { Ok(Step { has_evicted, ..step }) } else { Err(lack) })
     }
 
-    fn evict_windows(&mut self, cx: &mut Context, home: NamespaceNumber) -> Result<bool, Reserved> {
+    fn evict_windows(&mut self, cx: &mut Context, home: NamespaceNumber) -> Result<Option<bool>, Reserved> {
         if !self.may_scan {
             return Err(Reserved::Later);
         }
@@ -159,11 +168,20 @@ impl DiskRoom<'_> {
         let (search, catalog) = (self.search, cx.catalog);
         let (has_room, own) = (search.has_room_in_reach(home), catalog.tenant_number(search.need.name.tenant));
         let has_quota = |tenant| catalog.tenant(tenant).quota.is_some();
+        let may_move = self.could_move_pins == Some(home);
         let spares = |record: &Record| {
+            if record.is_pinned() {
+                return !may_move;
+            }
             has_room && Some(record.tenant) != own && (has_quota(record.tenant) || own.is_some_and(has_quota))
         };
         let free = search.open(home).expect("it was just checked").free_map();
-        Ok(self.evictions.evict_windows(cx, home, free, search.need.bytes, spares))
+        let evicted = self.evictions.evict_windows(cx, home, free, search.need.bytes, spares);
+        let can_move = self.waiter.unjoinable.is_empty() && !self.joining.is_resting(home);
+        if evicted.is_none() && can_move && catalog.namespace(home).usage.pinned.bytes > 0 {
+            self.could_move_pins.get_or_insert(home);
+        }
+        Ok(evicted)
     }
 }
 

@@ -28,18 +28,20 @@ pub(in crate::primary) struct Joining(BTreeMap<NamespaceNumber, State>);
 
 impl Joining {
     /// For a copy that has found no room. `None` if it should evict. It waits if each disk that could is busy for an older put.
+    /// Full disks join holes only for a copy that `has_evicted` its room there, between pins.
     pub(super) fn choose(
         &self,
         search: &Search,
         first: NamespaceNumber,
         waiter: &Waiter,
+        has_evicted: bool,
     ) -> Option<Result<NamespaceNumber, Wait>> {
         if waiter.next_in.contains(&Line::Holes(first)) {
             return Some(Ok(first));
         }
         let is_own = search.need.is_own(first);
         let are_full = if is_own { search.is_disk_full(first) } else { !search.has_room_in_reach(first) };
-        if are_full || waiter.unjoinable.len() >= DISKS_TRIED {
+        if are_full && !has_evicted || waiter.unjoinable.len() >= DISKS_TRIED {
             return None;
         }
         let (bytes, next) = (search.need.bytes, |disk| search.queue.next(Line::Holes(disk)));
@@ -47,7 +49,7 @@ impl Joining {
             let free = search.open(disk).expect("it was just checked").free_map();
             // What puts under way hold is not in holes. What moves hold comes free again.
             match self.0.get(&disk) {
-                _ if waiter.unjoinable.contains(&disk) => false,
+                _ if waiter.unjoinable.contains(&disk) || are_full && disk != first => false,
                 Some(State::RestsUntil(_)) => false,
                 None if next(disk).is_none() => free.free_bytes() >= bytes && !free.can_take(bytes, MAX_EXTENTS),
                 _ => search.unused_bytes(disk) >= bytes,
@@ -72,6 +74,10 @@ impl Joining {
     /// The disk's node moves nothing, so for a while no put waits for it to.
     pub fn rest(&mut self, now: Time, disk: NamespaceNumber) {
         self.0.insert(disk, State::RestsUntil(now + REST_AFTER_FAILURE));
+    }
+
+    pub(super) fn is_resting(&self, disk: NamespaceNumber) -> bool {
+        matches!(self.0.get(&disk), Some(State::RestsUntil(_)))
     }
 
     pub(super) fn review(&mut self, now: Time) {

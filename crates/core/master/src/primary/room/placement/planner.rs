@@ -291,7 +291,10 @@ impl Placement {
                 draft.steps.push(step_to(home));
                 continue;
             }
-            if let Some(joiner) = self.joining.choose(&search, first, waiter) {
+            // A busy disk always has some victims on their way, so the put waits only for most of its own.
+            let has_evicted =
+                step_to(first).has_pins_to_move && evictions.freeing(Scope::Namespace(first)).bytes < need.bytes / 2;
+            if let Some(joiner) = self.joining.choose(&search, first, waiter, has_evicted) {
                 let home = joiner?;
                 draft.steps.push(step_to(home));
                 draft.joining.push(home);
@@ -300,8 +303,16 @@ impl Placement {
             if awaits_room {
                 return Err(Reserved::Later.into());
             }
-            let mut disks =
-                DiskRoom { evictions, stalls: &mut self.stalls, search: &search, waiter, has_policy, may_scan };
+            let mut disks = DiskRoom {
+                evictions,
+                stalls: &mut self.stalls,
+                search: &search,
+                joining: &self.joining,
+                waiter,
+                has_policy,
+                may_scan,
+                could_move_pins: None,
+            };
             match disks.make(cx, first, earlier) {
                 Ok(step) => {
                     draft.waits |= !search.has_room(step.home);
