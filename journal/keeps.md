@@ -61,5 +61,5 @@ The primary's fuzzer checks the same, and found [B710](bugs/b710-lowered-quota-s
 ## What is left
 
 - Tenants without quotas share one bound, and the first to ask takes it.
-- A lending worker's kept blocks go to its own disk, and leave with it unless they have a second copy.
+- A lending worker's keeps [go to the nodes first](bugs/b764-a-lenders-keeps.md). Those that lie on its own disk leave with it unless they have a second copy.
 - A kept object costs a master what a pin does, and one thread still loads them at a start. Nobody has measured a fleet in which most saves keep.

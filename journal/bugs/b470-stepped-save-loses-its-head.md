@@ -27,6 +27,7 @@ The first version kept a few unread blocks for ever if all others had been read,
 |---|---|
 | Keep every chain for a second after its last commit | A small cache can turn over in less, and the search for victims would then pass over nearly all of it. That was the [collapse](../room.md) under overload |
 | Decline a block whose parent is gone | An engine that holds a prompt's head itself saves only the rest |
+| Decline it unless the save has `skipped` or `beside` | Weighed by reading, and not built. Neither says whether the head is needed: one only spares hashing, and the other picks a rack. vLLM's sliding windows leave gaps on purpose. The head may also go after the last answer |
 | Let a caller say that more of the chain will follow | It would close the rest, but needs a new argument in each client and adapter |
 
 **Tests.** `prompts_that_are_saved_in_steps_load_whole`, and for what is left, `tests/known_bugs/disks/stepped_save_loses_its_head.py`.

@@ -15,6 +15,8 @@ Stopping just short of the bound would let the keeps be extended, and so hold up
 
 ## Limits that the same test of `keep` met
 
+The first two have since been fixed, as [B763](b763-scattered-pins-shut-out-large-puts.md) and [B764](b764-a-lenders-keeps.md).
+
 | Tried | Seen |
 |---|---|
 | A kept 3 KB object after each 50 KB put, until keeps held 8% of a 64 MiB disk | Another tenant's puts of 1 MiB were saved. All 9 of 4 to 16 MiB were `DECLINED`, as every stretch held a keep |

@@ -343,11 +343,16 @@ fn among_scattered_keeps(disk_bytes: u64, kept: u64, plain: u64) -> (Stage, Rang
     let mut stage = Stage::with_nodes(0);
     stage.add_disk(0.into(), disk_bytes, 1 << 18);
     let keys = 0..(disk_bytes / 4096 / (kept + plain)).into();
-    for key in keys.clone() {
-        for (key, blocks) in [(1_000_000 + key, plain), (key, kept)] {
-            let put = stage.wanted(key, blocks * SMALL);
-            stage.save(CLIENT, &put);
-        }
+    // All are placed before any is evicted, or the disk's headroom would be one clear stretch.
+    let mut reserve = |key, blocks| {
+        let put = stage.wanted(key, blocks * SMALL);
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &put) else { panic!() };
+        (put, grants)
+    };
+    for (key, pair) in
+        Vec::from_iter(keys.clone().map(|key| (key, [reserve(1_000_000 + key, plain), reserve(key, kept)])))
+    {
+        pair.iter().for_each(|(put, grants)| _ = stage.commit(CLIENT, put, grants));
         assert_eq!(keep(&mut stage, key..key + 1, 600), [(Yes, 1)]);
     }
     (stage, keys)
