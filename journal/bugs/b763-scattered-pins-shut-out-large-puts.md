@@ -10,14 +10,14 @@ doubling size, up to 1,000 MiB or a quarter of the disk.
 
 | Disk | Kept objects | Their share | First put declined | After the fix: largest put, objects moved for it, and fill |
 |---|---|---|---|---|
-| 64 MiB | 4 KiB | 8% | 4 MiB | 16 MiB, 250, 88% |
-| 1 GiB | 16 KiB | 8% | 64 MiB | 256 MiB, 693, 94% |
-| 4 GiB | 64 KiB | 8% | 256 MiB | 1,000 MiB, 664, 94% |
-| 16 GiB | 64 KiB | 1% | 1,000 MiB | 1,000 MiB, 0, 98% |
-| 16 GiB | 1 MiB | 8% | 1,000 MiB | 1,000 MiB, 0, 96% |
+| 64 MiB | 4 KiB | 8% | 4 MiB | 16 MiB, 238, 91% |
+| 1 GiB | 16 KiB | 8% | 32 MiB | 256 MiB, 736, 94% |
+| 4 GiB | 64 KiB | 8% | 64 MiB | 1,000 MiB, 760, 92% |
+| 16 GiB | 64 KiB | 1% | 512 MiB | 1,000 MiB, 101, 98% |
+| 16 GiB | 1 MiB | 8% | 1,000 MiB | 1,000 MiB, 0, 98% |
 | 64 GiB | 5 MiB | 20% | None | 1,000 MiB, 0, 96% |
 
-So an engine's blocks of up to 40 MB were shut out only by kept objects of under about 16 KiB, such as one tenant's lone keys.
+So at 8%, kept objects shut out puts of 1,000 to 2,000 times their size. A first version of these stories showed less, since the disk's headroom held no keeps.
 
 **Fix.** If no disk has enough windows clear of pins, one evicts all but the pinned objects from its windows, and more windows to make up for their bytes.
 It then moves them, as a disk with room does to join its holes. Every put above was then saved. Only a put that had found no windows takes this way.
