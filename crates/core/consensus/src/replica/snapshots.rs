@@ -54,7 +54,7 @@ impl Consensus {
             self.durable.discard_through(through);
             self.raft.mut_store().compact(through);
         }
-        (self.snapshots.latest, self.snapshots.wanted) = (Some((meta, size_bytes)), false);
+        self.snapshots.latest = Some((meta, size_bytes));
         metrics::counter!("kvkeep_consensus_snapshots_taken_total").increment(1);
     }
 
@@ -75,6 +75,7 @@ impl Consensus {
     /// Nothing is lost. Another is asked for shortly.
     pub fn snapshot_failed(&mut self) {
         (self.snapshots.taking, self.snapshots.rest_until) = (false, self.clock + RETRY_AFTER);
+        self.snapshot_now();
         metrics::counter!("kvkeep_consensus_snapshots_failed_total").increment(1);
     }
 
@@ -139,7 +140,7 @@ impl Consensus {
         if (snapshots.wanted || grown >= interval)
             && let Some(meta) = self.applied_meta()
         {
-            self.snapshots.taking = true;
+            (self.snapshots.taking, self.snapshots.wanted) = (true, false);
             self.outputs.push_back(Output::TakeSnapshot(meta));
         }
     }

@@ -52,6 +52,23 @@ fn a_compressed_object_takes_only_its_footprint() {
 }
 
 #[test]
+fn a_snapshot_that_is_asked_for_during_another_follows_it() {
+    let mut stage = Stage::with_nodes(1);
+    stage.slow_snapshots = Some(Vec::new());
+    for _ in 0..2 {
+        stage.master.snapshot_now();
+        stage.pass_ms(100);
+    }
+    let mut written = 0;
+    while let Some(job) = stage.slow_snapshots.as_mut().unwrap().pop().filter(|_| written < 3) {
+        stage.write_snapshot(job);
+        stage.pass_ms(100);
+        written += 1;
+    }
+    assert_eq!(written, 2);
+}
+
+#[test]
 fn a_late_remove_spares_a_later_put() {
     let mut stage = Stage::with_nodes(1);
     stage.put(0);
