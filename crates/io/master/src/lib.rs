@@ -125,9 +125,11 @@ async fn serve(
     let places = connection_limit(args.max_connections)?;
     let socket = endpoint.bind(args.listen.as_str())?;
     socket.set_nonblocking(true)?;
-    tokio::task::spawn_blocking(move || make_room_for_descriptors(places));
-    let dir = args.dir.clone();
-    let (opened, is_copied) = tokio::task::spawn_blocking(move || folder::open(&dir)).await??;
+    // These threads end with their work. The runtime's would linger.
+    let (dir, (done, opening)) = (args.dir.clone(), oneshot::channel());
+    thread::Builder::new().spawn(move || make_room_for_descriptors(places))?;
+    thread::Builder::new().spawn(move || drop(done.send(folder::open(&dir))))?;
+    let (opened, is_copied) = opening.await??;
     config.consensus.is_copied = is_copied;
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
