@@ -25,7 +25,7 @@ With two copies, at 5% of the peak, 100% were on time through a killed rack of f
 A wave costs the second in which its nodes are away, and hardly any after it. In the second row the last disk opened after 0.83 s, of which 0.77 went to ending and starting 30 processes on one machine.
 So the clients' [dials](dials.md) were not the limit.
 
-At a quarter of the peak and above, with 3,000 clients, the shared machine ran out of CPU: its load average passed 700, and from none to 80% were on time, between the faults too.
+At a quarter of the peak and above, with 3,000 clients, the one machine ran out of CPU: its load average passed 700, and from none to 80% were on time, between the faults too.
 All 2.8 million keys of the run at a quarter were read back. So the targets have not been shown at the peak, and that needs separate machines.
 
 ## What is left

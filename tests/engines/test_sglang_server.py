@@ -262,14 +262,16 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
         wait_for(lambda: len(router.holds("DISK")) == LENGTH // PAGE, "the prompt to be announced again")
         assert router.holds("DISK") == first
 
-        seeds = itertools.count(1)
+        server.fill(tokens(1, LENGTH), pages=2 * LENGTH // PAGE)
+        only_saved = wait_for(lambda: router.holds("DISK").keys() - first.keys(), "another prompt to be announced")
+        seeds = itertools.count(2)
 
         def has_left():
             server.fill(tokens(seed := next(seeds), LENGTH))
             # The local cache protects what was read again, so only objects that are read too can take its place.
             assert neighbour.put(f"rival {seed}", value := random.randbytes(1 << 19)) == kvkeep.Status.SAVED
             assert neighbour.get(f"rival {seed}") == neighbour.get(f"rival {seed}") == value
-            return not first.keys() <= router.holds("DISK").keys()
+            return not any(pages <= router.holds("DISK").keys() for pages in (first.keys(), only_saved))
 
         shared = {name: options[name] for name in ["masters", "tenant", "local_cache", "local_cache_size"]}
         with kvkeep.Client(**shared) as neighbour:

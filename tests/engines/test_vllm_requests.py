@@ -218,12 +218,19 @@ def test_a_preempted_request_keeps_its_prompt_and_not_its_answer(engine):
     assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == 2 * CHUNK
 
 
-def test_a_request_sets_its_own_time_to_live(engine, cluster):
-    before = cluster.objects()
+def test_a_request_sets_its_own_time_to_live(engine, cluster, monkeypatch):
+    before, saved, save = cluster.objects(), [], Store.save
+
+    def noting(*arguments):
+        saved.append(count := save(*arguments))
+        return count
+
+    monkeypatch.setattr(Store, "save", noting)
     engine.ask(prompt_of(3), **{"kvkeep.ttl": -1})
     engine.ask(prompt_of(1), **{"kvkeep.ttl": 1e-12})
     engine.ask(prompt_of(3), **{"kvkeep.ttl": 1})
     score, _ = engine.ask(lasting := prompt_of(1), **{"kvkeep.ttl": 600})
+    wait_for(lambda: sum(saved) >= 3 * 3 + 3, "the brief objects to be saved too")
     wait_for(lambda: len(cluster.objects() - before) == 3, "the brief objects to expire")
     assert engine.ask(lasting) == (score.expected, 1)
 

@@ -337,13 +337,20 @@ def test_failed_loads_and_an_outage_are_not_blamed_on_saves(start, page):
 
 def test_a_page_that_has_just_opened_shows_the_whole_ten_seconds(start, page):
     cluster = start(nodes=1)
-    client = cluster.client()
-    client.put("stored", b"x")
-    assert [client.get(key) for key in ["stored", "a", "b", "c"]] == [b"x", None, None, None]
-    client.close()
-    wait_for(lambda: cluster.status()["recent"]["missed_blocks"] == 3, "the client's report")
-    page.goto(f"http://{cluster.addresses[0]}/")
-    expect(page.locator("#hit-rate")).to_have_text("25.0%")
+    cluster.client().put("stored", b"x")
+
+    def first_figure():
+        """None if the page took so long to open that the gets may have left its window."""
+        missed = cluster.status()["outcomes"]["missed_blocks"]
+        with cluster.client() as client:
+            assert [client.get(key) for key in ["stored", "a", "b", "c"]] == [b"x", None, None, None]
+        wait_for(lambda: cluster.status()["outcomes"]["missed_blocks"] == missed + 3, "the client's report")
+        page.goto(f"http://{cluster.addresses[0]}/")
+        expect(page.locator("#objects")).to_have_text("1")
+        shown, recent = page.locator("#hit-rate").inner_text(), cluster.status()["recent"]
+        return shown if (recent["loaded_blocks"], recent["missed_blocks"]) == (1, 3) else None
+
+    assert wait_for(first_figure, "the page to open in time") == "25.0%"
 
 
 def test_the_totals_leave_out_a_dead_disk_and_say_what_it_hides(start, page):
