@@ -21,9 +21,9 @@ use kvkeep_test_peer::Peer;
 use crate::support::*;
 
 /// Tenant `a`'s handshake with a master.
-const GREETING: &[u8] = b"KVKEEP\x07\0\0\x08\0\0\0\x94\0\x92\0\xa1a\xc0\xc0";
+const GREETING: &[u8] = b"KVKEEP\x08\0\0\x08\0\0\0\x94\0\x92\0\xa1a\xc0\xc0";
 /// The same with a node.
-const NODE_GREETING: &[u8] = b"KVKEEP\x07\0\0\x08\0\0\0\x94\x01\x92\0\xa1a\xc0\xc0";
+const NODE_GREETING: &[u8] = b"KVKEEP\x08\0\0\x08\0\0\0\x94\x01\x92\0\xa1a\xc0\xc0";
 
 /// One master and one node, each under this `ulimit`.
 fn limited(ulimit: &str) -> Site {
@@ -91,7 +91,7 @@ fn what_is_past_a_limit_is_refused_and_harms_no_one_else() {
     }
     for server in [master, node] {
         // A newer peer is told this build's version, and nothing more.
-        assert_eq!(last_words(raw_peer(server, b"KVKEEP\x01\0\0")), b"KVKEEP\x07\0\0");
+        assert_eq!(last_words(raw_peer(server, b"KVKEEP\x01\0\0")), b"KVKEEP\x08\0\0");
     }
     assert!(holds(&client, &longest));
 }

@@ -113,7 +113,7 @@ fn peers_that_stop_inside_a_request_hold_no_threads_and_are_dropped() {
     let frozen: Vec<_> = (0..CROWD)
         .map(|_| {
             let mut socket = TcpStream::connect(node.address.as_str()).unwrap();
-            socket.write_all(b"KVKEEP\x07\0\0\x08\0\0\0\x94\x01\x92\0\xa1a\xc0\xc0").unwrap();
+            socket.write_all(b"KVKEEP\x08\0\0\x08\0\0\0\x94\x01\x92\0\xa1a\xc0\xc0").unwrap();
             socket.read_exact(&mut [0; 18]).and_then(|()| socket.write_all(&[9])).unwrap();
             socket.set_nonblocking(true).map(|()| socket).unwrap()
         })

@@ -33,7 +33,7 @@ fn malformed_and_oversized_frames_end_only_their_own_connection() -> Result<()> 
     let rig = Rig::new(1)?;
     let load = Load::start(&rig)?;
     let epoch = rig.wait_for("a primary", |_| true)?.epoch;
-    let preamble = b"KVKEEP\x07\x00\x00".as_slice();
+    let preamble = b"KVKEEP\x08\x00\x00".as_slice();
     let (oversized, malformed) = (u32::MAX.to_le_bytes().to_vec(), vec![3, 0, 0, 0, 0xFF, 0xFF, 0xFF]);
     let primary = &rig.masters[rig.primary()?].address;
     for address in [primary, &rig.nodes[0].address] {

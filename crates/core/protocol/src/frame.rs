@@ -3,9 +3,9 @@
 use crate::wire::{self, Wire};
 
 /// The handshake carries it. Messages gain fields and kinds without a new version.
-pub const WIRE_VERSION: u16 = 7;
+pub const WIRE_VERSION: u16 = 8;
 /// Any later peer is accepted, since only that peer can know whether it still speaks this version.
-pub const OLDEST_WIRE_VERSION: u16 = 7;
+pub const OLDEST_WIRE_VERSION: u16 = 8;
 pub const PREFIX_BYTES: usize = 4;
 
 #[derive(Debug, thiserror::Error)]

@@ -51,7 +51,7 @@ pub const HANDSHAKE: Target = Target {
     seeds: || {
         let greet = |(request, role): (Vec<u8>, Role)| {
             const DATA_SERVICE: u8 = 1;
-            let mut bytes = b"KVKEEP\x07\0\0".to_vec();
+            let mut bytes = b"KVKEEP\x08\0\0".to_vec();
             frame::encode(&(DATA_SERVICE, role, Some(ClusterId::from(7)), Some(ClusterId::from(7).name())), &mut bytes);
             // A record's length, and then the frame in it.
             bytes.extend(((frame::PREFIX_BYTES + request.len()) as u32).to_le_bytes());

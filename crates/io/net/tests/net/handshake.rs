@@ -6,8 +6,8 @@ use kvkeep_protocol::{ClusterId, Principal, frame};
 
 use super::*;
 
-/// What tenant `acme` of cluster 7 sends a node. These bytes are wire version 7, and may never change.
-const GREETING: &[u8] = b"KVKEEP\x07\0\0\x1c\0\0\0\x94\x01\x92\0\xa4acme\xc4\x10\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x07\xc0";
+/// What tenant `acme` of cluster 7 sends a node. These bytes are wire version 8, and may never change.
+const GREETING: &[u8] = b"KVKEEP\x08\0\0\x1c\0\0\0\x94\x01\x92\0\xa4acme\xc4\x10\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\x07\xc0";
 
 #[test]
 fn each_end_learns_who_the_other_is() {
@@ -24,7 +24,7 @@ fn a_stored_greeting_is_answered_as_it_always_was() {
     assert_eq!(accept(&node, socket).unwrap().peer, Principal::Tenant(TenantId::of("acme")));
     let mut answer = Vec::new();
     peer.read_to_end(&mut answer).unwrap();
-    assert_eq!(answer, b"KVKEEP\x07\0\0\x05\0\0\0\x92\0\x92\x01\xc2");
+    assert_eq!(answer, b"KVKEEP\x08\0\0\x05\0\0\0\x92\0\x92\x01\xc2");
 }
 
 #[test]
@@ -92,10 +92,10 @@ fn garbage_and_oversized_greetings_are_refused() {
         accept(&plain(Role::Node), socket)
     };
     assert_eq!(rejection(accept(b"SSH-2.0-OpenSSH\r\n")), Rejection::NotKvkeep);
-    assert_eq!(fault(accept(b"KVKEEP\x07\0\0\xff\xff\xff\xff")), ErrorKind::InvalidData);
-    assert_eq!(fault(accept(b"KVKEEP\x07\0\0\x02\0\0\0\x77\x77")), ErrorKind::InvalidData);
+    assert_eq!(fault(accept(b"KVKEEP\x08\0\0\xff\xff\xff\xff")), ErrorKind::InvalidData);
+    assert_eq!(fault(accept(b"KVKEEP\x08\0\0\x02\0\0\0\x77\x77")), ErrorKind::InvalidData);
     assert!(
-        rejection(accept(b"KVKEEP\x07\0\0\x07\0\0\0\x94\x01\x92\0\xa0\xc0\xc0")).to_string().contains("1 to 64 bytes")
+        rejection(accept(b"KVKEEP\x08\0\0\x07\0\0\0\x94\x01\x92\0\xa0\xc0\xc0")).to_string().contains("1 to 64 bytes")
     );
 }
 

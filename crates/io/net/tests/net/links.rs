@@ -17,7 +17,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use super::*;
 
-const OPERATOR_GREETING: &[u8] = b"KVKEEP\x07\0\0\x05\0\0\0\x94\0\x03\xc0\xc0";
+const OPERATOR_GREETING: &[u8] = b"KVKEEP\x08\0\0\x05\0\0\0\x94\0\x03\xc0\xc0";
 
 /// A master that says only what a test tells it to.
 struct Master {
