@@ -42,9 +42,12 @@ fn ahead(status: &ClusterStatus) -> usize {
     status.problems.iter().filter(|problem| ["history_lost", "master_diverged"].contains(&&*problem.kind)).count()
 }
 
+fn is_unfinished(status: &ClusterStatus) -> bool {
+    status.problems.iter().any(|problem| problem.kind == "recovery_unfinished")
+}
+
 fn is_well(status: &ClusterStatus) -> bool {
-    let is_unfinished = status.problems.iter().any(|problem| problem.kind == "recovery_unfinished");
-    status.primary.is_some() && ahead(status) == 0 && !is_unfinished
+    status.primary.is_some() && ahead(status) == 0 && !is_unfinished(status)
 }
 
 pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
@@ -144,13 +147,14 @@ fn insist(
     }
 }
 
-/// The master within reach that has applied the most, and so knows the latest membership.
+/// The master within reach that has applied the most, and so knows the latest membership. But one that has begun a
+/// recovery comes first, since no other can finish that and keep the cache.
 fn best_informed(operator: &mut Operator) -> anyhow::Result<Address> {
     let timeout = operator.timeout / 10;
     let masters = operator.admin.masters();
     let ask = |master: Address| match operator.admin.request_at(&master, AdminRequest::Status, timeout) {
-        Ok(AdminReply::Status(view)) => Some((master, view.position)),
+        Ok(AdminReply::Status(view)) => Some((master, (is_unfinished(&view), view.position))),
         _ => None,
     };
-    Ok(masters.into_iter().filter_map(ask).max_by_key(|(_, position)| *position).context("no master can be reached")?.0)
+    Ok(masters.into_iter().filter_map(ask).max_by_key(|(_, rank)| *rank).context("no master can be reached")?.0)
 }

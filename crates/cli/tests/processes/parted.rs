@@ -403,6 +403,34 @@ fn a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object() ->
     rig.all_hit(&rig.put("new", 10, &[KB])?)
 }
 
+#[test]
+fn a_recovery_that_another_masters_election_overtakes_keeps_every_object_when_it_is_run_again() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let kept = rig.put("kept", 10, &[KB])?;
+    let [primary, standby, lone] = rig.roles()?;
+    // Its log is then too short to win.
+    rig.masters[lone].kill();
+    let later = rig.put("later", 10, &[KB])?;
+    [primary, standby].into_iter().for_each(|master| rig.masters[master].kill());
+    rig.masters[lone].start()?;
+    await_view(&rig, lone, "it to answer", |_| true)?;
+    let address = rig.masters[lone].address.clone();
+    let mut admin = Admin::connect(&rig.security(), std::slice::from_ref(&address))?;
+    let mut ask = || admin.request_at(&address, AdminRequest::Recover { nodes_lost: false }, PATIENCE);
+    eventually("the first step", || Ok(matches!(ask(), Ok(AdminReply::Busy(why)) if why.contains("yet to store"))))?;
+    eventually("the disks", || Ok(rig.nodes.iter().all(|node| node.log_tail(20).contains("storing a recovery"))))?;
+    rig.start_all()?;
+    for master in [primary, standby, lone] {
+        await_view(&rig, master, "it to stand down", |view| {
+            view.problems.iter().any(|it| it.message.contains("recovered without"))
+        })?;
+    }
+    rig.run(&["recover", "--accept-loss"]).succeeds();
+    rig.all_hit(&kept)?;
+    rig.all_hit(&later)?;
+    rig.finish()
+}
+
 /// The forgotten disk holds no mark of the change of witnesses, so only the other side's disk can show it.
 #[test]
 fn a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm() -> Result<()> {

@@ -48,8 +48,9 @@ impl Master {
             problems.push(Problem::new("history_lost", disk, message));
         }
         let is_alarmed = problems.iter().any(|it| ["history_lost", "master_diverged"].contains(&&*it.kind));
-        if matches!(self.role, Role::Primary(_)) && self.unfinished_recovery().is_some() && !is_alarmed {
-            let message = "A recovery was interrupted, so the masters would stop at the next failover. Run `kvkeep recover` before you restart this one.";
+        let was_overtaken = |begun| matches!(self.role, Role::Primary(_)) || self.consensus.superseded_by() == begun;
+        if self.unfinished_recovery().is_some_and(was_overtaken) && !is_alarmed {
+            let message = "A recovery was interrupted, and no other master can lead until it ends. To keep the cache, run `kvkeep recover` before you restart this one.";
             problems.push(Problem::new("recovery_unfinished", &self.config.consensus.me, message));
         }
         problems

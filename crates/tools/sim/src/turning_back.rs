@@ -6,6 +6,7 @@ mod split;
 use std::time::Duration;
 
 use kvkeep_consensus::MemoryFolder;
+use kvkeep_master::Master;
 use kvkeep_protocol::{
     admin::{AdminRequest, Role},
     probe,
@@ -146,10 +147,13 @@ impl World {
         self.later(POLL, move |world| world.attend_to_fork(force_at));
     }
 
-    /// As the command does, the operator keeps to the master that has applied the most.
+    /// As the command does, the operator keeps to the master that has begun a recovery, or else has applied the most.
     fn master_to_recover(&self) -> Option<HostId> {
         let running = self.masters.iter().filter_map(|(&host, it)| Some((host, it.running.as_ref()?)));
-        let best = running.max_by_key(|(_, it)| it.master.consensus().applied()).map(|(host, _)| host);
+        let has_begun = |it: &Master| it.status().problems.iter().any(|it| it.kind == "recovery_unfinished");
+        let best = running
+            .max_by_key(|(_, it)| (has_begun(&it.master), it.master.consensus().applied()))
+            .map(|(host, _)| host);
         best.filter(|&host| self.others_are_down_or_near(host))
     }
 
