@@ -18,3 +18,11 @@ The price is that a backup of a busy cluster never brings objects back: one late
 It saves the cluster's id, so that no node's file has to be deleted and no worker restarted.
 
 `operations/backups.rs` runs the manual's own lines. We have not timed a backup of a large catalog, or written down a restore into Kubernetes volumes.
+
+## Three gaps that were only warned of
+
+- **B775.** A backup in a master's folder stopped its next start. That refusal is there to protect someone else's directory, so it now applies only to a folder with no log.
+  Knowing a backup by its header would have missed a compressed or an unfinished one.
+- **B776.** `restore` accepted a backup of a higher level, which its master then refused. It now reads the level before it installs the file.
+- **B777.** `masters add` of an old release made it a member, which stopped at the log's level, and the command timed out. A master now names its release to an operator
+  in the handshake, so the command refuses before anything is logged. It reports any other refusal of the handshake too.

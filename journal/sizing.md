@@ -16,3 +16,11 @@ Five joined traces gave a hit rate of 84% for 35%. A time named `timestamp_ms` g
 | Nodes | By the mean, or by the peak | The busiest 10 s, with nodes half busy. That is a margin and no measurement. In the scale model, loads turned late with links 72% used |
 
 Blocks of several sizes are still replayed as one size, so the hit rate of such a trace is an estimate.
+
+## A second person's check
+
+The public trace, joined traces and extreme flags gave sound answers. Of 21 rewritten forms of a trace, none was misread, and nine were refused.
+We tried two published `config.json` files, and the defaults that Transformers writes for 37 kinds of model.
+
+- **B740.** Gemma 4 was sized 14% low, since its global layers have wider heads. Heads are now summed layer by layer. GPT-2's and Falcon's names for them are read too. DBRX is still refused.
+- **B741.** `--node-speed 100Gb` was taken for 100 GB/s, which could give an eighth of the nodes. A rate in bits is now refused, in a node's `--bandwidth` too.

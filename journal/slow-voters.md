@@ -64,4 +64,12 @@ One limit remains. What is in flight when a link slows, up to 8 MiB, must cross 
 
 **B773 showed only on real masters,** with one behind a proxy of at most 170 kB/s, under a flood of small puts. When the other standby was killed, every get was `UNAVAILABLE` for 12 s or more.
 The first guess was large entries, but batches of 100 puts failed as those of 1,000 did. Briefings were the cause: they name each put twice, and wait for no window.
-A master that lags now gets none, which is like losing them. Of eight rounds of gets at those two sizes, one hit before and all hit after. No test in the repository guards this yet.
+A master that lags now gets none, which is like losing them. Of eight rounds of gets at those two sizes, one hit before and all hit after.
+
+`stories/slow_link.rs` guards it, with 2,000 puts a second and a link of 20 kB/s. Without the fix the queue before that link grows to 87 s in 50 s.
+With it, the queue reaches 17 s before the standby is named at about 7 s, and is down to a second by 34 s. So briefings still queue freely until then.
+The test's drafts guessed wrongly that the queue would be under 1 s by 20 s, and then by 40 s: the log alone keeps it at up to 1.02 s.
+
+**B774 came from that fix.** A standby that had caught up answered from its last briefing until the next arrived, however old that was. It called a disk hidden
+that had come back, which a client reports as `UNAVAILABLE`. No miss or wrong byte could follow, since only the log ends a record or a mount.
+A standby now drops its briefings while it lags, and so abstains.

@@ -9,3 +9,10 @@ A trial as a new user (model-run) found five faults. Each now has a test in a re
 | A drop hardly showed | Causes counted from the primary's start | Six slices of 10 s, which hold only the tenants that were active | A copy of the totals every 10 s would take 60 MB at 65,535 tenants. The row since the start stays, since a minute of a very large cache has few samples |
 | The headline changed 25 times in 40 s | A link counted as full only while its average over a second was above 90% of its best | The primary keeps each gauge's fullest average of the last 5 to 10 s | Holding the text in the page would leave `status` wrong half of the time |
 | A new page was up to 20 points off | It subtracted its own first answers, and clients report every 2 s | The tiles use the primary's own last 10 s | |
+
+## A second person's check
+
+On 22 nodes with credentials we asked for 10 new keys, 90 while the masters were frozen, and 27 on dead disks. `watch` and `status` both gave 5.8%, 70.9% and 23.3%, for a true 7.9%, 70.9% and 21.3%.
+The masters had counted 40 hidden blocks. We have not found out why.
+
+**B742.** The metrics, and so the dashboard, had only the five sampled causes. They now have `not_loaded` and `unanswered` too. `status` also lists the witnesses' seats.

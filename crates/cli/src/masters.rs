@@ -1,9 +1,9 @@
 //! `kvkeep handover` and `kvkeep masters`. Each waits until its change has taken effect.
 
-use std::{slice, thread, time::Instant};
+use std::{fmt::Display, slice, thread, time::Instant};
 
-use anyhow::{Context, bail};
-use kvkeep_net::AdminError;
+use anyhow::{Context, anyhow, bail};
+use kvkeep_net::{AdminError, Error, Rejection};
 use kvkeep_protocol::{
     Address,
     admin::{AdminRequest, ClusterStatus, MasterStatus, Role},
@@ -12,7 +12,7 @@ use kvkeep_protocol::{
 
 use crate::{
     operator::{Operator, OperatorArgs},
-    output,
+    output, upgrade,
 };
 
 #[derive(clap::Args)]
@@ -138,14 +138,31 @@ fn see_off(operator: &mut Operator, address: &Address) -> anyhow::Result<Cluster
 fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterStatus> {
     let mut operator = Operator { admin: operator.connect.admin_for_growth()?, timeout: operator.timeout };
     if entry(&operator.status()?, address).is_none() {
-        if let Some(other) = operator.admin.other_cluster_at(address)? {
-            bail!(
-                "{address} is a master of another cluster, {other}. Nothing was changed: a new master needs an empty folder and --join"
-            );
-        }
+        check_newcomer(&mut operator, address)?;
         operator.request(AdminRequest::AddMaster(address.clone()))?;
     }
     operator.wait_until(&format!("{address} to catch up and vote"), |status| votes(status, address))
+}
+
+/// One that does not answer passes, since it may still be starting.
+fn check_newcomer(operator: &mut Operator, address: &Address) -> anyhow::Result<()> {
+    let level = upgrade::status(operator)?.level;
+    match operator.admin.release_at(address) {
+        Ok(Some(release)) if release.level < level => bail!(
+            "{address} runs {}, and the cluster is at {level}. Nothing was changed: install the later release there",
+            release.version
+        ),
+        Ok(_) => Ok(()),
+        Err(Error::Rejected(Rejection::Cluster { listener, .. })) => Err(of_another_cluster(address, listener)),
+        Err(Error::Rejected(Rejection::Name { listener, .. })) => Err(of_another_cluster(address, listener)),
+        Err(error) => bail!("{address} can't join. Nothing was changed: {error}"),
+    }
+}
+
+fn of_another_cluster(address: &Address, other: impl Display) -> anyhow::Error {
+    anyhow!(
+        "{address} is a master of another cluster, {other}. Nothing was changed: a new master needs an empty folder and --join"
+    )
 }
 
 fn remove(operator: &mut Operator, address: &Address) -> anyhow::Result<ClusterStatus> {

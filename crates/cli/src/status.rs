@@ -165,11 +165,8 @@ fn render(status: &ClusterStatus, most_rows: usize) -> String {
             .chain([version(&disk.version)])
             .collect()
     }));
-    let mut witnesses = vec![header("WITNESS ADDRESS HOST STATE VERSION")];
-    witnesses.extend(status.witnesses.iter().map(|disk| {
-        let state = state(&NamespaceStatus { writable: true, draining: false, ..disk.clone() });
-        vec![disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state, version(&disk.version)]
-    }));
+    let witnesses = witness_rows("WITNESS", status.witnesses.iter());
+    let seats = witness_rows("WITNESS-SEAT", status.namespaces.iter().chain(&status.witnesses).filter(|it| it.seated));
     let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME PINNED KEPT KEEP-LIMIT")];
     tenants.extend(status.tenants.iter().map(|tenant| {
         let quota = tenant.quota.map_or("none".into(), size);
@@ -211,20 +208,26 @@ fn render(status: &ClusterStatus, most_rows: usize) -> String {
     misses.extend(explain_misses("all, last minute".into(), status.last_minute));
     misses.extend(status.tenants.iter().filter_map(|it| explain_misses(it.label() + ", last minute", it.last_minute)));
     parts.extend(racks::render(status));
-    let masters_racks = Vec::from_iter(status.masters.iter().map(|it| it.rack.as_deref()));
-    let [disks_racks, witnesses_racks] =
-        [&status.namespaces, &status.witnesses].map(|disks| Vec::from_iter(disks.iter().map(|it| it.rack.as_deref())));
-    for (rows, racks) in [(&mut masters, masters_racks), (&mut disks, disks_racks), (&mut witnesses, witnesses_racks)] {
-        racks::add_column(rows, &racks);
-    }
+    racks::add_column(&mut masters, &Vec::from_iter(status.masters.iter().map(|it| it.rack.as_deref())));
+    racks::add_column(&mut disks, &Vec::from_iter(status.namespaces.iter().map(|it| it.rack.as_deref())));
     parts.extend(
-        [masters, disks, witnesses, tenants, key_spaces, misses]
+        [masters, disks, witnesses, seats, tenants, key_spaces, misses]
             .iter()
             .filter(|rows| rows.len() > 1)
             .map(|rows| short_table(rows, 1, most_rows)),
     );
     parts.extend((!splits.is_empty()).then(|| short_table(&splits, 0, most_rows)));
     parts.join("\n\n")
+}
+
+fn witness_rows<'a>(title: &str, disks: impl Iterator<Item = &'a NamespaceStatus> + Clone) -> Vec<Vec<String>> {
+    let mut rows = vec![[title, "ADDRESS", "HOST", "STATE", "VERSION"].map(str::to_owned).into()];
+    rows.extend(disks.clone().map(|disk| {
+        let state = state(&NamespaceStatus { writable: true, draining: false, ..disk.clone() });
+        vec![disk.id.to_string(), disk.address.to_string(), disk.host.clone(), state, version(&disk.version)]
+    }));
+    racks::add_column(&mut rows, &Vec::from_iter(disks.map(|it| it.rack.as_deref())));
+    rows
 }
 
 fn explain_misses(whose: String, period: Period) -> Option<Vec<String>> {

@@ -52,7 +52,7 @@ pub fn run(step: Step) -> anyhow::Result<()> {
     }
 }
 
-fn status(operator: &mut Operator) -> anyhow::Result<UpgradeStatus> {
+pub fn status(operator: &mut Operator) -> anyhow::Result<UpgradeStatus> {
     match operator.admin.request(AdminRequest::UpgradeStatus, operator.timeout).map_err(explain)? {
         AdminReply::Upgrade(status) => Ok(*status),
         other => bail!("the primary answered with {other:?}"),

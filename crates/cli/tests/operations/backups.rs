@@ -101,6 +101,19 @@ fn one_restored_master_catches_up_with_the_others() -> Result<()> {
 }
 
 #[test]
+fn a_master_starts_with_a_backup_in_its_folder() -> Result<()> {
+    let (mut site, objects) = backed_up(1)?;
+    let file = site.cluster.masters[0].data.join(BACKUP);
+    site.run(&["backup", file.to_str().unwrap()]).succeeds();
+    site.cluster.masters[0].kill();
+    site.cluster.start_all()?;
+    site.cluster.wait_ready()?;
+    assert_eq!(objects.hits(&site.client("acme"))?.len(), objects.len());
+    assert!(file.exists());
+    Ok(())
+}
+
+#[test]
 fn a_backup_or_a_restore_that_fails_changes_nothing() -> Result<()> {
     let (mut site, _) = backed_up(1)?;
     let (file, fresh, used) =

@@ -139,6 +139,12 @@ fn a_large_clusters_status_is_short_and_begins_with_its_trouble() {
     assert!(short.contains("\nand 3 more, which --all lists") && short.contains("\nand 5 more,"), "{short}");
     let tenants = |text: &str| (0..25).filter(|tenant| text.contains(&format!("\nt{tenant} "))).count();
     assert_eq!([tenants(&short), tenants(&whole)], [20, 25]);
+    eventually("the seats to be listed, and to leave the dead disk", || {
+        let printed = site.run(&["status"]).succeeds();
+        let seats =
+            printed.split("\n\n").find(|table| table.starts_with("WITNESS-SEAT ")).expect("no seats are listed");
+        seats.lines().skip(1).count() == 7 && !seats.contains(&last.id.to_string())
+    });
 }
 
 #[test]

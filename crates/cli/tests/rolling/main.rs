@@ -9,6 +9,7 @@ mod orders;
 use std::{
     env, fs,
     io::{BufRead, BufReader, Write},
+    net::TcpStream,
     process::{Command, Stdio},
 };
 
@@ -176,6 +177,37 @@ fn a_new_cluster_begins_at_its_masters_level() -> Result<()> {
     fleet.cluster.wait_ready()?;
     assert_eq!(fleet.status().level, NEXT_LEVEL);
     Trail::new(&fleet)?.go_on()
+}
+
+#[test]
+#[ignore = "needs the next release's build"]
+fn an_old_release_is_refused_a_later_clusters_backup_and_a_place_among_its_masters() -> Result<()> {
+    let mut fleet = Fleet::plan(Spec { masters: 1, nodes: 1, ..Spec::default() })?;
+    fleet.cluster.processes().for_each(|process| process.argv[0] = Next.program().into());
+    fleet.cluster.start_all()?;
+    fleet.cluster.wait_ready()?;
+
+    let newcomer = Master(fleet.cluster.plan_master()?);
+    let address = fleet.process(newcomer).address.clone();
+    let mut add = |build: Build| -> Result<_> {
+        fleet.stop(newcomer);
+        fleet.process(newcomer).argv[0] = build.program().into();
+        fleet.process(newcomer).start()?;
+        eventually("it to listen", || Ok(TcpStream::connect(address.as_str()).is_ok()))?;
+        Ok((fleet.run(This, &format!("masters add {address}")), fleet.cluster.status()?.masters.len()))
+    };
+    let (refused, masters) = add(This)?;
+    refused.fails(1, &format!("runs {}, and the cluster is at {NEXT_LEVEL}", This.version()));
+    assert_eq!(masters, 1);
+    add(Next)?.0.succeeds();
+
+    let [backup, folder] = ["backup", "restored"].map(|name| fleet.cluster.dir().join(name));
+    fleet.run(This, &format!("backup {}", backup.display())).succeeds();
+    let restore = format!("restore {} --dir {}", backup.display(), folder.display());
+    fleet.run(This, &restore).fails(1, "restore it with the release that the cluster ran");
+    assert_eq!(fs::read_dir(&folder)?.count(), 0);
+    fleet.run(Next, &restore).succeeds();
+    Ok(())
 }
 
 type Orders = Box<dyn FnMut(String) -> Result<String>>;

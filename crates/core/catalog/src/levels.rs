@@ -56,6 +56,11 @@ impl Catalog {
         self.levels.cluster
     }
 
+    /// Reads none of its records.
+    pub fn level_of_snapshot(input: &mut impl io::Read) -> io::Result<Level> {
+        Ok(crate::load::Preamble::read(input)?.levels.cluster)
+    }
+
     #[cfg(feature = "next-release")]
     pub fn note(&self) -> Option<u64> {
         self.levels.note

@@ -2,7 +2,8 @@
 //! silent, and which keys have a put under way.
 //!
 //! A briefing may be lost or late. That can only hide a record for a moment, since a standby takes a mount for
-//! quarantined until it hears otherwise, and only the log can end a mount or an epoch.
+//! quarantined until it hears otherwise, and only the log can end a mount or an epoch. A standby that lags gets none,
+//! and answers no lookup until it has caught up and been briefed again.
 
 use std::{sync::Arc, time::Duration};
 

@@ -37,6 +37,7 @@ impl Master {
             ToPeer::Shown(recovery, marks) => self.near_disks.note_order(recovery, marks),
             ToPeer::Busy(busy) => self.slack.heard(now, from, busy),
         }
+        self.drop_stale_briefings();
     }
 
     pub fn peer_closed(&mut self, now: Time, peer: &Address) {
@@ -50,6 +51,13 @@ impl Master {
         // Briefings grow with the puts and wait for no window, so they alone could fill a slow link.
         for to in self.consensus.peers().into_iter().filter(|to| !self.consensus.lags(to)) {
             self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Briefing(briefing.clone()) });
+        }
+    }
+
+    /// A master that lags gets no briefings, so what it knows of the disks may be as old as its lag.
+    fn drop_stale_briefings(&mut self) {
+        if self.consensus.is_lagging() {
+            self.briefed = None;
         }
     }
 

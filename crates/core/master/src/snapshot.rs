@@ -1,11 +1,11 @@
 //! Writing and loading snapshots, both on other threads than the master's.
 
-use std::io::{self, BufReader, BufWriter, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use kvkeep_catalog::{Catalog, Image, Ranks, RunAll, StoredIncrement, run_in_turn};
 use kvkeep_consensus::{BackupWriter, SnapshotMeta, SnapshotStore, Span};
 use kvkeep_eviction::{Rank, View};
-use kvkeep_protocol::tasks::map_all;
+use kvkeep_protocol::{Level, VERSION, tasks::map_all};
 
 use crate::{ranking::Ranking, secrets::derive_word};
 
@@ -19,6 +19,17 @@ impl State {
     pub(crate) fn new(seed: &[u8; 32]) -> Self {
         let catalog = Catalog::new(derive_word(seed, "index"));
         Self { ranking: Ranking::new(derive_word(seed, "policy"), &catalog, &Ranks::default(), run_in_turn), catalog }
+    }
+
+    /// Fails unless a master of this release could run on a backup with these contents.
+    pub fn check_backup(mut contents: impl Read) -> io::Result<()> {
+        let why = match Catalog::level_of_snapshot(&mut contents) {
+            Ok(level) if level <= Level::SUPPORTED => return Ok(()),
+            Ok(level) => format!("it is from a cluster at {level}, which kvkeep {VERSION} does not support"),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => error.to_string(),
+            Err(error) => return Err(error),
+        };
+        Err(io::Error::other(format!("{why}: restore it with the release that the cluster ran")))
     }
 }
 

@@ -239,6 +239,9 @@ pub struct NamespaceStatus {
     pub load: Load,
     /// Each gauge at its fullest in the last 5 to 10 s.
     pub peak_load: Load,
+    /// It holds one of the witnesses' seats.
+    #[wire(added)]
+    pub seated: bool,
 }
 
 impl NamespaceStatus {
@@ -271,6 +274,7 @@ impl NamespaceStatus {
             occupancy: Vec::new(),
             load: Load::default(),
             peak_load: Load::default(),
+            seated: false,
         }
     }
 }

@@ -50,7 +50,7 @@ pub fn restore(path: &Path, backup: impl io::Read) -> anyhow::Result<u64> {
     for entry in fs::read_dir(path)? {
         ensure!(entry?.file_name() == "lost+found", "the directory is not empty: move what it holds aside first");
     }
-    let position = SnapshotStore::new(directory.clone()).restore(backup)?;
+    let position = SnapshotStore::new(directory.clone()).restore(backup, kvkeep_master::State::check_backup)?;
     rustix::fs::syncfs(&directory.handle)?;
     Ok(position)
 }

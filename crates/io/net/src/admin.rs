@@ -6,7 +6,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, MasterList, RequestId,
+    Address, ClusterId, ConnectionId, MasterList, Release, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
     binding::{Binding, Dispute},
     control::{FromMaster, PrimaryFinder, ToMaster},
@@ -119,13 +119,13 @@ impl Admin {
         })
     }
 
-    /// The cluster of the master at this address, if it answers and that is not the one that has been asked so far.
-    pub fn other_cluster_at(&self, master: &Address) -> Result<Option<String>, Error> {
+    /// The release of the master at this address, if it answers and says. One of another cluster is [`Error::Rejected`].
+    pub fn release_at(&self, master: &Address) -> Result<Option<Release>, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match runtime.block_on(self.endpoint.in_cluster(self.cluster).dial(master, Target::Master)) {
-            Err(Error::Rejected(Rejection::Cluster { listener, .. })) => Ok(Some(listener.to_string())),
-            Err(Error::Rejected(Rejection::Name { listener, .. })) => Ok(Some(listener.to_string())),
-            _ => Ok(None),
+            Ok(established) => Ok(established.release.filter(Release::is_valid)),
+            Err(Error::Rejected(rejection)) if rejection.is_mistake() => Err(rejection.into()),
+            Err(_) => Ok(None),
         }
     }
 

@@ -76,6 +76,9 @@ struct Hello {
 struct Welcome {
     role: Role,
     plaintext_bodies: bool,
+    /// Only operators are told.
+    #[wire(added)]
+    release: Option<Release>,
 }
 
 /// The frames that belong to a connection itself.
@@ -92,7 +95,7 @@ pub(crate) struct Established<S> {
     /// The listener's operator has chosen not to encrypt what follows.
     pub plaintext_bodies: bool,
     pub trust: Option<Trust>,
-    release: Option<Release>,
+    pub release: Option<Release>,
 }
 
 impl Accepted {
@@ -134,8 +137,8 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         (Target::Data(tenant), Principal::Tenant(lender)) if tenant == *lender => {}
         _ => return Err(Rejection::WrongPeer(format!("{} may not serve this connection", welcome.role)).into()),
     }
-    let Welcome { role, plaintext_bodies } = welcome;
-    Ok(Established { trust, transport, service, peer, role, plaintext_bodies, release: None })
+    let Welcome { role, plaintext_bodies, release } = welcome;
+    Ok(Established { trust, transport, service, peer, role, plaintext_bodies, release })
 }
 
 /// Each packet costs both ends a wake-up. So TLS's first message leaves with the preamble, and `hello` with its last.
@@ -204,8 +207,11 @@ async fn answer<S: Socket>(
     let peer = hello.role.principal();
     let verdict = verdict.and_then(|trust| if has_room(&peer) { Ok(trust) } else { Err(Rejection::Full) });
     let plaintext_bodies = own.plaintext_bodies && service == Service::Data;
-    let welcome =
-        verdict.as_ref().map(|_| Welcome { role: own.role.clone(), plaintext_bodies }).map_err(Rejection::clone);
+    let release = (peer == Principal::Operator).then(Release::current);
+    let welcome = verdict
+        .as_ref()
+        .map(|_| Welcome { role: own.role.clone(), plaintext_bodies, release })
+        .map_err(Rejection::clone);
     send(&mut transport, &welcome).await?;
     let Hello { service, role, release, .. } = hello;
     Ok(Established { trust: verdict?, transport, service, peer, role, plaintext_bodies, release })

@@ -13,7 +13,7 @@ use std::{
 
 use kvkeep_net::{Endpoint, Role, SecurityArgs};
 use kvkeep_protocol::{Address, MasterList, limits::HEARTBEAT, parse_rack};
-use kvkeep_units::parse_size;
+use kvkeep_units::{parse_rate, parse_size};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::{Config, DiskConfig, DiskProblem, DiskState, DiskStatus, Node};
@@ -73,7 +73,7 @@ fn parse_drive_writes(text: &str) -> Result<f64, &'static str> {
 }
 
 fn parse_bandwidth(text: &str) -> Result<u64, String> {
-    let rate = parse_size(text.trim().trim_end_matches("/s"))?;
+    let rate = parse_rate(text)?;
     if rate >= 1_000_000 { Ok(rate) } else { Err("expected at least 1MB".into()) }
 }
 

@@ -121,10 +121,16 @@ fn key_spaces(out: &mut Exposition, status: &ClusterStatus) {
 
 fn misses(out: &mut Exposition, status: &ClusterStatus) {
     let tenants: Vec<_> = status.tenants.iter().map(|tenant| (tenant.label(), tenant.misses)).collect();
-    let help = "Blocks that missed, by cause. An estimate from a sample of the keys.";
-    out.by("kvkeep_cluster_misses_total", help, "cause", status.misses.by_cause());
-    let by_tenant = tenants.iter().flat_map(|(tenant, misses)| {
-        misses.by_cause().map(|(cause, blocks)| (labels(&[("tenant", tenant), ("cause", cause)]), blocks))
+    let help =
+        "Blocks that missed, by cause. All but not_loaded and unanswered are estimates from a sample of the keys.";
+    let causes = |sampled: &Misses, got: &Outcomes| {
+        sampled.by_cause().into_iter().chain([("not_loaded", got.failed_blocks), ("unanswered", got.unanswered_blocks)])
+    };
+    let of_all = causes(&status.misses, &status.outcomes).map(|(cause, blocks)| (labels(&[("cause", cause)]), blocks));
+    out.family("kvkeep_cluster_misses_total", help, of_all);
+    let by_tenant = status.tenants.iter().flat_map(|tenant| {
+        let labelled = |(cause, blocks)| (labels(&[("tenant", &tenant.label()), ("cause", cause)]), blocks);
+        causes(&tenant.misses, &tenant.outcomes).map(labelled)
     });
     out.family("kvkeep_tenant_misses_total", help, by_tenant);
 
@@ -224,4 +230,15 @@ fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
 #[test]
 fn a_host_label_stays_text() {
     assert_eq!(labels(&[("host", "a\"} 1\nevil\\")]), r#"{host="a\"} 1\nevil\\"}"#);
+}
+
+#[test]
+fn late_loads_and_an_outage_are_causes_of_their_own() {
+    let outcomes = Outcomes { failed_blocks: 3, missed_blocks: 7, unanswered_blocks: 6, ..Outcomes::default() };
+    let sampled = Misses { never_saved: 1, ..Misses::default() };
+    let mut out = Exposition(String::new());
+    misses(&mut out, &ClusterStatus { outcomes, misses: sampled, ..ClusterStatus::default() });
+    for (cause, blocks) in [("never_saved", 1), ("not_loaded", 3), ("unanswered", 6)] {
+        assert!(out.0.contains(&format!("kvkeep_cluster_misses_total{{cause=\"{cause}\"}} {blocks}\n")), "{}", out.0);
+    }
 }

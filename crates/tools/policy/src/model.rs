@@ -142,12 +142,25 @@ fn other_state(config: &Value) -> Option<&str> {
 fn of_config(config: &Value) -> Option<u64> {
     let config = config.get("text_config").unwrap_or(config);
     let field = |name: &str| config.get(name)?.as_u64();
-    let (layers, heads) = (field("num_hidden_layers")?, field("num_attention_heads")?);
+    let layers = field("num_hidden_layers").or(field("n_layer"))?;
+    let heads = field("num_attention_heads").or(field("n_head"))?;
     if let Some(latent) = field("kv_lora_rank") {
         return product(&[layers, latent.checked_add(field("qk_rope_head_dim")?)?]);
     }
-    let dimension = field("head_dim").or_else(|| field("hidden_size")?.checked_div(heads))?;
-    product(&[layers, 2, field("num_key_value_heads").unwrap_or(heads), dimension])
+    let dimension = field("head_dim").or_else(|| field("hidden_size").or(field("n_embd"))?.checked_div(heads))?;
+    let is_multi_query = config["multi_query"] == true && config["new_decoder_architecture"] != true;
+    let kv_heads =
+        if is_multi_query { 1 } else { field("num_key_value_heads").or(field("num_kv_heads")).unwrap_or(heads) };
+    // Gemma 4 gives some layers other heads, in either of two ways.
+    let of_layer = |layer: u16| {
+        let mut overrides = config["per_layer_config"].as_object().into_iter().flatten();
+        let own = overrides.find(|(number, _)| number.parse() == Ok(layer)).map_or(&Value::Null, |(_, own)| own);
+        let global = |name| field(name).filter(|_| config["layer_types"][usize::from(layer)] == "full_attention");
+        let global_heads = global("num_global_key_value_heads").filter(|_| config["attention_k_eq_v"] != false);
+        let heads = own["num_key_value_heads"].as_u64().or(global_heads).unwrap_or(kv_heads);
+        product(&[2, heads, own["head_dim"].as_u64().or(global("global_head_dim")).unwrap_or(dimension)])
+    };
+    (0..u16::try_from(layers).ok()?).try_fold(0u64, |sum, layer| sum.checked_add(of_layer(layer)?))
 }
 
 #[cfg(test)]
@@ -167,6 +180,23 @@ mod tests {
         let latent =
             json!({"num_hidden_layers": 61, "num_attention_heads": 128, "kv_lora_rank": 512, "qk_rope_head_dim": 64});
         assert_eq!(of_config(&latent), values_per_token("deepseek-v3").ok());
+    }
+
+    #[test]
+    fn heads_are_read_under_their_other_names_and_layer_by_layer() {
+        assert_eq!(of_config(&json!({"n_layer": 12, "n_head": 12, "n_embd": 768})), Some(12 * 2 * 768));
+        let with = |mut config: Value| {
+            for (name, value) in [("num_hidden_layers", 2), ("num_attention_heads", 8), ("head_dim", 64)] {
+                config[name] = value.into();
+            }
+            of_config(&config).unwrap() / 2
+        };
+        assert_eq!(with(json!({"multi_query": true, "num_kv_heads": 8})), 2 * 64);
+        assert_eq!(with(json!({"multi_query": true, "new_decoder_architecture": true, "num_kv_heads": 4})), 2 * 4 * 64);
+        assert_eq!(with(json!({"per_layer_config": {"01": {"head_dim": 512}}})), 8 * 64 + 8 * 512);
+        let layer_types = ["sliding_attention", "full_attention"];
+        let gemma = json!({"layer_types": layer_types, "global_head_dim": 512, "num_global_key_value_heads": 2});
+        assert_eq!(with(gemma), 8 * 64 + 2 * 512);
     }
 
     #[test]

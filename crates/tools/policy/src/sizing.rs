@@ -18,8 +18,12 @@ pub struct Node {
     #[arg(long, value_name = "SIZE", default_value = "8TB", value_parser = positive_size)]
     pub node_disk: u64,
     /// The bytes that one node can move in a second: its link's or its drives', whichever is less
-    #[arg(long, value_name = "SIZE", default_value = "6GB", value_parser = positive_size)]
+    #[arg(long, value_name = "SIZE", default_value = "6GB", value_parser = positive_rate)]
     pub node_speed: u64,
+}
+
+fn positive_rate(text: &str) -> Result<u64, String> {
+    Some(kvkeep_units::parse_rate(text)?).filter(|&rate| rate > 0).ok_or_else(|| "expected a size above 0".into())
 }
 
 /// Bytes a second over the busiest ten seconds, if every hit is read from a node.

@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use kvkeep_protocol::tasks::run_in_turn;
 
 use super::{
-    FILE_HEADER_BYTES, FORMAT_VERSION, PARTIAL, SnapshotStore, file_header,
+    FILE_HEADER_BYTES, FORMAT_VERSION, PARTIAL, SnapshotReader, SnapshotStore, file_header,
     snapshot::{BLOCK_BYTES, BLOCK_HEADER_BYTES, MAGIC, block_header},
     transfer::INCOMING,
 };
@@ -55,11 +55,12 @@ impl<W: Write> Write for BackupWriter<W> {
 }
 
 impl SnapshotStore {
-    /// Installs a backup if all of it verifies, and gives its last index.
-    pub fn restore(&self, backup: impl Read) -> io::Result<LogIndex> {
+    /// Installs a backup if all of it verifies and `check` passes its contents, and gives its last index.
+    pub fn restore(&self, backup: impl Read, check: fn(SnapshotReader) -> io::Result<()>) -> io::Result<LogIndex> {
         let partial = format!("{INCOMING}{PARTIAL}");
         let installed = self.copy_in(backup, &partial).and_then(|last| {
             self.verify(&partial, last, run_in_turn)?;
+            check(self.reader(&partial, last)?.1)?;
             self.install(&partial, last).map(|()| last.index)
         });
         installed.inspect_err(|_| _ = self.folder.remove(&partial))

@@ -88,7 +88,7 @@ pub fn open(folder: Arc<dyn Folder>) -> Result<Opened, DiskError> {
 /// [`open`], on several threads.
 pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, DiskError> {
     let (mut segments, mut snapshots, mut partials, mut used) = (Vec::new(), Vec::new(), Vec::new(), false);
-    let mut spans = Vec::new();
+    let (mut spans, mut foreign) = (Vec::new(), None);
     for name in folder.list()? {
         if let Some(number) = segment::parse_name(&name) {
             check_version(&*folder, &name, segment::MAGIC, segment::VERSION)?;
@@ -104,8 +104,12 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
         } else if name == DAMAGED_SNAPSHOT {
             used = true;
         } else if !(name == "lock" || name == "lost+found" || name.starts_with('.')) {
-            return Err(DiskError::Foreign(name));
+            foreign.get_or_insert(name);
         }
+    }
+    // A folder with a log is a master's, whatever else has been put there since, such as a backup.
+    if let Some(name) = foreign.filter(|_| segments.is_empty()) {
+        return Err(DiskError::Foreign(name));
     }
     used |= !segments.is_empty() || !snapshots.is_empty();
     segments.sort_unstable();

@@ -183,6 +183,13 @@ fn foreign_files_and_unknown_versions_are_refused_untouched() {
     for (name, bytes, complaint) in cases {
         let mut files = filled();
         files.extend([(name.to_owned(), bytes), ("incoming-snapshot.partial".to_owned(), vec![1])]);
+        if !complaint.contains("version") {
+            // Beside a log, a foreign file is left alone.
+            let folder = MemoryFolder::with_files(files.clone());
+            open(Arc::new(folder.clone())).unwrap();
+            assert_eq!(folder.files()[name], files[name]);
+            files.retain(|name, _| segment::parse_name(name).is_none());
+        }
         let folder = MemoryFolder::with_files(files.clone());
         let error = open(Arc::new(folder.clone())).err().unwrap().to_string();
         assert!(error.contains(complaint), "{error}");

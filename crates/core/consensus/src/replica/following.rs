@@ -65,6 +65,11 @@ impl Consensus {
         }
     }
 
+    /// Whether this master can't keep up with the log.
+    pub fn is_lagging(&self) -> bool {
+        self.me.lagging
+    }
+
     fn measure_lag(&mut self, stored_by_leader: LogIndex, sent: Duration) {
         let (term, limit) = (self.raft.term, LAGS_AFTER * self.config.timings.election);
         // Heartbeats that have queued behind the log arrive together.

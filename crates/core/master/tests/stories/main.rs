@@ -22,6 +22,7 @@ mod runs;
 mod scale;
 mod seats;
 mod shares;
+mod slow_link;
 mod small_holes;
 mod stage;
 mod upkeep;

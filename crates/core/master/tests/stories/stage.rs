@@ -7,7 +7,7 @@ use std::{
 };
 
 use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
-use kvkeep_master::{Config, Effect, Job, Master, PolicyTurn, SnapshotJob};
+use kvkeep_master::{Config, Effect, Job, Master, PolicyTurn, SnapshotJob, ToPeer};
 use kvkeep_protocol::{admin::*, control::*, data::Grant, mount::*, objects::*, *};
 
 pub const CLIENT: ConnectionId = ConnectionId(1);
@@ -73,6 +73,7 @@ pub struct Stage {
     pub held: Vec<Job>,
     /// Orders for disks that are not among `nodes`.
     pub unobeyed: Vec<(NamespaceId, NodeOrder)>,
+    pub to_peers: Vec<(Address, ToPeer)>,
     /// The clients that reach every disk that they are asked to try.
     pub reaching: Vec<ConnectionId>,
     /// While set, nothing reaches the log's disk, so nothing commits.
@@ -125,6 +126,7 @@ impl Stage {
             hold_jobs: false,
             held,
             unobeyed: Vec::new(),
+            to_peers: Vec::new(),
             reaching: Vec::new(),
             hold_log: false,
             slow_snapshots: None,
@@ -328,6 +330,7 @@ impl Stage {
                     self.master.increment_written();
                 }
                 Effect::LoadSnapshot(job) => drop(self.master.snapshot_loaded(job.run(&self.snapshots).unwrap())),
+                Effect::SendToPeer { to, message } => self.to_peers.push((to, message)),
                 Effect::Send(link, FromMaster::Node(id, order)) => self.obey(link, id, order),
                 Effect::Send(client, FromMaster::TryToReach(disk, at)) if self.reaching.contains(&client) => {
                     self.post(client, Request::Reached(disk, at));

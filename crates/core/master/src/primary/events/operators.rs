@@ -73,6 +73,7 @@ impl Primary {
                 (self.placement.loads.of(number).average, self.placement.loads.peak(number));
         }
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
+        status.seated = catalog.doubts().panels().any(|panel| panel.disks.contains(&status.id));
         status.ahead |= self.mounts.is_ahead(namespace.id);
     }
 
