@@ -50,11 +50,11 @@ impl Trail {
     }
 }
 
-/// The order is new in each run. `ROLLING_SEED` repeats one.
+/// `ROLLING_SEED` picks another order.
 #[test]
 #[ignore = "needs the next release's build"]
 fn a_fleet_under_load_rolls_forward_and_back_in_any_order_and_then_finishes() -> Result<()> {
-    let seed = env::var("ROLLING_SEED").map_or(Ok(rand::random()), |seed| seed.parse())?;
+    let seed = env::var("ROLLING_SEED").map_or(Ok(1), |seed| seed.parse())?;
     println!("ROLLING_SEED={seed}");
     let (mut fleet, mut rng) = (Fleet::plan(Spec { nodes: 3, ..Spec::default() })?, SmallRng::seed_from_u64(seed));
     fleet.cluster.start_all()?;

@@ -24,7 +24,7 @@ fn a_stored_greeting_is_answered_as_it_always_was() {
     assert_eq!(accept(&node, socket).unwrap().peer, Principal::Tenant(TenantId::of("acme")));
     let mut answer = Vec::new();
     peer.read_to_end(&mut answer).unwrap();
-    assert_eq!(answer, b"KVKEEP\x08\0\0\x05\0\0\0\x92\0\x92\x01\xc2");
+    assert_eq!(answer, b"KVKEEP\x08\0\0\x06\0\0\0\x92\0\x93\x01\xc2\xc0");
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn a_later_version_with_longer_greetings_is_accepted_at_either_end() {
     let (listener, address) = listen();
     let later = thread::spawn(move || {
         let (mut socket, mut welcome) = (listener.accept().unwrap().0, b"KVKEEP\x09\0\0".to_vec());
-        frame::encode(&Ok::<_, ()>((Role::Node, false, String::from("more"))), &mut welcome);
+        frame::encode(&Ok::<_, ()>((Role::Node, false, None::<u8>, String::from("more"))), &mut welcome);
         socket.write_all(&welcome).unwrap();
         socket
     });
