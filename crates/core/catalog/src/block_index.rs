@@ -6,7 +6,7 @@
 //!
 //! Invariant: an entry is in one of the two buckets that its tag leads to.
 
-use std::mem;
+use std::{mem, ops::Range};
 
 use kvkeep_protocol::{prefetch, tasks::map_all};
 use smallvec::SmallVec;
@@ -22,8 +22,8 @@ const SPLIT: usize = 16;
 const SHARDS: usize = index::SHARDS * SPLIT;
 const TAG_BITS: u32 = 24;
 const WAYS: usize = 9;
-const MOST_LOAD_PERCENT: usize = 93;
-const GROWTH: f64 = 1.125;
+/// Each shard grows at a load of its own between these.
+const MOST_LOAD_PERCENT: Range<usize> = 92..96;
 /// Of moves for one insert. Only a shard of a few buckets ever gets there, and then grows.
 const MOST_ROUNDS: usize = 200;
 
@@ -33,8 +33,18 @@ struct Entry {
     run: RunNumber,
 }
 
+/// Which of [`SPLIT`] shards a byte of hash leads to. The first takes twice as many as the last, so they grow at different times.
+const SHARES: [u8; 256] = {
+    let (mut shares, mut byte) = ([0; 256], 0);
+    while byte < 256 {
+        shares[byte] = (SPLIT * byte * (1024 - byte) / (256 * 768)) as u8;
+        byte += 1;
+    }
+    shares
+};
+
 fn shard_of(hash: u64) -> usize {
-    hash as usize % index::SHARDS * SPLIT + (hash >> 32) as usize % SPLIT
+    hash as usize % index::SHARDS * SPLIT + usize::from(SHARES[usize::from((hash >> 32) as u8)])
 }
 
 fn tag_of(hash: u64) -> u32 {
@@ -88,17 +98,22 @@ struct Shard {
     len: usize,
 }
 
-/// The room for a shard of `len` entries. Each has a series of sizes of its own, or they would all grow at once.
+/// The room for a shard of `len` entries, raised to a size that allocators have, since they would take that much anyway.
 fn buckets_for(shard: usize, len: usize) -> usize {
-    let mut buckets = 1.0 + (GROWTH - 1.0) * shard as f64 / SHARDS as f64;
-    while !has_room(buckets as usize, len) {
-        buckets *= GROWTH;
-    }
-    buckets as usize
+    // Aligning them takes the room of one more.
+    let lines = (len * 100 * SHARDS).div_ceil(WAYS * most_load(shard)) + 1;
+    // There are four sizes to a doubling, and eight from 512 KiB.
+    let step = 1 << lines.ilog2().saturating_sub(if lines * size_of::<Bucket>() < 512 << 10 { 2 } else { 3 });
+    lines.next_multiple_of(step) - 1
 }
 
-fn has_room(buckets: usize, len: usize) -> bool {
-    len * 100 <= buckets * WAYS * MOST_LOAD_PERCENT
+/// In percent, times [`SHARDS`].
+fn most_load(shard: usize) -> usize {
+    MOST_LOAD_PERCENT.start * SHARDS + MOST_LOAD_PERCENT.len() * shard
+}
+
+fn has_room(shard: usize, buckets: usize, len: usize) -> bool {
+    len * 100 * SHARDS <= buckets * WAYS * most_load(shard)
 }
 
 impl Shard {
@@ -219,7 +234,7 @@ impl BlockIndex {
         for number in hashes.iter().map(|&hash| shard_of(hash)) {
             let shard = &mut self.shards[number];
             let len = shard.len + 1;
-            if !has_room(shard.buckets.len(), len) {
+            if !has_room(number, shard.buckets.len(), len) {
                 shard.grow(buckets_for(number, len), std::iter::empty());
             }
             shard.len = len;
@@ -273,6 +288,17 @@ impl BlockIndex {
 mod tests {
     use super::*;
     use crate::{Slot, TenantNumber, run_in_turn};
+
+    #[test]
+    fn shards_grow_at_different_times() {
+        let shares: [_; SPLIT] = std::array::from_fn(|at| SHARES.iter().filter(|&&it| usize::from(it) == at).count());
+        let buckets = |shard, unit: usize| buckets_for(shard, unit * shares[shard % SPLIT]);
+        // From 250 million blocks to 2 billion, and half a percent on from each.
+        for unit in (1000..8000).step_by(23) {
+            let growing = (0..SHARDS).filter(|&shard| buckets(shard, unit) < buckets(shard, unit + unit / 200)).count();
+            assert!(growing < SHARDS / 10, "{growing} at {unit}");
+        }
+    }
 
     #[test]
     fn finds_what_churn_has_left_and_stays_dense() {
