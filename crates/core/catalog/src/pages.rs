@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use kvkeep_protocol::{Extent, ExtentGeneration, limits::BLOCK_BYTES, prefetch, prefetch_whole};
+use smallvec::SmallVec;
 
 use crate::{
     Catalog, Frozen, NamespaceNumber, Paged, Record, Slot,
@@ -191,6 +192,17 @@ impl Pages {
     #[inline]
     pub fn prefetch_removal(&self, slot: Slot) {
         prefetch_whole(&self.live[slot.page()]);
+    }
+
+    /// Reads ahead for [`Self::extents`]. Those of a record that has several are three cache misses away.
+    pub fn prefetch_extents(&self, slots: &[Slot]) {
+        let spilled = slots.iter().filter(|&&slot| self.record(slot).extent_count > 1);
+        let mut spills = SmallVec::<[_; 32]>::new();
+        spilled.for_each(|&slot| spills.push((&self.spills[slot.page()], self.record(slot).spilled().start)));
+        spills.iter().for_each(|&(spill, _)| prefetch(spill));
+        let lists = spills.iter().filter_map(|&(spill, at)| Some((spill.as_deref()?, at)));
+        lists.clone().for_each(|(list, _)| prefetch(list));
+        lists.filter_map(|(list, at)| list.get(at)).for_each(prefetch);
     }
 
     /// Reads ahead for an insert into each list.

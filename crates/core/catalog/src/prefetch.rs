@@ -7,7 +7,7 @@ use kvkeep_protocol::{Extent, KeyDigest, TenantId, prefetch_whole};
 use kvkeep_space::Occupied;
 use smallvec::SmallVec;
 
-use crate::{Allocation, Catalog, Command, Name, NamespaceNumber, ObjectCommand, Slot, TenantNumber, index};
+use crate::{Catalog, Command, Name, NamespaceNumber, ObjectCommand, Slot, TenantNumber, index};
 
 /// Room to prefetch in, kept from one batch to the next.
 #[derive(Default)]
@@ -182,9 +182,10 @@ impl Catalog {
                 if let Some(key) = save.hint.parent.filter(|_| save.keys().len() > 1) {
                     add(parents, Name { tenant: save.tenant, key });
                 }
-                let first =
-                    |place: &Allocation| Some((self.namespace_number(place.namespace)?, *place.extents.first()?));
-                arriving.extend(save.places.iter().filter_map(first));
+                for place in &save.places {
+                    let Some(home) = self.namespace_number(place.namespace) else { continue };
+                    place.extents.iter().for_each(|&extent| arriving.push((home, extent)));
+                }
             } else {
                 command.names(|name| add(removed, name));
             }
@@ -202,7 +203,11 @@ impl Catalog {
         slots.iter().for_each(|&slot| self.pages.prefetch_removal(slot));
         self.pages.prefetch_inserts(arriving.iter().map(|&(home, _)| &self.namespace(home).list));
         leaving.clear();
-        leaving.extend(slots.iter().flat_map(|&slot| Some((self.namespace_of(slot), self.extents(slot).next()?))));
+        self.pages.prefetch_extents(slots);
+        for &slot in &*slots {
+            let home = self.namespace_of(slot);
+            self.extents(slot).for_each(|extent| leaving.push((home, extent)));
+        }
         leaving.iter().for_each(|&(home, _)| self.prefetch_namespace(home));
         let ranges = arriving.iter().chain(&*leaving).map(|&(home, extent)| (&self.namespace(home).occupied, extent));
         Occupied::prefetch(ranges);

@@ -252,6 +252,7 @@ impl Reservations {
             }
             None => Box::new(reservation),
         };
+        self.spare.last().map(Box::as_ref).into_iter().for_each(prefetch_whole);
         self.saving.set(name, true);
         assert!(self.by_name.insert(name, boxed).is_none(), "reserved one key twice");
     }
