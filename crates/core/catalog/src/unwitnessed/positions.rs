@@ -47,6 +47,9 @@ impl Positions {
             let found = keys.iter().filter_map(|key| self.entries.binary_search_by_key(key, |entry| entry.0).ok());
             return found.map(|at| self.entries[at].1).max();
         }
+        if let [key] = *keys {
+            return self.find(self.hasher().hash_one(key), key).map(|at| self.entries[at].1);
+        }
         let mut latest = None;
         self.hasher().in_batches(keys, |keys, hashes| {
             self.index.prefetch(hashes);

@@ -355,13 +355,17 @@ impl Commit {
     /// What is applied is committed, so even a deposed primary's "saved" is true.
     fn answer(self, cx: &mut Context, witnesses: &mut Witnesses) {
         let name = |&Written { key, object, .. }| cx.catalog.name_of_object(Name { tenant: self.tenant, key }, object);
-        let verdict = |written| match cx.catalog.holder(name(written)) {
-            Some(record) if record.object == written.object => Committed::Saved,
-            _ => Committed::Gone,
-        };
-        let verdicts: Vec<_> = self.objects.iter().map(verdict).collect();
-        let names = self.objects.iter().map(name);
-        let withheld = Vec::from_iter(names.enumerate().filter(|&(_, name)| cx.catalog.doubts().withholds(name)));
+        let (mut verdicts, mut withheld) = (Vec::with_capacity(self.objects.len()), Vec::new());
+        for (at, written) in self.objects.iter().enumerate() {
+            let name = name(written);
+            verdicts.push(match cx.catalog.holder(name) {
+                Some(record) if record.object == written.object => Committed::Saved,
+                _ => Committed::Gone,
+            });
+            if cx.catalog.doubts().withholds(name) {
+                withheld.push((at, name));
+            }
+        }
         let is_withheld = !withheld.is_empty();
         let answer = Answer::Committed(verdicts, withheld);
         if is_withheld { witnesses.hold(cx, self.caller, answer) } else { answer.give(cx, self.caller) }

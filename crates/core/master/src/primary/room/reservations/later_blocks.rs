@@ -33,6 +33,9 @@ impl LaterBlocks {
     }
 
     pub fn may_have_any(&self, tenant: TenantId, keys: &[KeyDigest]) -> bool {
+        if self.index.is_empty() {
+            return false;
+        }
         let mut may_have = false;
         self.hasher(tenant).in_batches(keys, |_, hashes| {
             self.index.prefetch(hashes);
