@@ -97,7 +97,6 @@ A review (model-run, by reading) of the changed tests found none that checks ret
 
 Two reviews (model-run, by reading) found these checks weaker than before, or missing. They are still to be mended:
 
-- `failovers.rs` asks for 99% of puts on time where its draft asked for all. Its case of 30,000 clients fails through a frozen primary, and is ignored.
 - `bench fleet` and B470's script use blocks that do not pack. The engines' harness counts a run's dead blocks. No fixture has live pins of version 8.
 
 The oracle also allows a held location to give a removed block. That stays, since [`read_into`](../docs/python.md) promises no more.
@@ -110,7 +109,29 @@ The oracle also allows a held location to give a removed block. That stays, sinc
 - A master that was left behind may replay only entries that some master had applied. One that the operator empties must never have served the second cluster.
 - The reports' oracle excuses only the copies that a mount adopted, and no longer all of that mount's.
 - The fuzzer's operator vouches for the masters only on the advice of `status`, which must come. Three of 5,000 scripts get there.
+- A last put that keeps shut out of a quota is made again once they have ended, and then has no such excuse.
 - The story that bounds a node's link runs with digests too.
 
 `--racks --packed` failed 5 of 300 seeds with a disk that stayed stalled. The two flags each shrank the objects, so one write of 4 KiB counted as 275 MB and a slow drive's queue outlasted the run.
 A plan now shrinks once, which makes that mode the same as `--racks`. That passed 600 seeds, the five among them.
+
+## After interrupted recoveries were mended
+
+`--racks --encrypt` 3001608 was a false alarm. The put was granted at 189 ms, and the log first named a node's second rack at 193 ms. The oracle had counted the racks at the commit,
+and now counts none that was unknown at the grant. The audit of racks also makes saves that name a stored block and an absent one, and requires each pair to share a rack.
+
+| Build | Mode | Failed |
+|---|---|---|
+| Shortly before bc511309, seeds from 8000000 | `--racks` | 0 of 1,000 |
+| | `--emptied` | 0 of 2,000 |
+| | `--turn-back` | 1 of 10,000. A primary [finished a recovery](recover.md#an-interrupted-recovery) 30 times |
+| | `--turn-back --packed` | 1 of 3,000 |
+| | `--turn-back --keeps` | 2 of 3,000 |
+| Shortly before 5113b285, seeds from 9000000 | `--turn-back --upgrades` | 1 of 1,000 |
+| | `--turn-back` | 0 of 3,000 |
+
+- 8200667 and 8300574 were [B780](bugs/b780-second-recover-asks-another-master.md), and pass now.
+- In 8402539 keeps filled a quota while the oracle could not follow the log, and it judged by its stale catalog. It now asks the primary's, and the seed passes.
+- **8401314 still fails.** A last put of 5,686 bytes is refused for the pins, with one disk in service after several were replaced. Its cause is not known.
+- **9000547 still fails,** with "two entries at index". The absent masters go on committing beside a recovery, with only a clone of a fenced disk in reach.
+  That is [the split](recover.md#what-no-rule-prevents), and the oracle follows one log. The run stops there, so it is not known whether harm would follow.

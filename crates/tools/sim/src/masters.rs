@@ -205,10 +205,7 @@ impl World {
             Effect::Send(OPERATOR, message) => self.answered(&message),
             Effect::Send(connection, message) => {
                 self.check_quarantine(host, &message);
-                for grant in grants(&message) {
-                    self.oracle.granted(grant);
-                    self.oracle.note_racks(grant, &self.masters[&host].running.as_ref().expect("it is up").opened);
-                }
+                grants(&message).for_each(|grant| self.oracle.granted(grant));
                 if let FromMaster::Node(disk, NodeOrder::Fence { .. }) = message {
                     self.oracle.accepted(disk);
                     self.check_cluster(host, disk);

@@ -155,7 +155,7 @@ pub struct Oracle {
     last_grants: BTreeMap<(NamespaceId, Epoch), ExtentGeneration>,
     /// The position that each grant carried.
     grant_marks: BTreeMap<(NamespaceId, ExtentGeneration), u64>,
-    /// How many racks had a node's disk open at the master that made each grant.
+    /// How many racks the log named for the nodes at each grant.
     racks_at_grant: BTreeMap<(NamespaceId, ExtentGeneration), usize>,
     pins: pins::Pins,
     keeps: keeps::Keeps,
@@ -222,6 +222,7 @@ impl Oracle {
 
     /// Each master's grants on a namespace must rise, across remounts too. Two masters' differ by their epochs.
     pub fn granted(&mut self, grant: &Grant) {
+        self.note_racks(grant);
         self.grant_marks.insert((grant.namespace, grant.generation), grant.committed);
         let last = self.last_grants.insert((grant.namespace, grant.generation.epoch()), grant.generation);
         self.require(last < Some(grant.generation), Promise::Fenced, || format!("{grant:?} came after {last:?}"));

@@ -19,6 +19,7 @@ use crate::{
 
 const PATIENCE: Duration = Duration::from_secs(20);
 const TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPS_END_WITHIN: Duration = Duration::from_secs(10);
 /// Longer than any fault or stall lasts.
 pub const AFTERMATH: Duration = Duration::from_secs(3);
 
@@ -77,14 +78,18 @@ impl World {
             options: PutOptions::default(),
             keep: None,
         };
-        self.call(host, put, TIMEOUT);
-        let answers = self.answers()?;
+        self.call(host, put.clone(), TIMEOUT);
+        let mut answers = self.answers()?;
+        if answers[0].1 == Status::Unavailable && self.do_keeps_fill_quota(host, self.size_of(key)) {
+            self.run_for(KEEPS_END_WITHIN);
+            self.call(host, put, TIMEOUT);
+            answers = self.answers()?;
+        }
         let takes_objects = |host| !self.plan.has_witness || host != self.node_hosts().start;
         let mut disks = self.live_disks();
         disks.retain(|&(host, disk)| takes_objects(host) && open.contains(&disk));
         let is_right = match answers[0].1 {
             Status::Saved => true,
-            Status::Unavailable if self.do_keeps_fill_quota(host, self.size_of(key)) => true,
             Status::Unavailable => disks.iter().all(|&(_, disk)| self.do_pins_keep_out(disk, self.size_of(key))),
             _ => disks.is_empty(),
         };
@@ -97,14 +102,16 @@ impl World {
 
     /// A quota that has been lowered waits for them.
     fn do_keeps_fill_quota(&self, client: HostId, size: u64) -> bool {
-        let (catalog, tenant) = (&self.oracle.catalog, self.tenant_of(client));
+        // While the oracle can't follow the log, its own catalog is out of date.
+        let current = self.primary().filter(|_| self.oracle.is_blind()).map(|(_, primary)| primary.catalog());
+        let (catalog, tenant) = (current.as_deref().unwrap_or(&self.oracle.catalog), self.tenant_of(client));
         let quota = catalog.tenant_number(tenant).and_then(|number| catalog.tenant(number).quota);
         catalog.pins().kept_bytes(tenant) > 0
             && quota.is_some_and(|quota| catalog.pins().held_by(tenant).bytes + footprint(size) > quota)
     }
 
     fn require_keeps_to_end(&mut self) {
-        let deadline = self.now + Duration::from_secs(10);
+        let deadline = self.now + KEEPS_END_WITHIN;
         let is_any = |pins: &kvkeep_catalog::Pins| pins.tenants().any(|(tenant, _)| pins.kept_bytes(tenant) > 0);
         while self.oracle.violation.is_none() && !self.oracle.is_blind() && is_any(self.oracle.catalog.pins()) {
             self.run_for(Duration::from_secs(1));

@@ -161,7 +161,9 @@ fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
     let is_running = |disk| world.disks[..LENT_DISK].iter().any(|it| it.id == disk && it.link.is_some());
     let is_short = world.judge.may_await_witnesses() && world.judge.short_panels(is_running).next().is_some();
     // A new panel's vacant seats are filled only once most of the old one have agreed to the change.
-    let short = world.judge.catalog.doubts().panels().filter(|_| is_short).map(|panel| &panel.disks);
+    let doubts = world.judge.catalog.doubts();
+    let blocks = !doubts.can_witness(is_running) || doubts.panels().any(|panel| !panel.can_agree(is_running));
+    let short = doubts.panels().filter(|_| is_short && blocks).map(|panel| &panel.disks);
     let has_left = |&disk: &_| world.judge.tampered.contains(&disk) && !is_running(disk);
     for disk in Vec::from_iter(short.flatten().copied().filter(has_left)) {
         let is_advice = |message: &str| message.contains("all puts") && message.contains(&disk.to_string());

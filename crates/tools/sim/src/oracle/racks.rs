@@ -52,8 +52,9 @@ impl Oracle {
         })
     }
 
-    pub fn note_racks(&mut self, grant: &Grant, open: &BTreeSet<NamespaceId>) {
-        let racks = BTreeSet::from_iter(self.nodes_among(open).filter_map(|it| it.mounted.rack())).len();
+    pub(super) fn note_racks(&mut self, grant: &Grant) {
+        let nodes = self.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        let racks = BTreeSet::from_iter(nodes.filter_map(Mounted::rack)).len();
         self.racks_at_grant.insert((grant.namespace, grant.generation), racks);
     }
 
@@ -70,7 +71,7 @@ impl Oracle {
         }
     }
 
-    /// With no fault about, a put's copies go to different racks at once, of those that were open when it was granted.
+    /// With no fault about, a put's copies go to different racks at once, of those that the log named when it was granted.
     pub(super) fn check_racks_of(&mut self, save: &Save) {
         let nodes = self.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
         let available = BTreeSet::from_iter(nodes.filter(|it| it.is_in_service()).filter_map(Mounted::rack)).len();

@@ -167,7 +167,7 @@ impl Oracle {
                 let catalog = &self.catalog;
                 self.upkeep.drained.retain(|&disk| catalog.namespace_number(disk).is_some());
                 let is_emptied = catalog.namespaces().all(|(_, it)| it.mounted.forgetting);
-                if is_emptied && std::mem::take(&mut self.upkeep.may_empty_the_cache) {
+                if std::mem::take(&mut self.upkeep.may_empty_the_cache) && is_emptied {
                     self.end_tenures(|_, _| true);
                 }
             }
