@@ -44,6 +44,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Starts and pauses](starts-and-pauses.md) | How does a master of 60 million records start, take over and snapshot without a long wait? |
 | | [Finding blocks in runs](finding-blocks-in-runs.md) | How do the masters hold billions of small blocks, and what does that cost in CPU and hits? |
 | | [What a run costs](run-speed.md) | Where do an evicting save's instructions go? |
+| | [The bytes of a block](bytes-of-a-block.md) | Where does a master's memory for a packed block go? |
 | | [Packed hit rate](packed-hit-rate.md) | What do partial last blocks and large neighbours cost in hits? |
 | | [Buried lookups](buried-lookups.md) | Why did a busy master keep lookups for five seconds? |
 | | [The masters' ceilings](master-ceilings.md) | What stopped billions of blocks, other than memory? |

@@ -22,7 +22,7 @@ Together, on an otherwise idle machine of 32 cores, in turn. The command is `kvk
 | Saved, while filling | 624, 710, 661 | 858, 874, 865 |
 
 Puts of large blocks gained nothing. At 600,000 records they take 4.5 to 5.1 µs in chains, against 4.9 to 5.4, and 6.7 to 7.1 alone, against 6.7 to 8.0. That is about 200,000 and 145,000 a second, for targets of 400,000 and 240,000.
-They were not measured at 60 million records.
+[Below](#large-blocks) are a later pass, and the figures at 60 million records.
 
 ## Tried or weighed, and left
 
@@ -38,3 +38,32 @@ They were not measured at 60 million records.
 
 One thread is the limit: it is 98% busy, and no function is over a tenth of it. A run costs a lone put's 7 µs, and then visits five tables for each block: both indexes at the reserve and again at the apply, the reserved keys, the emptied keys and the ghosts.
 At the 37 µs that a real primary takes, 2 million blocks a second need three threads. Tuning will not give that. The agent fleet needs 156,000, or 470,000 with its slack, which one group now takes.
+
+## Large blocks
+
+The `emptied` tree, once 0.9 µs of a put, is a hashed table by now, and 2% of a put's instructions. But `Runs::subtract` took 3% of the time for 1% of the instructions, and dropping an old reservation 1.5% for 0.2%.
+Both waited for memory. On an aged disk many objects have several extents, and only the first was read ahead for.
+
+These figures are from a copy of the loop of `bench policy --puts` that runs one kind of put, on a busy machine and without LTO. Times are µs of the core thread, side by side, after half a turnover.
+Instructions are at 100,000 records, and include the benchmark's own. The benchmark itself crashes under callgrind 3.19, where rustix looks for the vDSO, so the copy reads libc's clock.
+
+| Each row adds to the last | Instructions in chains, and alone | In chains, at 600,000 records | Alone |
+|---|---|---|---|
+| d0b0eb05 | 28,630 and 33,080 | 7.06, 6.84, 7.05 | 7.94, 8.78, 8.71 |
+| Read ahead for every extent, and for the next reservation (0e76866e). The two were not timed apart | 28,800 and 33,220 | 5.48, 6.91, 6.60 | 8.28, 8.36, 8.31 |
+| No batch for one key, no probe of an empty table, and one pass to answer a commit (92a4bf97) | 28,370 and 32,800 | 6.52, 5.73, 6.58 | 8.20, 8.56, 8.69 |
+
+So chains gained about 6%, and lone puts nothing that shows through the noise. At 2 million records the first step took chains from 6.3 to 6.9 µs to 6.4 to 6.6, and lone puts from 6.8 to 7.3 to 5.7 to 6.9.
+
+At 60 million records there was one run of each. The figures are its first three stretches of 3 million evicting puts, so the disks had hardly aged. The later build ran at a lower load, so this shows the level, and not the gain.
+
+| | In chains | Alone |
+|---|---|---|
+| d0b0eb05 | 6.3, 6.6, 6.6, and later up to 7.1 | 6.9, 7.0, 7.1, and later up to 8.0 |
+| 92a4bf97 | 5.8, 5.7, 6.0, or **172,000 a second** | 7.0, 6.5, 6.5, or **150,000** |
+| The same just before it is full, with nothing to evict | 3.1 | 3.9 |
+| The policy's thread, while evicting | 3.0 to 3.2 | 2.0 |
+| What the targets of 400,000 and 240,000 allow | 2.5 | 4.2 |
+
+Both targets are missed. No function is over 7% of the core thread. On that machine a chained put is over its budget before it evicts anything, and so is the policy's thread by itself.
+One reservation and one command for a chain was still not built, and would not help the policy's thread.
