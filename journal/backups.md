@@ -21,7 +21,8 @@ It saves the cluster's id, so that no node's file has to be deleted and no worke
 
 ## Three gaps that were only warned of
 
-- **B775.** A backup in a master's folder stopped its next start. That refusal is there to protect someone else's directory, so it now applies only to a folder with no log.
+- **B775.** A backup in a master's folder stopped its next start. That refusal is there to protect someone else's directory, so it now applies only to a folder with no log,
+  and to names that begin like a log's or a snapshot's. A review (model-run) found that without the second rule, a renamed last segment left a log that passed for whole.
   Knowing a backup by its header would have missed a compressed or an unfinished one.
 - **B776.** `restore` accepted a backup of a higher level, which its master then refused. It now reads the level before it installs the file.
 - **B777.** `masters add` of an old release made it a member, which stopped at the log's level, and the command timed out. A master now names its release to an operator

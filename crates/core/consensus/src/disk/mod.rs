@@ -103,6 +103,9 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
             partials.push(name);
         } else if name == DAMAGED_SNAPSHOT {
             used = true;
+        } else if name.starts_with("log-") || name.starts_with("snapshot-") {
+            // It may be one of ours that was renamed, without which the rest would pass for the whole history.
+            return Err(DiskError::Foreign(name));
         } else if !(name == "lock" || name == "lost+found" || name.starts_with('.')) {
             foreign.get_or_insert(name);
         }

@@ -173,6 +173,16 @@ fn mangled_files_never_give_wrong_entries() {
 }
 
 #[test]
+fn a_renamed_segment_is_refused_beside_a_log() {
+    let mut files = filled();
+    let (name, bytes) = files.iter().find(|(name, _)| segment::parse_name(name).is_some()).unwrap();
+    let (renamed, bytes) = (format!("{name}.bak"), bytes.clone());
+    files.insert(renamed.clone(), bytes);
+    let error = open(Arc::new(MemoryFolder::with_files(files))).err().unwrap().to_string();
+    assert!(error.contains(&renamed), "{error}");
+}
+
+#[test]
 fn foreign_files_and_unknown_versions_are_refused_untouched() {
     let cases = [
         ("notes.txt", b"mine".to_vec(), "\"notes.txt\""),
