@@ -97,8 +97,7 @@ impl Copies {
         moving.idle_until = cx.now + RETRY_GAP;
         moving.wasted += moving.idle_until - round.began;
         if moving.wasted >= PATIENCE {
-            parts.placement.queue.fail_to_join(home);
-            parts.placement.joining.rest(cx.now, home);
+            give_up(cx, parts, home);
         }
     }
 
@@ -115,7 +114,7 @@ impl Copies {
         if moving.plan.is_some() && serving.is_aside_clear() {
             if !serving.can_allocate_aside(logged, put.name, put.bytes) {
                 // Its index is full.
-                parts.placement.queue.fail_to_join(home);
+                give_up(cx, parts, home);
             }
             return;
         }
@@ -147,7 +146,7 @@ impl Copies {
         } else if is_new_plan && may_change {
             moving.idle_until = cx.now + RETRY_GAP;
         } else if is_new_plan {
-            parts.placement.queue.fail_to_join(home);
+            give_up(cx, parts, home);
         }
     }
 
@@ -175,6 +174,12 @@ impl Moving {
         self.plan = None;
         parts.namespaces.serving(home).into_iter().for_each(Serving::end_aside);
     }
+}
+
+/// The disk then rests, or each large put would evict on it in vain.
+fn give_up(cx: &Context, parts: &mut Parts, home: NamespaceNumber) {
+    parts.placement.queue.fail_to_join(home);
+    parts.placement.joining.rest(cx.now, home);
 }
 
 fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Option<ConnectionId> {
