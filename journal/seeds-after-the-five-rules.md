@@ -113,7 +113,8 @@ The oracle also allows a held location to give a removed block. That stays, sinc
 - The story that bounds a node's link runs with digests too.
 
 `--racks --packed` failed 5 of 300 seeds with a disk that stayed stalled. The two flags each shrank the objects, so one write of 4 KiB counted as 275 MB and a slow drive's queue outlasted the run.
-A plan now shrinks once, which makes that mode the same as `--racks`. That passed 600 seeds, the five among them.
+Shrinking only once hid that, but a review (model-run) pointed out that it changed the workload. The model now counts no piece as over 80 MiB, and the mode passes 600 seeds.
+A new kind of fault had redrawn every seed by then, so those are not the same five runs.
 
 ## After interrupted recoveries were mended
 
@@ -132,6 +133,6 @@ and now counts none that was unknown at the grant. The audit of racks also makes
 
 - 8200667 and 8300574 were [B780](bugs/b780-second-recover-asks-another-master.md), and pass now.
 - In 8402539 keeps filled a quota while the oracle could not follow the log, and it judged by its stale catalog. It now asks the primary's, and the seed passes.
-- **8401314 still fails.** A last put of 5,686 bytes is refused for the pins, with one disk in service after several were replaced. Its cause is not known.
-- **9000547 still fails,** with "two entries at index". The absent masters go on committing beside a recovery, with only a clone of a fenced disk in reach.
+- **8401314 still fails.** A last put of 5,686 bytes is refused for the pins, with one disk in service after several were replaced. That is [B752](bugs/b752-keeps-fill-the-last-disk.md).
+- **9000547 failed** with "two entries at index". The absent masters go on committing beside a recovery, with only a clone of a fenced disk in reach.
   That is [the split](recover.md#what-no-rule-prevents), and the oracle follows one log. The run stops there, so it is not known whether harm would follow.

@@ -38,7 +38,7 @@ fn malformed_and_oversized_frames_end_only_their_own_connection() -> Result<()> 
     let primary = &rig.masters[rig.primary()?].address;
     for address in [primary, &rig.nodes[0].address] {
         is_dropped(address, &Value::new(b"noise", 0).to_vec(100 * KB))?;
-        is_dropped(address, b"KVKEEP\x06\x00\x00")?;
+        is_dropped(address, b"KVKEEP\x07\x00\x00")?;
         [&oversized, &malformed].into_iter().try_for_each(|frame| is_dropped(address, &[preamble, frame].concat()))?;
     }
 

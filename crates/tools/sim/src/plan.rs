@@ -183,7 +183,6 @@ impl Plan {
     /// The same, with prompts that pack. A run takes only a small part of a disk, so blocks shrink or disks grow.
     pub fn packed(self) -> Self {
         match self.max_object_bytes {
-            _ if self.packs => self,
             ..=20_000 => Self { packs: true, max_object_bytes: self.max_object_bytes / 4, ..self },
             _ => Self { packs: true, max_object_bytes: 400_000, disk_bytes: 24 << 20, ..self },
         }

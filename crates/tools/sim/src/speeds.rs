@@ -8,6 +8,8 @@ use crate::world::{HostId, World};
 
 /// The largest object counts as this big, so that small ones fill the windows, links and drives.
 const SCALED_BYTES: u64 = 16 << 20;
+/// A tiny object's write is padded to a block, which would otherwise keep a slow drive busy for longer than a run.
+const LARGEST_PIECE_BYTES: u64 = 5 * SCALED_BYTES;
 /// Bytes a second. The slowest takes a third of a second over the largest object.
 const RATES: [f64; 6] = [50e6, 400e6, 3e9, 12e9, 12e9, 12e9];
 
@@ -31,7 +33,7 @@ impl World {
         if !self.stormy {
             return Duration::ZERO;
         }
-        let bytes = self.scaled(bytes) as f64;
+        let bytes = self.scaled(bytes).min(LARGEST_PIECE_BYTES) as f64;
         let new = || (*RATES.choose(&mut self.rng).expect("there are rates"), Duration::ZERO);
         let (rate, free_at) = self.transfers.speeds.entry((host, part)).or_insert_with(new);
         *free_at = self.now.max(*free_at) + Duration::from_secs_f64(bytes / *rate);

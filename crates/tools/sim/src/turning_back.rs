@@ -168,7 +168,10 @@ impl World {
             number <= self.masters[&host].running.as_ref().map(|it| it.master.consensus().latest_recovery_in_reach());
         if is_advised && !has_gone_on && others.all(|it| it.role != Role::Unreachable) {
             probe::reached("sim: recovered again after an interruption");
-            self.oracle.may_empty_the_cache();
+            // The master that began it must keep the cache.
+            if status.problems.iter().all(|it| it.kind != "recovery_unfinished") {
+                self.oracle.may_empty_the_cache();
+            }
             self.ask(host, AdminRequest::Recover { nodes_lost: self.now >= since + PATIENCE });
         }
     }

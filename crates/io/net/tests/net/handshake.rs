@@ -35,10 +35,10 @@ fn an_older_version_is_refused_by_name_at_either_end() {
     let (listener, address) = listen();
     let older = thread::spawn(move || {
         let mut socket = listener.accept().unwrap().0;
-        socket.write_all(b"KVKEEP\x06\0\0").unwrap();
+        socket.write_all(b"KVKEEP\x07\0\0").unwrap();
         socket
     });
-    assert_eq!(rejection(dial(&plain(tenant("acme")), &address)), Rejection::Version(6));
+    assert_eq!(rejection(dial(&plain(tenant("acme")), &address)), Rejection::Version(7));
     older.join().unwrap();
 }
 
