@@ -61,7 +61,7 @@ impl Intake {
     /// A read has ended whole.
     pub fn arrived(&mut self, now: Time, bytes: u64) {
         if now >= self.period_ends {
-            self.period_ends = now + PERIOD;
+            self.period_ends = now + Duration::from_millis(kvkeep_protocol::x!("WIN", 70));
             self.arrived_in_period = 0;
             self.window -= self.window / FADING;
         }

@@ -201,6 +201,7 @@ impl Load {
     /// A block of a prefix has its answer.
     fn follow_head(&mut self, now: Time, index: usize, is_hit: bool) {
         let Some(recompute) = &mut self.terms.recompute else { return };
+        if !is_hit { kvkeep_protocol::x::trace(format_args!("G {} {index} {}", self.terms.salt, if self.cut_at.is_some_and(|at| at <= now) { "cut" } else if now >= recompute.end(self.terms.began, self.wanted_bytes) { "end" } else { "refused" })); }
         if !is_hit {
             self.wanted_bytes = self.wanted_bytes.min(self.bytes_ahead[index]);
             recompute.bytes_after = 0;
@@ -396,6 +397,7 @@ impl Load {
     }
 
     fn outcome(&mut self, cx: &mut Context) -> Outcome {
+        if let Some(r) = self.terms.recompute { kvkeep_protocol::x::trace(format_args!("L {} {:p} {} {} {} {} {}", self.terms.salt, cx, (cx.now - self.terms.began).as_millis(), self.len(), self.head, u8::from(cx.now <= self.terms.due(self.bytes_ahead[self.head])), u8::from(r.may_lag))); }
         match self.goal {
             Goal::Bytes => cx.tally.loaded(cx.now, &self.terms, self.prefix, self.asked, self.slots.from(0)),
             goal => cx.tally.probed(cx.now, self.slots.from(0), goal.miss_weight()),
@@ -534,6 +536,7 @@ impl Task for Load {
     fn referred(&mut self, cx: &mut Context, buffer: usize, peers: Vec<Address>) {
         let Some(index) = self.reader(buffer) else { return };
         let Some((id, copy)) = self.slots[index].read.take() else { return };
+        kvkeep_protocol::x::trace(format_args!("R {} referred", id.0));
         cx.stop(id);
         self.slots[index].referral = Some(Referral::new(cx, copy.address, self.slots.blocks(index), peers));
         self.ask_next_peer(cx, index);

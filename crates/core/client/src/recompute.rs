@@ -50,7 +50,7 @@ impl Recompute {
 
     /// When a read that ends at so many bytes is no longer worth a node's time.
     pub(crate) fn expiry(&self, began: Time, bytes: u64) -> Time {
-        self.due(began, bytes) + if self.may_lag { MOST_LAG } else { ON_TIME }
+        self.due(began, bytes) + if self.may_lag { MOST_LAG / 400 * kvkeep_protocol::x!("LAG", 400) as u32 } else { ON_TIME }
     }
 
     /// When a call that wants so many bytes is of no more use.
@@ -63,7 +63,7 @@ impl Recompute {
     pub(crate) fn cut(&self, began: Time, now: Time, head: u64, wanted: u64) -> Option<Time> {
         let rest = (wanted - head).saturating_add(self.bytes_after);
         let at = Time(self.due(began, head).0.saturating_sub(TIME_TO_RETURN));
-        let short = if self.may_lag { rest / 2 } else { 0 };
+        let short = if self.may_lag { rest * kvkeep_protocol::x!("HEAD", 50) / 100 } else { 0 };
         (now <= at && self.bytes_before + head > short).then_some(at)
     }
 }
@@ -92,6 +92,6 @@ impl Waste {
     }
 
     pub fn shows_overload(&self) -> bool {
-        self.late > self.loaded / Self::LATE_PART
+        kvkeep_protocol::x!("WASTE", 1) == 1 && self.late > self.loaded / Self::LATE_PART
     }
 }

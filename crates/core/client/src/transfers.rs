@@ -104,7 +104,7 @@ impl Transfers {
         node: Option<Address>,
         request: DataRequest,
     ) -> Job {
-        self.last_id += 1;
+        self.last_id = kvkeep_protocol::x::IDS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         let id = TransferId(self.last_id);
         let begin = Begin { id, call: terms.id.0, bytes_ahead, time_left_ms: 0, may_refer: false, request };
         Job { call: terms.id, buffer, node, begin }
@@ -153,6 +153,7 @@ impl Transfers {
             // A node allows a nanosecond for each byte ahead.
             begin.bytes_ahead = (terms.due(begin.bytes_ahead).min(terms.deadline) - now).as_nanos() as u64;
         }
+        kvkeep_protocol::x::trace(format_args!("S {} {:p} {} {} {} {} {}", id.0, &self.intake, terms.salt, transfer.job.buffer, match begin.request { DataRequest::Read(_) if begin.may_refer => "n", DataRequest::Read(_) => "b", DataRequest::Cached(_) => "p", _ => "w" }, transfer.job.node.as_ref().map_or("-", |n| n.as_str()), begin.bytes_ahead / 1_000_000));
         out.push(Effect::Start(transfer.job.clone()));
         out.extend(transfer.width(&self.nodes));
         self.tick_at.get_or_insert(now + TRANSFER_TICK);
@@ -200,6 +201,8 @@ impl Transfers {
     pub fn queued(&mut self, now: Time, id: TransferId, backlog: Backlog) -> Option<(CallId, usize)> {
         self.heard_of(id);
         let transfer = self.all.get(&id)?;
+        kvkeep_protocol::x::trace(format_args!("Q {} {}", id.0, backlog.micros / 1000));
+        if let Some(place) = transfer.in_intake && u64::from(backlog.micros) > kvkeep_protocol::x!("UNQ", 99999) * 1000 { self.intake.remove(place); }
         self.nodes.set_backlog(now, transfer.job.node.as_ref()?, transfer.bytes(), backlog);
         Some((transfer.job.call, transfer.job.buffer))
     }
@@ -224,6 +227,7 @@ impl Transfers {
 
     /// Does nothing if the transfer has ended already.
     pub fn finish(&mut self, now: Time, id: TransferId, result: Result<(), Failure>, out: &mut Vec<Effect>) {
+        if let Err(e) = result { kvkeep_protocol::x::trace(format_args!("R {} {e:?}", id.0)); }
         let Some(transfer) = self.remove(now, id, result.is_ok()) else { return };
         out.extend(transfer.width(&self.nodes));
         self.ended.push(Ended { id, call: transfer.job.call, buffer: transfer.job.buffer, result });
@@ -235,6 +239,7 @@ impl Transfers {
 
     fn remove(&mut self, now: Time, id: TransferId, finished: bool) -> Option<Transfer> {
         let mut transfer = self.all.remove(&id)?;
+        kvkeep_protocol::x::trace(format_args!("E {} {}", id.0, u8::from(finished)));
         transfer.leave_turn(&mut self.directions);
         if let Some(place) = transfer.in_intake {
             self.intake.remove(place);

@@ -54,6 +54,7 @@ impl Transfer {
     /// Verifies a chunk and decodes it into the caller's buffer. Gives the read's outcome, once it has one.
     pub fn deliver(&self, header: &ChunkHeader, stored: &[u8]) -> Option<Result<(), Failure>> {
         let Body::Read(download) = &self.body else { return Some(Err(Failure::Refused(Refusal::Malformed))) };
+        if header.index == 0 { kvkeep_protocol::x::trace(format_args!("F {}", self.id.0)); }
         let is_whole = download
             .deliver(header, stored, |place| self.gate.decode(place, stored).inspect(|()| self.keep(header, stored)));
         is_whole.map(|is_whole| is_whole.then_some(())).transpose()

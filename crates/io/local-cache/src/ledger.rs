@@ -131,6 +131,7 @@ pub struct Ledger {
     segments: [Recency<Entry>; 3],
     segment_pages: [u32; 3],
     ghosts: Recency<()>,
+    cold: Recency<()>,
     /// Of every entry.
     names: BTreeSet<Name>,
 }
@@ -209,6 +210,7 @@ impl Ledger {
             }
             Event::Discard { name, ticket } => self.discard_if(&name, |entry| entry.ticket == ticket),
             Event::Use { name } => {
+                self.cold.remove(&name);
                 if let Some(entry) = self.remove_if(&name, |entry| entry.segment != Segment::Claimed) {
                     self.insert(name, Entry { segment: Segment::Protected, ..entry });
                 }
@@ -225,7 +227,7 @@ impl Ledger {
                 let used = self.entries().flat_map(|(_, entry)| entry.runs.clone()).collect();
                 (self.pages, self.free) = (pages, FreePages::excluding(pages, used).expect("the rest fit"));
             }
-            Event::Borrow { name } => _ = self.ghosts.remove(&name),
+            Event::Borrow { name } => { self.ghosts.remove(&name); if kvkeep_protocol::x!("COLD", 0) == 1 { self.cold.push(name, ()); } }
             Event::Pulse => {}
         }
         self.rebalance();
@@ -233,7 +235,7 @@ impl Ledger {
 
     /// Keeps a quarter of the pages for newcomers, and bounds the memory of evicted names.
     fn rebalance(&mut self) {
-        while self.segment_pages[Segment::Protected as usize] > self.pages - self.pages / 4 {
+        while self.segment_pages[Segment::Protected as usize] > self.pages / 100 * kvkeep_protocol::x!("PROT", 75) as u32 {
             let name = self.segments[Segment::Protected as usize].oldest().expect("it has pages");
             let entry = self.remove_if(&name, |_| true).expect("just found");
             self.insert(name, Entry { segment: Segment::Probation, ..entry });
@@ -249,7 +251,7 @@ impl Ledger {
 
     fn evict(&mut self) {
         let [probation, protected, _] = &self.segments;
-        let name = probation.oldest().or(protected.oldest()).expect("claims do not hold the room");
+        let name = self.cold.iter().map(|(n, ())| n).find(|n| probation.values.contains_key(n)).or(probation.oldest()).or(protected.oldest()).expect("claims do not hold the room");
         self.discard_if(&name, |_| true);
         self.ghosts.push(name, ());
     }
@@ -270,6 +272,7 @@ impl Ledger {
         if let Some(mut entry) = self.remove_if(name, test) {
             self.trim(&mut entry.runs, 0);
             self.names.remove(name);
+            self.cold.remove(name);
         }
     }
 
