@@ -30,6 +30,7 @@ def analyse(path,secs):
     pc=lambda d,m:' '.join(f'{k}={100*v/n:.1f}' for k,v in d.most_common(m))
     o=[' lost '+pc(loss,7),' reads '+pc(c.Counter(x['k']+x['r']+('F' if x['r']=='stop' and 'f' in x else '') for x in T),11)]
     o.append(' '+' '.join(f"{k}:wait {q(x['f']-x['s'] for x in v)} move {q(x['e']-x['f'] for x in v)}" for k in('nb','p') for v in[[x for x in T if x['k'] in k and x['r']=='ok' and 'f' in x]]))
+    o[-1]+=''.join(f" {k} {q(x['e']-x['s'] for x in T if x['r']==k)}" for k in('ref','Abs'))
     return '\n'.join(o)
 def run(a):
     j,spec=a;rate,*w=spec.split();env=dict(x.split('=') for x in w if x[0]!='-');f=dict(SCALE_MODEL,**{'--seed':'1','--duration':'25s','--warmup':'5s'})
