@@ -44,7 +44,7 @@ impl Intake {
         let (&place, &(bytes, terms)) = self.waiting.first_key_value()?;
         let less_urgent: u64 = self.running.range(place..).map(|(_, (bytes, _))| bytes).sum();
         let to_keep_pace = terms.recompute.map_or(0, |recompute| recompute.bytes_in(PERIOD));
-        if self.running_bytes - less_urgent >= self.window.max(to_keep_pace).max(LEAST_READS * bytes) {
+        if self.running_bytes - less_urgent >= if kvkeep_protocol::x!("N", 0) > 0 { kvkeep_protocol::x!("N", 0) * bytes } else { self.window.max(to_keep_pace).max(LEAST_READS * bytes) } {
             return None;
         }
         self.waiting.remove(&place);
@@ -67,6 +67,13 @@ impl Intake {
         }
         self.arrived_in_period += bytes;
         self.window = self.window.max(self.arrived_in_period);
+    }
+
+    pub fn time_for(&self, due: Time) -> Duration {
+        let until = ..(due, TransferId(0));
+        let bytes: u64 = self.waiting.range(until).map(|(_, it)| it.0).chain(self.running.range(until).map(|(_, it)| it.0)).sum();
+        kvkeep_protocol::x::trace(format_args!("W 0 {}", self.window / 100_000));
+        Duration::from_secs_f64(bytes as f64 / 175e6 * kvkeep_protocol::x!("DIV", 1) as f64)
     }
 
     pub fn tick(&mut self, now: Time) {

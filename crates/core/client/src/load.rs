@@ -357,9 +357,9 @@ impl Load {
 
     /// Reads a referred object from its next peer, or from a node once there is none.
     fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
-        let slot = &mut self.slots[index];
-        let referral = slot.referral.as_mut().expect("it was referred");
-        if referral.ask_next(cx, &self.terms, (index, self.bytes_ahead[index])) {
+        let blocks = self.slots.blocks(index);
+        let referral = self.slots[index].referral.as_mut().expect("it was referred");
+        if referral.ask_next(cx, &self.terms, (index, self.bytes_ahead[index]), blocks) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         } else {
             self.reading.remove(&index);
@@ -379,11 +379,12 @@ impl Load {
             else {
                 continue;
             };
-            if cx.transfers.is_overdue(cx.now, id, &other.address) {
+            if cx.transfers.is_overdue(cx.now, id, &other.address, slot.restarts) {
                 probe::reached("client: left a slow copy");
                 metrics::counter!("kvkeep_client_slow_reads_total").increment(1);
                 cx.stop(id);
                 slot.report_slow(cx, self.slots.keys[index]);
+                self.slots[index].restarts += 1;
                 self.read(cx, index, other);
             }
         }
@@ -435,6 +436,10 @@ impl Task for Load {
         }
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
+        }
+        if let Some(r) = self.terms.recompute && kvkeep_protocol::x!("PLAN", 0) > 0 && r.may_lag && self.cut_at.is_some_and(|at| at <= cx.now) {
+            let end = r.end(self.terms.began, self.wanted_bytes);
+            if cx.now + ON_TIME / 100 * kvkeep_protocol::x!("PM", 100) as u32 + cx.transfers.intake.time_for(end) * kvkeep_protocol::x!("PLAN", 0) as u32 / 100 <= end { self.cut_at = None; }
         }
         if self.late_at().is_some_and(|at| at <= cx.now) {
             probe::reached("client: a load ended rather than be late");
@@ -509,7 +514,7 @@ impl Task for Load {
         let Some(index) = self.reader(buffers.start) else { return };
         // The last block is left for the read's end.
         let (slot, end) = (&self.slots[index], buffers.end.min(self.slots[index].buffers.end - 1));
-        if end > index && slot.read.is_some() {
+        if end > index {
             probe::reached("client: the head of a range arrived");
             let origin = if slot.read.is_some() { Origin::Node } else { Origin::Peer };
             self.split(end);
@@ -519,6 +524,7 @@ impl Task for Load {
 
     fn queued(&mut self, cx: &mut Context, id: TransferId, buffer: usize, backlog: Backlog) {
         let Some(index) = self.reader(buffer) else { return };
+        if kvkeep_protocol::x!("STAY", 0) > 0 && cx.now + std::time::Duration::from_micros(u64::from(backlog.micros) * 100 / kvkeep_protocol::x!("STAY", 0)) <= self.terms.due(self.bytes_ahead[index]) { return; }
         let slot = &mut self.slots[index];
         if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
             if referral.leave_if_busier(cx, backlog) {

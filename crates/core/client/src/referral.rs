@@ -73,8 +73,9 @@ impl Referral {
         !self.is_windowed && nodes.has_transfers(peer) && nodes.expected(peer, self.blocks.bytes()) > 2 * at_node
     }
 
-    /// Starts a read from the next peer. If there is none, the caller goes back to the node.
-    pub fn ask_next(&mut self, cx: &mut Context, terms: &Terms, buffer: (usize, u64)) -> bool {
+    /// Asks the next peer for the blocks that are still `missing`. If there is none, the caller goes back to the node.
+    pub fn ask_next(&mut self, cx: &mut Context, terms: &Terms, buffer: (usize, u64), missing: Blocks) -> bool {
+        self.blocks = missing;
         let time_left = terms.deadline - cx.now;
         self.is_windowed = terms.recompute.is_some();
         let Some((place, _)) = self.best_peer(cx).filter(|_| time_left >= LEAST_TIME) else {
@@ -104,9 +105,9 @@ impl Referral {
                 cx.peers.served(&peer);
                 // Having been read, the peer's copy is protected from eviction. This client's would be too if it were
                 // offered and read, and so would take room from another object. That pays only if peers are busy.
-                let own = cx.peers.own_address.clone().filter(|_| self.met_busy_peer);
+                let own = cx.peers.own_address.clone().filter(|_| self.met_busy_peer && kvkeep_protocol::x!("OFFER", 1) == 1);
                 let holding =
-                    [peer.into()].into_iter().chain(own.map(|address| Holder { address, rack: cx.rack })).collect();
+                    [Holder { address: peer, rack: kvkeep_protocol::RackId::of(Some("confirmed")) }].into_iter().chain(own.map(|address| Holder { address, rack: cx.rack })).collect();
                 self.tell_node(cx, holding);
             }
             Err(Failure::Refused(Refusal::Overloaded)) => self.met_busy_peer = true,

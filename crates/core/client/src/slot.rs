@@ -34,6 +34,8 @@ pub(crate) struct Slot {
     pub is_quarantined: bool,
     /// How often its read has left a queue for a shorter one.
     pub moves: usize,
+    /// How often its read has been given up as overdue.
+    pub restarts: u32,
     failed: Vec<(CopyAt, Failure)>,
     breaks: u32,
 }

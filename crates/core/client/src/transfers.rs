@@ -26,7 +26,7 @@ pub(crate) struct Transfers {
     all: BTreeMap<TransferId, Transfer>,
     /// For reads and for writes.
     directions: [Direction; 2],
-    intake: Intake,
+    pub intake: Intake,
     /// Those that have ended, and whose calls have not been told.
     ended: Vec<Ended>,
     last_id: u64,
@@ -191,10 +191,12 @@ impl Transfers {
         self.all.get(&id).is_some_and(|transfer| transfer.running.is_some())
     }
 
-    /// Whether a read has taken twice as long as it should have, and as it would from `other`.
-    pub fn is_overdue(&self, now: Time, id: TransferId, other: &Address) -> bool {
+    /// Whether a read has taken twice as long as it should have, and as it would from `other`. Each of the `restarts` before
+    /// it doubles that time, or a read would never end while all its copies are slower than expected.
+    pub fn is_overdue(&self, now: Time, id: TransferId, other: &Address, restarts: u32) -> bool {
         let Some(transfer @ Transfer { running: Some(running), .. }) = self.all.get(&id) else { return false };
-        now - running.since >= TRANSFER_TICK + 2 * running.expected.max(self.nodes.expected(other, transfer.bytes()))
+        let patience = TRANSFER_TICK + 2 * running.expected.max(self.nodes.expected(other, transfer.bytes()));
+        now - running.since >= patience.saturating_mul(2u32.saturating_pow(restarts))
     }
 
     /// Notes the backlog of a transfer's node. Gives the transfer's call and buffer, unless it has ended.

@@ -34,11 +34,12 @@ pub struct Holders {
     recent: Table,
     older: Table,
     busy_until: Time,
+    offered: std::collections::HashMap<(ObjectId, String), std::time::Instant>,
 }
 
 impl Holders {
     pub fn new(secret: u64) -> Self {
-        Self { recent: KeyedHash::map(secret), older: KeyedHash::map(secret), busy_until: Time::default() }
+        Self { offered: Default::default(), recent: KeyedHash::map(secret), older: KeyedHash::map(secret), busy_until: Time::default() }
     }
 
     /// Whether a read should go to peers. That needs no rate of the link, which is unknown until the link has been full.
@@ -53,12 +54,14 @@ impl Holders {
     pub fn of(&self, tenant: TenantId, object: ObjectId, places: Range<u16>) -> Vec<Holder> {
         let name = (tenant, object);
         let known = self.recent.get(&name).or(self.older.get(&name)).into_iter().flatten();
-        known.filter(|(_, held)| covers(held, &places)).map(|(holder, _)| holder.clone()).take(MAX_PEERS).collect()
+        known.filter(|(h, held)| covers(held, &places) && self.offered.get(&(object, h.address.to_string())).is_none_or(|at| at.elapsed().as_millis() < kvkeep_protocol::x!("TTL", 999999).into())).map(|(holder, _)| holder.clone()).take(MAX_PEERS).collect()
     }
 
     pub fn hear(&mut self, tenant: TenantId, news: HolderNews) {
         let (name, places) = ((tenant, news.object), news.first..news.first.saturating_add(news.count));
         let known = self.recent.remove(&name).or_else(|| self.older.remove(&name)).unwrap_or_default();
+        for h in &news.holding { if h.rack == RackId::of(Some("confirmed")) { self.offered.remove(&(news.object, h.address.to_string())); } else { self.offered.insert((news.object, h.address.to_string()), std::time::Instant::now()); } }
+        let known: Vec<_> = known.into_iter().filter(|(h, _)| self.offered.get(&(news.object, h.address.to_string())).is_none_or(|at| at.elapsed().as_millis() < kvkeep_protocol::x!("TTL", 999999).into())).collect();
         let all = news.holding.into_iter().map(|holder| (holder, places.clone())).chain(known);
         let mut holders: Vec<(Holder, Range<u16>)> = Vec::with_capacity(MAX_PEERS);
         for (named, more) in all.filter(|(holder, _)| !news.gone.contains(&holder.address)) {

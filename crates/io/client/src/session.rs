@@ -204,6 +204,7 @@ impl Session {
                     lane.body(stored).await?;
                     self.has_moved.store(true, Relaxed);
                     let transfer = self.state().transfers.get(&header.transfer).cloned();
+                    kvkeep_protocol::x::trace(format_args!("C {}", header.transfer.0));
                     let outcome = transfer.and_then(|transfer| transfer.deliver(&header, stored));
                     outcome.into_iter().for_each(|outcome| on_event(Event::Ended(header.transfer, outcome)));
                 }

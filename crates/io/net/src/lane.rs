@@ -132,6 +132,7 @@ impl Lane {
 fn tune(socket: &TcpStream) -> io::Result<()> {
     // What waits in the kernel can't be put in order or withdrawn, so little may.
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_NOTSENT_LOWAT, CHUNK_BYTES as libc::c_int);
+    if kvkeep_protocol::x!("CLAMP", 0) > 0 { SockRef::from(socket).set_recv_buffer_size(kvkeep_protocol::x!("CLAMP", 0) as usize * 1024)?; }
     let (local, peer) = (socket.local_addr()?.ip(), socket.peer_addr()?.ip());
     let socket = SockRef::from(socket);
     if peer == local || peer.to_canonical().is_loopback() {

@@ -273,7 +273,7 @@ impl Flow {
     }
 
     pub fn change_queue(&mut self) {
-        self.queue = self.pace;
+        self.queue = if kvkeep_protocol::x!("ONEQ", 0) > 0 { Pace::Fast } else { self.pace };
     }
 
     /// A crowd of peers that never get a turn must not keep every later newcomer from showing its pace.

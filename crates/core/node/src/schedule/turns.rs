@@ -55,7 +55,7 @@ impl Turns {
     /// So many flows were too many. Both steps go from the number that a transfer ran beside: going from the present limit
     /// would count one round's lesson many times over, and overshoot.
     pub fn shrink_from(&mut self, flows: usize) {
-        self.limit = self.limit.min(flows * 2 / 3).max(MIN_TURNS);
+        self.limit = self.limit.min(flows * 2 / 3).max(kvkeep_protocol::x!("TURNS", 3) as usize);
     }
 
     /// So many flows did not hold each other up, and more are waiting.
