@@ -49,7 +49,8 @@ def run(a):
     except Exception:return spec+p.stderr[-300:]
     open(tr+'.json','w').write(p.stdout)
     h=r['hit_bytes'];u=lambda k:' '.join(f"{w[:4]} {100*v['mean']:.0f}/{100*v['busiest']:.0f}" for w,v in r[k].items());k=r['cost']
-    o=f"{spec}: LRU {100*r['on_time_share']['overall']:.1f} FOUND {100*r['found_on_time']:.1f} {r['on_time_gb_per_s']:.2f}GB/s loc {100*r['local_bytes']/h:.0f} peer {100*r['peer_bytes']/h:.0f} N {u('node_links')} W {u('worker_links')} cpu {(k['client_cpu_seconds']+k['server_cpu_seconds'])/r['seconds']:.0f} decl {r['declined_blocks']}+{r['unavailable_blocks']} p50 {r['load_p50_ms']:.0f} p99 {r['load_p99_ms']:.0f} wire {k['network']['bytes_to_workers']/h:.3f} wrong {r['wrong_bytes']} rs {100*k['network']['segments_resent']/k['network']['segments_sent']:.1f}"
+    o=f"{rate} {' '.join(x for x in w if x[0]!='-' or 'seed' in x)}: LRU {100*r['on_time_share']['overall']:.1f} FOUND {100*r['found_on_time']:.1f} {r['on_time_gb_per_s']:.2f}GB/s loc {100*r['local_bytes']/h:.0f} peer {100*r['peer_bytes']/h:.0f} N {u('node_links')} W {u('worker_links')} cpu {(k['client_cpu_seconds']+k['server_cpu_seconds'])/r['seconds']:.1f} decl {r['declined_blocks']}+{r['unavailable_blocks']} p50 {r['load_p50_ms']:.0f} p99 {r['load_p99_ms']:.0f} wire {k['network']['bytes_to_workers']/h:.3f} wrong {r['wrong_bytes']} rs {100*k['network']['segments_resent']/k['network']['segments_sent']:.1f}"
+    if 'Q' not in env:o+=' gap '+' '.join(f"{k[:7]}={100*v/r['lru_hit_bytes']:.1f}" for k,v in r['lost_bytes'].items())
     if s:=r.get('surge'):o+=' surge '+' '.join(f"{k} {v['on_time_gb_per_s']:.2f},{100*v['found_on_time']:.0f}" if isinstance(v,dict) else f'{v}' for k,v in s.items())
     try:return o if 'B' in env else o+'\n'+analyse(tr,r['seconds'])
     except Exception as e:return o+repr(e)

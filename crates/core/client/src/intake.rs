@@ -29,6 +29,7 @@ pub(crate) struct Intake {
     /// With their bytes, and when they began.
     running: BTreeMap<Place, (u64, Time)>,
     running_bytes: u64,
+    pub at: BTreeMap<Place, Option<kvkeep_protocol::Address>>,
     window: u64,
     period_ends: Time,
     arrived_in_period: u64,
@@ -41,7 +42,7 @@ impl Intake {
 
     /// A read that may begin now.
     pub fn next(&mut self, now: Time) -> Option<(TransferId, Terms)> {
-        let (&place, &(bytes, terms)) = self.waiting.first_key_value()?;
+        let (&place, &(bytes, terms)) = self.waiting.iter().find(|(p, _)| (self.running.range(..**p).filter(|(r, _)| self.at[r] == self.at[p]).count() as u64) < kvkeep_protocol::x!("SRC", 999))?;
         let less_urgent: u64 = self.running.range(place..).map(|(_, (bytes, _))| bytes).sum();
         let to_keep_pace = terms.recompute.map_or(0, |recompute| recompute.bytes_in(PERIOD));
         if self.running_bytes - less_urgent >= if kvkeep_protocol::x!("N", 0) > 0 { kvkeep_protocol::x!("N", 0) * bytes } else { self.window.max(to_keep_pace).max(LEAST_READS * bytes) } {
@@ -54,6 +55,7 @@ impl Intake {
     }
 
     pub fn remove(&mut self, place: Place) {
+        self.at.remove(&place);
         self.waiting.remove(&place);
         self.running_bytes -= self.running.remove(&place).map_or(0, |(bytes, _)| bytes);
     }

@@ -115,6 +115,7 @@ impl Transfers {
         let mut transfer = Transfer { job, running: None, keeps_turn: false, in_intake: None };
         if transfer.needs_turn() && terms.recompute.is_some() {
             let place = *transfer.in_intake.insert((terms.due(transfer.job.begin.bytes_ahead), id));
+            self.intake.at.insert(place, transfer.job.node.clone());
             self.intake.add(place, transfer.bytes(), *terms);
             self.all.insert(id, transfer);
             return id;

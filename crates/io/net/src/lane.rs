@@ -106,7 +106,7 @@ impl Lane {
         let (mark, socket) = socket.into_parts();
         let mark = Arc::new(mark);
         let (reading, writing) = socket.into_split();
-        let input = Input { _mark: mark.clone(), socket: reading, ahead: Vec::new(), used: 0, heard: Arc::default() };
+        let input = Input { _mark: mark.clone(), socket: reading, ahead: Vec::new(), lowat: 1, used: 0, heard: Arc::default() };
         Ok(Self {
             peer,
             sender: LaneSender {
@@ -318,6 +318,7 @@ struct Input {
     socket: OwnedReadHalf,
     /// Bytes that came with the last ones wanted, of which `used` have been handed out.
     ahead: Vec<u8>,
+    lowat: usize,
     used: usize,
     heard: Arc<AtomicBool>,
 }
@@ -345,7 +346,11 @@ impl Input {
         self.ahead.resize(LOOKAHEAD_BYTES, 0);
         let (socket, wanted) = (self.socket.as_ref(), into.len());
         let parts = &mut [IoSliceMut::new(into), IoSliceMut::new(&mut self.ahead)];
-        let count = socket.async_io(Interest::READABLE, || Ok(rustix::io::readv(socket, parts)?)).await?;
+        let lowat = &mut self.lowat;
+        let count = socket.async_io(Interest::READABLE, || Ok(rustix::io::readv(socket, parts).inspect_err(|_| {
+            let mark = wanted.clamp(1, (kvkeep_protocol::x!("LOWAT", 0) as usize * 1024).max(1));
+            if std::mem::replace(lowat, mark) != mark { set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, mark as i32); }
+        })?)).await?;
         self.ahead.truncate(count.saturating_sub(wanted));
         self.used = 0;
         if count == 0 {
