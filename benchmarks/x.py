@@ -30,13 +30,13 @@ def analyse(path,secs):
             loss[g[1]+('' if lag else '!')+':'+why]+=want-head*ok
         elif not ok:loss['late']+=want
     pc=lambda d,m:' '.join(f'{k}={100*v/n:.1f}' for k,v in d.most_common(m))
-    o=[' lost '+pc(loss,7),' reads '+pc(c.Counter(x['k']+x['r']+('F' if x['r']=='stop' and 'f' in x else '') for x in T),7)]
+    o=[f' lost {100*sum(loss.values())/n:.1f} late {100*sum(l[4] for l in L.values() if not l[5])/n:.1f} '+pc(loss,5),' reads '+pc(c.Counter(x['k']+x['r']+('F' if x['r']=='stop' and 'f' in x else '') for x in T),7)]
     o.append(' '+' '.join(f"{k}:wait {q(x['f']-x['s'] for x in v)} move {q(x['e']-x['f'] for x in v)}" for k in('nb','p') for v in[[x for x in T if x['k'] in k and x['r']=='ok' and 'f' in x]]))
     o[-1]+=''.join(f" {k} {q(x['e']-x['s'] for x in T if x['r']==k)}" for k in('ref','Abs'))
     w=c.Counter();m=sum(x.get('c',0) for x in T)
     for x in T:
         if x['r']!='ok':w['cut' if abs(G.get(x['call'],(0,0,0))[2]-x['e'])<3 else x['k']+('F' if 'f' in x else 'Q' if x['e']-x['s']<50 else 'T')]+=x.get('c',0)*n/m
-    o[1]+=' waste '+pc(w,4)+' win '+q(W,(50,))
+    o[1]+=' waste '+pc(w,3)+' win '+q(W,(50,))
     return '\n'.join(o)
 def run(a):
     j,spec=a;rate,*w=spec.split();env=dict(x.split('=') for x in w if x[0]!='-');f=dict(SCALE_MODEL,**{'--seed':'1','--duration':'25s','--warmup':'5s'})
@@ -49,7 +49,7 @@ def run(a):
     except Exception:return spec+p.stderr[-300:]
     open(tr+'.json','w').write(p.stdout)
     h=r['hit_bytes'];u=lambda k:' '.join(f"{w[:4]} {100*v['mean']:.0f}/{100*v['busiest']:.0f}" for w,v in r[k].items());k=r['cost']
-    o=f"{rate} {' '.join(x for x in w if x[0]!='-' or 'seed' in x)}: LRU {100*r['on_time_share']['overall']:.1f} FOUND {100*r['found_on_time']:.1f} {r['on_time_gb_per_s']:.2f}GB/s loc {100*r['local_bytes']/h:.0f} peer {100*r['peer_bytes']/h:.0f} N {u('node_links')} W {u('worker_links')} cpu {(k['client_cpu_seconds']+k['server_cpu_seconds'])/r['seconds']:.1f} decl {r['declined_blocks']}+{r['unavailable_blocks']} p50 {r['load_p50_ms']:.0f} p99 {r['load_p99_ms']:.0f} wire {k['network']['bytes_to_workers']/h:.3f} wrong {r['wrong_bytes']} rs {100*k['network']['segments_resent']/k['network']['segments_sent']:.1f}"
+    o=f"{rate} {' '.join(x for x in w if x[0]!='-' or 'seed' in x)}: LRU {100*r['on_time_share']['overall']:.1f} FOUND {100*r['found_on_time']:.1f} {r['on_time_gb_per_s']:.2f}GB/s loc {100*r['local_bytes']/h:.0f} peer {100*r['peer_bytes']/h:.0f} N {u('node_links')} W {u('worker_links')} cpu {(k['client_cpu_seconds']+k['server_cpu_seconds'])/r['seconds']:.1f} decl {r['declined_blocks']}+{r['unavailable_blocks']} p50 {r['load_p50_ms']:.0f} p99 {r['load_p99_ms']:.0f} wire {k['network']['bytes_to_workers']/h:.3f} wrong {r['wrong_bytes']} delay {r['start_delay_p99_ms']:.0f} rs {100*k['network']['segments_resent']/k['network']['segments_sent']:.1f}"
     if 'Q' not in env:o+=' gap '+' '.join(f"{k[:7]}={100*v/r['lru_hit_bytes']:.1f}" for k,v in r['lost_bytes'].items())
     if s:=r.get('surge'):o+=' surge '+' '.join(f"{k} {v['on_time_gb_per_s']:.2f},{100*v['found_on_time']:.0f}" if isinstance(v,dict) else f'{v}' for k,v in s.items())
     try:return o if 'B' in env else o+'\n'+analyse(tr,r['seconds'])

@@ -29,6 +29,9 @@ pub(crate) struct Intake {
     /// With their bytes, and when they began.
     running: BTreeMap<Place, (u64, Time)>,
     running_bytes: u64,
+    busy: f64,
+    moved: f64,
+    counted_to: Time,
     pub at: BTreeMap<Place, Option<kvkeep_protocol::Address>>,
     window: u64,
     period_ends: Time,
@@ -49,6 +52,7 @@ impl Intake {
             return None;
         }
         self.waiting.remove(&place);
+        if self.running.is_empty() { self.counted_to = now; }
         self.running.insert(place, (bytes, now));
         self.running_bytes += bytes;
         Some((place.1, terms))
@@ -62,6 +66,8 @@ impl Intake {
 
     /// A read has ended whole.
     pub fn arrived(&mut self, now: Time, bytes: u64) {
+        self.count(now);
+        self.moved += bytes as f64;
         if now >= self.period_ends {
             self.period_ends = now + Duration::from_millis(kvkeep_protocol::x!("WIN", 70));
             self.arrived_in_period = 0;
@@ -75,10 +81,18 @@ impl Intake {
         let until = ..(due, TransferId(0));
         let bytes: u64 = self.waiting.range(until).map(|(_, it)| it.0).chain(self.running.range(until).map(|(_, it)| it.0)).sum();
         kvkeep_protocol::x::trace(format_args!("W 0 {}", self.window / 100_000));
+        if kvkeep_protocol::x!("ACH", 0) > 0 { return Duration::from_secs_f64((bytes as f64 * self.busy / self.moved.max(1.0)).min(100.0)); }
         Duration::from_secs_f64(bytes as f64 / 175e6 * kvkeep_protocol::x!("DIV", 1) as f64)
     }
 
+    pub fn count(&mut self, now: Time) {
+        let passed = now - std::mem::replace(&mut self.counted_to, now);
+        if !self.running.is_empty() { self.busy += passed.as_secs_f64(); }
+        if self.busy > 1.0 { self.moved /= self.busy; self.busy = 1.0; }
+    }
+
     pub fn tick(&mut self, now: Time) {
+        self.count(now);
         let held_up = self.running.extract_if(.., |_, (_, began)| now - *began >= HELD_UP_AFTER);
         self.running_bytes -= held_up.map(|(_, (bytes, _))| bytes).sum::<u64>();
     }

@@ -62,7 +62,7 @@ impl Recompute {
     /// lose, and its load may yet catch up.
     pub(crate) fn cut(&self, began: Time, now: Time, head: u64, wanted: u64) -> Option<Time> {
         let rest = (wanted - head).saturating_add(self.bytes_after);
-        let at = Time(self.due(began, head).0.saturating_sub(TIME_TO_RETURN));
+        let at = Time(self.due(began, head).0.saturating_sub(TIME_TO_RETURN / 10 * kvkeep_protocol::x!("RET", 10) as u32));
         let short = if self.may_lag { rest * kvkeep_protocol::x!("HEAD", 50) / 100 } else { 0 };
         (now <= at && self.bytes_before + head > short).then_some(at)
     }

@@ -245,6 +245,7 @@ impl Transfers {
         kvkeep_protocol::x::trace(format_args!("E {} {}", id.0, u8::from(finished)));
         transfer.leave_turn(&mut self.directions);
         if let Some(place) = transfer.in_intake {
+            self.intake.count(now);
             self.intake.remove(place);
             if finished {
                 self.intake.arrived(now, transfer.bytes());
