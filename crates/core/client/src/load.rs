@@ -7,7 +7,7 @@
 
 mod slots;
 
-use std::{collections::BTreeSet, mem, ops::Range};
+use std::{collections::BTreeSet, mem, ops::Range, time::Duration};
 
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
@@ -207,8 +207,14 @@ impl Load {
         }
         let arrived = self.slots.from(self.head).iter().take_while(|slot| slot.is_hit());
         self.head = arrived.last().map_or(self.head, |slot| slot.buffers.end);
-        let head_bytes = self.bytes_ahead[self.head];
-        self.cut_at = recompute.cut(self.terms.began, now, head_bytes, self.wanted_bytes);
+        self.cut_at = recompute.cut(self.terms.began, now, self.bytes_ahead[self.head]);
+    }
+
+    fn should_catch_up(&self, cx: &Context) -> bool {
+        let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
+        let (head, wanted) = (self.bytes_ahead[self.head], self.wanted_bytes);
+        let seconds = cx.transfers.seconds_to_finish(id, recompute.end(began, wanted), recompute.bytes_after);
+        seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, head, wanted, seconds))
     }
 
     /// When its caller would do better to compute whatever has not arrived.
@@ -435,6 +441,9 @@ impl Task for Load {
         if self.open == 0 {
             return Step::Done(self.outcome(cx));
         }
+        if self.cut_at.is_some_and(|at| at <= cx.now) && self.should_catch_up(cx) {
+            self.cut_at = None;
+        }
         if self.late_at().is_some_and(|at| at <= cx.now) {
             probe::reached("client: a load ended rather than be late");
             cx.transfers.ran_out(self.terms.id);
@@ -518,6 +527,12 @@ impl Task for Load {
 
     fn queued(&mut self, cx: &mut Context, id: TransferId, buffer: usize, backlog: Backlog) {
         let Some(index) = self.reader(buffer) else { return };
+        // A read that will be on time here gains nothing by moving, and what a peer can serve should spare the node.
+        let done_at = cx.now + Duration::from_micros(backlog.micros.into());
+        if self.terms.recompute.is_some() && done_at <= self.terms.due(self.bytes_ahead[index]).min(self.terms.deadline)
+        {
+            return;
+        }
         let slot = &mut self.slots[index];
         if let Some(referral) = slot.referral.as_mut().filter(|referral| referral.is_asking(id)) {
             if referral.leave_if_busier(cx, backlog) {

@@ -20,7 +20,6 @@ use crate::{
     keep::KeptSave,
     load::{Goal, Load},
     masters::Masters,
-    recompute::Waste,
     remove::Remove,
     save::{Chain, Save},
     timing::{Terms, earliest},
@@ -51,7 +50,6 @@ pub struct Machine {
     last_call: u64,
     refusal: Option<CallError>,
     is_disputed: bool,
-    waste: Waste,
 }
 
 struct Active {
@@ -82,15 +80,7 @@ impl Machine {
             has_local_cache: false,
             random,
         };
-        Self {
-            cx,
-            calls: BTreeMap::new(),
-            timers: BTreeSet::new(),
-            last_call: 0,
-            refusal: None,
-            is_disputed: false,
-            waste: Waste::default(),
-        }
+        Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None, is_disputed: false }
     }
 
     /// Names the disk that this client lends, which then takes its puts.
@@ -143,7 +133,6 @@ impl Machine {
         self.cx.random.fill(&mut salt);
         let recompute =
             recompute.filter(|_| matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. }));
-        let recompute = recompute.map(|recompute| Recompute { may_lag: !self.waste.shows_overload(), ..recompute });
         let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
         let locations = match &call {
             Call::ReadPrefix { locations, .. } => &locations[..],
@@ -464,9 +453,6 @@ impl Machine {
     fn finish(&mut self, call: CallId, result: Result<Outcome, CallError>) {
         if let Some(active) = self.calls.remove(&call) {
             self.timers.remove(&(active.timer, call));
-            if let (true, Ok(Outcome::Answers(answers))) = (active.terms.recompute.is_some(), &result) {
-                self.waste.add(self.cx.now, &active.terms, answers);
-            }
             self.cx.effects.push(Effect::Done(call, result));
         }
     }

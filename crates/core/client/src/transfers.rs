@@ -14,7 +14,7 @@ use kvkeep_protocol::{
 
 use crate::{
     CallId, Effect, Failure, Job, Sign,
-    intake::{Intake, Place},
+    intake::{Intake, Place, Waiting},
     nodes::{Action, Nodes},
     timing::{Terms, millis},
 };
@@ -113,9 +113,12 @@ impl Transfers {
     pub fn begin(&mut self, now: Time, terms: &Terms, job: Job, out: &mut Vec<Effect>) -> TransferId {
         let (id, call, priority) = (job.begin.id, job.call, job.begin.request.priority());
         let mut transfer = Transfer { job, running: None, keeps_turn: false, in_intake: None };
-        if transfer.needs_turn() && terms.recompute.is_some() {
+        if transfer.needs_turn()
+            && terms.recompute.is_some()
+            && let Some(source) = transfer.job.node.clone()
+        {
             let place = *transfer.in_intake.insert((terms.due(transfer.job.begin.bytes_ahead), id));
-            self.intake.add(place, transfer.bytes(), *terms);
+            self.intake.add(place, Waiting { source, bytes: transfer.bytes(), terms: *terms });
             self.all.insert(id, transfer);
             return id;
         }
@@ -198,6 +201,12 @@ impl Transfers {
         now - running.since >= patience.saturating_mul(2u32.saturating_pow(restarts))
     }
 
+    /// How many seconds a load needs that ends then, and has so many bytes in later calls. `None` if it waits for a quiet node.
+    pub fn seconds_to_finish(&self, call: CallId, end: Time, bytes_after: u64) -> Option<f64> {
+        let mut sources = self.all.values().filter(|it| it.job.call == call).flat_map(|it| &it.job.node);
+        sources.all(|node| !self.nodes.is_quiet(node)).then(|| self.intake.seconds_for(end, bytes_after))
+    }
+
     /// Notes the backlog of a transfer's node. Gives the transfer's call and buffer, unless it has ended.
     pub fn queued(&mut self, now: Time, id: TransferId, backlog: Backlog) -> Option<(CallId, usize)> {
         self.heard_of(id);
@@ -239,7 +248,7 @@ impl Transfers {
         let mut transfer = self.all.remove(&id)?;
         transfer.leave_turn(&mut self.directions);
         if let Some(place) = transfer.in_intake {
-            self.intake.remove(place);
+            self.intake.remove(now, place);
             if finished {
                 self.intake.arrived(now, transfer.bytes());
             }

@@ -28,7 +28,7 @@ use tokio::{
         TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
-    task::yield_now,
+    task::{coop::consume_budget, yield_now},
     time::timeout,
 };
 use tokio_rustls::TlsStream;
@@ -56,6 +56,8 @@ const STALL_LIMIT: Duration = Duration::from_secs(10);
 /// About half a millisecond of work, for which the thread's other lanes wait. Yielding after every chunk costs a tenth
 /// of a client's CPU, since it wakes another thread.
 const TURN_BYTES: usize = 1 << 20;
+/// How long a lane sleeps through the first parts of a chunk. Any longer, and a slow peer would seem silent.
+const LONGEST_GATHERING: Duration = Duration::from_millis(40);
 /// Finds peers whose machine has gone without a word, and keeps firewalls from forgetting an idle lane.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
 
@@ -106,7 +108,14 @@ impl Lane {
         let (mark, socket) = socket.into_parts();
         let mark = Arc::new(mark);
         let (reading, writing) = socket.into_split();
-        let input = Input { _mark: mark.clone(), socket: reading, ahead: Vec::new(), used: 0, heard: Arc::default() };
+        let input = Input {
+            _mark: mark.clone(),
+            socket: reading,
+            ahead: Vec::new(),
+            used: 0,
+            low_water: 1,
+            heard: Arc::default(),
+        };
         Ok(Self {
             peer,
             sender: LaneSender {
@@ -325,6 +334,8 @@ struct Input {
     /// Bytes that came with the last ones wanted, of which `used` have been handed out.
     ahead: Vec<u8>,
     used: usize,
+    /// How many bytes must have come for the kernel to wake this lane.
+    low_water: usize,
     heard: Arc<AtomicBool>,
 }
 
@@ -351,7 +362,24 @@ impl Input {
         self.ahead.resize(LOOKAHEAD_BYTES, 0);
         let (socket, wanted) = (self.socket.as_ref(), into.len());
         let parts = &mut [IoSliceMut::new(into), IoSliceMut::new(&mut self.ahead)];
-        let count = socket.async_io(Interest::READABLE, || Ok(rustix::io::readv(socket, parts)?)).await?;
+        consume_budget().await;
+        let mut read = || Ok(rustix::io::readv(socket, parts)?);
+        // A shared link delivers a chunk in many bursts, and waking for each costs more than copying it.
+        let mut enough = if wanted >= BULK_BYTES as usize { wanted } else { 1 };
+        let count = loop {
+            match socket.try_io(Interest::READABLE, &mut read) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                count => break count?,
+            }
+            if std::mem::replace(&mut self.low_water, enough) != enough {
+                set_option(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, enough as libc::c_int);
+            }
+            if enough == 1 {
+                socket.readable().await?;
+            } else if timeout(LONGEST_GATHERING, socket.readable()).await.ok().transpose()?.is_none() {
+                enough = 1;
+            }
+        };
         self.ahead.truncate(count.saturating_sub(wanted));
         self.used = 0;
         if count == 0 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kvkeep_client_core::*;
 use kvkeep_protocol::{
-    data::Refusal,
+    data::{Backlog, Refusal},
     objects::{Found, Reply},
 };
 
@@ -53,7 +53,7 @@ fn a_long_head_is_returned_while_it_is_on_time() {
     let call = load(&mut stage, 4);
     stage.end(0, Ok(()));
     stage.end(0, Ok(()));
-    assert_eq!(wait_out(&mut stage, call), (290, 2));
+    assert_eq!(wait_out(&mut stage, call), (275, 2));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn loads_may_not_fall_behind_while_others_have_lately_failed_to_catch_up() {
         stage.end(0, Ok(()));
         wait_out(stage, call)
     };
-    assert_eq!([(); 2].map(|()| with_short_head(&mut stage)), [(900, 1), (190, 1)]);
+    assert_eq!([(); 2].map(|()| with_short_head(&mut stage)), [(900, 1), (175, 1)]);
     for _ in 0..4 {
         load(&mut stage, 8);
         stage.finish_all();
@@ -90,6 +90,61 @@ fn a_tail_waits_at_the_client_and_holds_up_no_other_head() {
     assert_eq!(Vec::from_iter(stage.running.iter().map(times)), [(100, 600), (200, 700), (300, 800), (400, 900)]);
     let short = load(&mut stage, 1);
     assert_eq!((stage.running.len(), stage.running[4].call), (5, short));
+}
+
+#[test]
+fn a_load_may_not_fall_behind_if_others_leave_it_no_time_to_catch_up() {
+    for (others, ends) in [(0, (900, 1)), (20, (175, 1))] {
+        let mut stage = Stage::new();
+        for _ in 0..50 {
+            load(&mut stage, 1);
+            stage.trickle_ms(20);
+            stage.finish_all();
+        }
+        let call = load(&mut stage, 8);
+        stage.end(0, Ok(()));
+        (0..others).for_each(|_| _ = load(&mut stage, 8));
+        assert_eq!(wait_out(&mut stage, call), ends);
+    }
+}
+
+#[test]
+fn a_load_does_not_fall_behind_for_a_node_that_is_quiet() {
+    let mut stage = Stage::new();
+    let call = load(&mut stage, 12);
+    stage.end(0, Ok(()));
+    stage.end(0, Ok(()));
+    stage.wait_ms(280);
+    assert_eq!(wait_out(&mut stage, call), (0, 2));
+}
+
+/// Each block has copies on these nodes.
+fn load_from(stage: &mut Stage, homes: &[&[u128]]) {
+    let get = Call::Get { keys: keys(homes.len()), capacities: vec![MIB; homes.len()], prefix: true };
+    stage.machine.start_against(stage.now, get, Duration::from_secs(60), Some(recompute())).unwrap();
+    stage.collect();
+    stage.answer(Reply::Found(homes.iter().zip(0..).map(|(nodes, block)| hit(block, MIB, nodes)).collect()));
+}
+
+#[test]
+fn one_node_fills_the_window_only_if_no_other_has_anything_to_send() {
+    for (homes, begun) in [([1, 1, 1, 1, 2, 2, 2, 2], [0, 1, 4, 5]), ([1; 8], [0, 1, 2, 3])] {
+        let mut stage = Stage::new();
+        load_from(&mut stage, &Vec::from_iter(homes.chunks(1)));
+        assert_eq!(Vec::from_iter(stage.running.iter().map(|job| job.buffer).take(4)), begun);
+    }
+}
+
+#[test]
+fn a_read_leaves_a_queue_only_if_it_would_be_late_there() {
+    for (micros, moves) in [(90_000, false), (110_000, true)] {
+        let mut stage = Stage::new();
+        load_from(&mut stage, &[&[1, 2]]);
+        let first = stage.running[0].clone();
+        stage.machine.queued(stage.now, first.begin.id, Backlog { micros, own_micros: 1000 });
+        stage.collect();
+        assert_eq!(stage.running[0].node != first.node, moves);
+    }
 }
 
 #[test]
