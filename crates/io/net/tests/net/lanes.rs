@@ -145,3 +145,28 @@ fn a_record_or_frame_that_is_too_long_is_refused_before_it_is_read() {
         assert_eq!(block_on(node.receiver.next::<u8>()).unwrap_err().kind(), ErrorKind::InvalidData);
     }
 }
+
+#[test]
+fn each_small_part_of_a_slow_chunk_counts_as_heard() {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    let (client, node) = &every_mode()[0];
+    let (mut client, mut node, mut from_client, mut to_node) = tapped(client, node);
+    let (heard, mut wire) = (std::sync::Arc::<AtomicBool>::default(), Vec::new());
+    node.receiver.report_to(heard.clone());
+    thread::spawn(move || {
+        block_on(async { client.sender.send_with(&7u8, &body(CHUNK_BYTES)).await.and(client.sender.flush().await) })
+    });
+    from_client.read_to_end(&mut wire).unwrap();
+    // No part is sent until the one before has been heard.
+    thread::spawn(move || {
+        for part in wire.chunks(20_000) {
+            to_node.write_all(part).unwrap();
+            while !heard.swap(false, Relaxed) {
+                thread::sleep(Duration::from_millis(5));
+            }
+        }
+    });
+    let mut received = vec![0; CHUNK_BYTES];
+    block_on(async { node.receiver.next::<u8>().await.and(node.receiver.body(&mut received).await) }).unwrap();
+    assert!(received == body(CHUNK_BYTES));
+}
