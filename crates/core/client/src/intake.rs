@@ -91,7 +91,7 @@ impl Intake {
         let fits = |&(&place, read): &(&Place, &Waiting)| self.sizes.more_urgent_than(place) < self.window_for(read);
         let is_in_share = |&(&place, read): &(&Place, &Waiting)| {
             let at_source = self.by_source.get(&read.source).map_or(0, |sizes| sizes.more_urgent_than(place));
-            at_source < self.window_for(read) / SOURCE_PART
+            at_source < self.window_for(read) / kvkeep_protocol::x!("SRC", SOURCE_PART)
         };
         let first = self.waiting.first_key_value().filter(fits)?;
         let (&place, _) = self.waiting.iter().take(MOST_PASSED).find(is_in_share).or(Some(first)).filter(fits)?;
@@ -105,7 +105,7 @@ impl Intake {
 
     fn window_for(&self, read: &Waiting) -> u64 {
         let to_keep_pace = read.terms.recompute.map_or(0, |recompute| recompute.bytes_in(PERIOD));
-        self.window.max(to_keep_pace).max(LEAST_READS * read.bytes)
+        self.window.max(to_keep_pace).max(kvkeep_protocol::x!("LEAST", LEAST_READS) * read.bytes)
     }
 
     pub fn remove(&mut self, now: Time, place: Place) {

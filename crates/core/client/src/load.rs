@@ -529,7 +529,7 @@ impl Task for Load {
         let Some(index) = self.reader(buffer) else { return };
         // A read that will be on time here gains nothing by moving, and what a peer can serve should spare the node.
         let done_at = cx.now + Duration::from_micros(backlog.micros.into());
-        if self.terms.recompute.is_some() && done_at <= self.terms.due(self.bytes_ahead[index]).min(self.terms.deadline)
+        if kvkeep_protocol::x!("STAY", 1) == 1 && self.terms.recompute.is_some() && done_at <= self.terms.due(self.bytes_ahead[index]).min(self.terms.deadline)
         {
             return;
         }

@@ -4,6 +4,7 @@
 extern crate self as kvkeep_protocol;
 
 pub mod admin;
+pub mod x;
 pub mod binding;
 mod checksum;
 pub mod control;

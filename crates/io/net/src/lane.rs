@@ -365,7 +365,7 @@ impl Input {
         consume_budget().await;
         let mut read = || Ok(rustix::io::readv(socket, parts)?);
         // A shared link delivers a chunk in many bursts, and waking for each costs more than copying it.
-        let mut enough = if wanted >= BULK_BYTES as usize { wanted } else { 1 };
+        let mut enough = if kvkeep_protocol::x!("LOWAT", 1) == 1 && wanted >= BULK_BYTES as usize { wanted } else { 1 };
         let count = loop {
             match socket.try_io(Interest::READABLE, &mut read) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

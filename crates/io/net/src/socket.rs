@@ -111,7 +111,7 @@ async fn first_to_connect(address: SocketAddr) -> io::Result<Stream> {
 
 async fn connect_once(address: SocketAddr) -> io::Result<Stream> {
     let socket = ParentOnly::open(|| Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None))?;
-    if address.ip().to_canonical().is_loopback() {
+    if kvkeep_protocol::x!("CC", 0) > 0 || address.ip().to_canonical().is_loopback() {
         avoid_pacing(&socket);
     }
     if let Err(error) = socket.connect(&address.into())
@@ -127,7 +127,7 @@ async fn connect_once(address: SocketAddr) -> io::Result<Stream> {
 /// With no network in between, a congestion control that paces only adds stalls and timers. Every user may choose Reno.
 /// Call it before the socket connects or listens if possible: once BBR has started a socket's pacing timer, it runs for good.
 pub(crate) fn avoid_pacing(socket: &socket2::Socket) {
-    let _ = socket.set_tcp_congestion(b"reno");
+    let _ = socket.set_tcp_congestion(if kvkeep_protocol::x!("CC", 0) == 1 { b"cubic" } else { b"reno" });
 }
 
 /// Sends small messages at once, and resends a lost packet after 50 ms rather than Linux's least of 200, which alone
