@@ -22,7 +22,7 @@ impl Pacing {
 
     pub fn turn_on(&self, lane: &Lane) {
         let socket = SockRef::from(lane.sender.socket());
-        if let Some(name) = &self.0
+        if let Some(name) = &self.0 && std::env::var("X_CC").is_err()
             && socket.tcp_congestion().is_ok_and(|present| present.starts_with(b"reno"))
             && !is_within_machine(lane.sender.socket()).unwrap_or(true)
         {
