@@ -11,7 +11,7 @@
 
 use std::fmt;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use kvkeep_aes::{Key, NONCE_BYTES, Nonce, TAG_BYTES, Tag};
 use kvkeep_protocol::{
     Blocks, ChunkPlace, KeyDigest, TenantId,
     data::Refusal,
@@ -21,9 +21,8 @@ use kvkeep_protocol::{
 
 use crate::{Answer, Call, CallError, Failure, Location, Outcome};
 
-const TAG_BYTES: usize = 16;
 /// What encryption adds to a chunk.
-pub(crate) const TRAILER_BYTES: usize = NONCE_LEN + TAG_BYTES;
+pub(crate) const TRAILER_BYTES: usize = NONCE_BYTES + TAG_BYTES;
 /// The caller's bytes in a full chunk. Each chunk must begin on one of the codec's groups, which are up to 64 values of 4 bytes.
 const PLAIN_CHUNK_BYTES: usize = CHUNK_BYTES - 256;
 
@@ -79,10 +78,10 @@ impl fmt::Debug for Secret {
 
 impl Secret {
     /// The key binds a chunk to its block and object, and the associated data to its place and its block's size.
-    fn cipher(&self, blocks: &Blocks, place: &ChunkPlace) -> (LessSafeKey, Aad<[u8; 16]>) {
-        let key = UnboundKey::new(&AES_256_GCM, blake3::keyed_hash(&self.0, &blocks.object.0).as_bytes());
+    fn cipher(&self, blocks: &Blocks, place: &ChunkPlace) -> (Key, [u8; 16]) {
+        let key = Key::new(blake3::keyed_hash(&self.0, &blocks.object.0).as_bytes());
         let position = u128::from(blocks.block_size) << 64 | u128::from(place.index);
-        (LessSafeKey::new(key.expect("the key's length fits")), Aad::from(position.to_le_bytes()))
+        (key, position.to_le_bytes())
     }
 
     /// Encrypts the first `length` bytes of `staging`, which are an encoded chunk, and gives its stored length.
@@ -93,7 +92,7 @@ impl Secret {
         &self,
         (blocks, place): (&Blocks, &ChunkPlace),
         is_compressed: bool,
-        nonce: [u8; NONCE_LEN],
+        nonce: Nonce,
         staging: &mut [u8],
         length: usize,
     ) -> usize {
@@ -101,9 +100,9 @@ impl Secret {
         let stored = if is_compressed { length + TRAILER_BYTES } else { place.bytes.len() };
         let (encoded, trailer) = staging[..stored].split_at_mut(length);
         let (key, position) = self.cipher(blocks, place);
-        let tag = key.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), position, encoded);
-        trailer[..NONCE_LEN].copy_from_slice(&nonce);
-        trailer[NONCE_LEN..TRAILER_BYTES].copy_from_slice(tag.expect("a chunk is short enough").as_ref());
+        let tag = key.seal_in_place(nonce, &position, encoded);
+        trailer[..NONCE_BYTES].copy_from_slice(&nonce);
+        trailer[NONCE_BYTES..TRAILER_BYTES].copy_from_slice(&tag);
         trailer[TRAILER_BYTES..].fill(0);
         stored
     }
@@ -117,8 +116,7 @@ impl Secret {
     ) -> Result<&'a [u8], Failure> {
         let opened = parts(stored).and_then(|(ciphertext, nonce, tag)| {
             let ((key, position), encoded) = (self.cipher(blocks, place), &mut staging[..ciphertext.len()]);
-            let checked =
-                key.open_separate_gather(Nonce::assume_unique_for_key(nonce), position, ciphertext, tag, encoded);
+            let checked = key.open(nonce, &position, ciphertext, tag, encoded);
             (checked.is_ok() || probe::broken(Guard::TagChecked)).then_some(&*encoded)
         });
         opened.ok_or_else(|| {
@@ -130,9 +128,9 @@ impl Secret {
 }
 
 /// A stored chunk's ciphertext, nonce and tag.
-pub fn parts(stored: &[u8]) -> Option<(&[u8], [u8; NONCE_LEN], &[u8])> {
+pub fn parts(stored: &[u8]) -> Option<(&[u8], Nonce, &Tag)> {
     let (ciphertext, trailer) = stored.split_at(ciphertext_bytes(stored.len()));
-    Some((ciphertext, *trailer.first_chunk()?, trailer.get(NONCE_LEN..TRAILER_BYTES)?))
+    Some((ciphertext, *trailer.first_chunk()?, trailer[NONCE_BYTES..].first_chunk()?))
 }
 
 impl Call {

@@ -6,21 +6,19 @@
 
 use std::io;
 
-use aws_lc_rs::{
-    aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey},
-    hkdf::{HKDF_SHA256, KeyType, Prk},
-};
+use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Prk};
+pub(crate) use kvkeep_aes::TAG_BYTES;
+use kvkeep_aes::{Key, NONCE_BYTES, Nonce};
 use tokio_rustls::TlsStream;
 
-pub(crate) const TAG_BYTES: usize = 16;
 const KEY_BYTES: usize = 16;
 /// At most 2^34 blocks under one key, as in the 2^24 records of 16 KiB that TLS allows.
 const RECORDS_PER_KEY: u64 = 1 << 20;
 
 pub(crate) struct Cipher {
     secret: Prk,
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    key: Key,
+    iv: Nonce,
     records: u64,
 }
 
@@ -52,39 +50,38 @@ impl Cipher {
         }
         let mut nonce = self.iv;
         nonce[4..].iter_mut().zip(self.records.to_be_bytes()).for_each(|(byte, number)| *byte ^= number);
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 
     /// Fills `out`, which is [`TAG_BYTES`] longer than `record`.
     pub fn seal(&mut self, record: &[u8], out: &mut [u8]) {
         let (nonce, (sealed, tag)) = (self.next_nonce(), out.split_at_mut(record.len()));
-        self.key
-            .seal_out_of_place_scatter(nonce, length_of(record), record, sealed, &[], tag)
-            .expect("the lengths fit");
+        tag.copy_from_slice(&self.key.seal(nonce, &length_of(record), record, sealed));
     }
 
     pub fn open(&mut self, record: &mut [u8], tag: &[u8; TAG_BYTES]) -> io::Result<()> {
         let nonce = self.next_nonce();
-        let opened = self.key.open_in_place_separate_tag(nonce, length_of(record), tag, record);
+        let opened = self.key.open_in_place(nonce, &length_of(record), record, tag);
         opened.map(drop).map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "a record failed to authenticate"))
     }
 }
 
-fn length_of(record: &[u8]) -> Aad<[u8; 4]> {
-    Aad::from((record.len() as u32).to_le_bytes())
+fn length_of(record: &[u8]) -> [u8; 4] {
+    (record.len() as u32).to_le_bytes()
 }
 
-fn derive(secret: &Prk, generation: u64) -> (LessSafeKey, [u8; NONCE_LEN]) {
+fn derive(secret: &Prk, generation: u64) -> (Key, Nonce) {
     struct KeyAndIv;
     impl KeyType for KeyAndIv {
         fn len(&self) -> usize {
-            KEY_BYTES + NONCE_LEN
+            KEY_BYTES + NONCE_BYTES
         }
     }
-    let mut bytes = [0; KEY_BYTES + NONCE_LEN];
+    let mut bytes = [0; KEY_BYTES + NONCE_BYTES];
     let expanded = secret.expand(&[&generation.to_be_bytes()], KeyAndIv).and_then(|okm| okm.fill(&mut bytes));
-    let key = expanded.and_then(|()| UnboundKey::new(&AES_128_GCM, &bytes[..KEY_BYTES])).expect("the lengths fit");
-    (LessSafeKey::new(key), *bytes.last_chunk().expect("the IV follows the key"))
+    expanded.expect("the lengths fit");
+    let key = bytes.first_chunk::<KEY_BYTES>().expect("the key comes first");
+    (Key::new(key), *bytes.last_chunk().expect("the IV follows the key"))
 }
 
 #[cfg(test)]

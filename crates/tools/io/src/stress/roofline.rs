@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use kvkeep_aes::Key;
 use kvkeep_cluster::{Network, Value};
 use kvkeep_protocol::{Identity, limits::CHUNK_BYTES};
 use memmap2::{Advice, MmapMut};
@@ -81,12 +81,10 @@ fn filled(bytes: usize) -> Result<MmapMut> {
 }
 
 fn seal<'a>(chunk: impl Fn(usize) -> &'a [u8]) -> Result<f64> {
-    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &[0; 16])?);
-    let (mut sealed, mut tag) = (vec![0; CHUNK_BYTES], [0; 16]);
+    let (key, mut sealed) = (Key::new(&[0; 16]), vec![0; CHUNK_BYTES]);
     cost(CHUNK_BYTES, |number| {
-        let nonce = Nonce::assume_unique_for_key([0; 12]);
-        let outcome = key.seal_out_of_place_scatter(nonce, Aad::empty(), chunk(number), &mut sealed, &[], &mut tag);
-        outcome.map_err(io::Error::other)
+        black_box(key.seal([0; _], &[], chunk(number), &mut sealed));
+        Ok(())
     })
 }
 
