@@ -73,13 +73,13 @@ fn hot_reads_near_a_quota_make_spares_and_evict_nothing() -> Result<()> {
     rig.run(&["quota", "default", "54MiB"]).succeeds();
     let (blocks, client) = (Objects::new("block", 48, &[MIB]), rig.client.with_timeout(PATIENCE));
     blocks.put(&client)?;
-    // These want 36 more copies. Four fit below where eviction starts, and five within the quota.
+    // These want 36 more copies. Five fit within the quota, and twelve with the eighth that spares may add.
     let (hot, _) = rig.split(&blocks, rig.disk_of(0)?.id)?;
     beside(
         4,
         |_, _| hot.hits(&client).map(drop),
         || {
-            rig.wait_for("spares to fill the quota", |status| status.totals.copied >= 4)?;
+            rig.wait_for("spares to pass the quota", |status| status.totals.copied >= 12)?;
             // Each heartbeat asks for more copies.
             thread::sleep(Duration::from_secs(3));
             Ok(())

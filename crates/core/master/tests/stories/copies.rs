@@ -83,16 +83,77 @@ fn at_each_limit(disks: u128) -> [Stage; 2] {
 
 #[test]
 fn spares_stop_short_of_a_limit_and_are_the_first_to_go_there() {
-    for mut stage in at_each_limit(1) {
+    // The quota is of 132 blocks, and spares may pass it by an eighth.
+    for (mut stage, most) in at_each_limit(1).into_iter().zip([148, 128]) {
         (0..110).for_each(|key| _ = stage.put(key));
         stage.add_disk(1.into(), 1 << 24, 1 << 16);
         read_hard(&mut stage, 0..60);
-        assert!((17..=18).contains(&stage.namespace(1).objects), "{}", stage.namespace(1).objects);
+        assert!((most - 111..=most - 110).contains(&stage.namespace(1).objects), "{}", stage.namespace(1).objects);
         assert_eq!(stage.master.status().totals.copied, stage.namespace(1).objects, "spares were made and dropped");
         assert_eq!((stage.hits(0..110), evicted(&stage)), (110, 0));
         (110..127).for_each(|key| _ = stage.put(key));
         assert_eq!((stage.hits(0..127), evicted(&stage)), (127, 0));
-        assert!(stage.master.catalog().records() <= 128);
+        assert!(stage.master.catalog().records() <= most);
+    }
+}
+
+/// A tenant has filled its quota of 320 blocks on disk 0, and disk 1 is empty.
+fn at_a_quota() -> Stage {
+    let mut stage = Stage::new(0, |_| {});
+    stage.add_disk(0.into(), 1 << 24, 1 << 16);
+    (0..320).for_each(|key| _ = stage.put(key));
+    set_quota(&mut stage, 320);
+    stage.add_disk(1.into(), 1 << 24, 1 << 16);
+    stage
+}
+
+#[test]
+fn a_tenant_at_its_quota_gets_an_eighth_more_in_spares_and_loses_nothing() {
+    let mut stage = at_a_quota();
+    read_hard(&mut stage, 0..100);
+    assert_eq!((with_copies(&mut stage, 0..100, 2), stage.master.status().totals.copied), (40, 40));
+    assert_eq!((stage.hits(0..320), evicted(&stage)), (320, 0));
+}
+
+#[test]
+fn a_quota_keeps_spares_through_a_flood_of_puts_and_holds_as_many_objects() {
+    let [mut read, mut idle] = [at_a_quota(), at_a_quota()];
+    read_hard(&mut read, 0..40);
+    for first in (1000..2000).step_by(20) {
+        for stage in [&mut read, &mut idle] {
+            assert_eq!(stage.hits(0..40), 40);
+            (first..first + 20).for_each(|key| _ = stage.put(key));
+            assert!(stage.master.status().tenants[0].used <= 320 * 4096);
+        }
+        assert_eq!(read.master.status().objects, idle.master.status().objects);
+    }
+    assert_eq!(with_copies(&mut read, 0..40, 2), 40);
+}
+
+#[test]
+fn no_put_evicts_for_the_spares_that_are_being_made() {
+    let [mut read, mut idle] = [at_a_quota(), at_a_quota()];
+    read.node(1).slow_copies = Some(Vec::new());
+    read.node(0).most_read = (0..40).map(|key| (key, 100)).collect();
+    read.node(0).load.send = used(200);
+    for stage in [&mut read, &mut idle] {
+        stage.pass_ms(1200);
+        (1000..1005).for_each(|key| _ = stage.put(key));
+    }
+    assert!(read.node(1).slow_copies.as_ref().is_some_and(|orders| orders.len() > 10));
+    assert_eq!(evicted(&read), evicted(&idle));
+}
+
+#[test]
+fn a_lowered_quota_is_kept_though_its_tenant_has_spares() {
+    let mut stage = at_a_quota();
+    read_hard(&mut stage, 0..40);
+    for blocks in [300, 160, 16] {
+        set_quota(&mut stage, blocks);
+        stage.pass_ms(3000);
+        let held = stage.hits(0..320) as u64;
+        assert!((blocks - blocks / 32..=blocks).contains(&held), "{held} objects in a quota of {blocks}");
+        assert!(stage.master.catalog().records() <= blocks + blocks / 8);
     }
 }
 

@@ -232,7 +232,7 @@ pub(super) fn admit_spare(
     has_time: impl Fn(DiskLoad) -> bool,
 ) -> Option<Admitted> {
     let record = cx.catalog.holder(name)?;
-    let charge = Charge::of(cx.catalog, name.tenant, record.footprint(), 1);
+    let charge = Charge::of_spare(cx.catalog, name.tenant, record.footprint());
     let need = need(name, record.footprint(), found);
     // A lent copy of a replicated object would pass for one that its put had placed there.
     let nodes_only = need.nodes_only && record.copies_asked() > 1;

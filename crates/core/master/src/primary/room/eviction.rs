@@ -66,6 +66,8 @@ pub(crate) struct Evictions {
     pub awaits_records: bool,
     /// The bytes of those, in each quota.
     reserved: FxHashMap<Line, u64>,
+    /// The bytes of the spares under way, for each tenant with a quota.
+    reserved_for_spares: FxHashMap<TenantNumber, u64>,
     /// Tenants that may be near their quota.
     tenants_due: BTreeSet<TenantNumber>,
     record_search: RecordSearch,
@@ -89,6 +91,7 @@ impl Evictions {
             reserved_records: 0,
             awaits_records: false,
             reserved: FxHashMap::default(),
+            reserved_for_spares: FxHashMap::default(),
             tenants_due: BTreeSet::new(),
             record_search: RecordSearch::Drawn,
             next_scan: Time::default(),

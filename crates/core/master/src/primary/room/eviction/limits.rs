@@ -1,5 +1,5 @@
 //! Keeping each tenant to its quota, and the cluster to its record limit. Both count no more copies of an object than its
-//! put asked for. Spares take only what room is left below the line at which eviction starts.
+//! put asked for. Spares may pass a quota by a share of it, but stop where the record limit starts to evict.
 
 use std::mem;
 
@@ -18,6 +18,8 @@ use crate::{
 const VICTIMS_PER_TURN: usize = 1024;
 /// Eviction keeps one part in this many of a quota free, so that puts seldom wait.
 const QUOTA_HEADROOM: u64 = 32;
+/// With its spares, a tenant may pass its quota by one part in this many. See journal/spares-on-full-disks.md.
+const SPARES_PAST_QUOTA: u64 = 8;
 /// At the record limit the victims come from any disk, or a new one could never fill. This many disks, drawn by the
 /// records that they hold, compete for each batch.
 const DISKS_PER_BATCH: usize = 6;
@@ -65,16 +67,22 @@ pub(in crate::primary) struct Charge {
     pub records: u64,
     /// Whether it takes more than the quota's headroom.
     is_large: bool,
+    is_spare: bool,
 }
 
 impl Charge {
-    pub const NONE: Self = Self { tenant: None, bytes: 0, records: 0, is_large: false };
+    pub const NONE: Self = Self { tenant: None, bytes: 0, records: 0, is_large: false, is_spare: false };
 
     pub fn of(catalog: &Catalog, tenant: TenantId, footprint: u64, copies: u8) -> Self {
         let tenant = catalog.tenant_number(tenant).filter(|&number| catalog.tenant(number).quota.is_some());
         let bytes = footprint * u64::from(copies);
         let is_large = tenant.is_some_and(|tenant| bytes > quota(catalog, tenant) / QUOTA_HEADROOM);
-        Self { tenant, bytes, records: copies.into(), is_large }
+        Self { tenant, bytes, records: copies.into(), is_large, is_spare: false }
+    }
+
+    /// A spare takes none of its quota's room, so no put evicts or waits for it.
+    pub fn of_spare(catalog: &Catalog, tenant: TenantId, footprint: u64) -> Self {
+        Self { is_spare: true, ..Self::of(catalog, tenant, footprint, 1) }
     }
 
     /// For a put of a run of this many blocks.
@@ -84,7 +92,7 @@ impl Charge {
 
     pub fn in_quota(self) -> Option<(Line, u64)> {
         let line = if self.is_large { Line::LargeInQuota } else { Line::Quota };
-        self.tenant.map(|tenant| (line(tenant), self.bytes))
+        self.tenant.filter(|_| !self.is_spare).map(|tenant| (line(tenant), self.bytes))
     }
 
     pub fn exceeds_quota(self, catalog: &Catalog) -> bool {
@@ -104,6 +112,11 @@ fn quota(catalog: &Catalog, tenant: TenantNumber) -> u64 {
 /// Where eviction starts.
 fn quota_line(quota: u64) -> u64 {
     quota - quota / QUOTA_HEADROOM
+}
+
+/// Where spares end.
+fn spare_line(quota: u64) -> u64 {
+    quota.saturating_add(quota / SPARES_PAST_QUOTA)
 }
 
 /// What counts toward the record limit. Any part of that above [`MOST_RECORDS`] is for the tables of runs alone.
@@ -176,18 +189,25 @@ impl Evictions {
 
     pub fn has_room_for_spare(&self, cx: &Context, charge: Charge) -> bool {
         let catalog = cx.catalog;
-        let fits = |it| catalog.tenant(it).used + self.reserved(it) + charge.bytes <= quota_line(quota(catalog, it));
+        let under_way = |it| self.reserved(it) + self.reserved_for_spares.get(&it).unwrap_or(&0);
+        let fits = |it| catalog.tenant(it).used + under_way(it) + charge.bytes <= spare_line(quota(catalog, it));
         charge.tenant.is_none_or(fits) && catalog.records() + self.reserved_records + charge.records <= record_line(cx)
     }
 
     pub fn charge(&mut self, charge: Charge) {
         self.reserved_records += charge.records;
         charge.in_quota().into_iter().for_each(|(line, bytes)| *self.reserved.entry(line).or_default() += bytes);
+        if let Some(tenant) = charge.tenant.filter(|_| charge.is_spare) {
+            *self.reserved_for_spares.entry(tenant).or_default() += charge.bytes;
+        }
     }
 
     pub fn refund(&mut self, charge: Charge) {
         self.reserved_records -= charge.records;
         charge.in_quota().into_iter().for_each(|(line, bytes)| *self.reserved.entry(line).or_default() -= bytes);
+        if let Some(tenant) = charge.tenant.filter(|_| charge.is_spare) {
+            *self.reserved_for_spares.entry(tenant).or_default() -= charge.bytes;
+        }
     }
 
     /// A put that has committed lets its tenant evict half as much again, which is how a quota gains its headroom. One that is
@@ -202,7 +222,8 @@ impl Evictions {
     pub(super) fn review_quotas(&mut self, cx: &mut Context) {
         for (number, tenant) in (0..=u16::MAX).map(TenantNumber).zip(cx.catalog.tenants()) {
             let Some(quota) = tenant.quota else { continue };
-            self.tenants_due.extend((tenant.used > quota).then_some(number));
+            let is_over = cx.catalog.counted_bytes(number) > quota || tenant.used > spare_line(quota);
+            self.tenants_due.extend(is_over.then_some(number));
         }
     }
 
@@ -220,7 +241,7 @@ impl Evictions {
                 continue;
             }
             let freeing = self.freeing(scope).bytes;
-            self.drop_spares(cx, scope, short);
+            self.drop_spares(cx, scope, over(self, catalog.tenant(number).used, spare_line(quota)));
             let spares = self.freeing(scope).bytes - freeing;
             self.evict_departed_bytes(
                 catalog,
