@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     time::Duration,
 };
 
@@ -47,11 +48,20 @@ pub(in crate::primary) struct Reserving {
     /// One for each object that the client named, with [`Reserved::Later`] for those in `request`. Empty at first.
     answers: Vec<Reserved>,
     leaves: Time,
+    has_had_plan: bool,
 }
 
 impl Reserving {
     pub fn new(now: Time, caller: Caller, tenant: TenantId, request: Reserve) -> Self {
-        Self { caller, tenant, request, is_confirmed: false, answers: Vec::new(), leaves: now + LONGEST_STAY }
+        Self {
+            caller,
+            tenant,
+            request,
+            is_confirmed: false,
+            answers: Vec::new(),
+            leaves: now + LONGEST_STAY,
+            has_had_plan: false,
+        }
     }
 
     pub fn is_new(&self) -> bool {
@@ -111,7 +121,14 @@ impl Parked {
     }
 
     /// Answers the reserve instead, if it has nothing to stay for.
-    pub fn park(&mut self, cx: &mut Context, asked: Reserving, ticket: Ticket, wait: Option<Wait>) {
+    pub fn park(&mut self, cx: &mut Context, mut asked: Reserving, ticket: Ticket, wait: Option<Wait>) {
+        // An overloaded client sends its newest calls first, so it may never come back for the room that a plan holds.
+        if wait == Some(Wait::Room)
+            && !mem::replace(&mut asked.has_had_plan, true)
+            && std::env::var_os("TRIAL_STAY").is_some()
+        {
+            asked.leaves = cx.now + LONGEST_STAY;
+        }
         let may_stay = cx.now < asked.leaves && self.reserves.len() < MAX_PARKED;
         let Some(wait) = wait.filter(|_| may_stay && asked.can_wait()) else { return asked.answer(cx) };
         self.last_place += 1;
