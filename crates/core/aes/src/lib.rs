@@ -25,11 +25,6 @@ impl Library {
 
     /// AWS-LC has vector AES only for AVX-512, and ring only for AVX2.
     pub fn fastest() -> Self {
-        static TRIAL: std::sync::LazyLock<Option<bool>> =
-            std::sync::LazyLock::new(|| std::env::var("TRIAL_AES").ok().map(|name| name == "ring"));
-        if let Some(is_ring) = *TRIAL {
-            return Self::ALL[usize::from(is_ring)];
-        }
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("vaes")
             && is_x86_feature_detected!("vpclmulqdq")

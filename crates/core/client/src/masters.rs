@@ -394,9 +394,7 @@ impl Masters {
             queue.retry_at = queue.backoff.pending(now).max(rest);
             while queue.retry_at.is_none()
                 && !(is_leaving && number == OTHERS)
-                && (queue.sent_keys + queue.shut <= REQUEST_WINDOW
-                    || queue.unsent.first().is_some_and(|it| it.0 == Reverse(CallId(u64::MAX)))
-                        && std::env::var_os("TRIAL_FIRST").is_some())
+                && queue.sent_keys + queue.shut <= REQUEST_WINDOW
                 && let Some((_, id)) = queue.unsent.pop_first()
             {
                 let ask = self.asks.get_mut(&id).expect("a forgotten ask leaves its queue");

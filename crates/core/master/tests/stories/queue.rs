@@ -155,3 +155,22 @@ fn prompts_that_are_saved_in_steps_load_whole() {
         }
     }
 }
+
+/// In a long line, each turn comes just before its reserve would leave.
+#[test]
+fn a_reserve_that_is_planned_for_late_in_its_stay_waits_for_that_room() {
+    let [_, mut stage] = full_in_each_way(&mut SmallRng::seed_from_u64(0));
+    let puts = [25u64, 10].map(|part| stage.wanted(part.into(), ROOM / part * SMALL));
+    let [_, second] = puts.each_ref().map(|put| stage.post(CLIENT, Request::Reserve(put.clone())));
+    stage.settle();
+    stage.pass_ms(40);
+    stage.hold_log = true;
+    let ahead = puts[0].objects[0].identity;
+    stage.post(CLIENT, Request::Abort(vec![(ahead.key, ahead.object)]));
+    stage.settle();
+    stage.pass_ms(30);
+    stage.hold_log = false;
+    stage.settle();
+    let reply = stage.reply(second).expect("its victims have gone");
+    assert_eq!(write(&mut stage, &puts[1], reply), 1);
+}

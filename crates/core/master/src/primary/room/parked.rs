@@ -1,8 +1,8 @@
 //! Reserves that stay at the primary until their room comes, so that no put waits out a client's backoff for its turn.
 //!
 //! They are tried again in the order of their tickets whenever room may have come free. While one waits in a line, no younger
-//! put passes it there. A reserve is answered as soon as it has a grant, and after [`LONGEST_STAY`] at the latest. Its client
-//! then asks again for the rest.
+//! put passes it there. A reserve is answered as soon as it has a grant, or else after [`LONGEST_STAY`], which its first plan
+//! starts afresh. Its client then asks again for the rest.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -123,10 +123,7 @@ impl Parked {
     /// Answers the reserve instead, if it has nothing to stay for.
     pub fn park(&mut self, cx: &mut Context, mut asked: Reserving, ticket: Ticket, wait: Option<Wait>) {
         // An overloaded client sends its newest calls first, so it may never come back for the room that a plan holds.
-        if wait == Some(Wait::Room)
-            && !mem::replace(&mut asked.has_had_plan, true)
-            && std::env::var_os("TRIAL_STAY").is_some()
-        {
+        if wait == Some(Wait::Room) && !mem::replace(&mut asked.has_had_plan, true) {
             asked.leaves = cx.now + LONGEST_STAY;
         }
         let may_stay = cx.now < asked.leaves && self.reserves.len() < MAX_PARKED;
