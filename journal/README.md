@@ -74,6 +74,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Tenants' turns](tenants-turns.md) | How do tenants share a node's link? |
 | | [Lanes](lanes.md) | How do bytes get between a client and 400 nodes? |
 | | [Encrypting bodies](encrypting-bodies.md) | TLS on every body, or bodies encrypted once? |
+| | [The AES library](aes-library.md) | Whose AES-GCM is fastest, and what else does a byte cost? |
 | | [Encryption at rest](encryption-at-rest.md) | Where do a chunk's nonce and tag go, and what do they cost? |
 | Fewer bytes | [Codec](codec.md) | A library's entropy coder, or our own vector code? |
 | | [Compressed copies](compressed-copies.md) | How does a compressed copy get its space? |

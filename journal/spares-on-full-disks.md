@@ -25,8 +25,24 @@ Eight nodes of the scale model at an eighth of its size, with that one prefix. T
 | Disks with room | 100% | 100% |
 | Full disks | 0%, with no spare | 100%, with 8 or 9 spares |
 
+## At a quota
+
+A busy tenant is normally at its quota, and spares stopped where that starts to evict. So it got none, even on empty disks.
+
+| Option | Verdict |
+|---|---|
+| Borrow the quota's headroom, as on a disk | Not built. Only small puts win that headroom, so a quota that was lowered, or filled by large puts, has none |
+| Let spares ignore quotas | Not built. A small tenant could fill every disk's free room, and leave other tenants none for theirs |
+| Let a tenant's spares pass its quota by an eighth | Chosen. The eighth is a judgement: seven more copies of a hot fiftieth of the tenant's bytes |
+
+A finished spare never counted toward the quota, but one that was being copied did. Now it does not, or a put would evict for it.
+On each disk, spares still take only free room and go before any object.
+
+In `a_tenant_at_its_quota_gets_an_eighth_more_in_spares_and_loses_nothing`, a full quota of 320 blocks gets 40 spares, and got none before. Through 1,000 puts it then keeps
+all 40, and holds exactly as many objects as without them. The share on time was not measured again, since `bench replay` sets no quota.
+
 ## Costs and limits
 
 - While spares use their whole share, puts have 1% of free room. More of them may then wait for a log entry, or lie in more extents. That was not measured.
-- A tenant at its quota and a cluster at its record limit still get no spares.
+- A cluster at its record limit still gets no spares.
 - An object larger than 3% of a full disk gets none.
