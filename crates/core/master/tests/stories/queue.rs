@@ -1,7 +1,7 @@
 //! Puts that find no room wait at the primary, and are answered in order as it comes.
 
 use kvkeep_catalog::Name;
-use kvkeep_protocol::{admin::*, mount::CopyId, objects::*};
+use kvkeep_protocol::{ConnectionId, Principal, TenantId, admin::*, mount::CopyId, objects::*};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::stage::*;
@@ -173,4 +173,27 @@ fn a_reserve_that_is_planned_for_late_in_its_stay_waits_for_that_room() {
     stage.settle();
     let reply = stage.reply(second).expect("its victims have gone");
     assert_eq!(write(&mut stage, &puts[1], reply), 1);
+}
+
+#[test]
+fn a_put_passes_another_tenants_flood_on_full_disks() {
+    const LIGHT: ConnectionId = ConnectionId(1 << 40);
+    let [mut stage, _] = full_in_each_way(&mut SmallRng::seed_from_u64(0));
+    stage.master.connected(LIGHT, Principal::Tenant(TenantId::of("light")));
+    let puts = Vec::from_iter((0..400).map(|key| stage.wanted(key, 10 * SMALL)));
+    let mut flood = Vec::from_iter(puts.iter().map(|put| (put, stage.post(CLIENT, Request::Reserve(put.clone())))));
+    stage.settle();
+    let light = stage.wanted(1000, 10 * SMALL);
+    let light = stage.post(LIGHT, Request::Reserve(light));
+    let mut passed = None;
+    while !flood.is_empty() {
+        stage.settle();
+        if let Some(reply) = stage.reply(light) {
+            assert!(matches!(&reply, Reply::Reserved(it) if matches!(it[0], Reserved::Granted(_))), "{reply:?}");
+            passed = Some(flood.len());
+        }
+        let (at, reply) = (0..flood.len()).find_map(|at| Some((at, stage.reply(flood[at].1)?))).expect("one is next");
+        assert_eq!(write(&mut stage, flood.remove(at).0, reply), 1);
+    }
+    assert!(passed > Some(300), "{passed:?}");
 }

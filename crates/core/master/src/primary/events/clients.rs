@@ -145,7 +145,9 @@ impl Primary {
     fn ticket(&mut self, asked: &Reserving) -> Ticket {
         let (queue, objects) = (&mut self.placement.queue, &asked.request.objects);
         let waiters = objects.iter().filter_map(|it| queue.get(Name { tenant: asked.tenant, key: it.identity.key }));
-        let Some(ticket) = waiters.map(|waiter| waiter.ticket).min() else { return queue.new_ticket(false) };
+        let Some(ticket) = waiters.map(|waiter| waiter.ticket).min() else {
+            return self.placement.parked.in_fair_place(queue.new_ticket(false), asked.tenant);
+        };
         if asked.is_new() {
             self.placement.parked.withdraw(ticket, |object| objects.iter().any(|it| it.identity.object == object));
         }

@@ -22,6 +22,8 @@ use crate::context::{Caller, Context};
 pub(in crate::primary) const LONGEST_STAY: Duration = Duration::from_millis(50);
 /// Each is looked at whenever room comes free, in some 20 ns. Further ones are answered at once.
 const MAX_PARKED: usize = 4096;
+/// The line for the nodes' disks.
+const SHARED: Line = Line::Pool(None);
 
 /// Why a put has no room yet.
 #[derive(Clone, Copy, PartialEq)]
@@ -109,6 +111,8 @@ pub(in crate::primary) type Place = (Ticket, u64);
 pub(in crate::primary) struct Parked {
     reserves: BTreeMap<Place, (Reserving, Wait)>,
     lines: BTreeSet<(Line, Place)>,
+    /// How many reserves each tenant has in the [`SHARED`] line, if any.
+    sharing: BTreeMap<TenantId, usize>,
     last_place: u64,
     /// Whether room may have come free since they were last tried.
     pub is_due: bool,
@@ -118,6 +122,18 @@ impl Parked {
     /// Whether an older reserve waits in this line.
     pub fn is_behind(&self, line: Line, ticket: Ticket) -> bool {
         !self.lines.is_empty() && self.lines.range((line, (Ticket::FIRST, 0))..(line, (ticket, 0))).next().is_some()
+    }
+
+    /// Moves a new ticket up to where it would be if the tenants took turns. So one tenant's flood does not hold up the others.
+    /// The head of the line is never passed.
+    pub fn in_fair_place(&self, ticket: Ticket, tenant: TenantId) -> Ticket {
+        let own = self.sharing.get(&tenant).copied().unwrap_or(0);
+        let ahead = (own + 1) * self.sharing.len();
+        if ahead >= self.lines.len() {
+            return ticket;
+        }
+        let mut line = self.lines.range((SHARED, (Ticket::FIRST, 0))..(SHARED, (Ticket::LAST, 0)));
+        line.nth(ahead).map_or(ticket, |&(_, (other, _))| ticket.behind(other))
     }
 
     /// Answers the reserve instead, if it has nothing to stay for.
@@ -132,6 +148,9 @@ impl Parked {
         let place = (ticket, self.last_place);
         if let Wait::Turn(line) | Wait::Policy(line) = wait {
             self.lines.insert((line, place));
+            if line == SHARED {
+                *self.sharing.entry(asked.tenant).or_default() += 1;
+            }
         }
         self.reserves.insert(place, (asked, wait));
     }
@@ -154,6 +173,11 @@ impl Parked {
         let (asked, wait) = self.reserves.remove(&place)?;
         if let Wait::Turn(line) | Wait::Policy(line) = wait {
             self.lines.remove(&(line, place));
+            if line == SHARED
+                && let Some(count @ 2..) = self.sharing.remove(&asked.tenant)
+            {
+                self.sharing.insert(asked.tenant, count - 1);
+            }
         }
         Some(asked)
     }

@@ -24,12 +24,18 @@ const MAX_WAITERS: usize = 1 << 18;
 pub(in crate::primary) struct Ticket {
     /// Repairs and drains go after all puts, since those have deadlines.
     yields: bool,
+    /// Its own number, or that of the ticket behind which it has joined the queue.
+    place: u64,
     number: u64,
 }
 
 impl Ticket {
-    pub const FIRST: Self = Self { yields: false, number: 0 };
-    pub const LAST: Self = Self { yields: true, number: u64::MAX };
+    pub const FIRST: Self = Self { yields: false, place: 0, number: 0 };
+    pub const LAST: Self = Self { yields: true, place: u64::MAX, number: u64::MAX };
+
+    pub fn behind(self, other: Self) -> Self {
+        Self { place: other.place, ..self }
+    }
 }
 
 /// What puts compete for.
@@ -147,7 +153,7 @@ impl Queue {
 
     pub fn new_ticket(&mut self, yields: bool) -> Ticket {
         self.last_ticket += 1;
-        Ticket { yields, number: self.last_ticket }
+        Ticket { yields, place: self.last_ticket, number: self.last_ticket }
     }
 
     pub fn get(&self, name: Name) -> Option<&Waiter> {
