@@ -26,7 +26,7 @@ impl Library {
     /// AWS-LC has vector AES only for AVX-512, and ring only for AVX2.
     pub fn fastest() -> Self {
         #[cfg(target_arch = "x86_64")]
-        if is_x86_feature_detected!("vaes")
+        if !*OLD && is_x86_feature_detected!("vaes")
             && is_x86_feature_detected!("vpclmulqdq")
             && !is_x86_feature_detected!("avx512f")
         {
@@ -172,3 +172,5 @@ mod tests {
         }
     }
 }
+
+static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRIAL_OLD").is_some());

@@ -129,7 +129,7 @@ impl Parked {
     pub fn in_fair_place(&self, ticket: Ticket, tenant: TenantId) -> Ticket {
         let own = self.sharing.get(&tenant).copied().unwrap_or(0);
         let ahead = (own + 1) * self.sharing.len();
-        if ahead >= self.lines.len() {
+        if *OLD || ahead >= self.lines.len() {
             return ticket;
         }
         let mut line = self.lines.range((SHARED, (Ticket::FIRST, 0))..(SHARED, (Ticket::LAST, 0)));
@@ -139,7 +139,7 @@ impl Parked {
     /// Answers the reserve instead, if it has nothing to stay for.
     pub fn park(&mut self, cx: &mut Context, mut asked: Reserving, ticket: Ticket, wait: Option<Wait>) {
         // An overloaded client sends its newest calls first, so it may never come back for the room that a plan holds.
-        if wait == Some(Wait::Room) && !mem::replace(&mut asked.has_had_plan, true) {
+        if !*OLD && wait == Some(Wait::Room) && !mem::replace(&mut asked.has_had_plan, true) {
             asked.leaves = cx.now + LONGEST_STAY;
         }
         let may_stay = cx.now < asked.leaves && self.reserves.len() < MAX_PARKED;
@@ -203,3 +203,5 @@ impl Parked {
         }
     }
 }
+
+static OLD: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("TRIAL_OLD").is_some());
