@@ -92,3 +92,7 @@ reads in place of four changed nothing.
 
 - The congestion control, with three runs of each on a quiet host.
 - Light loads and one tenant on a full link were not measured again, and a tenant at its quota still gets no spares.
+
+## The trials
+
+The fluid model is at 03e140d3. The traces and the switches for the rules above are at 41065800 and 438f9446, and the switch for Reno at 809bdb21.
