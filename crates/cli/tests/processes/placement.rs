@@ -90,7 +90,7 @@ fn hot_reads_near_a_quota_make_spares_and_evict_nothing() -> Result<()> {
 }
 
 /// Fills the disks with small objects, a third of them hot, and puts one a thousand times their size.
-fn large_put_among_small(with_pins: bool, expected: Status) -> Result<()> {
+fn large_put_among_small(with_pins: bool) -> Result<()> {
     const LARGE: usize = 16 * MIB;
     let rig = Rig::with(Spec { disk_size: 64 << 20, ..spec(2) })?;
     let capacity = 2 * rig.disk_of(0)?.capacity as usize;
@@ -104,19 +104,19 @@ fn large_put_among_small(with_pins: bool, expected: Status) -> Result<()> {
     let large = Objects::new("large", 1, &[LARGE]);
     let status = large.try_put(&rig.client.with_timeout(PATIENCE))?[0].status;
     let evicted = (small.len() - small.hits(&rig.client)?.len()) * 16 * KIB;
-    assert!(evicted <= if status == Status::Saved { 2 * LARGE } else { 0 }, "{status:?} evicted {evicted} bytes");
-    assert_eq!((status, pinned.hits(&rig.client)?.len()), (expected, pinned.len()));
+    assert!(evicted <= 2 * LARGE, "{status:?} evicted {evicted} bytes");
+    assert_eq!((status, pinned.hits(&rig.client)?.len()), (Status::Saved, pinned.len()));
     rig.finish()
 }
 
 #[test]
 fn a_large_put_among_small_objects_evicts_at_most_twice_its_size() -> Result<()> {
-    large_put_among_small(false, Status::Saved)
+    large_put_among_small(false)
 }
 
 #[test]
-fn and_is_declined_if_pins_lie_in_every_range_that_it_could_take() -> Result<()> {
-    large_put_among_small(true, Status::Declined)
+fn and_moves_the_pins_aside_that_lie_in_every_range_that_it_could_take() -> Result<()> {
+    large_put_among_small(true)
 }
 
 #[test]
