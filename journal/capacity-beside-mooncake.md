@@ -1,5 +1,7 @@
 # Capacity beside Mooncake 0.3.15
 
+[The latest runs](#with-reno-and-the-new-cuts) pass at 92 on three seeds. The rest of this entry is from before them.
+
 The target was 110 requests a second through a failover, with both shares above 95%. **It is missed.** kvkeep passes at 82 on three new seeds, and at 92
 on one of two. [The baseline](yardstick.md) was 75 for certain and about 82, so these runs show no clear gain in capacity. It was not run beside them.
 Mooncake, which is spared the failover, passes at 27 and fails at 30 on one seed. That makes 82 from 2.7 to 3.0 times its capacity.
@@ -31,6 +33,20 @@ Three more runs of kvkeep, at 7f6fb024, were on a different machine of 32 cores 
 | 92 | 301 | 95.8% | 97.7% | 4.12 | 14.1 | 69% |
 | 100 | 302 | 90.1% | 92.3% | 4.61 | 17.4 | 78% |
 | 100 | 303 | 92.2% | 94.8% | 4.51 | 16.9 | 76% |
+
+## With Reno and the new cuts
+
+The scale model at 92 a second, with three builds in turn on one machine of 32 Zen 3 threads, all without link-time optimization. At most 23 s were stolen, and no byte was wrong.
+Each cell gives the share of LRU's hits, that of found bytes, and the cores. [Catching up](catching-up.md) has the changes, and d0b0eb05 has many others too.
+
+| Seed | e063cba5 | d0b0eb05 | d0b0eb05 with Reno, by a switch |
+|---|---|---|---|
+| 501 | 92.9%, 94.9%, 24.0 | 94.2%, 96.0%, 25.1 | **96.3%**, 98.0%, 24.7 |
+| 502 | 96.3%, 97.9%, 21.5 | 96.3%, 98.0%, 22.4 | **97.3%**, 98.9%, 21.8 |
+| 503 | 95.9%, 97.6%, 21.6 | 96.2%, 97.8%, 23.0 | **97.2%**, 98.5%, 22.1 |
+
+Reno was made the default on the strength of these runs. 92 is 3.1 times the rate at which Mooncake failed above, but that was on another machine.
+A run of 20 s at 102, on the seed that was used for tuning, had 94.0% and 96.0%, and so failed.
 
 ## Past capacity
 

@@ -1,6 +1,6 @@
 # What limits capacity past 100 requests a second?
 
-**Chosen:** a load falls behind only if its client's recent pace says that it will catch up. No source takes over a third of the window while others have
+**Chosen:** connections use Reno where the host uses BBR, which is the one gain that repeated. A load falls behind only if its client's recent pace says that it will catch up. No source takes over a third of the window while others have
 blocks to send. A head is returned 25 ms before it is due, and a lane wakes once for each chunk. **The target of 110 is still missed.**
 [Capacity beside Mooncake](capacity-beside-mooncake.md) has the final runs.
 
@@ -60,6 +60,25 @@ All are single runs of 20 to 25 s on seed 1, on a virtual machine of 32 cores. D
 The small runs and the surge were of a prototype, in which a head of any length could fall behind. The kept rule never risks a head of half its load, nor waits for a quiet node.
 In the model a limit of three fifths cost nothing. Four nodes deliver 0.86 to 0.95 GB/s on time at 21 a second, which is just past their capacity.
 
+**Two of these gains did not repeat.** At 92 a second on three new seeds, all four changes together gained only 1.1, 0.1 and 0.2 points. On a new seed the surge gave
+0.43 GB/s against the old build's 0.47, and neither was on time again within the 10 s that were left. That was a machine's first run, with three replays side by side, and the
+p99 delay before a load's start was 138 and 69 ms. The client can't see that delay, so it may explain the result, but that was not shown. The surge's targets count as missed.
+
+At 5 a second, side by side on a busy machine, the median load took 103, 124 and 119 ms against the old build's 87, 125 and 116.
+
+## Congestion control
+
+A worker's link takes short transfers from about eight senders at a time, and its queue holds 1 MiB.
+
+| Found bytes on time, and segments resent | BBR | Reno |
+|---|---|---|
+| Full size at 102, seed 1 | 94.0%, 4.7% | 96.0%, 0.8% |
+| At 92, three new seeds in turn | 96.0, 98.0 and 97.8%, 5.1% | 98.0, 98.9 and 98.5%, 0.9% |
+| 8 nodes and 2 workers at 10 Gbit/s, one run side by side | 83.2%, 0.3% | 89.1%, 0.4% |
+
+Reno won every one of these pairs, and made no difference to the surge. CUBIC gave 96.1% at 102, and 78.7% with 44 s stolen, but on this host only root may choose it.
+[One earlier run](hand-offs-and-pacing.md) at 10 Gbit/s had a longer p99 under Reno. A far link that loses packets was not measured, and should name BBR in its route.
+
 ## What was not kept
 
 | Option | Result |
@@ -67,7 +86,6 @@ In the model a limit of three fifths cost nothing. Four nodes deliver 0.86 to 0.
 | Never cut, and let nodes serve reads up to 1.5 s late | 66.7% against 74.7%, at half size and 110 |
 | With that, queued reads leave the window | 61.5%. The nodes' queues grow to a second |
 | A read stays in a queue if it will be on time there (bc51f49b) | 94.0% against 95.8% at full size, though with more stolen. Nodes' links fall from 72 to 67% |
-| Reno or CUBIC in place of the host's BBR, on every lane | Resent segments fall from 4.7% to about 1%. Reno gave 96.0% against 94.0%. CUBIC gave 96.1%, and 78.7% with 44 s stolen. Reno was worse at 10 Gbit/s, so this needs more runs |
 | Receive buffers of 48 or 96 KiB | No resends at all, but 85.7 and 85.4% against 87.9% |
 | A fixed window of six reads; at least six turns at a node; one queue for all paces | 85.4, 88.0 and 87.7% against 87.9% |
 | Nodes name an unconfirmed holder for only 400 ms | 88.9% against 87.9%. Vain asks fall from 41 to 6 for each 100 blocks, but nodes' links rise from 70 to 77% |
@@ -90,5 +108,5 @@ reads in place of four changed nothing.
 
 ## What is left
 
-- The congestion control, with three runs of each on a quiet host.
-- Light loads and one tenant on a full link were not measured again, and a tenant at its quota still gets no spares.
+- The surge, three times on a quiet host, and rates between 92 and 102.
+- One tenant on a full link was not measured again, and a tenant at its quota still gets no spares.

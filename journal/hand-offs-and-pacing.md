@@ -1,6 +1,7 @@
 # What can be saved of a node's hand-offs and pacing?
 
 **Chosen:** a read of over 2 MiB goes in I/Os of 2 MiB. On a host that uses BBR, only a session's first lane is paced. The disk threads stay, and io_uring is dropped.
+[Later runs](catching-up.md#congestion-control) put the first lane on Reno too.
 
 ## The problem
 

@@ -138,9 +138,7 @@ impl fmt::Debug for Endpoint {
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
-    if address.ip().to_canonical().is_loopback() {
-        crate::socket::avoid_pacing(&socket);
-    }
+    crate::socket::choose_congestion_control(&socket, address);
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())

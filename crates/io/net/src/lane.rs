@@ -147,7 +147,7 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&KEEPALIVE)
 }
 
-pub(crate) fn is_within_machine(socket: &TcpStream) -> io::Result<bool> {
+fn is_within_machine(socket: &TcpStream) -> io::Result<bool> {
     let (local, peer) = (socket.local_addr()?.ip(), socket.peer_addr()?.ip());
     Ok(peer == local || peer.to_canonical().is_loopback())
 }
@@ -180,10 +180,6 @@ pub struct LaneSender {
 }
 
 impl LaneSender {
-    pub(crate) fn socket(&self) -> &TcpStream {
-        self.socket.as_ref()
-    }
-
     pub fn is_encrypted(&self) -> bool {
         self.cipher.is_some()
     }

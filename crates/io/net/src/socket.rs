@@ -111,9 +111,7 @@ async fn first_to_connect(address: SocketAddr) -> io::Result<Stream> {
 
 async fn connect_once(address: SocketAddr) -> io::Result<Stream> {
     let socket = ParentOnly::open(|| Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None))?;
-    if address.ip().to_canonical().is_loopback() {
-        avoid_pacing(&socket);
-    }
+    choose_congestion_control(&socket, address);
     if let Err(error) = socket.connect(&address.into())
         && error.raw_os_error() != Some(libc::EINPROGRESS)
     {
@@ -122,6 +120,14 @@ async fn connect_once(address: SocketAddr) -> io::Result<Stream> {
     let socket = Stream(socket.try_map(|socket| TcpStream::from_std(socket.into()))?);
     socket.writable().await?;
     socket.take_error()?.map_or(Ok(socket), Err)
+}
+
+/// Keeps the host's choice, unless that is BBR. Where many short transfers meet at a worker's link, BBR has a twentieth of its
+/// packets resent, and Reno a hundredth: see `journal/catching-up.md`. A route's own choice stands.
+pub(crate) fn choose_congestion_control(socket: &Socket, address: SocketAddr) {
+    if address.ip().to_canonical().is_loopback() || socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+        avoid_pacing(socket);
+    }
 }
 
 /// With no network in between, a congestion control that paces only adds stalls and timers. Every user may choose Reno.
@@ -155,6 +161,18 @@ mod tests {
 
     /// A forked child would keep another test's listener open.
     static NO_FORK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+    #[test]
+    fn only_bbr_is_replaced_between_machines() {
+        for (of_host, chosen) in [("bbr", "reno"), ("cubic", "cubic"), ("reno", "reno")] {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            // A host may lack the first two.
+            if socket.set_tcp_congestion(of_host.as_bytes()).is_ok() {
+                choose_congestion_control(&socket, "0.0.0.0:1".parse().unwrap());
+                assert!(socket.tcp_congestion().unwrap().starts_with(chosen.as_bytes()), "{of_host}");
+            }
+        }
+    }
 
     /// A listener whose queue is full drops opening packets, as a lossy network would.
     async fn full_listener() -> (TcpListener, Address, TcpStream) {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use kvkeep_host::{ParentOnly, open_file_limit};
-use kvkeep_net::{Error, HANDSHAKE_TIMEOUT, Pacing};
+use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -59,7 +59,6 @@ impl Connections {
     }
 
     pub async fn keep_accepting(self: Arc<Self>, listener: ParentOnly<TcpListener>, threads: Spawner) {
-        let pacing = Arc::new(Pacing::put_off(&listener));
         let unsorted = Arc::new(Semaphore::new(UNSORTED));
         loop {
             match accept(&listener).await {
@@ -74,9 +73,8 @@ impl Connections {
                     self.count.fetch_add(1, Relaxed);
                     // The socket leaves this thread's runtime for that of the thread that serves it.
                     let (mut place, socket) = (Admitted(self.clone(), None), socket.try_map(TcpStream::into_std));
-                    let pacing = pacing.clone();
                     threads.spawn(async move {
-                        match async { serve(&mut place, &pacing, socket?.try_map(TcpStream::from_std)?).await }.await {
+                        match async { serve(&mut place, socket?.try_map(TcpStream::from_std)?).await }.await {
                             Err(Error::Io(error)) if error.kind() == io::ErrorKind::InvalidData => {
                                 tracing::warn!(%error, "closing a connection that sent a bad request");
                             }
@@ -144,20 +142,13 @@ async fn accept(listener: &TcpListener) -> io::Result<ParentOnly<TcpStream>> {
     }
 }
 
-async fn serve(
-    Admitted(connections, joined): &mut Admitted,
-    pacing: &Pacing,
-    socket: ParentOnly<TcpStream>,
-) -> Result<(), Error> {
+async fn serve(Admitted(connections, joined): &mut Admitted, socket: ParentOnly<TcpStream>) -> Result<(), Error> {
     let Connections { shared, turns, sessions, .. } = &**connections;
     let mut lane = Box::pin(shared.endpoint.accept_marked_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;
     let ToNode::Join { session: number, lane: index } = first else {
         return Err(malformed("a lane began without joining").into());
     };
-    if index == 0 {
-        pacing.turn_on(&lane);
-    }
     let name = (if let Principal::Tenant(tenant) = lane.peer { Some(tenant) } else { None }, number);
     let new = || Arc::new(Session::new(shared.clone(), turns.clone(), name, lane.peer.clone()));
     let session = joined.insert(sessions.lock().unwrap().entry(name).or_insert_with(new).clone());
