@@ -114,7 +114,8 @@ The oracle also allows a held location to give a removed block. That stays, sinc
 
 `--racks --packed` failed 5 of 300 seeds with a disk that stayed stalled. The two flags each shrank the objects, so one write of 4 KiB counted as 275 MB and a slow drive's queue outlasted the run.
 Shrinking only once hid that, but a review (model-run) pointed out that it changed the workload. The model now counts no piece as over 80 MiB, and the mode passes 600 seeds.
-A new kind of fault had redrawn every seed by then, so those are not the same five runs.
+A new kind of fault had redrawn every seed by then, so those are not the same five runs. A second review finds the cap weaker too, since it shortens the longest queues.
+It would be stricter to finish queued I/O when the faults stop.
 
 ## After interrupted recoveries were mended
 

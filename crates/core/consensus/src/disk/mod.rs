@@ -52,6 +52,8 @@ const DAMAGED_SNAPSHOT: &str = "damaged-snapshot";
 pub enum DiskError {
     #[error("it holds {0:?}, which is not a kvkeep master's file: give each master a folder of its own")]
     Foreign(String),
+    #[error("it holds {0:?}: if that file was renamed, give it its name back, and otherwise move it elsewhere")]
+    Renamed(String),
     #[error("{file} has format version {version}, and this kvkeep reads none after version {latest}")]
     UnknownVersion { file: String, version: u32, latest: u32 },
     #[error(
@@ -104,8 +106,8 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
         } else if name == DAMAGED_SNAPSHOT {
             used = true;
         } else if name.starts_with("log-") || name.starts_with("snapshot-") {
-            // It may be one of ours that was renamed, without which the rest would pass for the whole history.
-            return Err(DiskError::Foreign(name));
+            // Without it, the rest could pass for the whole history.
+            return Err(DiskError::Renamed(name));
         } else if !(name == "lock" || name == "lost+found" || name.starts_with('.')) {
             foreign.get_or_insert(name);
         }
