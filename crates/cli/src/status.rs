@@ -168,8 +168,8 @@ fn render(status: &ClusterStatus, most_rows: usize) -> String {
     let witnesses = witness_rows("WITNESS", status.witnesses.iter());
     let mut seats =
         witness_rows("WITNESS-SEAT", status.namespaces.iter().chain(&status.witnesses).filter(|it| it.seated));
-    // Their versions are in the other tables.
-    seats.iter_mut().for_each(|row| _ = row.remove(4));
+    // Their states and versions are in the other tables.
+    seats.iter_mut().for_each(|row| _ = row.drain(3..5));
     let mut tenants = vec![header("TENANT USED QUOTA COMPRESSION HIT-RATE ON-TIME PINNED KEPT KEEP-LIMIT")];
     tenants.extend(status.tenants.iter().map(|tenant| {
         let quota = tenant.quota.map_or("none".into(), size);
