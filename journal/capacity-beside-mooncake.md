@@ -1,13 +1,13 @@
 # Capacity beside Mooncake 0.3.15
 
-[The latest runs](#with-reno-and-the-new-cuts) pass at 92 on three seeds. The rest of this entry is from before them.
+[The latest runs](#with-reno-and-the-new-cuts) pass at 92 on three seeds. [The surges](#a-surge) and [agents' traffic](#agents) were measured after them, and the rest of this entry before.
 
 The target was 110 requests a second through a failover, with both shares above 95%. **It is missed.** kvkeep passes at 82 on three new seeds, and at 92
 on one of two. [The baseline](yardstick.md) was 75 for certain and about 82, so these runs show no clear gain in capacity. It was not run beside them.
 Mooncake, which is spared the failover, passes at 27 and fails at 30 on one seed. That makes 82 from 2.7 to 3.0 times its capacity.
 
 Every row is a single run on an idle machine of 32 cores, and no byte was wrong in any. The machine is virtual, and "stolen" is how long its cores waited for
-their host during a run of about 100 s. All runs but those of the last section are of 6db9cfb3. Each was `kvkeep bench replay` with the flags that the command shown gives it.
+their host during a run of about 100 s. Runs are of 6db9cfb3 unless their section names another commit. Each was `kvkeep bench replay` with the flags that the command shown gives it.
 
 ## The scale model
 
@@ -48,6 +48,8 @@ Each cell gives the share of LRU's hits, that of found bytes, and the cores. [Ca
 Reno was made the default on the strength of these runs. 92 is 3.1 times the rate at which Mooncake failed above, but that was on another machine.
 A run of 20 s at 102, on the seed that was used for tuning, had 94.0% and 96.0%, and so failed.
 
+**96 fails too,** in one run of 5753a2e7 on seed 701, with 2 s stolen. It had 93.8% and 96.0%, and 4.22 GB/s on time. It took 25.0 cores, 74% of the nodes' links and 68% of the workers'.
+
 ## Past capacity
 
 A quarter of the model, with four runs side by side and at most 1 s stolen. The primary is killed halfway through each.
@@ -74,16 +76,30 @@ The runs at 63 have `--memory=16GiB`. The p99 delay before a load's start was at
 
 ## A surge
 
-The same at 16 a second with `--surge=4 --memory=16GiB`, which is 64 a second for the 10 s that hold the failover. Each cell gives the on-time GB/s, and the
-shares of LRU's hits and of found bytes.
+The same at 16 a second with `--surge=4 --memory=16GiB`, which is 64 a second for the 10 s that hold the failover. These runs are of 5753a2e7 without link-time optimization,
+one at a time, after a short one that was discarded. No byte was wrong. The yardstick is a steady run at 20 a second:
 
-| Seed | Before | During | After | On time again after |
-|---|---|---|---|---|
-| 201 | 0.651, 97.1%, 97.2% | 0.625, 24.1%, 28.0% | 0.650, 96.9%, 99.7% | 1 s |
-| 202 | 0.815, 94.5%, 95.4% | 0.578, 19.1%, 20.8% | 0.632, 88.4%, 91.7% | 8 s |
-| 203 | 0.780, 94.0%, 95.7% | 0.509, 15.4%, 17.4% | 0.697, 95.7%, 99.4% | 1 s |
+| Seed | On time, GB/s | Of LRU's hits | Of found bytes | Nodes' links used | Stolen, s |
+|---|---|---|---|---|---|
+| 701 | 0.921 | 96.9% | 97.6% | 75% | 15 |
+| 702 | 0.825 | 96.3% | 96.3% | 72% | 27 |
+| 703 | 0.751 | 97.6% | 97.7% | 59% | 1 |
 
-A surge delivers only 54 to 73% of the bytes that come on time at 21 a second, which is clearly worse than steady overload. The cause was not looked for.
+| Surge | On time in it, GB/s | Over that at 20 | Found bytes cut, and late | On time again after | p99 delay before a start, ms | Stolen, s |
+|---|---|---|---|---|---|---|
+| Seed 701 | 1.283 | 139% | 53%, 1.0% | 1 s | 11 | 19 |
+| Seed 702 | 1.318 | 160% | 50%, 1.8% | 1 s | 2 | 47 |
+| Seed 703 | 1.463 | 195% | 37%, 0.2% | 1 s | 2 | 3 |
+| 701 with `--surge=3` | 1.331 | 144% | 38%, 0.6% | 1 s | 2 | 1 |
+| 701 with `--encrypt=false` | 1.243 | 135% | 52%, 2.8% | 1 s | 2 | 9 |
+| 701 with no fault | 1.298 | 141% | 53%, 0.5% | 1 s | 2 | 10 |
+
+**Both targets, 100% and 5 s, are met here.** The ratios are somewhat generous, since 20 passes with room, most of all on seed 703. In a surge the nodes' links were about 90% used
+and the machine took up to 8 cores, so links are the limit. The replay did not wait for its memory.
+
+Earlier tries were worse. At 6db9cfb3, side by side on seeds 201 to 203, surges gave 0.625, 0.578 and 0.509 GB/s, and were on time again after 1, 8 and 1 s.
+[A later one](catching-up.md) gave 0.43. Those shared a machine among three or four replays, and had start delays of up to 138 ms. That suggests threads which waited for a core,
+but this build was not run side by side, so it is not shown. Nor was a surge run at full size.
 
 ## Blocks of 2 to 40 MB
 
@@ -103,8 +119,28 @@ bytes that LRU would hit. Even so their shares are 2 to 6 points lower.
 
 ## Agents
 
-`benchmarks/capacity.py measure --setup agents kvkeep=92, -- --seed=201` had both shares at 100.0%, with 0.55 GB/s on time and a p99 of 117 ms.
-It used 4.6 cores and 24% of the nodes' links, so 92 is only a lower bound, from one run. Mooncake was not run on this traffic.
+At a quarter of the size, kvkeep passes at 75 and fails at 85. Mooncake, with no failover, passes at 12 and fails at 16. **That is 4.7 to 7.1 times, against a target of 3,** from single short runs on one seed.
+The build is 5753a2e7, on one machine. kvkeep's three runs were side by side, and Mooncake's each alone.
+
+```sh
+benchmarks/capacity.py measure --setup agents SYSTEM=RATE, -- --seed=702 --memory=2GiB \
+  --nodes=4 --machines=8 --clients=8 --sessions=100 --prefill=1000 --duration=15s
+```
+
+| System | Requests a second | Of LRU's hits | Of found bytes | On time, GB/s | p99, ms | Nodes' links used | Stolen, s |
+|---|---|---|---|---|---|---|---|
+| kvkeep | 75 | 95.8% | 95.8% | 0.428 | 249 | 61% | 172 for all three |
+| kvkeep | 85 | 93.0% | 93.1% | 0.486 | 274 | 69% | |
+| kvkeep | 95 | 88.0% | 88.0% | 0.528 | 306 | 79% | |
+| Mooncake | 28 | 31.3% | 31.3% | 0.044 | 959 | 27% | 176 |
+| Mooncake | 16 | 91.4% | 91.4% | 0.077 | 363 | 16% | 21 |
+| Mooncake | 12 | 97.7% | 97.7% | 0.064 | 336 | 13% | 8 |
+
+Mooncake's loads are late while its links are mostly idle. It had its plain settings, which were not tuned again for small blocks.
+
+So short a prefill does not fill the cache. With 7,500 requests, which is the setup's own share, a run of Mooncake did not end within the 100 s that it was given.
+kvkeep ran with that prefill for 20 s on seed 701, on another machine. At 100 a second it had 87.9% and 0.528 GB/s on time, with 1 s stolen. At 140 it had 47.1% and 0.400 GB/s,
+with 178 s stolen and the nodes' links 99% used. So on this traffic **on-time bytes may fall past capacity.** Peers served only 7% of its bytes there, against about 30% with blocks of 2 MB.
 
 ## On a busy host
 

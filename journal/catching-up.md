@@ -62,7 +62,8 @@ In the model a limit of three fifths cost nothing. Four nodes deliver 0.86 to 0.
 
 **Two of these gains did not repeat.** At 92 a second on three new seeds, all four changes together gained only 1.1, 0.1 and 0.2 points. On a new seed the surge gave
 0.43 GB/s against the old build's 0.47, and neither was on time again within the 10 s that were left. That was a machine's first run, with three replays side by side, and the
-p99 delay before a load's start was 138 and 69 ms. The client can't see that delay, so it may explain the result, but that was not shown. The surge's targets count as missed.
+p99 delay before a load's start was 138 and 69 ms. The client can't see that delay, so it may explain the result, but that was not shown. Run one at a time on three more seeds,
+[surges met both targets](capacity-beside-mooncake.md#a-surge), with 1.28 to 1.46 GB/s. The old build was not run beside those.
 
 At 5 a second, side by side on a busy machine, the median load took 103, 124 and 119 ms against the old build's 87, 125 and 116.
 
@@ -108,7 +109,7 @@ reads in place of four changed nothing.
 
 ## What is left
 
-- The surge, three times on a quiet host, and rates between 92 and 102.
+- Why a surge fares worse beside other replays.
 - One tenant on a full link was not measured again, and a tenant at its quota still gets no spares.
 
 ## The trials

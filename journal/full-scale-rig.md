@@ -28,6 +28,23 @@ So the clients' [dials](dials.md) were not the limit.
 At a quarter of the peak and above, with 3,000 clients, the one machine ran out of CPU: its load average passed 700, and from none to 80% were on time, between the faults too.
 All 2.8 million keys of the run at a quarter were read back. So the targets have not been shown at the peak, and that needs separate machines.
 
+## On an idle machine
+
+These are single runs of 5753a2e7 without link-time optimization, on 32 virtual cores, which waited 121 and 66 s in all for their host. Each cell gives the gets on time, and the slowest put.
+
+```sh
+benchmarks/full_scale.py rehearse --nodes 24 --racks 4 --clients 3000 --records 500000 \
+  --disk-size 1200MiB --lead-seconds 30 --steps kill,freeze,wave --load LOAD
+```
+
+| Share of the peak | CPU in use | Killed primary | Frozen primary | Killed, and half of the nodes restart |
+|---|---|---|---|---|
+| A quarter | 68 to 73% | 99.9%, 230 ms | 100.0%, 1,100 ms | 96.4%, 2,500 ms |
+| Half | 88 to 93% | 75.2%, 5,600 ms | 91.5%, 5,300 ms | 83.5%, 5,100 ms |
+
+The machine carries a quarter, but not half, at which under a tenth of the puts were on time. At a quarter the frozen primary meets its 99%. **The wave misses its 97%, and the slowest put
+through a kill misses its 100 ms.** All 1.5 and 2.3 million acknowledged keys were read back, and none was wrong.
+
 ## What is left
 
 A node visits every session at each tick of 50 ms, idle or not. That was the largest item of user CPU with 1,500 clients, at about a core for each 400,000 sessions.

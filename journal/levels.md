@@ -47,7 +47,10 @@ adds, and the lists of what it leaves out. It would miss a change in how one of 
 | 11 (forward once) | 99.3%, 87.5%, 98.6% | 94.7%, 98.8%, 99.7% |
 | 11, with `--copies 2` | 95.4%, 96.4%, 96.1% | 96.6%, 96.3%, 96.0% |
 
-**The target of 99% is not shown under heavy load.** `bench replay` blamed much of the loss on eviction, and we first suspected that restarted masters forget what is hot.
+**On an idle machine, one pass forward meets the target of 99%.** At 5753a2e7, with the same flags and 11 restarts, seeds 701 to 703 had 99.1%, 99.3% and 99.3%, and worst seconds of 89%, 93% and 95%.
+Seed 701 had 100.1% with no upgrade. The four ran side by side, and no byte was wrong. Rolling back was not measured again, so its miss stands.
+
+On the busy machine `bench replay` blamed much of the loss on eviction, and we first suspected that restarted masters forget what is hot.
 They don't: it also counts as evicted a block whose node is away.
 
 The limit is the node's restart. With one copy and eight nodes, one absent node cuts most prefixes, and each restart cost about 85 ms of the whole cluster's hits. By that figure, 99% needs
