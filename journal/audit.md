@@ -441,3 +441,15 @@ faults from the recorder, and 25,277 puts, 61,169 reads and 53 faults from `kvke
 
 After one more fix in the client, the recorded runs were repeated at `07d140f`: eleven runs of 50 s, with 797,427 operations
 under 288 faults, and no violation. The interface scenarios were not repeated.
+
+## With keeps and encryption
+
+An independent tester (model-run) gave the recorder tenants that keep and encrypt. Two runs made 43,410 checks of kept blocks and found no early miss, where a control without `keep` found 3,579.
+One rule is looser: a time to live that equals the keep may last a second longer, as the manual says.
+
+After the last fixes, two more runs recorded 2,981,601 answers under 304 faults, with no wrong or lost value. They shared the machine with other tests, and raised 11 flags:
+
+| Run | Flags |
+|---|---|
+| `wreck`, seed 801 | One get ended `UNAVAILABLE` after 0.1 s, on a client that has a `recompute_rate` |
+| `history`, seed 802 | Nine calls were `UNAVAILABLE` during a single fault. The three that were printed were saves, while the primary was cut off from its clients for 6 s. One save was `DECLINED` for no known reason |

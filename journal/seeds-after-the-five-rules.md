@@ -137,3 +137,17 @@ and now counts none that was unknown at the grant. The audit of racks also makes
 - **8401314 still fails.** A last put of 5,686 bytes is refused for the pins, with one disk in service after several were replaced. That is [B752](bugs/b752-keeps-fill-the-last-disk.md).
 - **9000547 failed** with "two entries at index". The absent masters go on committing beside a recovery, with only a clone of a fenced disk in reach.
   That is [the split](recover.md#what-no-rule-prevents), and the oracle follows one log. The run stops there, so it is not known whether harm would follow.
+
+## With keeps, encryption and upgrades
+
+Seeds from 4000000, on one build but for the last row:
+
+| Mode | Failed |
+|---|---|
+| Plain | 0 of 5,000 |
+| `--turn-back` | 2 of 5,000: 4000411 ("two entries at index") and 4004433 (a generation granted twice). Both follow a forced recovery, and neither has been traced |
+| `--packed --keeps --encrypt` | 1 of 5,000. In 4004609 the masters are recovered beside running ones, and one generation is granted on a disk and on its clone |
+| `--racks --upgrades` | 2,281 of 5,000. All but five were the simulator's: its audit of racks left one dead, and the upgrade then waited for it. 4003543 and 4004557 never had every disk open, and are not traced |
+| The same, with the racks audited last | 1 of 1,000. In 4000730 a save with `beside` lies in another rack, as in two more of the row above. It is not traced |
+
+None returned a wrong value, but each run stops at its first failure.

@@ -64,9 +64,6 @@ pub fn run(plan: Plan, broken: &[Guard]) -> Report {
         world.boot();
         world.run_for(world.plan.faults_for);
         world.recover_and_audit();
-        if world.plan.upgrades {
-            world.audit_upgrade();
-        }
     }));
     if let Err(panic) = ran {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

@@ -30,7 +30,12 @@ impl World {
         self.masters.values().for_each(|state| state.folder.fail_after(None));
         self.run_for(AFTERMATH);
         self.start_all();
-        if self.audit().is_some() && self.plan.racks > 0 && !self.oracle.is_blind() {
+        let is_sound = self.audit().is_some();
+        if self.plan.upgrades {
+            self.audit_upgrade();
+        }
+        // This one leaves a rack dead.
+        if is_sound && self.plan.racks > 0 && !self.oracle.is_blind() {
             self.audit_racks();
         }
     }
