@@ -16,3 +16,6 @@ On 22 nodes with credentials we asked for 10 new keys, 90 while the masters were
 The masters had counted 40 hidden blocks. We have not found out why.
 
 **B742.** The metrics, and so the dashboard, had only the five sampled causes. They now have `not_loaded` and `unanswered` too. `status` also lists the witnesses' seats.
+
+The headline's test first used nine readers of random keys, and failed once on a busy machine with "some links". Such readers can all wait at two nodes, which is the likely cause.
+Each node now has its own readers, and all pause for 1.5 s. That passed 6 of 6 runs, and fails on e063cba5.

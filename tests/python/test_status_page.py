@@ -1,6 +1,7 @@
 """The status page, in a real browser. Set SCREENSHOT to a path to keep a picture of it."""
 
 import contextlib
+import functools
 import itertools
 import os
 import random
@@ -387,10 +388,22 @@ def test_the_headline_holds_still_while_every_link_is_full(start, stack, page):
     client.put_many(keys, [value(key, 512 * KIB) for key in keys])
     for node in cluster.nodes:
         restart(cluster, node, "--bandwidth=2MB")
-    keep_calling(stack, 9, lambda _: client.get(random.choice(keys)))
+    # Each node has readers of its own, since readers of random keys can all end up waiting for the other two.
+    locations, reading = [client.locate(key) for key in keys], threading.Event()
+
+    def read(node, _):
+        held = random.choice([location for location in locations if node.address in location.addresses])
+        if reading.is_set():
+            client.read_into(held, bytearray(512 * KIB))
+
+    reading.set()
+    for node in cluster.nodes:
+        keep_calling(stack, 4, functools.partial(read, node))
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#headline")).to_contain_text(text := "loads are late, and all links out of nodes")
-    for _ in range(24):
+    for sample in range(24):
+        # Even a link that is the bottleneck stands idle now and then.
+        (reading.clear if sample < 6 else reading.set)()
         page.wait_for_timeout(250)
         assert text in page.locator("#headline").inner_text()
 
