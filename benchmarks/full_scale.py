@@ -13,6 +13,9 @@ machine, with the same flags but for --host, and let it end everywhere before th
     stop
 
 `report` then adds up the files that each machine left in --out. Keep the cluster until it shows nothing lost.
+It also shows what the busiest machines used, to tell the rig's limits from kvkeep's.
+
+Tiny blocks lie on only two nodes a prefix. For the fleet's 20, pass --kvkeep the build of benchmarks/build_wide.sh.
 """
 
 import argparse
@@ -23,6 +26,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -44,7 +48,8 @@ TRAFFIC = {
     "agents": Traffic(3_700_000, 156_000, "--turns 68", 32),
 }
 # What is killed or frozen for the middle third of a step. A wave's nodes start again at once.
-STEPS = ["quiet", "kill", "freeze", "wave", "kill-rack", "freeze-rack"]
+# "rack" is the last one, which has no master unless racks are few.
+STEPS = ["quiet", "wave"] + [f"{how}{what}" for how in ["kill", "freeze"] for what in ["", "-rack", "-primarys-rack"]]
 WARM_UP_S = 5
 
 
@@ -68,10 +73,28 @@ def sleep_until(unix_s: float) -> None:
     time.sleep(max(0, unix_s - time.time()))
 
 
-def cpu_ticks() -> tuple[int, int]:
-    """This machine's: idle, and in all."""
-    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-    return ticks[3] + ticks[4], sum(ticks)
+def counters() -> dict[str, float]:
+    """This machine's, since it started. A second in which all of its cores are busy adds 100 to "cpu_percent"."""
+    ticks = [int(word) / (os.cpu_count() or 1) for word in Path("/proc/stat").read_text().split()[1:9]]
+    names, values = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line)
+    tcp = dict(zip(names, map(int, values), strict=True))
+    return {
+        "cpu_percent": sum(ticks) - ticks[3] - ticks[4],
+        "stolen_percent": ticks[7],
+        "packets": tcp["InSegs"] + tcp["OutSegs"],
+        "resent": tcp["RetransSegs"],
+        "dials": tcp["ActiveOpens"] + tcp["PassiveOpens"],
+    }
+
+
+def record_usage(seconds: range, usage: list[dict[str, float]]) -> None:
+    sleep_until(seconds.start)
+    before = counters()
+    for second in seconds:
+        sleep_until(second + 1)
+        after = counters()
+        usage.append({key: round(after[key] - before[key]) for key in after})
+        before = after
 
 
 class Machine:
@@ -160,38 +183,41 @@ class Machine:
             f" --steps {','.join('1' * len(options.steps))} --duration {options.step_seconds}s"
             f" --warmup {WARM_UP_S}s --start-at {options.start_at}"
         )
-        workers = self.begin_workers(options.traffic, f"{options.start_at}-{'+'.join(options.steps)}", flags)
-        busy = []
-        for number, step in enumerate(options.steps):
-            busy.append(f"{step} {self.play(step, options.start_at + number * options.step_seconds):.0%}")
-        print("CPU in use here during each fault:", ", ".join(busy))
+        workers = self.begin_workers(options.traffic, str(options.start_at), flags)
+        seconds = range(options.start_at, options.start_at + len(options.steps) * options.step_seconds)
+        roles = {"masters": self.masters, "nodes": self.nodes, "clients": workers}
+        usage: Any = {"role": "+".join(role for role in roles if roles[role]), "steps": options.steps, "seconds": []}
+        recorder = threading.Thread(target=record_usage, args=(seconds, usage["seconds"]), daemon=True)
+        recorder.start()
+        for step, begins in zip(options.steps, seconds[:: options.step_seconds], strict=True):
+            self.play(step, begins)
+        recorder.join()
+        (options.out / f"{options.traffic}-{options.start_at}.{options.host}.usage").write_text(json.dumps(usage))
         self.finish(workers)
 
     def victims(self, step: str) -> list[Server]:
-        if step.endswith("rack"):
-            return [server for server in self.masters + self.nodes if server.rack == 0]
+        servers = self.masters + self.nodes
+        if step.endswith("rack") and servers:
+            rack = self.addresses.index(self.status()["primary"]) if "primary" in step else -1
+            return [server for server in servers if server.rack == rack % self.options.racks]
         primary = self.status()["primary"] if self.masters and step != "quiet" else None
         return [master for master in self.masters if master.address == primary]
 
-    def play(self, step: str, begins: float) -> float:
-        """Gives the share of this machine's CPU that was in use while the fault lasted."""
+    def play(self, step: str, begins: float) -> None:
         third, freezes = self.options.step_seconds / 3, step.startswith("freeze")
-        sleep_until(begins + third * 0.75)
+        sleep_until(begins + third / 2)
         victims, wave = self.victims(step), [node for node in self.nodes if step == "wave" and node.is_in_wave]
         sleep_until(begins + third)
-        before = cpu_ticks()
         for server in victims + wave:
             server.signal(signal.SIGSTOP if freezes else signal.SIGKILL)
         for node in wave:
             self.launch(node)
         sleep_until(begins + 2 * third)
-        after = cpu_ticks()
         for server in victims:
             if freezes:
                 server.signal(signal.SIGCONT)
             else:
                 self.launch(server)
-        return 1 - (after[0] - before[0]) / max(1, after[1] - before[1])
 
     def report(self) -> None:
         files = sorted(self.options.out.rglob("*.*.json"))
@@ -200,14 +226,27 @@ class Machine:
             line = self.kvkeep(f"bench fleet merge --json {own}", "merge", stdout=subprocess.PIPE).communicate()[0]
             (self.options.out / f"{name}.json").write_bytes(line)
             merged = json.loads(line)
-            totals = ["workers", "filled_keys", "verified_keys", "lost", "wrong_bytes"]
+            totals = ["workers", "nodes_per_load", "filled_keys", "verified_keys", "lost", "wrong_bytes"]
             print(f"{name}:", ", ".join(f"{key} {merged[key]}" for key in totals if key in merged))
-            for number in range(1, name.count("+") + 2) if "step_1_on_time_share" in merged else []:
-                step = {key.removeprefix(f"step_{number}_"): value for key, value in merged.items()}
-                print(
-                    "  gets {on_time_share:.1%} on time, worst second {worst_second:.0%}, {on_time_gets_per_s:.0f}/s; "
-                    "puts {put_on_time_share:.1%}, slowest {put_max_ms:.0f} ms".format(**step)
-                )
+            machines = [json.loads(file.read_text()) for file in self.options.out.rglob(f"{name}.*.usage")]
+            if machines and "step_1_on_time_share" in merged:
+                report_steps(merged, machines)
+
+
+def report_steps(merged: dict[str, Any], machines: list[Any]) -> None:
+    steps = machines[0]["steps"]
+    length = len(machines[0]["seconds"]) // len(steps)
+    for number, step in enumerate(steps):
+        prefix = f"step_{number + 1}_"
+        figures = {key.removeprefix(prefix): value for key, value in merged.items() if key.startswith(prefix)}
+        print(
+            "  {}: gets {on_time_share:.1%} on time, worst second {worst_second:.0%}, {on_time_gets_per_s:.0f}/s; "
+            "puts {put_on_time_share:.1%}, slowest {put_max_ms:.0f} ms, {puts_per_s:.0f}/s".format(step, **figures)
+        )
+        for role in sorted({machine["role"] for machine in machines}):
+            own = [machine["seconds"][number * length :][:length] for machine in machines if machine["role"] == role]
+            most = {key: max(second[key] for seconds in own for second in seconds) for key in own[0][0]}
+            print(f"    most in a second on a machine of {role}:", ", ".join(f"{key} {most[key]}" for key in most))
 
 
 def rehearse(options: argparse.Namespace) -> None:

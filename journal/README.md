@@ -112,8 +112,15 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Yardstick](yardstick.md) | How is a deployment measured on one machine? |
 | | [Mooncake](mooncake.md) | Which of its settings make a fair comparison? |
 | | [Capacity beside Mooncake](capacity-beside-mooncake.md) | What does each carry, and what is left past capacity? |
+| | [The figures of 0.4.0](figures-of-0.4.0.md) | Which figures held on new seeds and an idle machine? |
 | | [The fall since c63b927](fall-since-c63b927.md) | Which commit deepened the collapse past capacity? |
 | | [Audit](audit.md) | Do recorded histories bear the promises out? |
+| | [Earlier scripts on 0.4.0](earlier-scripts-on-0.4.0.md) | Do the faults that earlier testers found still show? |
+| | [The audit of 0.4.0](audit-of-0.4.0.md) | Do the promises hold through upgrades, lost racks and restores? |
+| | [Trying the manual](manual.md) | Where does a newcomer get stuck? |
+| | [Full scale](full-scale.md) | Do 6,000 clients and 400 nodes stay on time through faults? |
+| | [Seeds before 0.4.0](seeds-before-0.4.0.md) | What did the last sweeps of the simulator find? |
+| | [Sizes that were missed](sizes-that-were-missed.md) | Why did the core, the adapters and CI not shrink as planned? |
 | | [Many machines](many-machines.md) | What had loopback hidden? |
 | | [Bugs](bugs.md) | What did the tests and runs find, and what guards each fix? |
 | | [Adapters that trusted their callers](adapters-that-trusted-their-callers.md) | How did one user get another's attention state? |

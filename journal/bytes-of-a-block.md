@@ -55,4 +55,4 @@ The same loop drew each run's length from the saves of generated `long-agent` tr
 
 Both were still rising. With no reads the policy keeps short runs longer, so the same blocks came to have 41% and 28% more records. Rows that long runs leave vacant probably add to it,
 since a page serves one length and goes back only when it is empty. When runs of all lengths were given the same room on disk, the blocks fell by a fifth and memory did not fall at all.
-The next steps are to measure this with reads, and to move rows out of sparse pages, as is done for records.
+[Longer runs](bugs/b823-the-record-limit-overfilled-memory.md) levelled off near 49 bytes a block at 87 million blocks. The next step is to move rows out of sparse pages, as is done for records.

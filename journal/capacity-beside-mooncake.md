@@ -1,5 +1,7 @@
 # Capacity beside Mooncake 0.3.15
 
+[Later runs on three new seeds](figures-of-0.4.0.md) replace the headlines here: 87 passes, and 92 fails.
+
 [The latest runs](#with-reno-and-the-new-cuts) pass at 92 on three seeds. [The surges](#a-surge) and [agents' traffic](#agents) were measured after them, and the rest of this entry before.
 
 The target was 110 requests a second through a failover, with both shares above 95%. **It is missed.** kvkeep passes at 82 on three new seeds, and at 92

@@ -58,6 +58,25 @@ gives the same in every layout, beats Huffman with a table for each chunk, and n
 - **Levels by `pext` and `pdep`** were not built. NEON lacks them, and they are very slow on Zen 2, which is among the CPUs
   that have AVX2 but not AVX-512. Packing bytes needs only a shuffle, and makes escapes just the last level, with no branch.
 
+## What each type gains
+
+| Values | Ratio |
+|---|---|
+| bfloat16 | 1.47 |
+| float16 | 1.15 |
+| float32 | 1.19 |
+| fp8 e4m3, e5m2 | 1.16, 1.35 |
+| 8 KiB blocks of zeros | 2,700 |
+| Random, compressed or encrypted bytes | 1 |
+
+bfloat16 gave 1.466 to 1.476 on the keys and values of SmolLM2-135M and -360M, GPT-2, DistilGPT2, Pythia-160M and
+Flan-T5-base. All but the last were measured in five layouts (vLLM's two, SGLang's, LMCache's and transformers'), which made no
+difference in the third decimal. Only SmolLM2-135M and GPT-2 were used for tuning, and on other text than the rest. The
+other types are from the two SmolLM2 models, with fp8 cast from bfloat16 at a scale of 1.
+
+No larger model was measured. Channels of very different scales cost some of the gain: normal values whose channels'
+scales have a spread (one standard deviation) of 2x give 1.435, and of 4x give 1.358.
+
 ## Memory, not arithmetic
 
 The first version encoded at 6.7 GB/s, and a profile put 57% of that time on its two loads. It read a block in one burst, and

@@ -1,7 +1,7 @@
 # How do slow workers, slow drives and saves stay out of each other's way?
 
 **Chosen:** peers queue by the pace that they have shown, and take a turn on their drive and on the link at once. Below that, a short device
-queue puts reads first. The threads stay, and tmpfs takes the drive's path. [Figures](../docs/figures.md#drives) has the latest results.
+queue puts reads first. The threads stay, and tmpfs takes the drive's path. Figures (`git show 6b3d1a5:docs/figures.md`) has the latest results.
 
 ## The problem
 

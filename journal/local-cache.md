@@ -102,3 +102,10 @@ average of 40 on 32 cores:
 |---|---|---|
 | A snapshot at each turn (7bf2ef4) | 898, 1,030 and 1,109 ms | 46 to 56 µs |
 | In the background | 43, 49 and 133 ms | 54 to 63 µs |
+
+## A test that counted on the clock
+
+`a_crowd_fetches_each_object_once` allowed 109 fetches of 100 objects, and once counted 112 beside the other tests. It passed 100 of 100 runs alone, and three beside
+eight busy loops on its two cores. Pausing its process 25 times for 70 ms gave 113 in one run of three: a sharer that is silent for 50 ms loses its claims, as designed.
+So no count is right for every machine. The test now gives its sharers endless patience and demands exactly 100, which held in three runs with those pauses.
+A second test shows that a sharer which is slow but running keeps its claim, which the old bound had covered by the way.

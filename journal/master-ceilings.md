@@ -20,6 +20,7 @@ The hit rate was not measured at such sizes. The test checks the arithmetic, up 
 It was 200 million, which is 26 GB. So a master with 8 GB was killed before it evicted, and one with 512 GB evicted at a twentieth of what it could hold.
 It is now what fits in three quarters of the machine's memory, or of its control group's if that is less. That is 201 million on 32 GiB.
 A catalog of runs takes 141 bytes for each record that it counts as, and so 83% of the memory. Only the primary's limit counts, so a standby still needs as much memory as its primary.
+That proved [too little slack](bugs/b823-the-record-limit-overfilled-memory.md), and the default has been halved.
 
 ## A returning standby held two catalogs (O9)
 

@@ -6,7 +6,7 @@ host's congestion control. Both of those have [since changed](hand-offs-and-paci
 ## The problem
 
 A node should spend 0.4 s of CPU on each GB that it reads and sends. It spent 1.4, and 7bf2ef4 had been quoted at 0.9. That was no
-regression: the two figures came from different machines. [Side by side](../docs/figures.md#drives), 7bf2ef4 costs more.
+regression: the two figures came from different machines. Side by side (`git show 6b3d1a5:docs/figures.md`), 7bf2ef4 costs more.
 
 All figures are from 10 cores of a Zen 5 virtual machine, with TLS over veth, a loop device over memory, and 8 clients that get objects of
 8 MB. Other work held the other 22 cores at load averages of 60 to 300, which moves every figure by a tenth or more.

@@ -63,11 +63,11 @@ Neither disks nor connections broke anything. What runs out, in order, by arithm
 |---|---|---|
 | A cold start of 15 s. One thread reads the snapshot | 1 billion blocks | 200 s, and as long for a standby's load |
 | Saves, on [one thread](run-speed.md) | 4 times the agent fleet's 156,000 a second | |
-| Memory | 11 billion blocks in three quarters of 512 GB | 460 GB |
+| Memory, at [256 bytes a record](bugs/b823-the-record-limit-overfilled-memory.md), with a run of 24 counting as six | 6 billion blocks in three quarters of 512 GB | 830 GB, on a machine of 1.1 TB |
 | `--max-records`, which stops at 4 billion | 16 billion blocks | |
 | `--max-connections`, 32,768 by default | 30,000 clients and 2,000 nodes just fit | |
 
-So starts and memory call for groups before speed does. Sixteen groups would each hold 800 million blocks in 28 GB, and start in 13 s. They take all that is listed below, and one thing more: a lone `get` or `remove` of a packed block names no chain, so its key must carry its route.
+So starts and memory call for groups before speed does. Sixteen groups would each hold 800 million blocks, and start in 13 s. Each takes 28 GB when it has just filled, and the default limit allows it 51 GB, on a machine of 68. They take all that is listed below, and one thing more: a lone `get` or `remove` of a packed block names no chain, so its key must carry its route.
 
 ## Ten times the fleet, on paper
 

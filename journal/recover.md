@@ -111,7 +111,7 @@ The simulated operator now runs `recover` whenever `status` asks for either reas
 see only one master and some nodes gone, and must go on too. So both run.
 
 - With a minority of the witnesses, the recovered side is another cluster, and starts empty. Neither ever serves the other's values, and a client that reaches both refuses both.
-- With a majority, the other side can remove and replace nothing. Until it meets a fenced disk or a recovered master it can still read its own disks, and save keys that it holds
+- With a majority, the other side can remove and replace nothing, unless [a witness's clone](seeds-before-0.4.0.md#the-split) runs there. Until it meets a fenced disk or a recovered master it can still read its own disks, and save keys that it holds
   no value for. Stopping that would take the witnesses' word for every get and put. When a disk on which it did so mounts on the recovered side, its mark raises `history_lost`.
   So does a mark of entries that confirmed nothing, which costs the cache for no reason. Ignoring such marks once the roll call has ended would keep the cache, and was rejected:
   a key that both sides had saved would keep the earlier value.

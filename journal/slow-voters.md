@@ -68,6 +68,7 @@ A master that lags now gets none, which is like losing them. Of eight rounds of 
 
 `stories/slow_link.rs` guards it, with 2,000 puts a second and a link of 20 kB/s. Without the fix the queue before that link grows to 87 s in 50 s.
 With it, the queue reaches 17 s before the standby is named at about 7 s, and is down to a second by 34 s. So briefings still queue freely until then.
+That is left. It only delays that standby, which answers nothing while it lags, and a window for briefings would need a new message.
 The test's drafts guessed wrongly that the queue would be under 1 s by 20 s, and then by 40 s: the log alone keeps it at up to 1.02 s.
 
 **B774 came from that fix.** A standby that had caught up answered from its last briefing until the next arrived, however old that was. It called a disk hidden

@@ -13,7 +13,8 @@ A trial as a new user (model-run) found five faults. Each now has a test in a re
 ## A second person's check
 
 On 22 nodes with credentials we asked for 10 new keys, 90 while the masters were frozen, and 27 on dead disks. `watch` and `status` both gave 5.8%, 70.9% and 23.3%, for a true 7.9%, 70.9% and 21.3%.
-The masters had counted 40 hidden blocks. We have not found out why.
+The masters had counted 40 hidden blocks. A master that wakes answers and counts the lookups that reached it while it was frozen, though their callers have gone, which is the likely cause.
+In a repeat, 100 gets with 20 on a dead disk counted exactly 20 hidden, three times. A batch of the same 100 that timed out at frozen masters added 80 hits and 20 hidden.
 
 **B742.** The metrics, and so the dashboard, had only the five sampled causes. They now have `not_loaded` and `unanswered` too. `status` also lists the witnesses' seats.
 

@@ -45,3 +45,5 @@ heavily overloaded machine. No run had wrong bytes.
 
 The noise is larger than the limit of 5%, so this does not prove that it is met. Repeat it on an idle machine. Nothing has been
 tuned. Reading every number through `i128` is the first thing to try.
+
+[On an idle machine](figures-of-0.4.0.md#the-wires-encoding) puts cost the same as before, and lookups 3 to 6% more.

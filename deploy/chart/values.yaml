@@ -1,4 +1,4 @@
-# docs/kubernetes.md explains these. The secrets RELEASE-master, -node, -operator and -monitor must exist.
+# docs/kubernetes.md is the guide to installing. The secrets RELEASE-master, -node, -operator and -monitor must exist.
 
 image:
   # Required: where you pushed the image that scripts/package builds.
@@ -26,7 +26,7 @@ master:
   # 1, 3 or 5. Run `kvkeep masters add` after raising it, and `kvkeep masters remove` before lowering it.
   replicas: 3
   cpu: 4
-  # The request and the limit, in Mi or Gi. It sets --max-records: 128 bytes each, after 1Gi for the rest.
+  # The request and the limit, in Mi or Gi. It sets --max-records: 256 bytes each, in three quarters of it.
   memory: 16Gi
   # An SSD. Empty means the cluster's default class.
   storageClass: ""
@@ -51,6 +51,7 @@ node:
   # False if only engines lend their disks.
   enabled: true
   # Either a folder on each drive, which must exist. Then a node runs on every machine that `nodeSelector` picks.
+  # A node does not start without its folders, so it never fills the system disk when a drive has failed to mount.
   hostPaths: []
   # Gives those folders to the node's user. Empty if they already belong to user 65532.
   chownImage: docker.io/library/busybox:1.37

@@ -2,7 +2,7 @@
 
 **Found by.** Timing the fixes of eviction against c63b927 (model-run). It was new with them.
 
-**How it showed.** In the ballast phases of the `bench fleet` command in [the figures](../../docs/figures.md#what-the-latest-fixes-cost), the
+**How it showed.** In the ballast phases of the `bench fleet` command in the figures (`git show 6b3d1a5:docs/figures.md`), the
 primary's core thread stood still for 5 to 60 s. It was replaced, and its successor stood still too. That was in 4 of 6 runs, at eba5bb9 and
 72001e5, on an idle machine. Backtraces were nearly all in `Evictions::evict_all_of`, under `Placement::place`.
 

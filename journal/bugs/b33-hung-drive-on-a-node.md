@@ -17,6 +17,6 @@ The scheduler learns nothing from a transfer that a pause of its drive overlappe
 **After SIGKILL.** A thread that hung in the kernel kept all of the process's descriptors, and so its other disks' locks and its port. Each disk's I/O now runs on threads whose table of
 descriptors holds only that disk. The hung disk stays locked, since a write to it may still land. The test is `as_root_a_node_that_is_killed_while_a_drive_hangs_keeps_only_that_disk`.
 
-**Cost.** Each I/O passes to another thread and back, and a busy disk has up to twice the threads. [Gets and puts](../../docs/figures.md#what-the-latest-fixes-cost) were up to a tenth slower. Disks on tmpfs are spared that. So are kernels before 5.9, which lack `close_range` and behave as before.
+**Cost.** Each I/O passes to another thread and back, and a busy disk has up to twice the threads. Gets and puts (`git show 6b3d1a5:docs/figures.md`) were up to a tenth slower. Disks on tmpfs are spared that. So are kernels before 5.9, which lack `close_range` and behave as before.
 
 **Considered.** Giving the disk threads themselves such a table. They wake the lanes through descriptors that are made later. A thread that only holds the lock would free it while writes are in flight.

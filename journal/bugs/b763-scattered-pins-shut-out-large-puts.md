@@ -29,5 +29,5 @@ Placing kept objects at one end of the disk was weighed and not built. A keep or
 **Tests.** `scattered_keeps_move_aside_for_large_puts_on_a_full_disk`, `scattered_keeps_move_aside_while_small_puts_are_always_under_way` and
 `one_tenants_scattered_keeps_are_moved_whole_for_anothers_large_puts`.
 
-**After a review** (model-run), a disk rests whenever it gives up on moving its pins, since each large put could otherwise evict there in vain. That has no test of its own,
-and for those 10 s the disk joins no holes for smaller puts either. The process test that expected `DECLINED` among scattered pins now expects `SAVED`.
+**After a review** (model-run), a disk rests whenever it gives up on moving its pins, since each large put could otherwise evict there in vain. That held up smaller puts too,
+which [B822](b821-large-puts-evicted-in-vain.md) ended. The process test that expected `DECLINED` among scattered pins now expects `SAVED`.

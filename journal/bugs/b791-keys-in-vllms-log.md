@@ -8,4 +8,4 @@
 
 **Test.** `test_what_vllm_logs_of_a_failed_step_opens_no_object`.
 
-**What is left.** By its source, LMCache's own plan carries tokens and the salt's digest into the same log, and its metrics are labelled with that digest. The docs say so.
+**What is left.** LMCache's metrics are labelled with the salt's digest, as the docs say. Its plan in the same log was [B824](b824-small-leads.md).

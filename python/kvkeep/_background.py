@@ -36,6 +36,8 @@ class BackgroundSaver:
     A save's buffers must stay unchanged until its `on_done` is called, unless it was given `copy=True`. Callbacks run
     on the saver's thread. `timeout`, `copies`, `ttl` and `pin` are those of `Client.put`, for every save. So is `keep`,
     unless a save has its own. In a callback, `last_cause` speaks of that save.
+
+    `flush` and `close` wait for the saves under way, also in a signal's handler. In a callback they return at once.
     """
 
     def __init__(

@@ -267,7 +267,11 @@ class Client:
     def read_into(
         self, location: Location, buffer: Buffer, *, timeout: float | None = None, recompute_rate: float | None = None
     ) -> Result:
-        """Reads that very object, or gives `MISS` or `UNAVAILABLE`, however old the location is."""
+        """Reads that very object, or gives `MISS` or `UNAVAILABLE`, however old the location is.
+
+        It asks the node, which may still have an object that was just removed. A client with a local cache looks the
+        key up first.
+        """
         return noted(to_results(self._native.read_into(location, buffer, timeout, recompute_rate)))[0]
 
     def remove(self, key: Key, *, timeout: float | None = None) -> Status:

@@ -53,6 +53,9 @@ class Queue:
     """Calls that return an id at once, and later exactly one `Completion`. Made by `Client.queue`.
 
     Each `submit_` method means what the `Client` method of its name does. Any thread may submit, poll and cancel.
+
+    If a signal's exception, such as `KeyboardInterrupt`, comes out of `poll`, the completions are still there. A
+    `submit_` call that raises leaves nothing running.
     """
 
     def __init__(self, client: _native.Client) -> None:

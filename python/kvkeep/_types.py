@@ -31,7 +31,11 @@ class Array(Protocol):
 Key: TypeAlias = bytes | str
 Piece: TypeAlias = "SupportsBuffer | Array | Tensor | Span"
 Buffer: TypeAlias = "Piece | Sequence[Piece]"
-"""Contiguous memory, or a list of pieces taken as their concatenation. Only a tensor's memory is copied."""
+"""Contiguous memory, or a list of pieces taken as their concatenation. Only a tensor's memory is copied.
+
+A put copies a tensor as it begins. A get copies its hit into one as it returns, is polled or is cancelled. Lazily
+negated or conjugated views are refused, and so are the packed types `quint4x2` and `quint2x4`.
+"""
 
 
 class Status(enum.Enum):
@@ -45,6 +49,9 @@ class Status(enum.Enum):
     """Another put of this key is under way."""
     DECLINED = 3
     """Not stored, to stay within a disk's write budget, or as the tail of a prompt larger than the cache.
+
+    A put is also declined if the nodes are busy with likelier blocks, or if its room would cost another tenant's
+    objects.
 
     With `keep` it means not kept, and the object may be stored all the same.
     """

@@ -320,7 +320,7 @@ def test_placement_labels_and_digests_reach_every_object(checkout):
 
 def test_memory_settings_fit_the_limits(checkout):
     text = render("master.memory=2.5Gi,node.memory=4096Mi,node.settings.bandwidth=5000000000").stdout
-    assert f"--max-records={1536 * 2**20 // 128}" in text and "--ram-cache=768MiB" in text
+    assert f"--max-records={1920 * 2**20 // 256}" in text and "--ram-cache=768MiB" in text
     assert "--bandwidth=5000000000" in text
 
 

@@ -17,6 +17,7 @@ os.environ |= QUIET | vllm_environment(threads=1)
 import vllm_models as models
 from vllm import LLM, SamplingParams
 from vllm.distributed.kv_transfer import get_kv_transfer_group
+from vllm.logging_utils.dump_input import prepare_object_to_dump
 from vllm.lora.request import LoRARequest
 from vllm.v1.request import RequestStatus
 
@@ -160,6 +161,20 @@ def test_a_request_stores_no_more_than_it_allows(engine, params, chunks):
     engine.ask(prompt := tokens(next(SEEDS), 600), extra_args={"kv_transfer_params": params})
     engine.assert_loads(prompt, chunks)
     engine.assert_loads(prompt, 2)
+
+
+def test_what_vllm_logs_of_a_failed_step_has_no_salt_or_tokens(engine, monkeypatch):
+    schedule, shown, prompt = engine.scheduler.schedule, [], tokens(next(SEEDS), 600)
+
+    def dumping(*arguments, **options):
+        plan = (step := schedule(*arguments, **options)).kv_connector_metadata
+        text = prepare_object_to_dump(step)
+        shown.extend(secret in text for it in plan.requests for secret in (it.cache_salt, repr(it.op.token_bytes)))
+        return step
+
+    monkeypatch.setattr(engine.scheduler, "schedule", dumping)
+    engine.ask(prompt, salt="alice")
+    assert set(shown) == {False}
 
 
 def test_a_hit_that_vllm_discards_does_not_count_as_computed(engine):

@@ -6,7 +6,9 @@ With `--control` it leaves the trigger out. Some need root. `open.txt` lists the
 
 import os
 import re
+import runpy
 import signal
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -69,6 +71,13 @@ if CASES:
     @pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
     def test_bug(case, runs):
         shows(case, runs)
+
+
+@pytest.mark.parametrize("folder", ["cluster", "disks"])
+def test_a_rig_claims_its_ports_as_local_clusters_do(folder):
+    free_address = runpy.run_path(str(HERE / folder / "rig.py"))["free_address"]
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as rival, pytest.raises(OSError, match="in use"):
+        rival.bind(f"\0kvkeep-port-{free_address().split(':')[1]}")
 
 
 def test_the_readme_lists_exactly_these_bugs():

@@ -122,10 +122,11 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
     for id in chosen {
         let disk =
             status.namespaces.iter().find(|disk| disk.id == *id).with_context(|| format!("{id} was forgotten"))?;
+        // First, since a replaced primary's view from before the drain may show the disk as empty.
+        ensure!(disk.draining, "the drain of {id} was cancelled");
         if disk.is_empty() {
             continue;
         }
-        ensure!(disk.draining, "the drain of {id} was cancelled");
         let has = |kind: &str| status.problems.iter().any(|it| it.kind == kind && it.subject == id.to_string());
         let is_stuck = has("copies_stuck");
         match disk.state {

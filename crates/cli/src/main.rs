@@ -175,8 +175,8 @@ fn main() -> ExitCode {
     if let Some(program) = env::current_exe().ok().or(argv.first().map(Into::into)) {
         kvkeep_cluster::set_program(&program);
     }
-    let cli = match parse(argv) {
-        Ok(cli) => cli,
+    let (cli, file) = match parse(argv) {
+        Ok(parsed) => parsed,
         Err(error) => {
             let _ = error.print();
             return ExitCode::from(error.exit_code() as u8);
@@ -188,6 +188,7 @@ fn main() -> ExitCode {
     let Err(error) = run(cli.command) else { return ExitCode::SUCCESS };
     let code = exit::code(&error);
     if code != 0 && serves {
+        let error = settings::blame_file(error, &file);
         // A server that has failed must end, even if nobody reads why.
         kvkeep_telemetry::log_line(format!("error: {error:#}\n").as_bytes());
     } else if code != 0 {
@@ -198,10 +199,11 @@ fn main() -> ExitCode {
 }
 
 /// Also starts the logs and, for a server, the metrics.
-fn parse(mut argv: Vec<OsString>) -> Result<Cli, clap::Error> {
+fn parse(mut argv: Vec<OsString>) -> Result<(Cli, settings::FileSettings), clap::Error> {
     let command = settings::extend(Cli::command());
     let bad_setting = |error| clap::Error::raw(clap::error::ErrorKind::InvalidValue, format!("{error:#}\n"));
-    argv.extend(settings::from_file(&command, &argv).map_err(bad_setting)?);
+    let file = settings::from_file(&command, &argv).map_err(bad_setting)?;
+    argv.extend(file.flags.iter().map(Into::into));
     let matches = command.try_get_matches_from(argv)?;
     let cli = Cli::from_arg_matches(&matches)?;
     let serves = matches.subcommand_name().is_some_and(|name| settings::SERVERS.contains(&name));
@@ -209,7 +211,7 @@ fn parse(mut argv: Vec<OsString>) -> Result<Cli, clap::Error> {
     if serves {
         kvkeep_telemetry::record_metrics();
     }
-    Ok(cli)
+    Ok((cli, file))
 }
 
 fn meet_resource_limits() {

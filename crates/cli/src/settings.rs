@@ -40,20 +40,38 @@ pub fn extend(command: Command) -> Command {
     })
 }
 
+#[derive(Default)]
+pub struct FileSettings {
+    path: PathBuf,
+    pub flags: Vec<String>,
+}
+
 /// The flags that the settings file adds to `argv`, if it names a server and a file.
-pub fn from_file(command: &Command, argv: &[OsString]) -> anyhow::Result<Vec<OsString>> {
+pub fn from_file(command: &Command, argv: &[OsString]) -> anyhow::Result<FileSettings> {
     // What is required may be in the file. Any other mistake is reported by the real parse.
     let mut lenient = command.clone().mut_subcommands(|server| server.mut_args(|flag| flag.required(false)));
-    let Ok(matches) = lenient.try_get_matches_from_mut(argv) else { return Ok(Vec::new()) };
+    let Ok(matches) = lenient.try_get_matches_from_mut(argv) else { return Ok(FileSettings::default()) };
     let Some((name, given)) = matches.subcommand().filter(|(name, _)| SERVERS.contains(name)) else {
-        return Ok(Vec::new());
+        return Ok(FileSettings::default());
     };
     let server = lenient.find_subcommand(name).expect("it was just parsed");
     let settings: Vec<_> = server.get_arguments().filter(|flag| flag.get_env().is_some()).collect();
     check_environment(&settings)?;
-    let Some(path) = given.get_one::<PathBuf>(CONFIG) else { return Ok(Vec::new()) };
+    let Some(path) = given.get_one::<PathBuf>(CONFIG) else { return Ok(FileSettings::default()) };
     let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    flags(&text, &settings, given).with_context(|| format!("in {}", path.display()))
+    let flags = flags(&text, &settings, given).with_context(|| format!("in {}", path.display()))?;
+    Ok(FileSettings { path: path.clone(), flags })
+}
+
+/// Names the file if a server's error blames a flag that came from there.
+pub fn blame_file(error: anyhow::Error, file: &FileSettings) -> anyhow::Error {
+    let message = format!("{error:#}");
+    let mut blamed =
+        message.split(|it: char| !it.is_alphanumeric() && it != '-').filter_map(|it| it.strip_prefix("--"));
+    match blamed.find(|name| file.flags.iter().any(|flag| flag[2..].split('=').next() == Some(name))) {
+        Some(name) => error.context(format!("in {}: the setting {name:?}", file.path.display())),
+        None => error,
+    }
 }
 
 /// Only a near miss is an error, since others use the prefix too: Kubernetes does, for a service called kvkeep.
@@ -68,7 +86,7 @@ fn check_environment(settings: &[&Arg]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Vec<OsString>> {
+fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Vec<String>> {
     let names = || settings.iter().filter_map(|flag| flag.get_long()).filter(|&name| name != CONFIG);
     let mut flags = Vec::new();
     // The parser's own message quotes the line, and the file may be a credential given by mistake.
@@ -87,7 +105,7 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
         if let ArgAction::SetTrue = flag.get_action() {
             let on = text_of(&value).and_then(|text| parse_switch(&text).ok());
             let on = on.with_context(|| format!("the setting {key:?} is true or false"))?;
-            flags.extend(on.then(|| format!("--{name}").into()));
+            flags.extend(on.then(|| format!("--{name}")));
             continue;
         }
         let values = value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice);
@@ -98,7 +116,7 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
         for value in values {
             let text = text_of(value).with_context(|| format!("the setting {key:?} takes text or a number"))?;
             check_value(flag, &text).with_context(|| format!("the setting {key:?}"))?;
-            flags.push(format!("--{name}={text}").into());
+            flags.push(format!("--{name}={text}"));
         }
     }
     Ok(flags)

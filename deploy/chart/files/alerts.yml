@@ -1,4 +1,4 @@
-# For a Prometheus that watches one cluster. docs/operations.md says what to do about each failure.
+# For a Prometheus that watches one cluster. docs/operations.md and docs/monitoring.md say what to do about each failure.
 groups:
   - name: kvkeep
     rules:

@@ -1,7 +1,8 @@
 {{- $master := .Values.master }}
 {{- $self := list . "master" }}
-{{- $records := mul (sub (include "kvkeep.mebibytes" $master.memory) 1024) 8192 }}
-{{- if le $records 0 }}{{ fail "master.memory must be over 1Gi." }}{{ end }}
+{{- $mebibytes := int64 (include "kvkeep.mebibytes" $master.memory) }}
+{{- $records := mul $mebibytes 3072 }}
+{{- if le $mebibytes 1024 }}{{ fail "master.memory must be over 1Gi." }}{{ end }}
 {{- $settings := dict "max-records" (min $records 4000000000) "log-format" "json" }}
 {{- /* A master is ready only while it is in the group, and deleting several of those at once can stop the rest. */}}
 {{- range $index := untilStep (int $master.replicas) 5 1 }}

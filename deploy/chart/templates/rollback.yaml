@@ -1,4 +1,6 @@
-{{- /* A rollback renders nothing anew, so master.yaml can't refuse a lower count there. It runs this revision's hook. */}}
+{{- /* A rollback renders nothing anew, so master.yaml can't refuse a lower count there. It runs this revision's hook.
+The hook removes the masters that this revision lacks, and fails the rollback if it can't. With no primary at all, it does nothing.
+It runs this revision's image. If that is older than the chart, it fails: remove the masters yourself, and use --no-hooks. */}}
 {{- if and .Values.console.enabled (lt (int .Values.master.replicas) 5) }}
 {{- $metadata := include "kvkeep.metadata" (list . "rollback") | fromYaml }}
 {{- $_ := set $metadata.annotations "helm.sh/hook" "pre-rollback" }}

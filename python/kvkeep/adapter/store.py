@@ -1,4 +1,8 @@
-"""The cluster as an engine may see it: once started, every fault in it is a miss, and no call raises."""
+"""The cluster as an engine may see it: once started, every fault in it is a miss, and no call raises.
+
+An outage begins when a lookup gets no answer. Lookups are then skipped, while a thread tries the masters until they
+answer. Saves wait out its first `timeout` seconds, and are then dropped.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,13 @@
-"""The identity of a checkpoint: its contents or its commit on the Hub, never its name."""
+"""The identity of a checkpoint: its contents or its commit on the Hub, never its name.
+
+- A Hub model is known by its commit. Under `HF_HUB_OFFLINE` its files must match the cache's list of that commit, or it
+  counts as a local folder.
+- A local folder or file is known by the SHA-256 of its files, but for documents and the tokenizer.
+- Files that were touched while vLLM started, even by `chmod`, are known by the tensors in memory instead. So are all
+  local files if `VLLM_PLUGINS` leaves out `kvkeep`. Such a server shares only with others in the same case, and on a
+  CPU with none.
+- Weights from object storage or ModelScope, and dummy or streamed ones, are known by `model_id` alone.
+"""
 
 from __future__ import annotations
 

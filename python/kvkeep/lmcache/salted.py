@@ -14,6 +14,7 @@ from typing import Any
 from weakref import WeakSet
 
 from lmcache.integration.vllm.lmcache_mp_connector import LMCacheMPConnector, LMCacheMPRequestState
+from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPConnectorMetadata
 from vllm.distributed import get_pp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
@@ -349,5 +350,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         self.worker_adapter.finish_copies()
 
 
+# vLLM logs a step that fails, with every field of each object that lacks this method. A salt and tokens make a key.
+LMCacheMPConnectorMetadata.anon_repr = LMCacheMPConnectorMetadata.__repr__
 # `MultiConnector` finds the class of each child's statistics by its name alone.
 KVConnectorFactory.register_connector("LMCacheConnector", "kvkeep.lmcache.vllm", "LMCacheConnector")

@@ -1,4 +1,8 @@
-"""What the local cache holds, in vLLM's own KV events."""
+"""What the local cache holds, in vLLM's own KV events.
+
+A prompt is announced when its request has ended. A fair weight for a router to give a medium is the share of the
+prefill that a hit saves: 1 minus the time to load a token over the time to compute it.
+"""
 
 from __future__ import annotations
 

@@ -1,4 +1,8 @@
-"""A router's hints, which come with a request: `kvkeep.prefetch` brings a prompt's state to this machine."""
+"""A router's hints, which come with a request: `kvkeep.prefetch` brings a prompt's state to this machine.
+
+A prefetch reads what a load would, for every rank, and takes no GPU blocks. It ends `timeout` after its hint came.
+`token_ids` are taken under the request's LoRA adapter, and by default under its salt.
+"""
 
 from __future__ import annotations
 

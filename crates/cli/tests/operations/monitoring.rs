@@ -1,8 +1,14 @@
 //! Metrics, health checks, and who may see them.
 
-use std::{collections::BTreeSet, fs, path::Path, process::Command};
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::Command,
+};
 
-use kvkeep_cluster::Spec;
+use kvkeep_cluster::{Spec, spawn_tied};
 use kvkeep_protocol::{Address, limits::MAX_PREFIX_BATCH};
 
 use crate::support::*;
@@ -213,6 +219,30 @@ fn with_credentials_only_a_monitor_or_an_operator_sees_more_than_health() {
             [true, true, false, false]
         );
     }
+}
+
+#[test]
+fn with_credentials_watch_serves_the_page_through_a_failover() {
+    let mut site = Site::secured(spec(3, 1));
+    let mut watch = command(["watch", "--masters", &site.cluster.masters_flag(), "--credentials"]);
+    watch.arg(site.credentials().unwrap().join("operator.pem"));
+    let mut watch = spawn_tied(watch).unwrap();
+    let mut lines = BufReader::new(watch.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let address_in = |line: String| line.strip_prefix("The status page is at http://")?.strip_suffix('/')?.parse().ok();
+    let page: Address = lines.find_map(address_in).expect("watch prints its address");
+    let (code, html) = get(&page, "/");
+    assert!(code == 200 && html.contains(r#"id="headline""#), "{html}");
+
+    let shows = |tenant: &str| get(&page, "/status.json").1.contains(&format!("{tenant:?}"));
+    save(&site.client("acme"), "key");
+    eventually("the first tenant", || shows("acme"));
+    assert!(!shows("rival"));
+    let primary = site.cluster.primary().unwrap();
+    site.cluster.masters[primary].kill();
+    save(&site.client("rival"), "key");
+    eventually("a tenant that only the new primary has seen", || shows("rival"));
+    watch.kill().unwrap();
+    watch.wait().unwrap();
 }
 
 #[test]

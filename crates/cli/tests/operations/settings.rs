@@ -79,6 +79,9 @@ fn a_mistake_is_named_and_nothing_is_made() {
         ("log = 'kvkeep_net=trace,verbose'", "\"verbose\" is not a level"),
         ("join = 'perhaps'", "true or false"),
         ("lease = ['1s', '2s']", "takes one value"),
+        ("lease = '1ms'", "in settings.toml: the setting \"lease\": --lease must be over"),
+        ("election_timeout = '1ms'", "in settings.toml: the setting \"election-timeout\""),
+        ("listen = '127.0.0.1:1'\nmasters = ['127.0.0.1:2']", "in settings.toml: the setting \"masters\""),
         ("lease = ", "line 1"),
         ("listen = '0.0.0.0:0'\nadvertise = '127.0.0.1:1'", "needs credentials"),
     ] {

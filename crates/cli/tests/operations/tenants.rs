@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, fs, ops::Range};
 
-use kvkeep::{Cause, Client, Status};
+use kvkeep::{Cause, Client, Config, Status};
 use kvkeep_cluster::Spec;
 use kvkeep_protocol::objects::NoRoom;
 
@@ -131,4 +131,20 @@ fn the_purge_command_waits_through_a_failover() {
         site.cluster.masters[primary].kill();
         assert!(purge.wait_with_output().unwrap().status.success());
     });
+}
+
+#[test]
+fn with_credentials_an_encrypted_object_outlasts_a_restart_and_is_not_on_the_disk_in_the_clear() {
+    let mut site = Site::secured(Spec { disk_size: 8 << 20, ..spec(1, 1) });
+    let encrypting = |site: &Site, tenant| Client::new(Config { encrypt: true, ..site.config(tenant) }).unwrap();
+    save(&encrypting(&site, "acme"), "private");
+    save(&site.client("acme"), "public");
+    site.cluster.stop_all();
+    let disk = fs::read(&site.cluster.nodes[0].data).unwrap();
+    let is_on_disk = |body: Vec<u8>| disk.windows(32).any(|window| window == &body[1000..1032]);
+    assert_eq!(["private", "public"].map(body).map(is_on_disk), [false, true]);
+
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    assert_eq!(["acme", "rival"].map(|tenant| holds(&encrypting(&site, tenant), "private")), [true, false]);
 }

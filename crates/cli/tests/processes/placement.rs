@@ -101,6 +101,12 @@ fn large_put_among_small(with_pins: bool) -> Result<()> {
     pinned.try_put(&pinning(&rig.client))?;
     (0..3).try_for_each(|_| rig.all_hit(&hot))?;
 
+    if with_pins {
+        let too_large = Objects::new("too large", 1, &[capacity / 2 * 95 / 100]);
+        let status = too_large.try_put(&rig.client.with_timeout(PATIENCE))?[0].status;
+        assert_eq!((status, small.hits(&rig.client)?.len()), (Status::Unavailable, small.len()));
+    }
+
     let large = Objects::new("large", 1, &[LARGE]);
     let status = large.try_put(&rig.client.with_timeout(PATIENCE))?[0].status;
     let evicted = (small.len() - small.hits(&rig.client)?.len()) * 16 * KIB;

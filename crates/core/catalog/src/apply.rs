@@ -18,6 +18,8 @@ pub enum Change {
     Reported(Confirmed),
     /// The namespace has become dormant, or is being forgotten.
     Hidden(NamespaceNumber),
+    /// A namespace's drain has begun or ended, or its rack has been set.
+    Rearranged,
     /// The namespace is gone, and its number free.
     Forgotten(NamespaceNumber, NamespaceId),
     /// A further copy of an object has no hint of its own.

@@ -8,6 +8,12 @@
 //! ```
 //!
 //! The zeros are only in an uncompressed copy, whose chunks must all be full.
+//!
+//! - The secret is bytes 0 to 31 of the key's BLAKE3 hash, keyed for the tenant. The digest is bytes 32 to 47.
+//! - The cipher's key is the object id's BLAKE3 hash under the secret.
+//! - The nonce is 12 random bytes from the kernel, drawn whenever a chunk is sent.
+//! - The associated data is the chunk's number and the block's stored size.
+//! - The tag has 16 bytes. It is checked before any of the chunk reaches the caller.
 
 use std::fmt;
 

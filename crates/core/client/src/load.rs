@@ -22,7 +22,7 @@ use self::slots::Slots;
 use crate::{
     Answer, CallError, Cause, Effect, Failure, Location, Origin, Outcome, Status,
     context::{Context, Step, Task, unexpected_reply},
-    recompute::ON_TIME,
+    recompute::{ON_TIME, can_catch_up},
     referral::{self, Referral},
     slot::Slot,
     timing::{Backoff, Terms, earliest},
@@ -92,6 +92,8 @@ pub(crate) struct Load {
     wanted_bytes: u64,
     /// When the head must be returned, to be on time.
     cut_at: Option<Time>,
+    /// It has let a head become late, since it expected to catch up.
+    chose_to_lag: bool,
 }
 
 impl Load {
@@ -127,6 +129,7 @@ impl Load {
             head: 0,
             wanted_bytes: bytes,
             cut_at: None,
+            chose_to_lag: false,
         }
     }
 
@@ -194,12 +197,12 @@ impl Load {
             }
         }
         if self.prefix {
-            self.follow_head(cx.now, index, answer.is_hit());
+            self.follow_head(cx, index, answer.is_hit());
         }
     }
 
     /// A block of a prefix has its answer.
-    fn follow_head(&mut self, now: Time, index: usize, is_hit: bool) {
+    fn follow_head(&mut self, cx: &Context, index: usize, is_hit: bool) {
         let Some(recompute) = &mut self.terms.recompute else { return };
         if !is_hit {
             self.wanted_bytes = self.wanted_bytes.min(self.bytes_ahead[index]);
@@ -207,7 +210,17 @@ impl Load {
         }
         let arrived = self.slots.from(self.head).iter().take_while(|slot| slot.is_hit());
         self.head = arrived.last().map_or(self.head, |slot| slot.buffers.end);
-        self.cut_at = recompute.cut(self.terms.began, now, self.bytes_ahead[self.head]);
+        self.cut_at = recompute.cut(self.terms.began, cx.now, self.bytes_ahead[self.head]);
+        if self.cut_at.is_none() && self.head > 0 && !self.chose_to_lag && self.is_hopeless(cx) {
+            self.cut_at = Some(cx.now);
+        }
+    }
+
+    fn is_hopeless(&self, cx: &Context) -> bool {
+        let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
+        let end = recompute.end(began, self.wanted_bytes);
+        let seconds = cx.transfers.seconds_to_finish(id, end, recompute.bytes_after);
+        seconds.is_some_and(|seconds| !can_catch_up(seconds, end - cx.now))
     }
 
     fn should_catch_up(&self, cx: &Context) -> bool {
@@ -443,6 +456,7 @@ impl Task for Load {
         }
         if self.cut_at.is_some_and(|at| at <= cx.now) && self.should_catch_up(cx) {
             self.cut_at = None;
+            self.chose_to_lag = true;
         }
         if self.late_at().is_some_and(|at| at <= cx.now) {
             probe::reached("client: a load ended rather than be late");

@@ -26,7 +26,7 @@ use kvkeep_protocol::{
 use self::{
     lookups::Lookups,
     pace::{LastAnswer, Pace},
-    route::{DETOUR_FOR, MAX_LATE_RESERVES, Relayed, Route},
+    route::{DETOUR_FOR, MAX_FAILED_RELAYS, MAX_LATE_RESERVES, Relayed, Route},
     suspicion::Suspicion,
 };
 use crate::{
@@ -52,6 +52,8 @@ pub(crate) struct Masters {
     /// How many standbys have been slow to relay, and until when they are passed over.
     slow_relays: usize,
     detour: Suspicion,
+    /// Since a relayed request was last answered in time.
+    failed_relays: usize,
     relayed: Relayed,
     pace: Pace,
     lookups: Lookups,
@@ -209,7 +211,7 @@ impl Masters {
         }
         self.lookups.follow(&self.preference(), changed);
         if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
-            self.slow_relays = 0;
+            (self.slow_relays, self.failed_relays) = (0, 0);
         }
         self.choose_route();
         self.send_due(now, out);
@@ -217,7 +219,11 @@ impl Masters {
 
     fn choose_route(&mut self) {
         let may_relay = |&link: &ConnectionId| !self.is_primary(link) && !self.is_behind(link);
-        let standby = self.ranked().into_iter().filter(may_relay).nth(self.slow_relays);
+        let mut standbys = self.ranked().into_iter().filter(may_relay);
+        let standby = match self.failed_relays {
+            0..MAX_FAILED_RELAYS => standbys.cycle().nth(self.slow_relays),
+            _ => standbys.nth(self.slow_relays),
+        };
         let route = Route::choose(&self.finder, standby);
         if self.route == route {
             return;
@@ -243,14 +249,17 @@ impl Masters {
         self.relayed.late_reserves >= if self.detour.is_clear() { MAX_LATE_RESERVES } else { 1 }
     }
 
-    /// Leaves a standby that is slow to relay for the next, and the last for the primary itself.
+    /// Leaves a standby that is slow to relay for the next, and all for the primary itself if they keep failing.
     /// It goes back only when that makes it send nothing again.
     fn review_route(&mut self, now: Time) {
         let may_leave = self.is_leaving_relay() && self.queues[OTHERS].sent_keys == 0;
         if may_leave || self.relayed.first_due().is_some_and(|due| due <= now) {
             probe::reached("client: left a slow relay");
             self.slow_relays += 1;
+            self.failed_relays += 1;
             self.detour.failed(now, DETOUR_FOR);
+            // A sole standby may have lost what it was sent.
+            self.route = None;
             self.choose_route();
         } else if self.slow_relays > 0 && self.sendings.is_empty() && !self.detour.lasts_at(now) {
             self.slow_relays = 0;
@@ -336,8 +345,11 @@ impl Masters {
 
     pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Option<Answered> {
         let was_relayed = self.relayed.heard(now, sending);
-        if was_relayed && self.slow_relays == 0 && self.relayed.late_reserves == 0 {
-            self.detour.answered();
+        if was_relayed && self.relayed.late_reserves == 0 {
+            self.failed_relays = 0;
+            if self.slow_relays == 0 {
+                self.detour.answered();
+            }
         }
         if reply == Reply::Queued {
             let ask = self.asks.get(self.sendings.get(&sending)?)?;

@@ -5,6 +5,7 @@
 //!
 //! A load that falls behind usually catches up. In an overload it does not, and all that it has moved is then late too. So a
 //! load risks its head only if the client, at its present pace, would be done in time with all that is due before the load's end.
+//! One whose head was never on time goes on only while the same holds. Nodes serve the earliest due first, so it would make others late.
 
 use std::{num::NonZeroU64, time::Duration};
 
@@ -66,6 +67,10 @@ impl Recompute {
     pub(crate) fn may_lag(&self, began: Time, now: Time, head: u64, wanted: u64, seconds: f64) -> bool {
         let rest = (wanted - head).saturating_add(self.bytes_after);
         let time_left = self.end(began, wanted) - (now + ON_TIME);
-        self.bytes_before + head < rest && seconds * CAUTION < time_left.as_secs_f64()
+        self.bytes_before + head < rest && can_catch_up(seconds, time_left)
     }
+}
+
+pub(crate) fn can_catch_up(seconds: f64, time_left: Duration) -> bool {
+    seconds * CAUTION < time_left.as_secs_f64()
 }

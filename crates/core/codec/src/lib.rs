@@ -3,9 +3,36 @@
 //! Signs and mantissas are noise and are copied. Exponents cluster, and take under 3 bits each. The codec needs no
 //! knowledge of a tensor's type or layout, and every input comes back bit for bit.
 //!
+//! A chunk's checksum covers its stored bytes, and is verified before they are decoded. The decoder is safe on any
+//! input all the same.
+//!
+//! # Format, version 1
+//!
 //! A chunk is stored as it is unless its encoding is strictly shorter, so the stored length says which it is. An
-//! encoding is a version byte and then, for each 8 KiB block, its kind, its 16-bit length and its body.
-//! `docs/compression.md` specifies the format, and `tests/golden` pins it.
+//! encoding is the byte `1` and then, for each 8 KiB block, a kind byte, the body's length in 2 bytes, and the body.
+//! The last block may be shorter. All numbers are little-endian. `tests/golden` has an example of each kind.
+//!
+//! | Kind | Values | Exponent | Whole bytes kept | Spare bits kept |
+//! |---|---|---|---|---|
+//! | 0 | Any: the body is the block | | | |
+//! | 1 | Zeros: the body is empty | | | |
+//! | 2 | bfloat16 | Bits 7 to 14 | Bit 15 above bits 0 to 6 | |
+//! | 3 | float16 | Bits 10 to 14 | Bits 0 to 7 | 8, 9, 15 |
+//! | 4 | float32 | Bits 23 to 30 | Bits 0 to 7; bits 8 to 15; bit 31 above bits 16 to 22 | |
+//! | 5 | e4m3 | Bits 3 to 6 | | 0, 1, 2, 7 |
+//! | 6 | e5m2 | Bits 2 to 6 | | 0, 1, 7 |
+//!
+//! Values are taken in groups of 64, and each group has a base. An exponent's distance from the base, modulo 256, gives
+//! its rank. Distances 0 to 13 have the ranks 13, 12, 10, 8, 7, 5, 4, 3, 1, 0, 2, 6, 9 and 11, and a greater one is
+//! its own rank. A body of kind 2 to 6 holds, in order:
+//!
+//! 1. For each whole group: the base (1 byte), 64 bytes for each whole byte kept, 64 bits with each rank's lowest bit, and
+//!    64 bits for each spare bit.
+//! 2. The block's bytes after its last whole group.
+//! 3. Levels 1 to 7, each filled to a whole byte. Level 1 has a bit for each value, and each later level a bit for each
+//!    one set in the level before. A bit of level `k` is set if that value's rank is at least `2k`.
+//! 4. The rank, in 1 byte, for each bit set in level 7.
+//! 5. Up to 5 bytes of padding, which let the length be known without encoding.
 
 mod block;
 mod float;

@@ -1,7 +1,27 @@
 //! The masters' replicated log: Raft, the rule by which a restarted master rejoins, and the files behind both.
 //!
 //! An entry that was handed over for apply on any master is handed over at the same index on all of them, even if a
-//! master restarts with an old or empty disk. `docs/masters.md` gives the rule and its limits.
+//! master restarts with an old or empty disk. `docs/masters.md` says what each fault leads to.
+//!
+//! # The rejoin rule
+//!
+//! 1. Every start is recovering, with a random boot id. Its acknowledgements count toward no commit and no read.
+//! 2. An election needs a candidate and a majority that are not recovering, or else every voter. In that case each
+//!    voter must have been running, under the same boot id, before any vote was asked for.
+//! 3. A master votes only in a term higher than its own, so never twice in one term, even for the same candidate.
+//! 4. A master has recovered once it has stored a committed `Rejoin` entry with its boot id, has won an every-voter
+//!    election, or has stored the winner's entry that lists its boot id.
+//! 5. Voters change by joint consensus, and a membership takes effect when it is appended.
+//! 6. The leader demotes a dead voter to learner, never below two voters, and promotes it once it has recovered and
+//!    caught up. Only a committed entry makes a learner a voter.
+//! 7. No every-voter election is held if most voters report empty or damaged disks, unless none is damaged and the best
+//!    log shows that the cluster was never used. That is how a cluster is created: every listed master must answer, and
+//!    the winner chooses the cluster's id.
+//! 8. Two bad disks can win an every-voter election, and one can win a forced one. So the winner skips a random number
+//!    of terms, and its first entry makes every master withhold the restored records until the witnesses have been
+//!    heard.
+//!
+//! `tests/model.rs` searches this rule exhaustively, and in wider bounds with `--ignored`.
 //!
 //! # The driver's duties
 //!

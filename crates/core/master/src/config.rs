@@ -11,7 +11,7 @@ pub struct Config {
     pub rack: Option<String>,
     /// Only a test has a master pass for another.
     pub release: Release,
-    /// Past this many records, each put evicts. At 128 bytes each the default is 26 GB of memory.
+    /// Past this many records, each put evicts. A server's default follows its memory.
     pub max_records: u64,
     /// Copies in one page of a report.
     pub report_page: u32,

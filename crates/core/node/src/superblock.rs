@@ -1,6 +1,15 @@
 //! The first two blocks of a disk file, each a whole superblock. Updates go to them in turn, so a torn one leaves the
 //! other. After them come the index slots, and then the bodies. Bodies never move, so a disk that has grown has its
 //! index after them.
+//!
+//! | Part of the file | Holds |
+//! |---|---|
+//! | Two superblocks of 4 KiB | [`MAGIC`], the version, a [`Superblock`] and a checksum, in one sector. Then the [recent writes](crate::recent) |
+//! | [Index slots](crate::index) of 128 bytes | A copy's identity, up to seven of its extents, and a checksum |
+//! | [Bodies](crate::body), in blocks of 4 KiB | Each copy's chunks, and a table of their checksums |
+//!
+//! Numbers are little-endian, and checksums are XXH3-64. A start reads the used part of the index, and no bodies. A
+//! file of an earlier version opens in place, and becomes the current version.
 
 use std::io;
 

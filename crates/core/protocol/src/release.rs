@@ -2,6 +2,9 @@
 //!
 //! **Nothing of a level is logged, written to a disk or sent until the log holds that level.** Until then, the release
 //! before it can be put back. A field that an earlier release may skip belongs to no level.
+//!
+//! To add something that the last release can't read, raise [`Level::SUPPORTED`], and use it only once `Catalog::level`
+//! or `Node::level` has got there. The feature `next-release` shows how.
 
 use std::fmt;
 

@@ -12,6 +12,29 @@
 //!
 //! A fault in the cluster is a [`Status`], and only a caller's mistake is an [`Error`]. Once a call has returned, or
 //! its completion has been reported, nothing touches its buffers.
+//!
+//! # What a client holds
+//!
+//! - One thread for the masters, one for deadlines, and one for each stream or core, whichever are fewer. A local cache
+//!   adds up to one reader for each stream, and a writer that queues up to 256 MiB.
+//! - 330 KiB of staging for each chunk in transit.
+//! - One connection to each master and to each node that it has used. Large objects open up to half as many more to a
+//!   node as there are streams.
+//!
+//! # Counters
+//!
+//! These go through the `metrics` facade, each as `kvkeep_client_NAME_total`.
+//!
+//! | Name | Counts |
+//! |---|---|
+//! | `resent_lookups` | Lookups that were moved to another master |
+//! | `slow_reads`, `failed_reads` | Reads from nodes that were slow, and that failed |
+//! | `restarted_puts` | Puts that had to start over |
+//! | `checksum_failures` | Chunks that failed verification |
+//! | `local_hit_bytes`, `local_miss_bytes` | Bytes that the local cache had, and lacked |
+//! | `local_stalls` | Loads that gave up on the local cache's folder |
+//! | `served_bytes` | Bytes served to peers, as stored |
+//! | `peer_misses`, `failed_peers` | Peers that lacked an object, and that were passed over |
 
 mod buffer;
 mod client;

@@ -1,4 +1,14 @@
 //! The files in the folder: their names, and how each is opened and made.
+//!
+//! | File | Contents |
+//! |---|---|
+//! | `data-v1` | The pages that hold the objects |
+//! | `log-v2.N` | Generation N of the log, in events of 64 bytes |
+//! | `snapshot-v2.N` | The ledger at the start of generation N. Once it is written, generation N - 1 is removed |
+//! | `size-v1` | The size that the folder was last opened with |
+//! | `purged-v2.TENANT.CLUSTER` | The last purge of that tenant for which the folder was emptied |
+//!
+//! Each file's version is in its name. Files of an unknown version are ignored, and don't count toward the size.
 
 use std::{
     fs::{self, DirBuilder, File},

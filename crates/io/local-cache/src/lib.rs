@@ -101,6 +101,7 @@ struct State {
     filling: BTreeSet<Ticket>,
     serial: u64,
     pulsed: Instant,
+    patience: Duration,
     warned: Option<Instant>,
     /// When this sharer last gave a shrunk cache its size back.
     grown: Option<Instant>,
@@ -115,8 +116,15 @@ impl LocalCache {
         let mut me = [0; 8];
         getrandom(&mut me, GetRandomFlags::empty())?;
         let log = Log::open(folder, log::pages_within(bytes), Sharer::from_le_bytes(me))?;
-        let state =
-            State { log, filling: BTreeSet::new(), serial: 0, pulsed: Instant::now(), warned: None, grown: None };
+        let state = State {
+            log,
+            filling: BTreeSet::new(),
+            serial: 0,
+            pulsed: Instant::now(),
+            patience: PATIENCE,
+            warned: None,
+            grown: None,
+        };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),
             changed: Condvar::new(),
@@ -127,6 +135,12 @@ impl LocalCache {
         let cache = Self { shared: shared.clone(), tenant, purges_at_opening };
         thread::Builder::new().name("kvkeep-local".into()).spawn(move || shared.keep_pulse())?;
         Ok(cache)
+    }
+
+    /// Sets how long another sharer may be silent before this one takes over its fetches.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        self.shared.state.lock().unwrap().patience = patience;
+        self
     }
 
     /// For each block, whether [`Self::get`] would find it. That does not count as reuse.
@@ -175,7 +189,7 @@ impl LocalCache {
             state.serial += 1;
             let ticket = Ticket { sharer: state.log.me, serial: state.serial };
             if let Some(name) = names.head(&state.log.ledger, blocks.places()).1.map(|part| part.name) {
-                state.check_claim(&name, PATIENCE)?;
+                state.check_claim(&name, state.patience)?;
             }
 
             let ledger = &state.log.ledger;
@@ -194,7 +208,7 @@ impl LocalCache {
             let Some(part) = part else {
                 // The room may be held by the dead.
                 let oldest = state.log.ledger.claims().next();
-                oldest.map(|(name, _)| state.check_claim(&name, PATIENCE)).transpose()?;
+                oldest.map(|(name, _)| state.check_claim(&name, state.patience)).transpose()?;
                 let may_get_room = can_wait && pages <= state.log.ledger.pages();
                 return Ok((alike, if may_get_room { Claim::NoRoomYet } else { Claim::Refused }));
             };
@@ -345,7 +359,7 @@ impl State {
         full::grow_back(&mut self.log, &mut self.grown)?;
         let claims: Vec<_> = self.log.ledger.claims().collect();
         self.log.heard.retain(|sharer, _| claims.iter().any(|(_, ticket)| ticket.sharer == *sharer));
-        claims.iter().try_for_each(|(name, _)| self.check_claim(name, IDLE_PERIOD))
+        claims.iter().try_for_each(|(name, _)| self.check_claim(name, self.patience.max(IDLE_PERIOD)))
     }
 
     /// Frees the name's claim, if it has one that is not being filled.

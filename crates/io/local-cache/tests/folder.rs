@@ -207,6 +207,17 @@ fn one_claims_and_the_others_wait_until_it_finishes_or_gives_up() {
 }
 
 #[test]
+fn a_slow_sharer_that_is_running_keeps_its_claim() {
+    let (folder, patience, wanted) = (tempdir().unwrap(), Duration::from_secs(2), object(1, MIB));
+    let (first, second) = (open(folder.path(), 8 * MIB), open(folder.path(), 8 * MIB).with_patience(patience));
+    let _slow = first.fill(&wanted);
+    for _ in 0..20 {
+        assert!(matches!(second.claim(&wanted, false).1, Claim::Later));
+        thread::sleep(patience / 10);
+    }
+}
+
+#[test]
 fn a_silent_sharer_is_relieved_and_then_writes_nothing() {
     let folder = tempdir().unwrap();
     let (first, second) = (open(folder.path(), 2 * MIB), open(folder.path(), 2 * MIB));
@@ -368,8 +379,8 @@ fn after_each_kind_of_damage_the_sharers_agree_again() {
 }
 
 /// Runs sharers side by side over many generations of the log. Gives how many loads missed.
-fn crowd(folder: &Path, bytes: u64, objects: u64, meanwhile: impl Fn(&mut SmallRng) + Sync) -> usize {
-    let sharers: Vec<_> = (0..6).map(|_| open(folder, bytes)).collect();
+fn crowd(open: impl Fn() -> LocalCache, objects: u64, meanwhile: impl Fn(&mut SmallRng) + Sync) -> usize {
+    let sharers: Vec<_> = (0..6).map(|_| open()).collect();
     let (misses, done) = (AtomicUsize::new(0), AtomicBool::new(false));
     thread::scope(|scope| {
         scope.spawn(|| {
@@ -399,9 +410,9 @@ fn crowd(folder: &Path, bytes: u64, objects: u64, meanwhile: impl Fn(&mut SmallR
 
 #[test]
 fn a_crowd_fetches_each_object_once() {
-    let misses = crowd(tempdir().unwrap().path(), 32 * MIB, 100, |_| ());
-    // A busy machine can stall a sharer for long enough that another takes over.
-    assert!((100..110).contains(&misses), "{misses}");
+    // A busy machine stalls sharers, and with the usual patience the others would rightly take over their fetches.
+    let folder = tempdir().unwrap();
+    assert_eq!(crowd(|| open(folder.path(), 32 * MIB).with_patience(Duration::MAX), 100, |_| ()), 100);
 }
 
 #[test]
@@ -423,14 +434,14 @@ fn a_crowd_stays_within_the_size() {
     let folder = tempdir().unwrap();
     for bytes in [MIB, 5 * MIB] {
         let folder = folder.path().join(bytes.to_string());
-        crowd(&folder, bytes, 100, |_| assert!(bytes_in(&folder) <= bytes));
+        crowd(|| open(&folder, bytes), 100, |_| assert!(bytes_in(&folder) <= bytes));
     }
 }
 
 #[test]
 fn a_crowd_reads_only_right_bytes_from_a_folder_under_constant_damage() {
     let folder = tempdir().unwrap();
-    crowd(folder.path(), 8 * MIB, 100, |rng| drop(damage(folder.path(), rng)));
+    crowd(|| open(folder.path(), 8 * MIB), 100, |rng| drop(damage(folder.path(), rng)));
 }
 
 #[test]

@@ -6,6 +6,16 @@
 //! peer links ───────┼─▶ inbox ─▶ core ─┼─▶ peer links
 //! background ───────┘                  └─▶ background: log, snapshots, transfers, jobs
 //! ```
+//!
+//! | Threads | Job |
+//! |---|---|
+//! | `accept` | Accept connections and do handshakes |
+//! | `io` | Serve clients and nodes, and answer lookups. There are three for every four cores, and at most 12 |
+//! | `core` | Grants every put and applies the log. A lookup waits only for the entries that it is applying |
+//! | `policy` | Ranks blocks and chooses victims. Only a put that finds no room waits for it |
+//! | `peer`, `pulse` | Keep the links to other masters, and repeat heartbeats. They run at a higher priority if that is allowed |
+//! | `log`, `snapshot`, `load`, `transfer`, `job`, `dump` | Disk work, and whatever walks a whole namespace |
+//! | `memory` | Gives free memory back to the kernel |
 
 mod args;
 mod background;

@@ -11,7 +11,11 @@ pub fn add_evident_problems(status: &mut ClusterStatus) {
     evident.extend(status.namespaces.iter().filter_map(of_disk));
     evident.extend(status.witnesses.iter().filter_map(of_witness));
     if status.namespaces.iter().all(|disk| disk.draining || disk.departed) {
-        evident.push(Problem::new("no_disks", "", "No disk takes puts, so nothing can be saved."));
+        evident.push(Problem::new(
+            "no_disks",
+            "",
+            "No disk takes puts, so nothing can be saved. If nodes are running, read their logs.",
+        ));
     }
     status.problems.append(&mut evident);
     racks::add_problems(status);

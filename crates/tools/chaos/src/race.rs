@@ -1,6 +1,9 @@
 //! `kvkeep chaos race`: readers hold lookups from before an eviction, while puts reuse the same slots.
 //!
 //! The disks are full before the clock starts and every object is the same size, so each saved put reuses a slot.
+//!
+//! The node turns nearly every stale read away by its extent generation, so this passes even with checksums off. The
+//! simulator covers those.
 
 use std::{
     collections::VecDeque,

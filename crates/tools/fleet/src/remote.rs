@@ -159,6 +159,7 @@ pub fn load(args: LoadArgs) -> Result<()> {
         let mut streams = Vec::from_iter(rates.into_iter().flat_map(split));
         streams.extend(args.saturate.then_some(Stream::flat_out(Kind::Put, args.in_flight)));
         if args.warmup.is_some() {
+            report.measured("nodes_per_load", worker.nodes_per_load()?)?;
             worker.connect_to_nodes()?;
         }
         let step_s = duration.as_secs();
@@ -214,6 +215,9 @@ pub fn merge_into(mut report: Report, files: &[PathBuf]) -> Result<()> {
     report.set("workers", workers.len())?;
     let sum = |key: &str| workers.iter().filter_map(|figures| figures[key].as_f64()).reduce(|sum, more| sum + more);
     SUMS.into_iter().try_for_each(|key| sum(key).map_or(Ok(()), |sum| report.set(key, sum as u64)))?;
+    if let Some(nodes) = sum("nodes_per_load") {
+        report.measured("nodes_per_load", nodes / workers.len() as f64)?;
+    }
     finish(report, &tally, sum("lost").unwrap_or(0.0) as u64)
 }
 

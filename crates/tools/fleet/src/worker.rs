@@ -1,7 +1,7 @@
 //! Some real clients in one process, and the ledger of what they have saved.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     thread::sleep,
     time::{Duration, Instant},
@@ -25,6 +25,7 @@ use crate::{
 const CHECKED_SAVES: usize = 32;
 /// Enough to find nearly all of 400 nodes.
 const SAMPLED_BLOCKS: usize = 4096;
+const SAMPLED_LOADS: usize = 16;
 const DIALS_AT_ONCE: usize = 16;
 const CLIENTS_DIALLING_AT_ONCE: usize = 2;
 /// A client's own descriptors, beside one for each master and node.
@@ -123,6 +124,19 @@ impl Worker {
             Ok(())
         };
         self.clients.chunks(CLIENTS_DIALLING_AT_ONCE).try_for_each(|clients| clients.par_iter().try_for_each(connect))
+    }
+
+    /// On average, over some loads drawn as the traffic's are. Each node is an exchange of packets, however small its blocks.
+    pub(crate) fn nodes_per_load(&self) -> Result<f64> {
+        let (ledger, mut nodes) = (self.ledger.lock(), 0);
+        let names = ledger.names;
+        for last in (0..SAMPLED_LOADS).filter_map(|_| ledger.pick(self.working_set, rand::random())) {
+            let keys_of = |save| (0..PREFIX).map(move |depth| names.key(save, depth));
+            let keys = Vec::from_iter(ledger.chain(last).into_iter().rev().flat_map(keys_of));
+            let found = self.clients[0].run(Operation::locate_prefix(&keys))?.prefix;
+            nodes += BTreeSet::from_iter(found.locations().iter().map(|location| &location.copies[0].address)).len();
+        }
+        Ok(nodes as f64 / SAMPLED_LOADS as f64)
     }
 
     pub fn offer(&self, streams: &[Stream]) -> Traffic {

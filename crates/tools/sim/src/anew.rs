@@ -95,8 +95,9 @@ impl World {
     pub fn check_founding(&mut self, host: HostId) {
         let Some(cluster) = self.cluster_of(host) else { return };
         if self.clusters.is_first_given_up && self.clusters.first.is_none() {
-            // A disk may have stored a fence that it never answered.
-            let mut joined = self.nodes.keys().filter_map(|&host| self.cluster_on_disk(host));
+            // A disk may have stored a fence that it never answered, or have answered too late for its master and moved since.
+            let on_disks = self.nodes.keys().filter_map(|&host| self.cluster_on_disk(host));
+            let mut joined = on_disks.chain(self.clusters.of_disks.values().copied());
             self.clusters.first = joined.find(|&joined| joined != cluster);
         }
         // A cluster that no disk has joined may be made again.

@@ -12,7 +12,7 @@ use kvkeep_consensus::{
 };
 use kvkeep_master::{Config, Effect, LookupQueue, Master, ToPeer};
 use kvkeep_protocol::{
-    ClusterId, MountGeneration, NamespaceId, Time,
+    ClusterId, ConnectionId, Epoch, MountGeneration, NamespaceId, Time,
     admin::{NamespaceState, Role},
     control::FromMaster,
     data::Grant,
@@ -24,6 +24,7 @@ use rand::Rng;
 
 use crate::{
     Promise,
+    clients::ClientHost,
     core_thread::CoreThread,
     lookups::LookupThread,
     operator::OPERATOR,
@@ -65,6 +66,8 @@ pub struct Running {
     transfers: VecDeque<TransferJob>,
     /// The namespaces that this master is known to have opened in its present epoch.
     opened: BTreeSet<NamespaceId>,
+    /// Those of its own promotions.
+    nonces: BTreeMap<Epoch, u64>,
     /// It has loaded its state, which has yet to be compared with the oracle's.
     is_unchecked: bool,
 }
@@ -95,7 +98,7 @@ impl World {
         };
         let master = Master::new(config, restored, self.rng.random(), self.clock(host), self.wall_clock(host));
         let lookups = LookupThread::new(LookupQueue::new(master.lookups(), self.rng.random()));
-        let (unstored, transfers, opened) = Default::default();
+        let (unstored, transfers, opened, nonces) = Default::default();
         self.masters.entry(host).or_default().running = Some(Running {
             master,
             lookups,
@@ -105,6 +108,7 @@ impl World {
             unstored,
             transfers,
             opened,
+            nonces,
             is_unchecked: false,
         });
         self.tick_master(host);
@@ -167,7 +171,13 @@ impl World {
         let mut entries = Vec::new();
         let mut watch = |index, entry: &[u8]| entries.push((index, entry.to_vec()));
         let effects = master.flush_watching(now, &mut watch).map(Vec::from_iter);
-        let judge = if self.oracle.is_left_behind(master) { Oracle::replayed } else { Oracle::applied };
+        let judge = if self.oracle.is_left_behind(master) {
+            Oracle::replayed
+        } else if self.oracle.is_beyond_split(master) {
+            Oracle::applied_beyond_split
+        } else {
+            Oracle::applied
+        };
         entries.iter().for_each(|(index, entry)| judge(&mut self.oracle, *index, entry));
         let takes_part = !entries.is_empty() && master.consensus().log_end().is_some();
         let cluster = master.consensus().cluster().filter(|_| takes_part);
@@ -205,8 +215,14 @@ impl World {
             Effect::Send(OPERATOR, message) => self.answered(&message),
             Effect::Send(connection, message) => {
                 self.check_quarantine(host, &message);
-                grants(&message).for_each(|grant| self.oracle.granted(grant));
-                if let FromMaster::Node(disk, NodeOrder::Fence { .. }) = message {
+                self.note_side(host, connection, &message);
+                for grant in grants(&message) {
+                    let nonce = self.running(host).nonces[&grant.generation.epoch()];
+                    self.oracle.granted(grant, nonce);
+                }
+                if let FromMaster::Node(disk, NodeOrder::Fence { mark, .. }) = message {
+                    self.running(host).nonces.insert(mark.epoch, mark.nonce);
+                    self.oracle.fencing(disk, connection, mark.nonce);
                     self.oracle.accepted(disk);
                     self.check_cluster(host, disk);
                 }
@@ -325,6 +341,15 @@ impl World {
                 self.running(host).lookups.queue.poll_replied(&address(from), reply);
                 self.wake_lookups(host, Duration::ZERO);
             }
+        }
+    }
+
+    /// A reply from beyond a split need not fit the log that the oracle follows.
+    pub fn note_side(&mut self, host: HostId, to: ConnectionId, message: &FromMaster) {
+        let master = &self.masters[&host].running.as_ref().expect("it is sending").master;
+        if matches!(message, FromMaster::Reply(..)) && self.oracle.is_beyond_split(master) {
+            let client = self.dialler_of(to);
+            self.oracle.crossed_split(self.clients.get(&client).into_iter().flat_map(ClientHost::calls_under_way));
         }
     }
 

@@ -2,7 +2,13 @@
 
 mod reports;
 
-use std::{cell::Cell, collections::BTreeMap, io, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, OnceCell},
+    collections::BTreeMap,
+    io,
+    rc::Rc,
+    time::Duration,
+};
 
 use kvkeep_node::{Config, Disk, Effect, MemoryDisk, Node, WriteId};
 use kvkeep_protocol::{
@@ -16,7 +22,10 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::world::{HostId, World, address};
+use crate::{
+    oracle::FileId,
+    world::{HostId, World, address},
+};
 
 /// Twice what every key of both tenants and every put under way can take.
 const ROOMY_BYTES: u64 = 8 << 20;
@@ -27,6 +36,8 @@ pub struct FaultyDisk {
     pub memory: MemoryDisk,
     pub misdirect_to: Cell<Option<u64>>,
     pub misdirected: Cell<bool>,
+    /// From its first message.
+    id: OnceCell<FileId>,
 }
 
 impl FaultyDisk {
@@ -69,6 +80,8 @@ pub struct NodeHost {
     pub fenced: (Epoch, MountGeneration),
     /// Until the disk opens.
     report: Option<reports::WholeReport>,
+    /// How far its clock has jumped during trial reads, which then seem to have taken that long.
+    pub jumps_in_trials: Duration,
     /// Writes that wait for a sync.
     pub unsynced: BTreeMap<WriteId, TransferId>,
 }
@@ -196,11 +209,13 @@ impl World {
 
     fn carry_out_for_node(&mut self, host: HostId, now: Time) {
         let node = self.nodes.get_mut(&host).and_then(|state| state.node.as_mut()).expect("it is up");
-        let (effects, flush) = (node.take_effects(), node.begin_flush(now));
+        let (effects, flush, recovery) = (node.take_effects(), node.begin_flush(now), node.recovery());
         if let Some(mut trial) = node.begin_trial_read(now) {
-            let reading = self.disk_delay();
+            let (reading, skew) = (self.disk_delay(), self.hosts[host].skew);
             self.step(host, reading, move |world| {
                 trial.run(&*world.disk(host));
+                let jumped = world.hosts[host].skew - skew;
+                world.nodes.entry(host).or_default().jumps_in_trials += jumped;
                 world.drive_node(host, |node, now| node.finish_trial_read(now, trial));
             });
         }
@@ -218,6 +233,10 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::Send(connection, mut message) => {
+                    if let ToMaster::Node(namespace, message) = &message {
+                        let file = *self.nodes[&host].disk.id.get_or_init(|| self.oracle.moment());
+                        self.oracle.file_says((*namespace, file), recovery, connection, message);
+                    }
                     if let ToMaster::Node(_, NodeMessage::Mount(mount)) = &mut message {
                         mount.release = self.release_of(host);
                     }
@@ -242,6 +261,9 @@ impl World {
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Mount(mount)) = &message {
                         self.oracle.check_mark(*namespace, mount.seen.map(|mark| (mark.epoch, mark.position)));
+                        if let Some(shown) = mount.seen.filter(|_| self.principal(host) == Principal::Node) {
+                            self.oracle.note_late_disk(recovery, shown);
+                        }
                         self.send_false_mark(connection, mount);
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Witnessed(mark)) = message {

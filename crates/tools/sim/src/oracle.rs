@@ -3,12 +3,18 @@
 //! An entry takes effect when any master first applies it. From those entries the oracle keeps its own account of what
 //! each key held when, and of what lies where on each disk. Every answer must fit some moment of its call.
 //! Keys and their values are accounted for block by block, and copies object by object.
+//!
+//! Every record that goes must have a cause. An eviction has none if no put, drain, quota or damage is behind it, or if
+//! some disk has room to spare and no fault has just struck. Once the masters have gone back in time, any key may miss.
+//! A value that a client knows to be gone may then return only if the masters have heard some of its witnesses, and
+//! each of those has gone back in time too.
 
 mod fork;
 mod keeps;
 mod pins;
 mod privacy;
 mod racks;
+mod split;
 mod upkeep;
 
 use std::{
@@ -24,12 +30,13 @@ use kvkeep_catalog::{
 };
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
-    Blocks, Epoch, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
+    Blocks, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
     mount::CopyId,
     probe,
 };
 use rand::RngCore;
+pub use split::FileId;
 use twox_hash::XxHash3_64;
 
 /// The first seven are the product's promises, in order.
@@ -152,7 +159,6 @@ pub struct Oracle {
     disks: BTreeMap<NamespaceId, DiskAccount>,
     homes: BTreeMap<Slot, NamespaceId>,
     ever_removed: BTreeSet<Name>,
-    last_grants: BTreeMap<(NamespaceId, Epoch), ExtentGeneration>,
     /// The position that each grant carried.
     grant_marks: BTreeMap<(NamespaceId, ExtentGeneration), u64>,
     /// How many racks the log named for the nodes at each grant.
@@ -160,6 +166,7 @@ pub struct Oracle {
     pins: pins::Pins,
     keeps: keeps::Keeps,
     sealed: privacy::Sealed,
+    split: split::Split,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -180,12 +187,12 @@ impl Oracle {
             disks: BTreeMap::new(),
             homes: BTreeMap::new(),
             ever_removed: BTreeSet::new(),
-            last_grants: BTreeMap::new(),
             grant_marks: BTreeMap::new(),
             racks_at_grant: BTreeMap::new(),
             pins: Default::default(),
             keeps: Default::default(),
             sealed: Default::default(),
+            split: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
@@ -220,12 +227,11 @@ impl Oracle {
         self.written.insert((grant.namespace, CopyId { generation: grant.generation, object: blocks.object }), moment);
     }
 
-    /// Each master's grants on a namespace must rise, across remounts too. Two masters' differ by their epochs.
-    pub fn granted(&mut self, grant: &Grant) {
+    /// `nonce` is that of the promotion which made the grant.
+    pub fn granted(&mut self, grant: &Grant, nonce: u64) {
         self.note_racks(grant);
         self.grant_marks.insert((grant.namespace, grant.generation), grant.committed);
-        let last = self.last_grants.insert((grant.namespace, grant.generation.epoch()), grant.generation);
-        self.require(last < Some(grant.generation), Promise::Fenced, || format!("{grant:?} came after {last:?}"));
+        self.check_generation(grant, nonce);
     }
 
     pub fn removing(&mut self, name: Name) {
@@ -612,6 +618,9 @@ impl Oracle {
 
     /// Only damage excuses a miss of an object that was there throughout. That its copy moved does not.
     pub fn check_miss(&mut self, name: Name, began: Moment) {
+        if self.is_alarmed_by_late_disk() {
+            return probe::reached("oracle: a miss after a late disk's alarm");
+        }
         let missed = self.throughout(name, began).filter(|&object| self.is_undamaged(object));
         self.require(missed.is_none(), Promise::NoLoss, || format!("{name:?} missed while it held {missed:?}"));
         let is_unbroken =
@@ -624,7 +633,7 @@ impl Oracle {
     pub fn check_stale_location(&mut self, name: Name, location: &Location) {
         let object = location.object;
         // It was saved while the log could not be followed.
-        if !self.copies.contains_key(&object) && self.has_lost_history() {
+        if !self.copies.contains_key(&object) && self.has_lost_history() || self.is_alarmed_by_late_disk() {
             return;
         }
         let missed = self.holder(name) == Some(object) && self.is_undamaged(object);

@@ -109,7 +109,7 @@ impl World {
         // The clients are needed to tell.
         lost_clients.into_iter().for_each(|host| self.hosts[host].racks_moved += 1);
         self.oracle.upset(self.plan.lease + 4 * TIMEOUT);
-        drop(self.take_away(rack));
+        let bring_back = self.take_away(rack);
         self.run_for(NOTICED_AFTER);
         probe::reached("rack: audited without one");
         self.require_hits(&left, |_, _| true)?;
@@ -128,6 +128,9 @@ impl World {
                 self.oracle.violate(Promise::Racks, format!("with a rack away, a call was {status} and not {due}"));
             }
         }
-        Some(())
+        self.oracle.upset(self.plan.lease);
+        bring_back(self);
+        self.release_waiting();
+        self.wait_until("the rack is back in service", World::is_whole)
     }
 }

@@ -31,12 +31,11 @@ impl World {
         self.run_for(AFTERMATH);
         self.start_all();
         let is_sound = self.audit().is_some();
-        if self.plan.upgrades {
-            self.audit_upgrade();
-        }
-        // This one leaves a rack dead.
         if is_sound && self.plan.racks > 0 && !self.oracle.is_blind() {
             self.audit_racks();
+        }
+        if self.plan.upgrades {
+            self.audit_upgrade();
         }
     }
 
@@ -65,7 +64,8 @@ impl World {
                 .iter()
                 .any(|(&host, it)| it.node.as_ref().is_some_and(|it| it.is_resting_from_trials(world.clock(host))))
         };
-        self.wait_until("no drive rests", |world| !is_resting(world))?;
+        let jumps = self.nodes.values().map(|it| it.jumps_in_trials).max().unwrap_or_default();
+        self.wait_at_most(PATIENCE + 20 * jumps, "no drive rests", |world| !is_resting(world))?;
         // Long enough for a time to live, and for the puts that a purge waits for.
         self.run_for(AFTERMATH);
         if !self.oracle.is_forked() {
@@ -87,6 +87,12 @@ impl World {
         let mut answers = self.answers()?;
         if answers[0].1 == Status::Unavailable && self.do_keeps_fill_quota(host, self.size_of(key)) {
             self.run_for(KEEPS_END_WITHIN);
+            self.call(host, put.clone(), TIMEOUT);
+            answers = self.answers()?;
+        }
+        if answers[0].1 == Status::Unavailable && self.do_pins_count_on_silent_disks(&open, self.size_of(key)) {
+            probe::reached("sim: pins filled the disks while others were silent");
+            self.run_for(self.plan.lease + AFTERMATH);
             self.call(host, put, TIMEOUT);
             answers = self.answers()?;
         }
@@ -115,6 +121,16 @@ impl World {
             && quota.is_some_and(|quota| catalog.pins().held_by(tenant).bytes + footprint(size) > quota)
     }
 
+    /// A disk that is gone counts toward the pins' bound until its lease ends, so they may fill the rest until then.
+    fn do_pins_count_on_silent_disks(&self, open: &BTreeSet<NamespaceId>, size: u64) -> bool {
+        let Some((_, primary)) = self.primary() else { return false };
+        let catalog = primary.catalog();
+        let disks = catalog.namespaces().map(|(_, it)| it).filter(|it| !it.mounted.is_witness_only());
+        let (here, gone): (Vec<_>, Vec<_>) = disks.partition(|it| open.contains(&it.mounted.id));
+        gone.iter().any(|it| !it.mounted.is_dormant())
+            && here.iter().all(|it| it.usage.pinned.bytes + footprint(size) > it.mounted.disk.geometry.data.length)
+    }
+
     fn require_keeps_to_end(&mut self) {
         let deadline = self.now + KEEPS_END_WITHIN;
         let is_any = |pins: &kvkeep_catalog::Pins| pins.tenants().any(|(tenant, _)| pins.kept_bytes(tenant) > 0);
@@ -136,7 +152,7 @@ impl World {
         })
     }
 
-    fn is_whole(&self) -> bool {
+    pub fn is_whole(&self) -> bool {
         self.master_hosts().all(|host| self.has_caught_up(host))
             && self.clients.values().all(|client| client.is_idle())
             && self.primary().is_some_and(|(_, master)| {
@@ -225,7 +241,11 @@ impl World {
     }
 
     pub fn wait_until(&mut self, what: &str, done: impl Fn(&World) -> bool) -> Option<()> {
-        let deadline = self.now + PATIENCE;
+        self.wait_at_most(PATIENCE, what, done)
+    }
+
+    fn wait_at_most(&mut self, patience: Duration, what: &str, done: impl Fn(&World) -> bool) -> Option<()> {
+        let deadline = self.now + patience;
         while !done(self) && self.oracle.violation.is_none() {
             if self.now > deadline {
                 let running = self.masters.values().filter_map(|master| master.running.as_ref());

@@ -279,7 +279,9 @@ impl World {
                 probe::reached("sim: a write waited for a peer that had lost power");
                 return world.step(host, TRANSFER_TICK, move |world| world.await_chunk(writing));
             }
-            if !world.is_served(host, id) || !world.transfers.is_wanted(id) {
+            // A node stores a copy under no session. That may fail too, but only while faults last.
+            let has_caller = world.is_served(host, id) || (!world.stormy && world.transfers.stores_a_copy(id));
+            if !has_caller || !world.transfers.is_wanted(id) {
                 probe::reached("sim: a write outlived its caller");
                 if world.rng.random_ratio(1, 3) {
                     return world.give_up(writing, Refusal::Malformed);

@@ -8,8 +8,6 @@ use crate::world::{HostId, World};
 
 /// The largest object counts as this big, so that small ones fill the windows, links and drives.
 const SCALED_BYTES: u64 = 16 << 20;
-/// A tiny object's write is padded to a block, which would otherwise keep a slow drive busy for longer than a run.
-const LARGEST_PIECE_BYTES: u64 = 5 * SCALED_BYTES;
 /// Bytes a second. The slowest takes a third of a second over the largest object.
 const RATES: [f64; 6] = [50e6, 400e6, 3e9, 12e9, 12e9, 12e9];
 
@@ -28,16 +26,17 @@ impl World {
         bytes * SCALED_BYTES / self.plan.max_object_bytes
     }
 
-    /// How long these bytes of a body take to get through a part of a host. Once the faults are over, all are fast.
+    /// How long these bytes of a body take to get through a part of a host. Once the faults are over all are fast,
+    /// also for what is still queued.
     pub fn time_through(&mut self, host: HostId, part: Part, bytes: u64) -> Duration {
         if !self.stormy {
             return Duration::ZERO;
         }
-        let bytes = self.scaled(bytes).min(LARGEST_PIECE_BYTES) as f64;
+        let bytes = self.scaled(bytes) as f64;
         let new = || (*RATES.choose(&mut self.rng).expect("there are rates"), Duration::ZERO);
         let (rate, free_at) = self.transfers.speeds.entry((host, part)).or_insert_with(new);
         *free_at = self.now.max(*free_at) + Duration::from_secs_f64(bytes / *rate);
-        *free_at - self.now
+        self.plan.faults_for.min(*free_at).saturating_sub(self.now)
     }
 
     pub fn time_between(&mut self, from: HostId, to: HostId, bytes: u64) -> Duration {

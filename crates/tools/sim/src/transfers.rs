@@ -66,6 +66,10 @@ impl Transfers {
         self.wanted.contains_key(&id)
     }
 
+    pub fn stores_a_copy(&self, id: TransferId) -> bool {
+        matches!(self.wanted.get(&id), Some(Transfer { purpose: Purpose::Store(_), .. }))
+    }
+
     fn next_id(&mut self) -> TransferId {
         self.last += 1;
         TransferId(self.last)

@@ -122,6 +122,7 @@ impl Catalog {
             DiskCommand::Drain { namespace, on } => {
                 if let Some((_, mounted)) = self.mounted_mut(namespace, None) {
                     mounted.draining = on || mounted.is_witness_only();
+                    changes.push(Change::Rearranged);
                 }
             }
             DiskCommand::SetAbsence { namespace, mount, absence, ref copies } => {
@@ -144,6 +145,7 @@ impl Catalog {
                 if let Some((_, mounted)) = self.mounted_mut(namespace, None).filter(|(_, it)| it.instance == instance)
                 {
                     mounted.labels.rack.clone_from(rack);
+                    changes.push(Change::Rearranged);
                 }
             }
             DiskCommand::SetRelease { namespace, instance, ref release } => {

@@ -24,7 +24,11 @@ const QUEUED_PATIENCE: Duration = Duration::from_secs(2);
 const NEVER_LATE: Duration = Duration::from_millis(250);
 /// So many late reserves in a row end a client's use of a standby, or one if a standby has just failed it.
 pub(super) const MAX_LATE_RESERVES: u32 = 3;
-/// How long a client then keeps away from that standby, the first time.
+/// So many standbys in a row, or one so many times, fail a client before it goes straight to the primary. After a failover all
+/// relays are late for a while. If thousands of clients left them, the primary's link would fill, which would keep the relays
+/// late. See journal/full-scale.md.
+pub(super) const MAX_FAILED_RELAYS: usize = 4;
+/// How long a client keeps away from a standby that it has left, the first time.
 pub(super) const DETOUR_FOR: Duration = Duration::from_secs(5);
 
 /// When it changes, every request that has no answer is sent again.

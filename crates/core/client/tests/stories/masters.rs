@@ -237,8 +237,10 @@ fn a_put_goes_through_a_standby_unless_that_is_slow() {
     let call = stage.put(&[1]);
     let lost = stage.next();
     assert_ne!(lost.master, 0);
-    stage.wait_ms(1000);
-    assert_eq!(stage.next().master, 3 - lost.master);
+    for standby in [3 - lost.master, lost.master, 3 - lost.master] {
+        stage.wait_ms(1000);
+        assert_eq!(stage.next().master, standby);
+    }
     stage.wait_ms(1000);
     assert_eq!(asked(&stage), [0]);
     stage.reply(&lost, Reply::Reserved(vec![Reserved::Busy]));
@@ -252,6 +254,23 @@ fn a_put_goes_through_a_standby_unless_that_is_slow() {
     stage.reply(&queued, Reply::Queued);
     stage.wait_ms(1500);
     assert!(asked(&stage).is_empty(), "the primary has it");
+}
+
+#[test]
+fn a_sole_standby_that_is_often_late_drives_no_put_to_the_primary() {
+    let mut stage = group(true);
+    let promoted = Announce { leads: Some(Epoch(2)), ticket: Some(ConnectionId(78)), ..announcement(1, true) };
+    stage.machine.received(stage.now, ConnectionId(1), FromMaster::Announce(promoted));
+    for _ in 0..5 {
+        stage.sent.clear();
+        let call = stage.put(&[1]);
+        stage.wait_ms(2500);
+        stage.sent.retain(|sent| matches!(sent.request, Request::Reserve(_)));
+        assert_eq!(asked(&stage), [2; 3]);
+        let last = stage.sent.pop().unwrap();
+        stage.reply(&last, Reply::Reserved(vec![Reserved::Exists]));
+        assert_eq!(stage.statuses(call), [Status::Exists]);
+    }
 }
 
 #[test]

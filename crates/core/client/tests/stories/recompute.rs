@@ -109,6 +109,24 @@ fn a_load_may_not_fall_behind_if_others_leave_it_no_time_to_catch_up() {
 }
 
 #[test]
+fn a_load_whose_first_block_comes_late_goes_on_only_if_it_can_catch_up() {
+    for (others, hits) in [(0, 8), (20, 1)] {
+        let mut stage = Stage::new();
+        for _ in 0..50 {
+            load(&mut stage, 1);
+            stage.trickle_ms(20);
+            stage.finish_all();
+        }
+        let call = load(&mut stage, 8);
+        (0..others).for_each(|_| _ = load(&mut stage, 8));
+        stage.trickle_ms(250);
+        stage.end(0, Ok(()));
+        stage.finish_all();
+        assert_eq!(wait_out(&mut stage, call), (0, hits));
+    }
+}
+
+#[test]
 fn a_load_does_not_fall_behind_for_a_node_that_is_quiet() {
     let mut stage = Stage::new();
     let call = load(&mut stage, 12);

@@ -2,6 +2,21 @@
 //!
 //! A file gets its real name only once its beginning (a segment) or all of it (a snapshot) is durable. Opening returns
 //! the longest history that the files can vouch for, and says so when that is less than they once held.
+//!
+//! Integers are little-endian, checksums are XXH3-64, and structures are borsh. Each file begins with an 8-byte magic,
+//! a 32-bit version and a checksum of the two.
+//!
+//! | Name | Magic | After the header |
+//! |---|---|---|
+//! | `log-NUMBER` | `kvkeepLG` | One frame for each sync, with a list of [`Record`]s and then a [`Memo`]. See [`segment`] |
+//! | `snapshot-TERM-INDEX` | `kvkeepSN` | Blocks of a length, a checksum and up to 1 MiB. See [`snapshot`] |
+//! | `increment-AFTER-TERM-INDEX` | `kvkeepIN` | The same, for what the entries after index `AFTER` changed |
+//! | `*.partial` | | Unfinished, and deleted at the next start |
+//!
+//! A start skips unreadable log bytes with a warning, and a bad snapshot gives way to the older one. If that leaves a
+//! gap, the log is kept up to the gap, and the folder counts as damaged until its master has recovered. If a read error
+//! may have cost history and the log names no other voter, the start fails instead, since the fault may pass. The
+//! newest segment is read from the drive, because the page cache may hold writes whose sync failed.
 
 mod backup;
 #[cfg(test)]

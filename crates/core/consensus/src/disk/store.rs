@@ -69,7 +69,9 @@ pub(super) struct Replayed {
 
 impl Replayed {
     fn add(&mut self, record: Record, place: FrameAddress) {
-        let mut run = match self.runs.iter().rposition(|run| run.log.contains(record.after)) {
+        // Runs that share a position agree on all before it. One that begins after damage must not take what mends that.
+        let sharing = (0..self.runs.len()).rev().filter(|&at| self.runs[at].log.contains(record.after));
+        let mut run = match sharing.min_by_key(|&at| self.runs[at].log.base().index) {
             Some(found) => self.runs.remove(found),
             None => Run { log: Log::starting_after(record.after), ..Run::default() },
         };

@@ -126,6 +126,28 @@ fn a_power_loss_at_any_step_keeps_what_was_acknowledged() {
 }
 
 #[test]
+fn a_log_that_has_been_mended_twice_opens_whole() {
+    let mut files = Files::new();
+    // Each start writes again what it lacks. The damage leaves stretches that have the same entries, and follow nothing.
+    for (resumes_after, damaged) in [(0, Some(10)), (9, Some(20)), (19, None)] {
+        let folder = MemoryFolder::with_files(files);
+        let mut opened = open(Arc::new(folder.clone())).unwrap();
+        assert_eq!(check(&opened), resumes_after);
+        for index in resumes_after + 1..=LAST {
+            opened.log.write(&[batch(index - 1, vec![entry(index)], 0)]).unwrap();
+        }
+        files = folder.files();
+        if let Some(text) = damaged.map(|index| format!("entry {index}")) {
+            let bytes = files.values_mut().next_back().unwrap();
+            let at = bytes.windows(text.len()).position(|it| it == text.as_bytes()).unwrap();
+            bytes[at] ^= 1;
+        }
+    }
+    let opened = open_files(&files).unwrap();
+    assert_eq!((check(&opened), opened.restored.hard.disk), (LAST, DiskState::Intact));
+}
+
+#[test]
 fn any_one_bad_byte_loses_nothing_or_is_reported() {
     let (files, mut reported) = (filled(), 0);
     for (name, at) in files.iter().flat_map(|(name, bytes)| (0..bytes.len()).map(move |at| (name, at))) {

@@ -125,9 +125,9 @@ impl Consensus {
     }
 
     /// Such a master would never store this one's entries. A leader that needed it would keep every other from leading,
-    /// and an operator from going on.
+    /// and an operator from going on. Only a recovery that has committed gives a snapshot that displaces its history.
     pub(super) fn cannot_follow(&self, who: &Address) -> bool {
-        self.peers.get(who).is_some_and(|peer| peer.has_diverged) && !self.gives_way(who)
+        self.peers.get(who).is_some_and(|peer| peer.has_diverged && peer.standing.forced >= self.committed_recovery())
     }
 
     /// Whether this master's history has been given up. It stands in no election and answers no lookup, even after a

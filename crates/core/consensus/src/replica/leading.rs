@@ -418,7 +418,7 @@ impl Consensus {
         if self.follower_mut(who).is_some_and(|follower| !std::mem::replace(&mut follower.diverged, true)) {
             tracing::error!(peer = %who, "that master holds committed history which this one lacks");
         }
-        if self.gives_way(who) {
+        if !self.cannot_follow(who) {
             self.start_transfer(who);
         } else if self.follower(who).is_some_and(|follower| follower.transfer.is_some()) {
             self.abandon_transfer(who);

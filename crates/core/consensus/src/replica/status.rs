@@ -216,7 +216,9 @@ impl Consensus {
                  If they are gone for good, `kvkeep recover` empties the cache"
             ))
         } else if stuck && self.too_many_disks_lost(|who| self.standing(who).map(|standing| standing.disk)) {
-            Some("most masters' disks are empty or damaged: restore them, or force recovery and risk history".into())
+            Some(
+                "most masters' folders are empty or damaged: put back the current ones, or see `kvkeep recover`".into(),
+            )
         } else if !self.members.is_member(me) && self.primary().is_none() {
             Some(format!("{me} is not a master of any cluster that it knows, and waits to be added"))
         } else if self.is_log_full() {

@@ -62,14 +62,15 @@ impl Consensus {
 
     pub(super) fn start_transfer(&mut self, to: &Address) {
         let sending = self.progress(to).is_some_and(|progress| progress.state == ProgressState::Snapshot);
-        if self.follower(to).is_none() || (sending && self.outgoing(to).is_some()) {
+        // A snapshot from before a forced recovery could not displace the history that the recovery gave up.
+        let forced = self.committed_recovery();
+        let is_under_way = sending && self.outgoing(to).is_some_and(|it| it.meta.membership.forced == forced);
+        if self.follower(to).is_none() || is_under_way {
             return;
         }
         if self.cannot_follow(to) {
             return self.abandon_transfer(to);
         }
-        // A snapshot from before a forced recovery could not displace the history that the recovery gave up.
-        let forced = self.log().recovery_at(self.applied);
         // Nor could one of an earlier term, since a master keeps the snapshots of the latest terms. But there is none of this
         // term until something commits, which may need masters that give way.
         let least_term =

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_consensus::Keeps;
+use kvkeep_consensus::{Keeps, Order};
 use kvkeep_protocol::{ClusterId, mount::Recovery, wire};
 use rand::Rng;
 
@@ -305,5 +305,60 @@ fn a_late_reply_from_history_that_was_given_up_does_not_stop_a_master_that_has_c
         world.run(1000);
         let states = [primary, standby, lone].map(|master| world.process(master).state);
         assert_eq!(states, [states[2]; 3], "seed {seed}");
+    }
+}
+
+#[test]
+fn masters_that_return_before_a_recovery_has_committed_catch_up() {
+    for seed in 0..6 {
+        let mut world = World::new(5, seed);
+        world.wait_until_healthy();
+        // The survivors' snapshots are older than what the others go on to commit.
+        (0..2).for_each(|master| world.consensus(master).snapshot_now());
+        world.run(500);
+        world.has_liars = true;
+        world.cut.extend((0..2).flat_map(|near| (2..5).flat_map(move |far| [(near, far), (far, near)])));
+        world.run(3000);
+        // As when the disks have told every master its number.
+        let recovery = world.consensus(0).next_recovery(Recovery::default());
+        (0..5).for_each(|master| world.consensus(master).stand_down_for(recovery));
+        world.consensus(0).force_recovery(Order { recovery, keeps: Keeps::IfWitnessed }).unwrap();
+        let has_won = |world: &mut World, it| world.consensus(it).is_forcing() && !world.consensus(it).has_order();
+        world.wait_until("the election", |world| (0..2).any(|it| has_won(world, it)));
+        // The winner meets the others, and can commit nothing until the second survivor wakes.
+        let second = usize::from(has_won(&mut world, 0));
+        world.masters[second].frozen = true;
+        world.cut.clear();
+        world.run(300);
+        world.masters[second].frozen = false;
+        // Later snapshots would in the end replace one that is of no use.
+        world.load = 0.0;
+        world.run(5000);
+        let states = BTreeSet::from_iter((0..5).map(|master| world.process(master).state));
+        assert_eq!(states.len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_recovery_that_cannot_commit_does_not_keep_an_operator_out() {
+    for seed in 0..6 {
+        let (mut world, [primary, _, lone]) = serving(seed);
+        world.isolate(lone);
+        world.run(3000);
+        world.load = 0.0;
+        // It wins alone, which gives it the best log, and hears of a later attempt before it has committed anything.
+        world.masters[lone].sync_ms = 50;
+        world.force(lone, Keeps::IfWitnessed).unwrap();
+        world.wait_until("its election", |world| !world.consensus(lone).has_order());
+        (0..3).for_each(|master| world.consensus(master).stand_down_for(Recovery { number: 2, id: 1 }));
+        world.cut.clear();
+        world.run(1000);
+        world.force(primary, Keeps::IfWitnessed).unwrap();
+        world.run(15_000);
+        if world.primary().is_none() {
+            world.force(primary, Keeps::IfWitnessed).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        }
+        world.load = 0.2;
+        world.wait_until_healthy();
     }
 }

@@ -746,3 +746,71 @@ fn the_first_master_may_die_the_moment_that_the_status_shows_two_standbys() {
     world.wait_until("a new primary", |world| world.primary().is_some_and(|new| new != 0));
     world.wait_for_progress();
 }
+
+/// All restart. Only the old primary has stored that a learner votes, and only that learner has the next term's first entry.
+fn with_the_best_log_on_a_learner() -> World {
+    let mut world = World::healthy(5);
+    let (primary, learner) = (world.primary().unwrap(), world.standby());
+    let others = Vec::from_iter((0..5).filter(|it| ![primary, learner].contains(it)));
+    world.load = 0.0;
+    world.kill(learner);
+    world.run(2000);
+    world.start(learner);
+    world.wait_until("it to rejoin", |world| world.consensus(learner).log_end().is_some());
+    world.cut.extend((0..5).map(|to| (primary, to)));
+    world.wait_until("its promotion", |world| voters(world).len() == 5);
+    world.isolate(primary);
+    world.wait_until("an election", |world| others.iter().any(|&it| world.consensus(it).is_forcing()));
+    others.iter().for_each(|&master| world.kill(master));
+    world.run(20);
+    [primary, learner].into_iter().for_each(|master| world.kill(master));
+    world.run(20);
+    world.cut.clear();
+    (0..5).for_each(|master| world.start(master));
+    world.load = 0.2;
+    world.run(10_000);
+    world
+}
+
+#[test]
+#[ignore = "B812 is open"]
+fn masters_elect_a_primary_though_a_learner_has_the_best_log() {
+    assert!(with_the_best_log_on_a_learner().primary().is_some(), "no primary after 10 s");
+}
+
+#[test]
+fn an_operator_can_go_on_with_no_loss_when_a_learner_has_the_best_log() {
+    let mut world = with_the_best_log_on_a_learner();
+    if world.primary().is_none() {
+        world.force(0, Keeps::IfWitnessed).unwrap();
+    }
+    world.wait_until_healthy();
+}
+
+#[test]
+#[ignore = "B815 is open"]
+fn an_empty_master_whose_leader_dies_does_not_join_the_cluster_that_was_given_up() {
+    for wait_ms in 0..60 {
+        let mut world = World::new(3, 1);
+        // The first cluster's log takes several messages, and no snapshot replaces it.
+        (world.snapshot_after_bytes, world.proposal_bytes, world.has_liars) = (1 << 30, 8000, true);
+        (0..3).for_each(|master| world.restart_with(master, BTreeMap::new()));
+        world.wait_until_healthy();
+        world.run(1000);
+        world.load = 0.0;
+        let (from, to) = (world.consensus(0).cluster().unwrap(), 7.into());
+        [1, 2].into_iter().for_each(|master| world.kill(master));
+        world.run(1000);
+        world.force(0, Keeps::Nothing { from, to }).unwrap();
+        world.run(500);
+        world.restart_with(1, BTreeMap::new());
+        world.run(wait_ms);
+        // It reads the leader's last messages together with the end of their link.
+        world.masters[1].frozen = true;
+        world.kill(0);
+        world.run(10);
+        world.masters[1].frozen = false;
+        world.run(10);
+        assert_ne!(world.consensus(1).cluster(), Some(from), "it joined the old cluster");
+    }
+}

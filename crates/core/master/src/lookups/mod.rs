@@ -4,6 +4,9 @@
 //! committed when it came. It is then answered from the catalog, through this master's [`Source`].
 //!
 //! Invariant: whatever a master has said to a peer or a client is published here before the message leaves.
+//!
+//! A standby says "later" for a key that an unapplied entry bears on. An entry that only adds or moves a copy, or drops
+//! a surplus one, leaves a hit, which names both the old copies and the new.
 
 mod queue;
 mod source;

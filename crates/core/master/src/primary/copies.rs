@@ -2,6 +2,10 @@
 //! were asked for, in as many racks. [`relief`] and [`heads`] ask for more than those, and [`gate`] finds room for them all.
 //!
 //! Invariant: a copy is dropped only while enough others are readable, or the one that replaces it, and the state machine checks that again.
+//!
+//! An object that a node holds is never repaired or drained onto a lent disk. After a loss, its lent copy also moves to
+//! a node if there is a host for it. A hidden copy and its stand-in count once toward a quota and the record limit.
+//! When the hidden one returns, the surplus is dropped before anything is evicted.
 
 mod found;
 mod gate;

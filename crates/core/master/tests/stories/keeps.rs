@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use kvkeep_protocol::{
-    Blocks,
+    Blocks, NamespaceId,
     admin::{AdminRequest, TenantStatus},
     objects::{Kept::*, NotKept::*, *},
 };
@@ -437,4 +437,59 @@ fn a_keep_brings_back_a_copy_that_a_lent_disk_had_evicted_though_the_nodes_are_f
     assert_eq!(copies(&mut stage), 1);
     assert_eq!(keep(&mut stage, 0..1, 600), [(Yes, 1)]);
     assert_eq!(copies(&mut stage), 2);
+}
+
+/// B820.
+#[test]
+fn a_lenders_keeps_stay_on_its_own_disk_while_no_node_can_take_them() {
+    for is_silent in [true, false] {
+        let mut stage = Stage::with_nodes(3);
+        stage.lent.extend([8, 9].map(NamespaceId::from));
+        [8, 9].into_iter().for_each(|disk| stage.add_node(disk.into()));
+        (0..3).for_each(|node| stage.node(node).beating = !is_silent);
+        stage.pass_ms(2000);
+        let avoid = Vec::from_iter((0..3).filter(|_| !is_silent).map(NamespaceId::from));
+        let mut save = |key, own_disk| {
+            let put = Reserve { own_disk, will_keep: true, avoid: avoid.clone(), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &put)[0].namespace
+        };
+        (0..10).for_each(|key| assert_eq!(save(key, Some(9.into())), 9.into()));
+        // A worker that lends nothing has only the others' disks, and its keeps hold there too.
+        (10..20).for_each(|key| _ = save(key, None));
+        assert_eq!(keep(&mut stage, 0..20, 600), [(Yes, 20)]);
+        for key in 1000..2000 {
+            let own = Reserve { own_disk: Some((8 + key % 2).into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &own);
+        }
+        assert_eq!(stage.hits(0..20), 20);
+    }
+}
+
+/// B821.
+#[test]
+fn a_put_of_any_size_among_scattered_keeps_is_saved_or_evicts_nothing() {
+    for (kept, plain) in [(1, 12), (3, 10), (20, 70)] {
+        for percent in (10..100).step_by(3) {
+            let (mut stage, _) = among_scattered_keeps(32 << 20, kept, plain);
+            let used = stage.namespace(0).used;
+            let is_saved = is_saved(&mut stage, 2_000_000, (32 << 20) * percent / 100);
+            assert!(is_saved || percent > 70 && stage.namespace(0).used == used, "{percent}% among {kept} and {plain}");
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_cannot_move_its_keeps_evicts_in_vain_once_and_is_tried_again_after_a_rest() {
+    let (mut stage, keys) = among_scattered_keeps(32 << 20, 1, 12);
+    stage.node(0).refuses_copies = true;
+    let first = stage.wanted(2_000_000, 8 << 20);
+    let mut answers = (0..100).map(|_| (stage.pass_ms(100), stage.reserve(CLIENT, &first)).1);
+    assert_eq!(answers.find(|answer| *answer != Reserved::Later), Some(Reserved::Declined));
+    (3_000_000..3_000_200).for_each(|key| assert!(is_saved(&mut stage, key, 12 * SMALL)));
+    let used = stage.namespace(0).used;
+    assert!(!is_saved(&mut stage, 2_000_001, 8 << 20) && stage.namespace(0).used == used);
+    stage.node(0).refuses_copies = false;
+    stage.pass_ms(10_000);
+    assert!(is_saved(&mut stage, 2_000_002, 8 << 20));
+    assert_eq!(stage.hits(keys.clone()) as u128, keys.end);
 }

@@ -41,6 +41,9 @@ fn evicted_for_a_declined_put(has_quota: bool) -> u64 {
     let first = stage.wanted(8999, 1000 * SMALL);
     let mut answers = (0..100).map(|_| (stage.pass_ms(100), stage.reserve(CLIENT, &first)).1);
     assert_eq!(answers.find(|answer| *answer != Reserved::Later), Some(Reserved::Declined));
+    // That put had a plan, which the node spoiled. It may have cost its windows, once, and no pin.
+    assert!(evicted(&stage) <= 1000, "{}", evicted(&stage));
+    assert!((0..3900).step_by(6).all(|key| matches!(stage.find(key), Found::Hit(_))));
     (stage.namespace(0).objects..3900).for_each(|key| _ = stage.put(10_000 + u128::from(key)));
     if has_quota {
         stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(4000 * 4096) });

@@ -259,6 +259,29 @@ fn a_drain_keeps_each_conversation_in_its_rack() {
 }
 
 #[test]
+fn a_rack_whose_drain_was_cancelled_takes_copies_and_keeps_its_conversations() {
+    let mut stage = fleet(&even(2, 6), ROOMY);
+    for on in [true, false] {
+        for namespace in in_rack(&stage, 0) {
+            assert_eq!(stage.admin(AdminRequest::Drain { namespace, on }), AdminReply::Done);
+        }
+        if on {
+            stage.restart_node(0.into());
+            put(&mut stage, 100, 1);
+        }
+        stage.pass_ms(500);
+    }
+    for key in 0..20 {
+        put(&mut stage, key, 2);
+        assert_eq!(spread(&mut stage, key), (2, 2), "key {key}");
+    }
+    for prompt in converse(&mut stage, 0..20, 0, 1) {
+        let disks = prompt.disks(&mut stage, 24).concat();
+        assert_eq!((disks.len(), count_racks(&stage, &disks)), (24, 1));
+    }
+}
+
+#[test]
 fn a_spare_goes_to_another_rack_and_never_takes_the_objects_place() {
     let mut stage = fleet(&[0, 0, 0, 0, 0, 1], ROOMY);
     (0..60).for_each(|key| put(&mut stage, key, 1));

@@ -121,7 +121,7 @@ fn the_queue_before_a_lagging_standby_drains_under_a_flood_of_puts() {
         let link = &group.standbys[FAR].link;
         let queue = link.back().map_or(Duration::ZERO, |(at, _)| *at - group.stage.now);
         // The log's own window takes about a second of this link.
-        assert!(queue < Duration::from_secs(2), "a poll would wait for {queue:?}");
+        assert!(queue < Duration::from_millis(1250), "a poll would wait for {queue:?}");
         assert!(!link.iter().any(|(_, message)| matches!(message, ToPeer::Briefing(_))));
     });
 }

@@ -2,7 +2,10 @@
 
 use kvkeep_protocol::{admin::*, data::Grant, objects::*, *};
 
-use crate::stage::*;
+use crate::{
+    crowd::{OTHER_CLIENT, other_tenant},
+    stage::*,
+};
 
 const PAIRS: u128 = 2000;
 
@@ -283,4 +286,34 @@ fn a_large_put_is_not_given_the_windows_of_an_earlier_one_that_cannot_be_moved()
         }
         assert!(stage.master.status().totals.copied > 0);
     }
+}
+
+/// B822.
+#[test]
+fn a_put_too_large_to_join_holes_for_does_not_make_smaller_ones_evict() {
+    // The sizes of the objects, with zero for a hole of one block. Those of 70 blocks fit in no 64 holes, and so can't be moved.
+    let layout = [[70, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1].repeat(100), [0, 1].repeat(200)].concat();
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 8400 * 4096, 1 << 16);
+    let reserve = |(key, blocks): (u128, u64)| {
+        let put = stage.wanted(key, blocks.max(1) * 4096 - 1000);
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &put) else { panic!() };
+        (put, grants, blocks)
+    };
+    let (holes, objects): (Vec<_>, _) = (0..).zip(layout).map(reserve).partition(|it| it.2 == 0);
+    let holes = holes.iter().map(|(put, ..)| put.objects[0].identity).map(|it| (it.key, it.object));
+    stage.post(CLIENT, Request::Abort(holes.collect()));
+    stage.pass_ms(100);
+    objects.iter().for_each(|(put, grants, _)| assert_eq!(stage.commit(CLIENT, put, grants), Some(Committed::Saved)));
+
+    // Its quota keeps this tenant from evicting the other's objects.
+    stage.master.connected(OTHER_CLIENT, Principal::Tenant(other_tenant()));
+    stage.admin(AdminRequest::SetQuota { tenant: other_tenant(), bytes: Some(1 << 30) });
+    let large = stage.wanted(90_000, 600 * SMALL);
+    let mut answers = (0..100).map(|_| (stage.pass_ms(10), stage.reserve(OTHER_CLIENT, &large)).1);
+    assert_eq!(answers.find(|answer| *answer != Reserved::Later), Some(Reserved::Declined));
+
+    let smaller = stage.wanted(90_001, 100 * SMALL);
+    save_within_ms(&mut stage, &smaller, 1000);
+    assert_eq!(stage.master.status().totals.evicted, 0);
 }

@@ -2,6 +2,9 @@
 //!
 //! Invariant: a violation is reported only if no order of the overlapping calls explains what was seen. Every put has
 //! its own version, so each read names the put that it saw, and no search is needed.
+//!
+//! A call may take effect at any time between its start and its end, and an unacknowledged put or remove at any time
+//! later.
 
 use std::collections::HashMap;
 

@@ -211,7 +211,7 @@ impl Oracle {
 
     pub fn fork(&mut self) {
         self.lose_history();
-        self.last_grants.clear();
+        self.split.forget_grants();
         self.witnesses.fork = Some(Fork::default());
     }
 
@@ -231,9 +231,10 @@ impl Oracle {
         self.witnesses.fork.as_ref().is_some_and(|fork| fork.ended.is_none())
     }
 
-    /// Whether a call that began then may have been answered from the restored log.
+    /// Whether a call that began then may have been answered from the restored log, or the absent masters'.
     pub(super) fn overlaps_fork(&self, began: Moment) -> bool {
         self.witnesses.fork.as_ref().is_some_and(|fork| fork.ended.is_none_or(|ended| began < ended))
+            || self.has_crossed_split(began)
     }
 
     /// Returns whether the fork is over, which it is once a recovery has leapt past every epoch so far.
@@ -269,7 +270,8 @@ impl Oracle {
         let mut has_one = false;
         for term in its_terms {
             let point = term.replaced_at.map_or(ended_at, |replaced_at| replaced_at.min(ended_at));
-            for disk in term.panel.disks.iter().filter(|disk| marks.get(disk) >= Some(&point)) {
+            let has_stored = |disk| marks.get(&disk) >= Some(&point) || self.has_served_both_sides(disk, point);
+            for disk in term.panel.disks.iter().filter(|&&disk| has_stored(disk)) {
                 let shown = fork.shown.get(disk).filter(|_| fork.accepted.contains(disk));
                 if shown.is_some_and(|&shown| shown >= Some(ended_at)) {
                     return false;

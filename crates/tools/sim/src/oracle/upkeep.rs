@@ -119,6 +119,9 @@ impl Oracle {
                 self.disks.entry(namespace).or_default().adopted.insert((mount, copy.generation));
             }
             Command::Disk(DiskCommand::Drain { .. }) => self.upkeep.had_drain = true,
+            Command::Term(TermCommand::Forced { .. } | TermCommand::ForcedApart { .. }) => {
+                self.upkeep.may_empty_the_cache |= self.is_alarmed_by_late_disk();
+            }
             _ => {}
         }
         let &Command::Disk(DiskCommand::Mount { namespace, instance, replaces, ref disk, .. }) = command else {
@@ -258,6 +261,11 @@ impl Oracle {
             History::Lost => false,
             History::FoundAt(found) => index > found,
         }
+    }
+
+    /// None, until the log has been found again.
+    pub(super) fn followed_recovery(&self) -> Recovery {
+        self.upkeep.recovery
     }
 
     /// Whether this master holds only history from before the recovery, and answers nothing. It still replays that.

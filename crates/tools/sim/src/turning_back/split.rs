@@ -30,7 +30,7 @@ impl World {
         let first = self.part(&[lone], &far);
         let missed = if self.rng.random() { self.up_to(Duration::from_secs(1)) } else { Duration::ZERO };
         self.later(missed, move |world| {
-            world.oracle.fork();
+            world.oracle.split();
             world.masters.values_mut().for_each(|master| master.backup = None);
             let links = [first, world.part(&near, &far)].concat();
             world.recover_alone(Split { lone, links, give_up_at: world.now + PATIENCE, fenced: BTreeSet::new() });

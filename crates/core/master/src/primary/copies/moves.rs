@@ -98,6 +98,7 @@ impl Copies {
         moving.wasted += moving.idle_until - round.began;
         if moving.wasted >= PATIENCE {
             give_up(cx, parts, home);
+            parts.placement.joining.rest(cx.now, home);
         }
     }
 
@@ -176,10 +177,12 @@ impl Moving {
     }
 }
 
-/// The disk then rests, or each large put would evict on it in vain.
+/// The cause may be this put's size, so the disk goes on joining holes for others.
 fn give_up(cx: &Context, parts: &mut Parts, home: NamespaceNumber) {
+    if let Some(put) = parts.placement.queue.next(Line::Holes(home)) {
+        parts.placement.joining.note_failure(cx.now, home, put.bytes);
+    }
     parts.placement.queue.fail_to_join(home);
-    parts.placement.joining.rest(cx.now, home);
 }
 
 fn writable_link(catalog: &Catalog, parts: &Parts, home: NamespaceNumber) -> Option<ConnectionId> {

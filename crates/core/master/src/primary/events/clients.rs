@@ -113,7 +113,7 @@ impl Primary {
             Err(answer)
         } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)
-        } else if self.pins.sends_to_nodes(cx, request) {
+        } else if self.pins.sends_to_nodes(cx, &self.namespaces, request) {
             Ok(None)
         } else {
             self.own_disk(cx.catalog, tenant, request)

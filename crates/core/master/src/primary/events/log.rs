@@ -29,6 +29,7 @@ impl Primary {
                 self.openings.reported(cx, &mut self.namespaces, number, key);
             }
             Change::Hidden(number) => self.hidden(cx, number),
+            Change::Rearranged => self.placement.list_disks_again(),
             Change::Forgotten(number, id) => {
                 self.witnesses.forget(id);
                 self.openings.abandon(number);

@@ -193,7 +193,7 @@ impl Pins {
     }
 
     /// Whether a lender's save should pass over its own disk, which leaves with it. That takes only the keeps that the nodes can't.
-    pub fn sends_to_nodes(&self, cx: &Context, request: &Reserve) -> bool {
+    pub fn sends_to_nodes(&self, cx: &Context, namespaces: &Namespaces, request: &Reserve) -> bool {
         if !request.will_keep || request.own_disk.is_none() {
             return false;
         }
@@ -201,7 +201,14 @@ impl Pins {
         let bytes: u64 = request.objects.iter().map(|wanted| wanted.footprint).sum();
         let room = Room { bytes: bytes * copies, records: request.objects.len() as u64 * copies };
         let charges = Charges([(Bound::Nodes, room), (Bound::NodesInService, room)].into());
-        bounds.has_nodes() && self.bound_passed(&bounds, &charges).is_none()
+        let is_node_open = namespaces.iter().any(|(number, namespace)| {
+            let disk = &cx.catalog.namespace(number).mounted;
+            disk.owner.is_none()
+                && !disk.is_witness_only()
+                && !request.avoid.contains(&disk.id)
+                && namespace.writable(disk).is_some()
+        });
+        is_node_open && self.bound_passed(&bounds, &charges).is_none()
     }
 
     fn bound_passed(&self, bounds: &Bounds, charges: &Charges) -> Option<Bound> {

@@ -216,6 +216,10 @@ impl Placement {
         self.pools.mark_stale();
     }
 
+    pub fn list_disks_again(&mut self) {
+        self.pools.list_disks_again();
+    }
+
     /// The disk has been mounted again, perhaps elsewhere, or forgotten.
     pub fn forget(&mut self, disk: NamespaceNumber) {
         self.reachability.forget(disk);

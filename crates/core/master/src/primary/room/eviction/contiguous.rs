@@ -9,7 +9,10 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{NamespaceNumber, Record, Slot};
-use kvkeep_protocol::{Extent, Time};
+use kvkeep_protocol::{
+    Extent, Time,
+    limits::{BLOCK_BYTES, MAX_EXTENTS},
+};
 use kvkeep_space::FreeMap;
 use rand::Rng;
 use rustc_hash::FxHashMap;
@@ -22,6 +25,9 @@ use crate::context::Context;
 
 /// A scan reads each of the disk's records in some 10 ns. Scans get a tenth of the master's time at most.
 pub(in crate::primary) const REST_PER_RECORD: Duration = Duration::from_nanos(100);
+
+/// The most by which the windows that a disk clears of pins are larger than their put, as each is rounded up to whole blocks.
+const ROUNDING_BYTES: u64 = MAX_EXTENTS as u64 * BLOCK_BYTES;
 
 /// A window that could be evicted.
 struct Candidate {
@@ -76,7 +82,7 @@ impl Evictions {
         let mut room = 0;
         let last = candidates.iter().position(|window| {
             room += window.room;
-            room >= bytes
+            room >= bytes + if window.has_pins { ROUNDING_BYTES } else { 0 }
         })?;
         candidates[..=last].iter().flat_map(|it| &it.victims).for_each(|&slot| self.add_victim(cx.catalog, slot));
         Some(candidates[last].has_pins)

@@ -177,7 +177,7 @@ impl DiskRoom<'_> {
         };
         let free = search.open(home).expect("it was just checked").free_map();
         let evicted = self.evictions.evict_windows(cx, home, free, search.need.bytes, spares);
-        let can_move = self.waiter.unjoinable.is_empty() && !self.joining.is_resting(home);
+        let can_move = self.waiter.unjoinable.is_empty() && self.joining.may_move_pins(home, search.need.bytes);
         if evicted.is_none() && can_move && catalog.namespace(home).usage.pinned.bytes > 0 {
             self.could_move_pins.get_or_insert(home);
         }

@@ -24,7 +24,11 @@ enum State {
 }
 
 #[derive(Default)]
-pub(in crate::primary) struct Joining(BTreeMap<NamespaceNumber, State>);
+pub(in crate::primary) struct Joining {
+    states: BTreeMap<NamespaceNumber, State>,
+    /// The bytes of the smallest put that each disk has lately failed, and until when that counts.
+    failures: BTreeMap<NamespaceNumber, (u64, Time)>,
+}
 
 impl Joining {
     /// For a copy that has found no room. `None` if it should evict. It waits if each disk that could is busy for an older put.
@@ -48,7 +52,7 @@ impl Joining {
         let is_able = |&disk: &_| {
             let free = search.open(disk).expect("it was just checked").free_map();
             // What puts under way hold is not in holes. What moves hold comes free again.
-            match self.0.get(&disk) {
+            match self.states.get(&disk) {
                 _ if waiter.unjoinable.contains(&disk) || are_full && disk != first => false,
                 Some(State::RestsUntil(_)) => false,
                 None if next(disk).is_none() => free.free_bytes() >= bytes && !free.can_take(bytes, MAX_EXTENTS),
@@ -58,34 +62,62 @@ impl Joining {
         let mut able = search.evicting_from(first).filter(is_able).peekable();
         able.peek()?;
         let is_to_be_had = |&disk: &_| next(disk).is_none_or(|other| other.ticket > waiter.ticket);
-        let drawbacks = |&disk: &_| (next(disk).is_some(), self.0.contains_key(&disk), search.is_disk_full(disk));
+        let drawbacks = |&disk: &_| (next(disk).is_some(), self.states.contains_key(&disk), search.is_disk_full(disk));
         Some(able.filter(is_to_be_had).min_by_key(drawbacks).ok_or(Wait::Holes))
     }
 
     /// Moves may outlast the put that they were ordered for.
     pub fn set_moving(&mut self, disk: NamespaceNumber, is_moving: bool) {
         if is_moving {
-            self.0.insert(disk, State::Moving);
-        } else if self.0.get(&disk) == Some(&State::Moving) {
-            self.0.remove(&disk);
+            self.states.insert(disk, State::Moving);
+        } else if self.states.get(&disk) == Some(&State::Moving) {
+            self.states.remove(&disk);
         }
     }
 
     /// The disk's node moves nothing, so for a while no put waits for it to.
     pub fn rest(&mut self, now: Time, disk: NamespaceNumber) {
-        self.0.insert(disk, State::RestsUntil(now + REST_AFTER_FAILURE));
+        self.states.insert(disk, State::RestsUntil(now + REST_AFTER_FAILURE));
     }
 
-    pub(super) fn is_resting(&self, disk: NamespaceNumber) -> bool {
-        matches!(self.0.get(&disk), Some(State::RestsUntil(_)))
+    pub fn note_failure(&mut self, now: Time, disk: NamespaceNumber, bytes: u64) {
+        if self.failures.get(&disk).is_none_or(|&(failed, _)| bytes <= failed) {
+            self.failures.insert(disk, (bytes, now + REST_AFTER_FAILURE));
+        }
+    }
+
+    /// Whether a put may evict between the disk's pins, trusting it to move them. After a failure only one of half the size may,
+    /// so all that is evicted in vain is at most twice the first.
+    pub(super) fn may_move_pins(&self, disk: NamespaceNumber, bytes: u64) -> bool {
+        !matches!(self.states.get(&disk), Some(State::RestsUntil(_)))
+            && self.failures.get(&disk).is_none_or(|&(failed, _)| bytes <= failed / 2)
     }
 
     pub(super) fn review(&mut self, now: Time) {
-        self.0.retain(|_, it| !matches!(*it, State::RestsUntil(until) if until <= now));
+        self.states.retain(|_, it| !matches!(*it, State::RestsUntil(until) if until <= now));
+        self.failures.retain(|_, &mut (_, until)| now < until);
     }
 
     /// The disk has been mounted again or forgotten.
     pub(super) fn forget(&mut self, disk: NamespaceNumber) {
-        self.0.remove(&disk);
+        self.states.remove(&disk);
+        self.failures.remove(&disk);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_failure_only_puts_of_half_the_size_may_move_pins_for_a_while() {
+        let (mut joining, disk, began) = (Joining::default(), NamespaceNumber(0), Time::default());
+        let allowed = |joining: &Joining| [500, 501, 4000].map(|bytes| joining.may_move_pins(disk, bytes));
+        [1000, 2000].into_iter().for_each(|bytes| joining.note_failure(began, disk, bytes));
+        [true, false].into_iter().for_each(|is_moving| joining.set_moving(disk, is_moving));
+        joining.review(began + REST_AFTER_FAILURE / 2);
+        assert_eq!(allowed(&joining), [true, false, false]);
+        joining.review(began + REST_AFTER_FAILURE);
+        assert_eq!(allowed(&joining), [true; 3]);
     }
 }

@@ -249,6 +249,11 @@ impl Pools {
         self.bytes_until_stale = 0;
     }
 
+    /// At the next refresh.
+    pub fn list_disks_again(&mut self) {
+        self.version = None;
+    }
+
     pub fn is_stale(&self, namespaces: &Namespaces) -> bool {
         self.bytes_until_stale == 0 || self.version != Some(namespaces.version())
     }
