@@ -72,7 +72,7 @@ impl KeptSave {
         (self.save, self.answers) = (None, answers);
         let stored = (self.first_buffer()..).zip(&self.answers).filter(|(_, it)| is_stored(it)).map(|(at, _)| at);
         self.open = match self.is_prefix && !probe::broken(Guard::KeepCoversChain) {
-            true => (0..stored.last().map_or(0, |last| last + 1)).collect(),
+            true => (0..stored.last().map_or(self.first_buffer(), |last| last + 1)).collect(),
             false => stored.collect(),
         };
     }
