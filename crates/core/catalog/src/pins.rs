@@ -7,18 +7,19 @@
 //!
 //! A pin may also be [kept](keeps) until a fixed time, before which it ends only with its object.
 
+mod forest;
 mod keeps;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, Read, Write},
-    iter,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Few, KeyDigest, KeyedHash, KeyedMap, TenantId};
 
+use self::forest::Forest;
 use crate::{Catalog, Change, Name, Record, TenantNumber, table_records};
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -157,6 +158,8 @@ pub struct Pins {
     followers: KeyedMap<Name, u32>,
     /// Those of these keys that are live in a run of several, each with its name and the followers that it has from the key.
     in_runs: KeyedMap<Name, (KeyDigest, u32)>,
+    /// Joins each pin to the block that it follows, and each of `in_runs` to its run.
+    forest: Forest,
     tenants: BTreeMap<TenantId, TenantPins>,
     all: Pinned,
     pub(crate) keep_time_s: u32,
@@ -176,7 +179,8 @@ impl Pins {
     pub(crate) fn new(hash_seed: u64) -> Self {
         let shards = Shards((0..=u8::MAX).map(|_| Arc::new(KeyedHash::map(hash_seed))).collect());
         let (followers, in_runs) = (KeyedHash::map(hash_seed), KeyedHash::map(hash_seed));
-        Self { shards, followers, in_runs, tenants: BTreeMap::new(), all: Pinned::default(), keep_time_s: 0 }
+        let forest = Forest::new(hash_seed);
+        Self { shards, followers, in_runs, forest, tenants: BTreeMap::new(), all: Pinned::default(), keep_time_s: 0 }
     }
 
     pub fn get(&self, name: Name) -> Option<&Pin> {
@@ -199,24 +203,25 @@ impl Pins {
 
     /// The tenant's pins that are not kept and that no other follows, each after its end, the soonest first.
     pub fn tails(&self, tenant: TenantId) -> impl Iterator<Item = (u32, KeyDigest)> {
-        self.tenants.get(&tenant).into_iter().flat_map(|it| it.tails.iter().copied())
+        self.tails_from(tenant, Default::default())
     }
 
-    /// This object and those before it, as far back as their pins tell.
-    pub fn leading_to(&self, name: Name) -> impl Iterator<Item = Name> {
-        // A snapshot is not searched for rings.
-        let most = self.all.records as usize + 1;
-        iter::successors(Some(name), |&name| {
-            let block = Name { key: self.get(name)?.follows?, ..name };
-            Some(self.in_runs.get(&block).map_or(block, |&(key, _)| Name { key, ..name }))
-        })
-        .take(most)
+    /// The same from this one on.
+    pub fn tails_from(&self, tenant: TenantId, first: (u32, KeyDigest)) -> impl Iterator<Item = (u32, KeyDigest)> {
+        self.tenants.get(&tenant).into_iter().flat_map(move |it| it.tails.range(first..).copied())
+    }
+
+    /// The object before this one, if its pin tells. A chain may be millions long, so bound any walk along it.
+    pub fn before(&self, name: Name) -> Option<Name> {
+        let block = Name { key: self.get(name)?.follows?, ..name };
+        Some(self.in_runs.get(&block).map_or(block, |&(key, _)| Name { key, ..name }))
     }
 
     /// Has the pins that follow this block count for the run that it is now live in.
     fn relink(&mut self, block: Name, run: Option<KeyDigest>) {
         let new = run.map(|run| (run, self.followers(block))).filter(|&(_, count)| count > 0);
         let old = if let Some(new) = new { self.in_runs.insert(block, new) } else { self.in_runs.remove(&block) };
+        self.forest.reattach(block, [old, new].map(|link| link.map(|(key, _)| Name { key, ..block })));
         for (link, step) in [(old, u32::saturating_sub as fn(_, _) -> _), (new, u32::saturating_add)] {
             if let Some((run, count)) = link.map(|(key, count)| (Name { key, ..block }, count)) {
                 self.set_followers(run, step(self.followers(run), count));
@@ -246,6 +251,7 @@ impl Pins {
         old.into_iter().for_each(|pin| self.count(name, pin, |sum, less| sum - less));
         new.into_iter().for_each(|pin| self.count_in(name, pin));
         let parents = [old, new].map(|pin| Some(Name { key: pin?.follows?, ..name }));
+        self.forest.reattach(name, parents);
         parents.into_iter().flatten().chain([name]).for_each(|name| self.review_tail(name));
         if self.held_by(name.tenant).records == 0 {
             self.tenants.remove(&name.tenant);
@@ -287,10 +293,10 @@ impl Catalog {
         self.pins.held_by(self.tenant(tenant).id)
     }
 
-    /// Whether a pin on this object would close no ring by following that block.
+    /// Whether a pin on this object, which follows none yet, would close no ring by following that block.
     pub fn may_follow(&self, name: Name, key: KeyDigest) -> bool {
         let before = self.object_name(Name { key, ..name });
-        before != name && (self.pins.followers(name) == 0 || self.pins.leading_to(before).all(|it| it != name))
+        before != name && !self.pins.forest.are_joined(name, before)
     }
 
     /// Call when these blocks have begun or ended in a run of several, or have gained or lost followers.
@@ -348,6 +354,7 @@ impl Catalog {
         let shards = self.pins.shards.clone();
         for (&name, &pin) in shards.iter() {
             self.pins.count_in(name, pin);
+            self.pins.forest.reattach(name, [None, pin.follows.map(|key| Name { key, ..name })]);
             self.relink_pins(name.tenant, pin.follows.as_slice());
             self.flag_copies(name, true);
         }

@@ -158,3 +158,23 @@ fn a_keep_ends_by_its_own_clock_alone_also_after_a_load() {
         }
     }
 }
+
+/// B1302. If each pin walked to the head, this would take ten billion steps.
+#[test]
+fn a_very_long_chain_that_is_pinned_out_of_order_is_linked_and_closes_no_ring() {
+    const LENGTH: u128 = 200_000;
+    let mut catalog = with_a_disk();
+    for key in (0..LENGTH).map(|key| key ^ 1).chain([0]) {
+        let is_again = catalog.holder(name(key)).is_some();
+        let follows = if is_again { Some(LENGTH - 1) } else { key.checked_sub(1) }.map(Into::into);
+        apply(&mut catalog, &save(key, key as u64 + 1, false));
+        apply(
+            &mut catalog,
+            &Command::Pin(PinCommand::Pin { name: name(key), object: key.into(), follows, end_unix_s: 1 }),
+        );
+    }
+    for catalog in [Catalog::read(&mut &snapshot(&catalog)[..], 2, run_in_turn).unwrap().0, catalog] {
+        assert!((0..LENGTH).all(|key| catalog.pins().before(name(key)) == key.checked_sub(1).map(name)));
+        assert!((0..LENGTH).all(|key| !catalog.may_follow(name(0), key.into())));
+    }
+}

@@ -200,9 +200,12 @@ impl World {
                 Vec::from_iter(pins.values().flatten().map(|&key| catalog.object_name(Name { tenant, key }).key));
             let tails = Vec::from_iter(pins.keys().copied().filter(|run| !followed.contains(run)));
             assert_eq!(Vec::from_iter(catalog.pins().tails(tenant).map(|(_, run)| run)), tails);
-            assert!(
-                pins.keys().all(|&key| catalog.pins().leading_to(Name { tenant, key }).skip(1).all(|it| it.key != key))
-            );
+            assert!(pins.keys().all(|&key| {
+                std::iter::successors(Some(Name { tenant, key }), |&it| catalog.pins().before(it))
+                    .skip(1)
+                    .take(pins.len())
+                    .all(|it| it.key != key)
+            }));
         }
         assert_eq!(found, self.model);
         assert_eq!(catalog.namespaces().map(|(_, it)| it.usage.blocks - it.usage.dead_blocks).sum::<u64>(), on_disks);

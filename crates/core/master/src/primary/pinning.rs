@@ -53,6 +53,7 @@ pub(super) struct Pins {
     in_log: Barriers<Vec<Name>>,
     /// The pins whose ends are in the log, in order of name.
     ending: Barriers<Vec<Name>>,
+    search: ending::Search,
     /// The last pinned block of each chain that was read in this period.
     read: FxHashSet<Slot>,
     next_period_unix_s: u32,
@@ -407,7 +408,7 @@ impl Pins {
         self.review_inherited(reservations);
         if self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
-            let mut names = ending::due(cx, being_renewed);
+            let mut names = ending::due(cx, &mut self.search, being_renewed);
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
             for name in ending::kept_long_enough(cx, being_renewed) {
                 cx.out.propose(&Command::Pin(PinCommand::EndKeep(name)));

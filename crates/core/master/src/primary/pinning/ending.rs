@@ -3,17 +3,32 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
 use kvkeep_catalog::{Catalog, Name};
-use kvkeep_protocol::TenantId;
+use kvkeep_protocol::{KeyDigest, TenantId};
 
 use super::bounds::{Bound, Bounds, Charges, Room};
 use crate::context::Context;
 
 /// A few milliseconds of work. The rest waits for the next round.
 const PINS_PER_ROUND: usize = 4096;
+/// Likewise, the pins that are looked at in search of those that count toward a bound.
+const STEPS_PER_ROUND: usize = 2 * PINS_PER_ROUND;
+
+/// A pin's end, and its key.
+type Tail = (u32, KeyDigest);
+
+/// How far the search for pins that are past a bound has come. Among many or long chains it takes several rounds.
+#[derive(Default)]
+pub(super) struct Search {
+    /// Where it has found nothing to end.
+    done: BTreeSet<(Bound, TenantId)>,
+    /// Where it has run out of steps: at which tail, and at which of the pins that lead to that.
+    paused: BTreeMap<(Bound, TenantId), (Tail, Name)>,
+    steps_left: usize,
+}
 
 enum Verdict {
     End,
@@ -22,10 +37,10 @@ enum Verdict {
 }
 
 /// The pins to end now, each before the block that it follows. Those that are `being_renewed` stay, with their chains.
-pub(super) fn due(cx: &Context, being_renewed: impl Fn(Name) -> bool) -> Vec<Name> {
+pub(super) fn due(cx: &Context, search: &mut Search, being_renewed: impl Fn(Name) -> bool) -> Vec<Name> {
     let (catalog, mut ended) = (cx.catalog, Vec::new());
     for (tenant, _) in catalog.pins().tenants() {
-        walk(catalog, tenant, &mut ended, |name, end_unix_s| match being_renewed(name) {
+        walk(catalog, tenant, Tail::default(), &mut ended, |name, end_unix_s| match being_renewed(name) {
             _ if end_unix_s > cx.unix_s => Verdict::Stop,
             true => Verdict::Spare,
             false => Verdict::End,
@@ -36,8 +51,13 @@ pub(super) fn due(cx: &Context, being_renewed: impl Fn(Name) -> bool) -> Vec<Nam
     }
     // A bound that only kept objects pass has to wait for them, and must not hold up the others.
     let bounds = Bounds::lazy(cx);
-    let mut each = bounds.excesses().map(|(bound, excess)| past_bound(catalog, bound, excess, &being_renewed));
-    each.find(|ended| !ended.is_empty()).unwrap_or_default()
+    search.steps_left = STEPS_PER_ROUND;
+    let each = bounds.excesses().map(|(bound, excess)| search.past_bound(catalog, bound, excess, &being_renewed));
+    let ended = { each }.find(|ended| !ended.is_empty());
+    if ended.is_some() || search.steps_left > 0 {
+        *search = Search::default();
+    }
+    ended.unwrap_or_default()
 }
 
 /// The objects whose keeps are over.
@@ -49,33 +69,65 @@ pub(super) fn kept_long_enough(cx: &Context, being_renewed: impl Fn(Name) -> boo
     over.filter(|&name| !being_renewed(name)).take(PINS_PER_ROUND).collect()
 }
 
-fn past_bound(catalog: &Catalog, bound: Bound, mut excess: Room, being_renewed: impl Fn(Name) -> bool) -> Vec<Name> {
-    let mut ended = Vec::new();
-    // Under a bound that they share, the tenant with the most goes first.
-    let mut tenants = Vec::from_iter(catalog.pins().tenants().filter(|&(id, _)| match bound {
-        Bound::Tenant(only) => id == only,
-        Bound::LentDisk(number) => catalog.namespace(number).mounted.owner == Some(id),
-        _ => true,
-    }));
-    tenants.sort_by_key(|(_, held)| Reverse(if excess.bytes > 0 { held.bytes } else { held.records }));
-    let frees = |name| Charges::of_stored(catalog, catalog.copies(name)).0.remove(&bound);
-    for (tenant, _) in tenants {
-        walk(catalog, tenant, &mut ended, |name, _| {
-            if excess == Room::NONE {
-                return Verdict::Stop;
-            } else if being_renewed(name) || catalog.pins().leading_to(name).all(|it| frees(it).is_none()) {
-                return Verdict::Spare;
+impl Search {
+    fn past_bound(
+        &mut self,
+        catalog: &Catalog,
+        bound: Bound,
+        mut excess: Room,
+        being_renewed: impl Fn(Name) -> bool,
+    ) -> Vec<Name> {
+        let (pins, mut ended) = (catalog.pins(), Vec::new());
+        let tenants = match bound {
+            Bound::Tenant(only) => vec![only],
+            Bound::LentDisk(number) => Vec::from_iter(catalog.namespace(number).mounted.owner),
+            // Under a bound that they share, the tenant with the most goes first.
+            _ => {
+                let mut all = Vec::from_iter(pins.tenants());
+                all.sort_by_key(|(_, held)| Reverse(if excess.bytes > 0 { held.bytes } else { held.records }));
+                all.into_iter().map(|(tenant, _)| tenant).collect()
             }
-            excess = excess.less(frees(name).unwrap_or_default());
-            Verdict::End
-        });
+        };
+        let frees = |name| Charges::of_stored(catalog, catalog.copies(name)).0.remove(&bound);
+        for tenant in tenants {
+            if self.steps_left == 0 || self.done.contains(&(bound, tenant)) {
+                continue;
+            }
+            let paused = self.paused.remove(&(bound, tenant));
+            // From a pin to one that leads to it. None before that one frees anything.
+            let mut skips = BTreeMap::from_iter(paused.map(|((_, key), at)| (Name { tenant, key }, at)));
+            walk(catalog, tenant, paused.map(|it| it.0).unwrap_or_default(), &mut ended, |name, end_unix_s| {
+                let mut at = skips.remove(&name).unwrap_or(name);
+                while excess != Room::NONE && self.steps_left > 0 {
+                    self.steps_left -= 1;
+                    if being_renewed(name) {
+                        return Verdict::Spare;
+                    } else if frees(at).is_some() {
+                        skips.extend(pins.before(name).filter(|_| at != name).zip(Some(at)));
+                        excess = excess.less(frees(name).unwrap_or_default());
+                        return Verdict::End;
+                    }
+                    let Some(before) = pins.before(at) else { return Verdict::Spare };
+                    at = before;
+                }
+                self.paused.insert((bound, tenant), ((end_unix_s, name.key), at));
+                Verdict::Stop
+            });
+            self.done.extend(Some((bound, tenant)).filter(|it| !self.paused.contains_key(it)));
+        }
+        ended
     }
-    ended
 }
 
-/// Offers each of the tenant's pins, with its end, once all that follow it have been ended.
-fn walk(catalog: &Catalog, tenant: TenantId, ended: &mut Vec<Name>, mut judge: impl FnMut(Name, u32) -> Verdict) {
-    let (pins, mut tails) = (catalog.pins(), catalog.pins().tails(tenant));
+/// Offers each of the tenant's pins, with its end, once all that follow it have been ended. It begins with the tail `first`.
+fn walk(
+    catalog: &Catalog,
+    tenant: TenantId,
+    first: Tail,
+    ended: &mut Vec<Name>,
+    mut judge: impl FnMut(Name, u32) -> Verdict,
+) {
+    let (pins, mut tails) = (catalog.pins(), catalog.pins().tails_from(tenant, first));
     let (mut next, mut followers_ended) = (BinaryHeap::new(), BTreeMap::new());
     next.extend(tails.next().map(Reverse));
     while ended.len() < PINS_PER_ROUND
@@ -87,7 +139,7 @@ fn walk(catalog: &Catalog, tenant: TenantId, ended: &mut Vec<Name>, mut judge: i
             Verdict::Spare => {}
             Verdict::End => {
                 ended.push(name);
-                if let Some((parent, pin)) = pins.leading_to(name).nth(1).and_then(|it| Some((it, pins.get(it)?))) {
+                if let Some((parent, pin)) = pins.before(name).and_then(|it| Some((it, pins.get(it)?))) {
                     let count = followers_ended.entry(parent).and_modify(|count| *count += 1).or_insert(1);
                     next.extend((*count == pins.followers(parent)).then_some(Reverse((pin.end_unix_s, parent.key))));
                 }
