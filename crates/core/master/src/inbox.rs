@@ -130,6 +130,8 @@ impl<E> Inbox<E> {
 /// What a message costs the core thread, in keys put.
 pub fn work(message: &ToMaster) -> u32 {
     let keys = match message {
+        // Each key that is only named may need a pin or a keep of its own.
+        ToMaster::Request(_, request @ Request::Reserve(it)) => request.batch_len() + it.leading.len() / 4,
         ToMaster::Request(_, request) => request.batch_len(),
         ToMaster::Node(_, NodeMessage::Report { copies, .. } | NodeMessage::Listed { copies, .. }) => {
             copies.0.len() / 256

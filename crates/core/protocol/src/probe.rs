@@ -101,6 +101,12 @@ pub enum Guard {
     KeepCoversChain,
     /// Broken: a jump of the cluster's time counts toward the ends of keeps.
     KeepsOutwaitJumps,
+    /// A put that replaces a hidden object takes over its pin.
+    HeirTakesPin,
+    /// If that is kept or pinned, the put asks for as many copies.
+    HeirTakesCopies,
+    /// And it lies on a node if that one did.
+    HeirStaysOnNodes,
     /// Broken: a process listens to whichever cluster has spoken last.
     OneCluster,
     /// Broken: a process ignores the cluster's name that it was given, and goes by most of its addresses.

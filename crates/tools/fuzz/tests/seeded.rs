@@ -97,3 +97,13 @@ fn primary() {
     assert!(failed.is_empty(), "the scripts with these seeds failed: {failed:?}");
     assert!(only.is_some() || totals.values().filter(|&&count| count > 300).count() == 13, "the scripts do too little");
 }
+
+#[test]
+fn very_long_pinned_chains() {
+    const LENGTH: usize = 50_000;
+    (0..scaled(2) as u64).into_par_iter().for_each(|seed| {
+        let (counts, peak) = peak_of(|| primary::play_long_chain(seed, LENGTH));
+        println!("{} bytes a block, with the judge's and the nodes'", peak / LENGTH);
+        assert!(counts.contains_key("an honest save") && peak <= MEMORY_CAP + 4096 * LENGTH);
+    });
+}

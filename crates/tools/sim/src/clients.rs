@@ -350,6 +350,18 @@ impl World {
         });
     }
 
+    /// Saves the last of these keys, which could not be loaded.
+    fn save_again(&mut self, host: HostId, keys: Vec<KeyDigest>, missing: usize, prefix: bool) {
+        let sizes = keys[keys.len() - missing..].iter().map(|&key| self.size_of(key)).collect();
+        let call =
+            Call::Put { keys, skipped: 0, beside: None, sizes, prefix, options: PutOptions::default(), keep: None };
+        self.step(host, Duration::ZERO, move |world| {
+            if world.stormy {
+                world.call(host, call, Duration::from_secs(3));
+            }
+        });
+    }
+
     fn done(&mut self, host: HostId, id: CallId, outcome: Outcome) {
         tracing::debug!(?id, ?outcome);
         let client = self.clients.get_mut(&host).expect("it is up");
@@ -382,6 +394,11 @@ impl World {
                     self.oracle.kept(Name { key, ..pending.names[0] }, pending.began, pending.began_at + keep);
                 }
             }
+        }
+        if let Call::Get { ref keys, prefix, .. } = pending.call
+            && let Some(loaded) = answers.iter().position(|answer| !answer.is_hit()).filter(|_| self.plan.saves_again)
+        {
+            self.save_again(host, keys[if prefix { 0 } else { loaded }..].to_vec(), keys.len() - loaded, prefix);
         }
         let prefix = matches!(
             pending.call,

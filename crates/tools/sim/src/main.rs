@@ -36,6 +36,9 @@ struct Args {
     /// Has half of the puts ask for a lifetime.
     #[arg(long)]
     keeps: bool,
+    /// Has the clients save what they could not load, as engines do.
+    #[arg(long)]
+    save_again: bool,
     /// Gives prompts equal blocks, which are packed into runs, and branches.
     #[arg(long)]
     packed: bool,
@@ -84,7 +87,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let plan = |seed| {
         let plan = Plan { upgrades: args.upgrades, ..Plan::from_seed(seed) };
         let plan = if args.lender_first { plan.lender_first() } else { plan };
-        let plan = Plan { pins_often: args.pins, keeps: args.keeps, ..plan };
+        let plan = Plan { pins_often: args.pins, keeps: args.keeps, saves_again: args.save_again, ..plan };
         let plan = Plan { encrypts: args.encrypt, ..plan };
         let plan = if args.packed { plan.packed() } else { plan };
         let plan = if args.racks { plan.in_racks() } else { plan };

@@ -10,6 +10,7 @@
 //! each of those has gone back in time too.
 
 mod fork;
+mod heirs;
 mod keeps;
 mod pins;
 mod privacy;
@@ -165,6 +166,7 @@ pub struct Oracle {
     racks_at_grant: BTreeMap<(NamespaceId, ExtentGeneration), usize>,
     pins: pins::Pins,
     keeps: keeps::Keeps,
+    heirs: heirs::Heirs,
     sealed: privacy::Sealed,
     split: split::Split,
     upkeep: upkeep::Upkeep,
@@ -191,6 +193,7 @@ impl Oracle {
             racks_at_grant: BTreeMap::new(),
             pins: Default::default(),
             keeps: Default::default(),
+            heirs: Default::default(),
             sealed: Default::default(),
             split: Default::default(),
             upkeep: Default::default(),
@@ -364,7 +367,8 @@ impl Oracle {
             let mut extents = Vec::from_iter(catalog.image().into_extents().flatten());
             extents.sort_unstable_by_key(|extent| (extent.namespace, extent.offset));
             let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
-            let pinned = Vec::from_iter(self.tenures.keys().map(|&name| catalog.pins().get(name).copied()));
+            let pinned =
+                Vec::from_iter(self.tenures.keys().map(|&name| catalog.pins().get(catalog.object_name(name)).copied()));
             (extents, disks, pinned, catalog.tenants().to_vec(), catalog.objects())
         };
         let is_same = contents(catalog) == contents(&self.catalog);
@@ -395,6 +399,7 @@ impl Oracle {
             tracing::debug!(index, ?command);
             let mut changes = Vec::new();
             self.before(&command);
+            self.note_heirs(index, &command);
             self.catalog.apply(index, &command, &mut changes);
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
@@ -402,6 +407,7 @@ impl Oracle {
             self.end_keeps();
         }
         self.check_keeps();
+        self.check_heirs();
     }
 
     fn observe(&mut self, command: &Command, change: Change) {

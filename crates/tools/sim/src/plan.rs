@@ -82,6 +82,8 @@ pub struct Plan {
     pub pins_often: bool,
     /// Whether half of the puts ask to be kept for some seconds, with heads that they only name.
     pub keeps: bool,
+    /// Whether a client saves what it could not load, with no options, as an engine does.
+    pub saves_again: bool,
     /// Whether neighbouring blocks have one size, so that saves pack them into runs, and prompts branch.
     pub packs: bool,
     /// Whether the clients encrypt, and peers forge.
@@ -130,6 +132,7 @@ impl Plan {
             has_false_marks: false,
             pins_often: false,
             keeps: false,
+            saves_again: false,
             packs: false,
             encrypts: false,
             shares_a_head: false,

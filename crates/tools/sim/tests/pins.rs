@@ -76,3 +76,43 @@ fn keeping_a_tail_without_its_head_or_by_a_clock_that_has_jumped_is_caught() {
         assert_eq!(run(plan(seed), &[]).violation, None, "seed {seed} fails with every guard whole");
     }
 }
+
+/// Hosts come and go beside a lender, while the clients save whatever they could not load.
+fn saving_again(seed: u64) -> Plan {
+    let plan = Plan {
+        saves_again: true,
+        keeps: !seed.is_multiple_of(3),
+        pins_often: seed % 3 < 2,
+        nodes: 5,
+        lender: true,
+        roomy: false,
+        removes: false,
+        keys: 16,
+        disk_bytes: 512 << 10,
+        max_object_bytes: 20_000,
+        fault_gap: Duration::from_millis(500),
+        faults: vec![Fault::Kill, Fault::Freeze, Fault::Isolate],
+        ..Plan::from_seed(seed)
+    };
+    if seed.is_multiple_of(2) { plan } else { plan.packed() }
+}
+
+/// B1101.
+#[test]
+fn what_is_saved_again_loses_no_keep_pin_or_copy() {
+    let reports: Vec<_> = (0..40).into_par_iter().map(|seed| run(saving_again(seed), &[])).collect();
+    reports.iter().enumerate().for_each(|(seed, report)| assert_eq!(report.violation, None, "seed {seed}"));
+    let saved_again = reports.iter().filter_map(|it| it.reached.get("oracle: a kept or pinned block was saved again"));
+    let saved_again: u64 = saved_again.sum();
+    println!("{saved_again} kept or pinned blocks were saved again");
+    assert!(saved_again >= 50);
+}
+
+#[test]
+fn a_save_that_weakens_the_keep_or_pin_of_a_hidden_block_is_caught() {
+    for guard in [Guard::HeirTakesPin, Guard::HeirTakesCopies, Guard::HeirStaysOnNodes] {
+        let is_caught =
+            |seed| run(saving_again(seed), &[guard]).violation.is_some_and(|it| it.detail.contains("was saved again"));
+        assert!((0..400).into_par_iter().any(is_caught), "no seed noticed {guard:?}");
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! A save with `pin` pins its blocks and those that lead to them, head first, while they fit the [`bounds`]. The rest is saved
 //! unpinned. Each pin has an end, which reads move on. The log also says when a pin [ends](ending).
-//! A save with `keep` gives its pins a [fixed end](keeping).
+//! A save with `keep` gives its pins a [fixed end](keeping). A put that replaces a hidden object [takes over](terms) both.
 //!
 //! Invariant: no eviction follows its object's pin in the log. For that the policy hears of a pin as soon as it is granted,
 //! and the pin is proposed behind the victims that were chosen before then.
@@ -10,6 +10,7 @@
 mod bounds;
 mod ending;
 mod keeping;
+mod terms;
 mod upgrade;
 
 use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
@@ -23,7 +24,8 @@ use kvkeep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-pub(crate) use self::keeping::{copy_awaits_keeps, is_kept, keep_limits};
+pub(crate) use self::keeping::{copy_awaits_keeps, keep_limits};
+pub(super) use self::terms::{Inheritance, Prospects, Terms};
 use self::{
     bounds::{Bound, Bounds, Charges, Room},
     keeping::Keeps,
@@ -32,7 +34,7 @@ use self::{
 use super::{
     barriers::Barriers,
     pin_lifetime::{LIFETIME_S, RENEWAL_S, new_end},
-    room::reservations::Reservations,
+    room::reservations::{Reservation, Reservations},
 };
 use crate::context::Context;
 
@@ -47,7 +49,9 @@ pub(super) struct Pins {
     promises: BTreeMap<Name, Promise>,
     /// The room of the stored objects whose pins are in the log. A put of such a key is promised its own.
     logged: BTreeMap<Name, Charges>,
-    /// What both will hold.
+    /// The room of each put that takes over a keep or a pin.
+    inherited: BTreeMap<Name, Charges>,
+    /// What all of those will hold.
     promised: BTreeMap<Bound, Room>,
     unproposed: Vec<(Name, Command)>,
     in_log: Barriers<Vec<Name>>,
@@ -192,7 +196,6 @@ impl Pins {
 
     /// A run that was promised a pin under the name of its first block has been stored under its own.
     pub fn saved(&mut self, first_block: Name, run: Name) {
-        self.release_inherited(first_block);
         if first_block != run
             && let Some(promise) = self.release(first_block)
         {
@@ -271,12 +274,8 @@ impl Pins {
             return Outcome::InLog;
         }
         let charges = match (put, stored, waiting) {
-            (Some(put), ..) => Charges::of(
-                catalog,
-                name.tenant,
-                (put.footprint(), put.save.keys().len() as u64),
-                put.homes(catalog).map(Some),
-            ),
+            (Some(put), ..) if put.is_heir => Charges::default(),
+            (Some(put), ..) => terms::charges_of(catalog, put),
             (_, Some(_), _) => Charges::of_stored(catalog, catalog.copies(name)),
             (.., Some((size, copies))) => {
                 // Nothing is promised on nodes that have yet to come.
@@ -291,9 +290,8 @@ impl Pins {
         let keys = put.map_or(std::slice::from_ref(&name.key), |put| put.save.keys());
         let promised = keys.iter().filter_map(|&key| self.release(Name { key, ..name })).map(|it| total(&it.charges));
         let was_promised = promised.reduce(Room::plus).is_some_and(|room| total(&charges).less(room) == Room::NONE);
-        let fits = |(&bound, &room): (&Bound, &Room)| {
-            bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
-        };
+        let was_promised = was_promised || put.is_some_and(|put| put.is_heir && put.save.terms.pinned);
+        let fits = |(&bound, &room): (&Bound, &Room)| self.has_room(bounds, bound, room);
         if !was_promised && (is_cut || !charges.0.iter().all(fits)) && !probe::broken(Guard::PinsFit) {
             if !is_cut {
                 probe::reached("master: a pin did not fit its bound");
@@ -305,7 +303,14 @@ impl Pins {
             return Outcome::InLog;
         }
         self.promise(name, Promise { follows, charges, awaited_until: Some(cx.now + PATIENCE) });
-        Outcome::Promised
+        // It may be too late for the pin to go with the save.
+        if put.is_some_and(Reservation::is_proposed) { Outcome::InLog } else { Outcome::Promised }
+    }
+
+    /// Whether a bound has so much room beside what has been promised.
+    fn has_room(&self, bounds: &Bounds, bound: Bound, room: Room) -> bool {
+        bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
+            || probe::broken(Guard::PinsFit)
     }
 
     /// Whether it is, and the log holds nothing that ends it.
@@ -405,7 +410,6 @@ impl Pins {
                 self.release(name);
             }
         }
-        self.review_inherited(reservations);
         if self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
             let mut names = ending::due(cx, &mut self.search, being_renewed);

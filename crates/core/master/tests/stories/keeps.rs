@@ -439,18 +439,26 @@ fn a_keep_brings_back_a_copy_that_a_lent_disk_had_evicted_though_the_nodes_are_f
     assert_eq!(copies(&mut stage), 2);
 }
 
-/// B820.
+/// B820 and B1102.
 #[test]
-fn a_lenders_keeps_stay_on_its_own_disk_while_no_node_can_take_them() {
+fn a_lenders_keeps_stay_on_its_own_disk_once_no_node_is_worth_the_wait() {
     for is_silent in [true, false] {
         let mut stage = Stage::with_nodes(3);
         stage.lent.extend([8, 9].map(NamespaceId::from));
         [8, 9].into_iter().for_each(|disk| stage.add_node(disk.into()));
         (0..3).for_each(|node| stage.node(node).beating = !is_silent);
         stage.pass_ms(2000);
-        let avoid = Vec::from_iter((0..3).filter(|_| !is_silent).map(NamespaceId::from));
+        let avoid = Vec::from_iter((0..3).map(NamespaceId::from));
+        let early = Reserve { own_disk: Some(9.into()), will_keep: true, avoid, ..stage.wanted(99, SMALL) };
+        if is_silent {
+            assert_eq!(stage.reserve(CLIENT, &early), Reserved::Later);
+        } else {
+            assert!(early.avoid.contains(&stage.save(CLIENT, &early)[0].namespace));
+            (0..3u128).for_each(|node| stage.node(node).beating = false);
+        }
+        stage.pass_ms(12_000);
         let mut save = |key, own_disk| {
-            let put = Reserve { own_disk, will_keep: true, avoid: avoid.clone(), ..stage.wanted(key, SMALL) };
+            let put = Reserve { own_disk, will_keep: true, ..stage.wanted(key, SMALL) };
             stage.save(CLIENT, &put)[0].namespace
         };
         (0..10).for_each(|key| assert_eq!(save(key, Some(9.into())), 9.into()));

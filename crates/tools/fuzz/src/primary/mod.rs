@@ -24,7 +24,13 @@ use kvkeep_protocol::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 pub use self::judge::Counts;
-use self::{disk::Disk, host::Stuck, judge::Judge, steps::STEPS, world::World};
+use self::{
+    disk::Disk,
+    host::Stuck,
+    judge::Judge,
+    steps::{ODD_STEPS, STEPS},
+    world::World,
+};
 use crate::{Draw, Target};
 
 const TENANTS: [TenantId; 3] = [tenant(0), tenant(1), LIAR];
@@ -62,9 +68,12 @@ pub fn script(seed: u64) -> Vec<u8> {
 pub fn play(script: &[u8]) -> Counts {
     let draw = |bytes| Draw(SmallRng::seed_from_u64(u64::from_le_bytes(bytes)));
     let Some((&first, steps)) = script.as_chunks::<STEP_BYTES>().0.split_first() else { return Counts::new() };
-    let mut world = begin(&mut draw(first));
+    let mut world = begin(&mut draw(first), false);
     for &step in steps {
         STEPS[usize::from(step[0]) % STEPS.len()](&mut world, &mut draw(step));
+        if first[0] % 4 == 0 && step[2] % 16 == 0 {
+            ODD_STEPS[usize::from(step[3]) % ODD_STEPS.len()](&mut world, &mut draw(step));
+        }
         // Some steps share a batch with the next, and some see the next come before their entries have committed.
         match step[1] % 4 {
             0 => {}
@@ -76,12 +85,27 @@ pub fn play(script: &[u8]) -> Counts {
     world.judge.counts
 }
 
-fn begin(draw: &mut Draw) -> World {
-    let has_room: bool = draw.0.random();
+/// One tenant pins a chain of this length, between its odd saves. Panics if the primary does wrong.
+pub fn play_long_chain(seed: u64, length: usize) -> Counts {
+    let draw = &mut Draw(SmallRng::seed_from_u64(seed));
+    let mut world = begin(draw, true);
+    ODD_STEPS.iter().for_each(|step| step(&mut world, draw));
+    steps::pin_chain(&mut world, draw, length);
+    ODD_STEPS.iter().for_each(|step| step(&mut world, draw));
+    world.settle();
+    assert!(world.judge.catalog.pinned().records >= length as u64, "the chain was not pinned");
+    world.restart_master();
+    check_recovery(&mut world);
+    world.judge.counts
+}
+
+/// A large world has room, and its reports come in long pages.
+fn begin(draw: &mut Draw, is_large: bool) -> World {
+    let has_room = draw.0.random() || is_large;
     let mut config = Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
     config.lease = LEASE;
     config.retention = RETENTION;
-    config.report_page = draw.of(&[2, 1000]);
+    config.report_page = draw.of(&[if is_large { 1000 } else { 2 }, 1000]);
     config.least_policy_turn = draw.of(&[0, 64]);
     config.consensus.snapshot_after_bytes = draw.of(&[5000, 1 << 20]);
     if !has_room {

@@ -7,10 +7,11 @@ use kvkeep_protocol::{
     Blocks, KeyDigest, NamespaceId, Principal, RequestId,
     admin::AdminRequest,
     control::ToMaster,
+    limits::MAX_BATCH,
     mount::{Gauge, Health, Load, NodeMessage},
     objects::{Keep, Link, Request, Reserve, Wanted},
 };
-use rand::Rng;
+use rand::{Rng, seq::SliceRandom};
 
 use super::{
     HONEST_CLIENTS, LARGE_DISKS, LENT_DISK, LIAR, LYING_LENDER, LYING_NODE, TENANTS, host::Stuck, world::World,
@@ -96,6 +97,54 @@ fn save(world: &mut World, draw: &mut Draw) {
         will_keep: false,
     };
     world.request(client, Request::Reserve(reserve));
+}
+
+/// Saves that no engine would make. In some scripts they come between the other steps.
+pub const ODD_STEPS: [Step; 4] = [save_ring, save_ring, save_ring, |world, draw| pin_chain(world, draw, 60)];
+
+fn chain(world: &mut World, mut parent: Option<KeyDigest>, depth: usize, keys: &[KeyDigest], blocks: usize) -> Reserve {
+    let run = |(at, keys): (usize, &[KeyDigest])| {
+        let run = Blocks { object: u128::from(world.fresh()).into(), block_size: 100, first: 0, keys: keys.into() };
+        let link =
+            Link { parent: parent.replace(keys[keys.len() - 1]), depth: (depth + at * blocks) as _, is_last: false };
+        Wanted::new(&run, run.shape().footprint(), Some(link))
+    };
+    Reserve::new(keys.chunks(blocks).enumerate().map(run).collect(), 30_000)
+}
+
+/// A prefix of so few keys that they repeat, and make rings with each other and with earlier saves. Then a disk may be mounted
+/// again, and a save goes on from there.
+fn save_ring(world: &mut World, draw: &mut Draw) {
+    let (client, first) = (draw.0.random_range(0..world.clients.len()), draw.0.random_range(0..4 * KEYS));
+    for remounts in [draw.0.random(), false] {
+        let keys = Vec::from_iter((0..draw.of(&[2, 3, 9])).map(|_| KeyDigest::from(first + draw.of(&[0, 1, 2]))));
+        let (leading, keys) = keys.split_at(draw.0.random_range(1..keys.len()));
+        let mut reserve =
+            chain(world, leading.last().copied(), draw.of(&[leading.len(), 60_000]), keys, draw.of(&[1, 1, 3]));
+        (reserve.pin, reserve.will_keep, reserve.leading) = (draw.0.random(), draw.0.random(), leading.into());
+        world.request(client, Request::Reserve(reserve));
+        world.turn();
+        let home = world.granted.last().map(|put| put.grants[0].namespace).filter(|_| remounts);
+        if let Some(disk) = world.disks.iter().position(|disk| Some(disk.id) == home && !world.judge.has_room) {
+            world.start_disk(disk);
+        }
+    }
+}
+
+/// Its blocks commit in any order, and its head may follow its tail.
+pub fn pin_chain(world: &mut World, draw: &mut Draw, length: usize) {
+    let first = u128::from(world.fresh()) << 32;
+    let keys = Vec::from_iter((first..).take(length).map(KeyDigest::from));
+    let (client, mut parent) = (HONEST_CLIENTS, keys.last().copied().filter(|_| draw.0.random()));
+    for (at, part) in keys.chunks(MAX_BATCH).enumerate() {
+        let reserve = chain(world, parent.replace(part[part.len() - 1]), at * MAX_BATCH, part, 1);
+        world.request(client, Request::Reserve(Reserve { pin: true, ..reserve }));
+        world.turn();
+        let mut puts = Vec::from_iter(world.granted.extract_if(.., |put| put.client == client).take(MAX_BATCH));
+        puts.shuffle(&mut draw.0);
+        let written = puts.iter().map(|put| world.write(put)).collect();
+        world.request(client, Request::Commit(written));
+    }
 }
 
 fn commit(world: &mut World, draw: &mut Draw) {

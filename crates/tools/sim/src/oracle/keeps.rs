@@ -30,6 +30,10 @@ impl Oracle {
         }
     }
 
+    pub(super) fn is_kept(&self, name: Name) -> bool {
+        self.keeps.until.get(&name).is_some_and(|&until| self.now < until)
+    }
+
     pub(super) fn check_not_kept(&mut self, gone: &Removal) {
         if gone.cause != Cause::Evicted || self.catalog.is_dead(&gone.record) {
             return;

@@ -2,7 +2,7 @@
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare may also borrow
 //! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that was evicted, or eviction and
-//! repair would feed each other. A drain, a shared head's copy, and the repair of a copy that is gone for good or kept, go on to
+//! repair would feed each other. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, go on to
 //! evict as a put does. Any other repair is of a copy that may yet return, or that shares its rack.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 
@@ -16,7 +16,7 @@ use super::{MAX_UNCHECKED, found::Found};
 use crate::{
     context::Context,
     primary::{
-        pinning::{copy_awaits_keeps, is_kept},
+        pinning::copy_awaits_keeps,
         room::{
             eviction::{Charge, Evictions},
             loads::DiskLoad,
@@ -147,7 +147,7 @@ impl Gate {
         let need = Need { needs_reach: is_move, prefer, ..need(name, bytes, found) };
         // One that stands in for a hidden or draining copy counts once with that.
         let is_short = cx.catalog.copies(name).count() < record.copies_asked();
-        let is_bereft = is_short && (record.is_bereft() || is_kept(cx.catalog, name));
+        let is_bereft = is_short && (record.is_bereft() || record.is_pinned());
         let was_evicted = is_short && !is_bereft && !is_move;
         let stands_in_for = found.draining.first().filter(|_| !is_bereft).map(|&slot| cx.catalog.namespace_of(slot));
         let is_counted = is_bereft && !is_kept_past_quota(cx.catalog, name) || was_evicted;
@@ -264,5 +264,6 @@ fn need(name: Name, bytes: u64, found: &Found) -> Need<'_> {
         standing: 0.0,
         nodes_only: found.is_on_a_node,
         needs_reach: false,
+        may_hold: None,
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Pin};
 use kvkeep_protocol::{
-    Address, ConnectionId, KeyDigest, NamespaceId, ObjectId, Principal, TenantId,
+    Address, ConnectionId, Few, KeyDigest, NamespaceId, ObjectId, Principal, TenantId,
     mount::Health,
     objects::{NoRoom, Reply, Request, Reserve, Reserved},
 };
@@ -14,6 +14,7 @@ use crate::{
     primary::{
         Primary,
         history::seating::Seating,
+        pinning::Prospects,
         reads::Read,
         room::{
             grants::{self, Granting},
@@ -106,6 +107,10 @@ impl Primary {
         if request.ttl_s > 0 {
             self.sweeps.log_clock(cx);
         }
+        if request.pin && self.reservations.may_replace_any() {
+            self.end_needless_puts(cx.catalog, tenant, request);
+        }
+        let prospects = request.will_keep.then(|| Prospects::of(cx, &self.namespaces));
         let seating = Seating { catalog: cx.catalog, namespaces: &self.namespaces };
         let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
             Err(Reserved::Refused(NoRoom::HistoryLost))
@@ -113,12 +118,12 @@ impl Primary {
             Err(answer)
         } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)
-        } else if self.pins.sends_to_nodes(cx, &self.namespaces, request) {
+        } else if prospects.as_ref().is_some_and(|prospects| self.pins.sends_to_nodes(prospects, request)) {
             Ok(None)
         } else {
             self.own_disk(cx.catalog, tenant, request)
         };
-        let Self { namespaces, reservations, evictions, placement, declined, admission, .. } = self;
+        let Self { namespaces, reservations, evictions, placement, pins, declined, admission, .. } = self;
         let writer = caller.connection;
         let granting = Granting {
             writer,
@@ -129,6 +134,8 @@ impl Primary {
             reservations,
             evictions,
             placement,
+            pins,
+            prospects,
             declined,
             admission,
             ticket,
@@ -136,11 +143,23 @@ impl Primary {
             is_held_up: false,
         };
         let Some((mut answers, wait)) = granting.answer(cx, &held) else { return asked.turn_away(cx) };
-        let unkept = self.pins.hand_down_keeps(cx, &mut self.reservations, tenant, request, &mut answers);
-        self.abort(tenant, &unkept);
         self.pins.answer(cx, &mut self.reservations, tenant, request, &mut answers);
         asked.record(answers);
         self.placement.parked.park(cx, asked, ticket, wait);
+    }
+
+    /// A save is about to pin these blocks. Any that can be read must not then be replaced by a put that began while it was hidden,
+    /// and has inherited no pin. That put starts over, and finds that the block exists.
+    fn end_needless_puts(&mut self, catalog: &Catalog, tenant: TenantId, request: &Reserve) {
+        let directory = self.namespaces.directory();
+        for name in request.leading.iter().copied().chain(request.keys()).map(|key| Name { tenant, key }) {
+            let has_pin = || catalog.pins().get(catalog.object_name(name)).is_some_and(Pin::is_renewed_by_use);
+            if let Some(put) = self.reservations.get(name).filter(|put| !(put.is_heir && has_pin()))
+                && directory.find(catalog, &Few::from_iter(catalog.copies(name)), &mut Vec::new()).is_ok()
+            {
+                self.abort(tenant, &[(put.name().key, put.save.identity.object)]);
+            }
+        }
     }
 
     /// A request keeps the place of any of its keys that waits already.
@@ -206,6 +225,6 @@ impl Primary {
         self.declined.abandoned(&reservation);
         self.evictions.growing.abandoned(&reservation.in_chain());
         self.placement.parked.is_due = true;
-        reservation.cancel(&mut self.namespaces, &mut self.evictions);
+        reservation.cancel(&mut self.namespaces, &mut self.evictions, &mut self.pins);
     }
 }

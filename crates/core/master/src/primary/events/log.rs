@@ -9,7 +9,7 @@ use kvkeep_protocol::{
 
 use crate::{
     context::Context,
-    primary::{Primary, history::removals, pinning::is_kept, reads::Read},
+    primary::{Primary, history::removals, reads::Read},
 };
 
 impl Primary {
@@ -43,7 +43,7 @@ impl Primary {
             Change::Pin(name) => {
                 self.pins.changed(cx, name);
                 let asked = || cx.catalog.holder(name).map_or(0, |record| record.copies_asked());
-                if is_kept(cx.catalog, name) && cx.catalog.copies(name).count() < asked() {
+                if cx.catalog.pins().get(name).is_some() && cx.catalog.copies(name).count() < asked() {
                     self.copies.check(name);
                 }
             }
@@ -84,11 +84,12 @@ impl Primary {
             let (copies, mut parts) = self.copying();
             return copies.stored(cx, &mut parts, verdict);
         };
+        self.pins.release_inherited(verdict.name);
         for home in reservation.homes(cx.catalog) {
             self.placement.reachability.committed(cx.now, home);
             // Its disk may have begun to drain, and been scanned, since the grant.
             if verdict.accepted && cx.catalog.namespace(home).mounted.draining {
-                self.copies.check(verdict.name);
+                self.copies.check(reservation.save.name());
             }
             // What a worker writes to its own disk makes no room on the nodes.
             let is_lent = cx.catalog.namespace(home).mounted.owner.is_some();

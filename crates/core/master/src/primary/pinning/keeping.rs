@@ -10,9 +10,9 @@ use std::{collections::BTreeMap, mem, time::Duration};
 use kvkeep_catalog::{Catalog, Command, Name, PinCommand, Record, Slot, Stretch};
 use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
-    KeyDigest, ObjectId, TenantId,
+    ObjectId, TenantId,
     limits::{MAX_KEEP, MAX_KEEP_LEAD},
-    objects::{BlockState, Found, Keep, Kept, NotKept, Reply, Reserve, Reserved},
+    objects::{Found, Keep, Kept, NotKept, Reply},
     probe::{self, Guard},
 };
 
@@ -38,8 +38,6 @@ pub(super) struct Keeps {
     unproposed: Vec<Keeping>,
     in_log: Barriers<Vec<Keeping>>,
     waiting_keys: usize,
-    /// The room of each put that takes over a keep.
-    inherited: BTreeMap<Name, Charges>,
     /// The time that this primary has seen pass, and not yet logged.
     uncounted: Duration,
 }
@@ -88,21 +86,8 @@ fn kept_until(catalog: &Catalog, name: Name) -> u32 {
     catalog.pins().get(name).map_or(0, |pin| pin.kept_until_s)
 }
 
-pub(crate) fn is_kept(catalog: &Catalog, name: Name) -> bool {
+fn is_kept(catalog: &Catalog, name: Name) -> bool {
     kept_until(catalog, name) > 0
-}
-
-/// A put's charges, but for those that the objects which it ends make up for. `replaced` has the object of each block that it replaces.
-fn growing(catalog: &Catalog, charges: &Charges, replaced: &[(Name, &Record)]) -> Charges {
-    let mut freed = Charges::default();
-    for blocks in replaced.chunk_by(|a, b| a.0 == b.0) {
-        let (name, record) = blocks[0];
-        if blocks.len() == catalog.keys_of(record).count() {
-            freed.add(&Charges::of_stored(catalog, catalog.copies(name)));
-        }
-    }
-    let grows = |&(bound, room): &(Bound, Room)| freed.0.get(&bound).is_none_or(|&it| room.less(it) != Room::NONE);
-    Charges(charges.0.clone().into_iter().filter(grows).collect())
 }
 
 /// Whether a drain or repair of this object must wait for keeps to end, so that puts are left their part of the nodes' disks.
@@ -192,31 +177,11 @@ impl Pins {
         self.keeps.unproposed.push(Keeping { caller, tenant, request, until_s, granted, charges, refused });
     }
 
-    /// Whether a lender's save should pass over its own disk, which leaves with it. That takes only the keeps that the nodes can't.
-    pub fn sends_to_nodes(&self, cx: &Context, namespaces: &Namespaces, request: &Reserve) -> bool {
-        if !request.will_keep || request.own_disk.is_none() {
-            return false;
-        }
-        let (bounds, copies) = (Bounds::lazy(cx), u64::from(request.copies));
-        let bytes: u64 = request.objects.iter().map(|wanted| wanted.footprint).sum();
-        let room = Room { bytes: bytes * copies, records: request.objects.len() as u64 * copies };
-        let charges = Charges([(Bound::Nodes, room), (Bound::NodesInService, room)].into());
-        let is_node_open = namespaces.iter().any(|(number, namespace)| {
-            let disk = &cx.catalog.namespace(number).mounted;
-            disk.owner.is_none()
-                && !disk.is_witness_only()
-                && !request.avoid.contains(&disk.id)
-                && namespace.writable(disk).is_some()
-        });
-        is_node_open && self.bound_passed(&bounds, &charges).is_none()
-    }
-
     fn bound_passed(&self, bounds: &Bounds, charges: &Charges) -> Option<Bound> {
         // What lies on a draining disk must come to fit on the others.
         let for_drains = charges.0.contains_key(&Bound::Nodes).then_some((&Bound::NodesInService, &Room::NONE));
-        let promised = |bound| self.promised.get(&bound).copied().unwrap_or_default();
-        let mut all = charges.0.iter().chain(for_drains).filter(|_| !probe::broken(Guard::PinsFit));
-        all.find(|&(&bound, room)| !bounds.has_room(bound, room.plus(promised(bound)))).map(|(&bound, _)| bound)
+        let mut all = charges.0.iter().chain(for_drains);
+        all.find(|&(&bound, &room)| !self.has_room(bounds, bound, room)).map(|(&bound, _)| bound)
     }
 
     fn lack_of_room(&self, bounds: &Bounds, charges: &Charges) -> Option<NotKept> {
@@ -276,67 +241,6 @@ impl Pins {
         }
     }
 
-    /// Call with each answer to a reserve. A put that replaces a kept block, whose disk is away, takes its keep over. If it does
-    /// not fit, or would expire first, the put is cut again or declined, and is among those given, which are to be aborted.
-    pub fn hand_down_keeps(
-        &mut self,
-        cx: &mut Context,
-        reservations: &mut Reservations,
-        tenant: TenantId,
-        request: &Reserve,
-        answers: &mut [Reserved],
-    ) -> Vec<(KeyDigest, ObjectId)> {
-        let (catalog, bounds, mut declined) = (cx.catalog, Bounds::lazy(cx), Vec::new());
-        if catalog.pins().kept_bytes(tenant) == 0 {
-            return declined;
-        }
-        for (wanted, answer) in request.objects.iter().zip(answers).filter(|it| matches!(it.1, Reserved::Granted(_))) {
-            let name = Name { tenant, key: wanted.identity.key };
-            let Some(put) = reservations.get(name).filter(|put| !put.save.replaces.is_empty()) else { continue };
-            let replaced = put.save.keys().iter().filter_map(|&key| catalog.live_holder(Name { tenant, key }));
-            let mut kept = Vec::from_iter(replaced.map(|record| (Name { tenant, key: record.key }, record)));
-            kept.retain(|&(old, _)| is_kept(catalog, old));
-            let Some(until_s) = kept.iter().map(|&(old, _)| kept_until(catalog, old)).max() else { continue };
-            let expires_first = kept.iter().any(|&(old, record)| {
-                let left_s = kept_until(catalog, old).saturating_sub(catalog.pins().keep_time());
-                let end = put.save.terms.expires_unix_s;
-                put.save.terms.expired(cx.unix_s.saturating_add(left_s)) && !record.terms().expired(end)
-            });
-            let size = (put.footprint(), put.save.keys().len() as u64);
-            let charges = Charges::of(catalog, tenant, size, put.homes(catalog).map(Some));
-            self.release_inherited(name);
-            if expires_first || self.lack_of_room(&bounds, &growing(catalog, &charges, &kept)).is_some() {
-                // Cut as the old runs were, its parts take only the room that those give up.
-                let object_of = |&key| catalog.live_holder(Name { tenant, key }).map(|record| record.object);
-                let keys = put.save.keys();
-                *answer = match keys.iter().position(|key| object_of(key) != object_of(&keys[0])) {
-                    Some(first_part) => {
-                        let mut blocks = vec![BlockState::Free; first_part];
-                        blocks.resize(keys.len(), BlockState::Later);
-                        Reserved::Recut { blocks, most: keys.len() as u16 }
-                    }
-                    None => {
-                        cx.out.totals.declined += size.1;
-                        Reserved::Declined
-                    }
-                };
-                declined.push((name.key, wanted.identity.object));
-            } else {
-                probe::reached("master: a put took over a keep");
-                self.charge(&charges);
-                self.keeps.inherited.insert(name, charges);
-                reservations.keep(name, until_s);
-            }
-        }
-        declined
-    }
-
-    pub(super) fn release_inherited(&mut self, put: Name) {
-        if let Some(charges) = self.keeps.inherited.remove(&put) {
-            self.refund(&charges);
-        }
-    }
-
     /// Call each round, with the time since the last.
     pub fn count_time(&mut self, cx: &mut Context, gap: Duration) {
         if (gap <= LONGEST_GAP || probe::broken(Guard::KeepsOutwaitJumps)) && cx.catalog.pins().has_keeps() {
@@ -345,14 +249,6 @@ impl Pins {
         while let Some(rest) = self.keeps.uncounted.checked_sub(SECOND) {
             self.keeps.uncounted = rest;
             cx.out.propose(&Command::Pin(PinCommand::KeepSecond));
-        }
-    }
-
-    /// Frees the room of the puts that have ended.
-    pub(super) fn review_inherited(&mut self, reservations: &Reservations) {
-        let is_over = |&name: &Name| reservations.get(name).is_none_or(|put| put.kept_until_s == 0);
-        for name in Vec::from_iter(self.keeps.inherited.keys().copied().filter(is_over)) {
-            self.release_inherited(name);
         }
     }
 }

@@ -16,21 +16,28 @@ use kvkeep_protocol::{
     data::Grant,
     limits::{MAX_COPIES, MAX_LEADING, MAX_OBJECT_BYTES, MAX_RESERVATION},
     objects::{BlockState, NoRoom, Reserve, Reserved, Wanted},
+    probe,
 };
 
 pub(in crate::primary) use self::{admission::Admission, declined::Declined};
 use self::{
     chain::{Chain, depth, parent},
-    cuts::{Stored, recut},
+    cuts::{Stored, recut, recut_as_replaced},
 };
 use super::{
     eviction::{Charge, Evictions},
     parked::Wait,
-    placement::{Need, Placement, Position, Put, Unplaced},
+    placement::{Debt, MayHold, Need, Placement, Position, Put, Unplaced},
     queue::{Line, Ticket},
     reservations::{Reservation, Reservations},
 };
-use crate::{context::Context, primary::history::seating::Seating};
+use crate::{
+    context::Context,
+    primary::{
+        history::seating::Seating,
+        pinning::{Inheritance, Pins, Prospects, Terms},
+    },
+};
 
 /// Over half a second of the fleet's peak, in about 100 MB.
 const MAX_RESERVATIONS: usize = 1 << 18;
@@ -41,7 +48,7 @@ const LONGEST_WRITE: Duration = Duration::from_secs(3600);
 const MAX_AVOIDED: usize = 64;
 
 /// One request, and the parts of the primary that granting it changes.
-pub(in crate::primary) struct Granting<'a> {
+pub(in crate::primary) struct Granting<'a, 'cx> {
     pub writer: ConnectionId,
     pub tenant: TenantId,
     pub request: &'a Reserve,
@@ -51,6 +58,9 @@ pub(in crate::primary) struct Granting<'a> {
     pub reservations: &'a mut Reservations,
     pub evictions: &'a mut Evictions,
     pub placement: &'a mut Placement,
+    pub pins: &'a mut Pins,
+    /// Once a run that is to be kept or pinned has needed them.
+    pub prospects: Option<Prospects<'cx>>,
     pub declined: &'a mut Declined,
     pub admission: &'a Admission,
     pub ticket: Ticket,
@@ -72,6 +82,14 @@ struct NewRun<'a> {
     follows_grant: bool,
     next: Option<KeyDigest>,
     position: Position,
+}
+
+/// The room that a run has found.
+struct Placed {
+    homes: Few<(NamespaceNumber, Debt)>,
+    charge: Charge,
+    /// If it is to be kept or pinned.
+    terms: Option<Terms>,
 }
 
 /// What is wrong with a request, if anything.
@@ -117,9 +135,9 @@ fn assess(cx: &Context, tenant: TenantId, blocks: &[Wanted], pinned: bool) -> Fe
     Rank::of_runs(cx.ranking.view.assess(&save), blocks.iter().map(|wanted| wanted.keys().len()))
 }
 
-impl Granting<'_> {
+impl<'cx> Granting<'_, 'cx> {
     /// `held` is what the request's keys hold. `None` if the primary is too busy.
-    pub fn answer(mut self, cx: &mut Context, held: &Held) -> Option<(Vec<Reserved>, Option<Wait>)> {
+    pub fn answer(mut self, cx: &mut Context<'cx>, held: &Held) -> Option<(Vec<Reserved>, Option<Wait>)> {
         if cx.out.is_backed_up() || cx.ranking.is_backed_up() || self.reservations.len() > MAX_RESERVATIONS {
             return None;
         }
@@ -132,8 +150,14 @@ impl Granting<'_> {
         Some((answers, self.wait))
     }
 
-    fn answer_chain(&mut self, cx: &mut Context, blocks: &[Wanted], stored: &mut Stored, answers: &mut Vec<Reserved>) {
-        let (tenant, request) = (self.tenant, self.request);
+    fn answer_chain(
+        &mut self,
+        cx: &mut Context<'cx>,
+        blocks: &[Wanted],
+        stored: &mut Stored,
+        answers: &mut Vec<Reserved>,
+    ) {
+        let tenant = self.tenant;
         let ranks = assess(cx, tenant, blocks, self.request.pin);
         // The leading blocks that exist count as used.
         let (existing, used) = stored.pass_existing(blocks);
@@ -144,8 +168,9 @@ impl Granting<'_> {
         self.placement.refresh(cx, self.namespaces, self.evictions);
         self.note_ending(cx, head);
         let unsaved = &blocks[existing..];
-        let mut chain = Chain::before(cx, self.reservations, self.evictions, self.placement, tenant, unsaved, request);
-        let mut is_cut = parent(head).is_some_and(|key| self.declined.has(Name { tenant, key }));
+        let mut chain = Chain::before(cx, self, unsaved, stored);
+        let is_gap = |name| self.declined.has(name) && cx.catalog.live_holder(name).is_none();
+        let mut is_cut = parent(head).is_some_and(|key| is_gap(Name { tenant, key }));
         let (mut standing, mut is_blocked, mut awaits_room) = (0.0f64, self.is_held_up, false);
         let mut is_recut = false;
         let place = admission::place_among_equals(head.identity.key);
@@ -249,7 +274,7 @@ impl Granting<'_> {
         }
     }
 
-    fn grant(&mut self, cx: &mut Context, chain: &mut Chain, block: &NewRun) -> Result<Few<Grant>, Unplaced> {
+    fn grant(&mut self, cx: &mut Context<'cx>, chain: &mut Chain, block: &NewRun) -> Result<Few<Grant>, Unplaced> {
         let (&Wanted { identity, footprint: bytes, .. }, request) = (block.wanted, self.request);
         let (name, deadline) = (Name { tenant: self.tenant, key: identity.key }, self.deadline(cx.now));
         let own_disk = self.own_disk.clone()?;
@@ -260,31 +285,14 @@ impl Granting<'_> {
         if let Some(parent) = parent(block.wanted).filter(|_| !block.follows_grant) {
             self.evictions.growing.expect(cx, Name { key: parent, ..name }, name.key, deadline);
         }
-        let charge = Charge::of(cx.catalog, name.tenant, bytes, request.copies).with_table(block.wanted.keys().len());
-        let avoid = &request.avoid[..request.avoid.len().min(MAX_AVOIDED)];
-        let need = Need {
-            name,
-            bytes,
-            writer: Some(self.writer),
-            beside: &[],
-            avoid,
-            prefer: chain.prefer(own_disk),
-            standing: block.standing,
-            nodes_only: false,
-            needs_reach: false,
-        };
-        let time_left = Some(Duration::from_millis(request.hold_ms.into()));
-        let put = Put {
-            need,
-            copies: request.copies.into(),
-            charge,
-            ticket: self.ticket,
-            time_left,
-            position: block.position,
-        };
-        let placed = self.placement.plan(cx, self.namespaces, self.evictions, &put);
+        let expires_unix_s =
+            if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
+        let options = StorageOptions { expires_unix_s, copies: request.copies, pinned: false };
+        let inheritance =
+            (!block.replaces.is_empty()).then(|| Inheritance::of(cx, name.tenant, block.wanted, options)).flatten();
+        let placed = self.place(cx, chain, block, own_disk, inheritance);
         let home = match &placed {
-            Ok(placed) => Some(placed[0].0),
+            Ok(placed) => Some(placed.homes[0].0),
             Err(_) => self.placement.queue.get(name).and_then(|waiter| Some(waiter.steps.first()?.home)),
         };
         home.into_iter().for_each(|home| chain.went_to(block.wanted, self.placement.node_of(home)));
@@ -292,8 +300,9 @@ impl Granting<'_> {
             self.placement.leads.note(cx, Name { key: lead.key, ..name }, home);
         }
 
+        let Placed { homes, charge, terms } = placed?;
         let (mut holds, mut grants, mut debts) = (Few::new(), Few::new(), Few::new());
-        for (home, debt) in placed? {
+        for (home, debt) in homes {
             debts.push(debt);
             self.placement.spend(cx.now, home, bytes);
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
@@ -304,13 +313,10 @@ impl Granting<'_> {
         }
         self.declined.granted(name.tenant, block.wanted.keys());
         self.evictions.charge(charge);
-        let expires_unix_s =
-            if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
-        let terms = StorageOptions { expires_unix_s, copies: request.copies, pinned: false };
         let hint = PolicyHint { rank: block.rank.0, parent: parent(block.wanted) };
         let (run_keys, replaces) = (block.wanted.keys.clone(), block.replaces.clone());
-        let save = Save { tenant: name.tenant, identity, run_keys, replaces, places: Few::new(), hint, terms };
-        self.reservations.insert(Reservation {
+        let save = Save { tenant: name.tenant, identity, run_keys, replaces, places: Few::new(), hint, terms: options };
+        let mut reservation = Reservation {
             save,
             holds,
             proposed: Few::new(),
@@ -321,9 +327,61 @@ impl Granting<'_> {
             deadline,
             call_deadline: self.call_deadline(cx.now),
             next: block.next,
+            is_heir: false,
             kept_until_s: 0,
-        });
+        };
+        terms.into_iter().for_each(|terms| self.pins.hand_down(cx.catalog, terms, &mut reservation));
+        self.reservations.insert(reservation);
         Ok(grants)
+    }
+
+    /// Settles a run's terms, and then finds its room.
+    fn place(
+        &mut self,
+        cx: &mut Context<'cx>,
+        chain: &Chain,
+        block: &NewRun,
+        own_disk: Option<NamespaceNumber>,
+        inheritance: Option<Inheritance>,
+    ) -> Result<Placed, Unplaced> {
+        let (tenant, request, run) = (self.tenant, self.request, block.wanted);
+        let (name, is_binding) = (Name { tenant, key: run.identity.key }, inheritance.as_ref().map(|it| it.is_binding));
+        let mut plan = |cx: &mut Context, namespaces: &Namespaces, copies: u8, own_disk, may_hold: Option<MayHold>| {
+            let charge = Charge::of(cx.catalog, tenant, run.footprint, copies).with_table(run.keys().len());
+            let need = Need {
+                name,
+                bytes: run.footprint,
+                writer: Some(self.writer),
+                beside: &[],
+                avoid: &request.avoid[..request.avoid.len().min(MAX_AVOIDED)],
+                prefer: chain.prefer(own_disk),
+                standing: block.standing,
+                nodes_only: false,
+                needs_reach: false,
+                may_hold,
+            };
+            let (ticket, time_left) = (self.ticket, Some(Duration::from_millis(request.hold_ms.into())));
+            let put = Put { need, copies: copies.into(), charge, ticket, time_left, position: block.position };
+            self.placement.plan(cx, namespaces, self.evictions, &put).map(|homes| Placed { homes, charge, terms: None })
+        };
+        if inheritance.is_none() && !request.will_keep && !request.pin {
+            return plan(cx, self.namespaces, request.copies, own_disk, None);
+        }
+        let prospects = &*self.prospects.get_or_insert_with(|| Prospects::of(cx, self.namespaces));
+        if let Some(terms) = self.pins.terms(prospects, (tenant, request, run), own_disk, inheritance) {
+            let may_hold = |beside: &[_], disk| self.pins.may_hold(prospects, &terms, beside, disk);
+            match plan(cx, self.namespaces, terms.copies, terms.own_disk, Some(&may_hold)) {
+                Err(Unplaced::Answer(Reserved::Refused(NoRoom::TooFewHosts | NoRoom::LargerThanDisks)))
+                    if is_binding.is_some() => {}
+                placed => return placed.map(|placed| Placed { terms: Some(terms), ..placed }),
+            }
+        }
+        if is_binding == Some(false) {
+            return self.place(cx, chain, block, own_disk, None);
+        }
+        probe::reached("master: a put could not take over a keep or a pin");
+        self.placement.queue.take(name);
+        Err(recut_as_replaced(cx.catalog, tenant, run.keys()).unwrap_or(Reserved::Declined).into())
     }
 }
 

@@ -23,11 +23,12 @@ use kvkeep_protocol::{Few, TenantId, Time, objects::Reserved};
 
 use self::{joining::Joining, leads::Leads, pools::Pools, search::Search};
 pub(in crate::primary) use self::{
-    need::{Need, NodeNumber, Prefer, Unplaced},
+    need::{MayHold, Need, NodeNumber, Prefer, Unplaced},
     planner::{Position, Put},
     pools::Debt,
     racks::RackStripe,
     reachability::Reachability,
+    search::takes_puts_soon,
 };
 use super::{
     eviction::Evictions,

@@ -32,6 +32,7 @@ use crate::{
         barriers::Barriers,
         history::witnesses::{Answer, Witnesses},
         pin_lifetime::new_end,
+        pinning::Pins,
     },
     saving::SavingLog,
 };
@@ -56,7 +57,9 @@ pub(crate) struct Reservation {
     pub call_deadline: Time,
     /// The block after it in its request, unless that commits along with it.
     pub next: Option<KeyDigest>,
-    /// The end of the keep that it takes over from a hidden block, or zero.
+    /// Whether it takes over the keep or the pin of a hidden block.
+    pub is_heir: bool,
+    /// The end of that keep, or zero.
     pub kept_until_s: u32,
 }
 
@@ -93,7 +96,7 @@ impl Reservation {
             || self.deadline <= cx.now && !self.homes(cx.catalog).any(|home| being_written.contains(&home))
     }
 
-    fn is_proposed(&self) -> bool {
+    pub fn is_proposed(&self) -> bool {
         !self.proposed.is_empty()
     }
 
@@ -113,7 +116,8 @@ impl Reservation {
     }
 
     /// Gives back what it holds, since it will never be committed.
-    pub fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions) {
+    pub fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions, pins: &mut Pins) {
+        pins.release_inherited(self.name());
         evictions.refund(self.charge);
         self.holds.into_iter().for_each(|hold| namespaces.cancel(hold));
     }
@@ -214,11 +218,6 @@ impl Reservations {
     /// Has the put of this key, if there is one, pinned along with its save.
     pub fn pin(&mut self, name: Name) {
         self.by_name.get_mut(&name).into_iter().for_each(|put| put.save.terms.pinned = true);
-    }
-
-    /// Has the put of this key kept until then, along with its save.
-    pub fn keep(&mut self, name: Name, until_s: u32) {
-        self.by_name.get_mut(&name).into_iter().for_each(|put| put.kept_until_s = until_s);
     }
 
     /// The one that has this block.

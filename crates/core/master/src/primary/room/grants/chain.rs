@@ -6,17 +6,16 @@ use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Record, Slot};
 use kvkeep_eviction::View;
 use kvkeep_protocol::{
     KeyDigest, TenantId,
-    objects::{Lead, Reserve, Wanted},
+    objects::{Lead, Wanted},
     probe::{self, Guard},
 };
 use kvkeep_space::{longest_chain, stripe_width};
 
-use super::capacity::Capacity;
+use super::{Granting, capacity::Capacity, cuts::Stored};
 use crate::{
     context::Context,
     primary::room::{
-        eviction::Evictions,
-        placement::{NodeNumber, Placement, Prefer, RackStripe},
+        placement::{NodeNumber, Prefer, RackStripe},
         reservations::{Reservation, Reservations},
     },
 };
@@ -54,15 +53,8 @@ struct Size {
 
 impl Chain {
     /// For `blocks`, which follow each other and whatever is stored or reserved before the first.
-    pub fn before(
-        cx: &Context,
-        reservations: &Reservations,
-        evictions: &Evictions,
-        placement: &Placement,
-        tenant: TenantId,
-        blocks: &[Wanted],
-        request: &Reserve,
-    ) -> Self {
+    pub fn before(cx: &Context, granting: &Granting, blocks: &[Wanted], stored: &Stored) -> Self {
+        let Granting { ref reservations, ref evictions, ref placement, tenant, request, .. } = *granting;
         let head = &blocks[0];
         // A lone key has no blocks before or after it.
         if head.link.is_none() {
@@ -93,7 +85,9 @@ impl Chain {
             let noted = placement.leads.disk_of(cx, Name { tenant, key: lead.key });
             noted.or_else(|| disk_of(lead.key)).or_else(|| stays_by(lead))
         };
-        let beside = placement.has_racks().then(|| led().or_else(|| stays_by(own))).flatten();
+        // Blocks that are saved again stay with the rest of their prompt.
+        let beside = || led().or_else(|| stays_by(own)).or_else(|| stored.first_home(blocks));
+        let beside = placement.has_racks().then(beside).flatten();
         let beside = beside.map(|disk| placement.node_of(disk));
         let largest =
             blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.footprint())).max();
@@ -191,28 +185,28 @@ impl Ancestor<'_> {
     }
 }
 
-/// The run of this block and those before it, whether reserved or stored. Links can be missing, so it
-/// may end early, and clients can make a ring, so it may never end.
+/// The run of this block and those before it, whether reserved or stored. Links can be missing, so it may end early.
+/// Each step gives one, so it costs no more than is taken of it, even where clients have made a ring.
 fn ancestors<'a>(
     cx: &'a Context,
     reservations: &'a Reservations,
     tenant: TenantId,
     key: KeyDigest,
 ) -> impl Iterator<Item = Ancestor<'a>> {
-    let keys = std::iter::successors(Some(key), move |&key| reservations.get(Name { tenant, key })?.save.hint.parent);
-    keys.flat_map(move |key| {
-        let (name, catalog) = (Name { tenant, key }, cx.catalog);
-        let reserved = reservations
-            .get(name)
-            .and_then(|held| Some(Ancestor { disk: held.homes(catalog).next()?, object: Object::Reserved(held) }));
-        // Later copies are not linked to their chain.
-        let first_stored =
-            catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation).filter(|_| reserved.is_none());
-        let stored = first_stored.into_iter().flat_map(|slot| cx.ranking.view.branch(slot));
+    let (catalog, mut next, mut branch) = (cx.catalog, Some(key), None);
+    let step = move || {
+        if let Some(name) = next.take().map(|key| Name { tenant, key }) {
+            if let Some((held, disk)) = reservations.get(name).and_then(|it| Some((it, it.homes(catalog).next()?))) {
+                next = held.save.hint.parent;
+                return Some(Ancestor { disk, object: Object::Reserved(held) });
+            }
+            // Later copies are not linked to their chain.
+            let first = catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation)?;
+            branch = Some(cx.ranking.view.branch(first));
+        }
         // The policy may not have heard of the latest removals.
-        let stored = stored.take_while(|&slot| catalog.is_occupied(slot));
-        let stored = stored
-            .map(|slot| Ancestor { disk: catalog.namespace_of(slot), object: Object::Stored(catalog.record(slot)) });
-        reserved.into_iter().chain(stored)
-    })
+        let slot = branch.as_mut()?.next().filter(|&slot| catalog.is_occupied(slot))?;
+        Some(Ancestor { disk: catalog.namespace_of(slot), object: Object::Stored(catalog.record(slot)) })
+    };
+    std::iter::from_fn(step).take(MAX_ANCESTORS)
 }

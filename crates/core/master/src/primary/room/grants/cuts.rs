@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
-use kvkeep_catalog::{Catalog, Held, Name, Slot, has_repeats};
+use kvkeep_catalog::{Catalog, Held, Name, NamespaceNumber, Slot, has_repeats};
 use kvkeep_eviction::Used;
 use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
-    Few, MAX_RUN_BLOCKS, ObjectId,
+    Few, KeyDigest, MAX_RUN_BLOCKS, ObjectId, TenantId,
     objects::{BlockState, Found, Reserved, Wanted},
     probe::{self, Guard},
 };
@@ -28,6 +28,15 @@ pub(super) type States = SmallVec<[BlockState; 32]>;
 pub(super) fn recut(states: &[BlockState], most: usize) -> Reserved {
     probe::reached("master: a run was to be cut again");
     Reserved::Recut { blocks: states.to_vec(), most: most as u16 }
+}
+
+/// For a run that can't take over the keeps or pins of the objects that it would replace. Cut as those were, its parts would take
+/// only the room that they give up.
+pub(super) fn recut_as_replaced(catalog: &Catalog, tenant: TenantId, keys: &[KeyDigest]) -> Option<Reserved> {
+    let object_of = |&key| catalog.live_holder(Name { tenant, key }).map(|record| record.object);
+    let mut states = vec![BlockState::Free; keys.iter().position(|key| object_of(key) != object_of(&keys[0]))?];
+    states.resize(keys.len(), BlockState::Later);
+    Some(recut(&states, keys.len()))
 }
 
 /// What the catalog has of a request's blocks, taken run by run.
@@ -60,6 +69,14 @@ impl<'a> Stored<'a> {
         (existing, readable.iter().map(|&slot| Used::of(self.catalog, slot)).collect())
     }
 
+    /// The disk of the first of these runs' blocks that is stored, whether or not it can be read. They are the next to be passed.
+    pub fn first_home(&self, runs: &[Wanted]) -> Option<NamespaceNumber> {
+        self.directory.as_ref()?;
+        let mut blocks = (self.passed..).zip(runs.iter().flat_map(Wanted::keys)).map(|(at, _)| self.held.copies(at));
+        let slot = blocks.find_map(|copies| copies.iter().min_by_key(|&&slot| self.catalog.record(slot).generation))?;
+        Some(self.catalog.namespace_of(*slot))
+    }
+
     /// Passes the next run. Gives the state of each block, and the objects that any of them are in.
     pub fn pass(&mut self, run: &Wanted) -> (States, Few<ObjectId>) {
         let (mut states, mut objects) = (States::from_elem(BlockState::Free, run.keys().len()), Few::new());
@@ -82,7 +99,7 @@ fn checked(run: &Wanted) -> usize {
     if probe::broken(Guard::OneRunAtReserve) { 1 } else { run.keys().len() }
 }
 
-impl Granting<'_> {
+impl Granting<'_, '_> {
     /// Marks the free blocks that another put has, or that come a second time.
     pub(super) fn mark_busy(&mut self, run: &Wanted, states: &mut [BlockState]) {
         let (tenant, keys) = (self.tenant, run.keys());
@@ -96,7 +113,7 @@ impl Granting<'_> {
             } else if let Some(holder) = self.reservations.get(Name { tenant, key: keys[at] }).map(|it| it.name()) {
                 // It may be held by an earlier sending of this very request.
                 match self.reservations.take_aborted(holder, run.identity.object) {
-                    Some(earlier) => earlier.cancel(self.namespaces, self.evictions),
+                    Some(earlier) => earlier.cancel(self.namespaces, self.evictions, self.pins),
                     None => *state = BlockState::Busy,
                 }
             }

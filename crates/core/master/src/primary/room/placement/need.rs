@@ -29,7 +29,12 @@ pub(crate) struct Need<'a> {
     pub nodes_only: bool,
     /// For a copy between nodes that is of no use on a disk that clients can't reach.
     pub needs_reach: bool,
+    /// For a put that is to be kept or pinned. It waits for the nodes, and does not go to another worker's disk meanwhile.
+    pub may_hold: Option<MayHold<'a>>,
 }
+
+/// Given the disks of a put's earlier copies, whether this one may have the next.
+pub(crate) type MayHold<'a> = &'a dyn Fn(&[NamespaceNumber], NamespaceNumber) -> bool;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Prefer<'a> {

@@ -13,7 +13,7 @@ use kvkeep_protocol::{
 use kvkeep_space::{is_full, leaves_room_for_puts};
 
 use super::{
-    need::{Need, Prefer},
+    need::{Need, NodeNumber, Prefer},
     pools::{INDEX_HEADROOM, Pools, is_broken},
     reachability::Reachability,
 };
@@ -25,6 +25,20 @@ use crate::{
 
 /// Bounds the work of one put where most disks can't make its room. Its next try starts at another.
 pub(super) const DISKS_TRIED: usize = 8;
+
+/// A node that is restarting or opening, or only starved of CPU or I/O, is usually back within a put's deadline.
+fn is_returning(namespace: &Namespace, mounted: &Mounted) -> bool {
+    (namespace.silent
+        || matches!(namespace.health, Health::Stalled | Health::Behind)
+        || matches!(namespace.visibility(), Visibility::Soon))
+        && !mounted.is_dormant()
+}
+
+/// Whether the disk can be written, or is worth a put's wait.
+pub(in crate::primary) fn takes_puts_soon(namespace: &Namespace, mounted: &Mounted) -> bool {
+    namespace.writable(mounted).is_some()
+        || is_returning(namespace, mounted) && !mounted.draining && !is_broken(namespace.health)
+}
 
 pub(super) struct Choice {
     /// Where the copy would go if every disk had room.
@@ -47,6 +61,8 @@ pub(super) struct Search<'a> {
     is_patient: bool,
     /// Whether the copy must keep out of the racks of the object's other copies.
     pub keeps_racks_apart: bool,
+    /// Whether it must keep off the disks that other workers lend.
+    awaits_nodes: bool,
     now: Time,
     catalog: &'a Catalog,
     namespaces: &'a Namespaces,
@@ -66,7 +82,7 @@ impl<'a> Search<'a> {
         let (now, catalog, reachability) = (cx.now, cx.catalog, Some(reachability));
         let (ticket, has_plan, is_patient) = (Ticket::LAST, false, true);
         let keeps_racks_apart = false;
-        let search = Self {
+        let mut search = Self {
             need,
             pools,
             queue,
@@ -74,11 +90,17 @@ impl<'a> Search<'a> {
             has_plan,
             is_patient,
             keeps_racks_apart,
+            awaits_nodes: false,
             now,
             catalog,
             namespaces,
             reachability,
         };
+        search.awaits_nodes = need.may_hold.is_some()
+            && namespaces.iter().any(|(number, namespace)| {
+                let mounted = search.mounted(number);
+                mounted.owner.is_none() && takes_puts_soon(namespace, mounted) && search.allows(number)
+            });
         let may_part = pools.racks.are_several && !need.beside.is_empty() && !matches!(need.prefer, Prefer::AnyRack);
         let may_part = may_part && !probe::broken(Guard::CopiesInOtherRacks);
         Self { keeps_racks_apart: may_part && search.is_another_rack_open(), ..search }
@@ -91,7 +113,7 @@ impl<'a> Search<'a> {
             self.need.writer.is_some()
                 && self.is_patient
                 && matches!(self.namespaces[disk].visibility(), Visibility::Soon)
-                && self.allows(self.mounted(disk))
+                && self.allows(disk)
         };
         let suits = |disk| self.is_in_another_rack(self.mounted(disk)) && (search.is_welcome(disk) || is_awaited(disk));
         let is_taken = |mounted: &Mounted| mounted.rack().is_some() && !self.is_in_another_rack(mounted);
@@ -181,15 +203,18 @@ impl<'a> Search<'a> {
     }
 
     fn preferred(&self) -> Option<NamespaceNumber> {
+        let in_rack = |rack, nodes: &[NodeNumber]| {
+            let disks = self.pools.racks.disks_in(rack);
+            let is_new = |disk| !nodes.contains(&self.pools[disk].node);
+            (self.pools.earliest_of(disks, |disk| is_new(disk) && self.is_welcome(disk)))
+                .or_else(|| self.pools.earliest_of(disks, |disk| self.is_welcome(disk)))
+        };
         match self.need.prefer {
             Prefer::OwnDisk(own) => self.is_welcome(own).then_some(own),
-            Prefer::Node(node) => self.pools.earliest_on(node, |disk| self.is_welcome(disk)),
-            Prefer::InRack(rack, nodes) => {
-                let disks = self.pools.racks.disks_in(rack);
-                let is_new = |disk| !nodes.contains(&self.pools[disk].node);
-                (self.pools.earliest_of(disks, |disk| is_new(disk) && self.is_welcome(disk)))
-                    .or_else(|| self.pools.earliest_of(disks, |disk| self.is_welcome(disk)))
+            Prefer::Node(node) => {
+                self.pools.earliest_on(node, |disk| self.is_welcome(disk)).or_else(|| in_rack(node.rack?, &[]))
             }
+            Prefer::InRack(rack, nodes) => in_rack(rack, nodes),
             Prefer::Apart(_) | Prefer::AnyRack => None,
         }
     }
@@ -249,7 +274,7 @@ impl<'a> Search<'a> {
                 && logged.mounted.owner == owner
                 && !is_full(capacity, self.pools[number].awaited_room(logged, free));
             (is_awaited || !is_held_up && matches!(namespace.visibility(), Visibility::Soon))
-                && self.allows(&logged.mounted)
+                && self.allows(number)
                 && self.need.bytes <= free
                 && !(namespace.silent && self.is_replaced(&logged.mounted))
         };
@@ -271,7 +296,7 @@ impl<'a> Search<'a> {
             let logged = self.catalog.namespace(number);
             let geometry = logged.mounted.disk.geometry;
             let free = self.pools[number].awaited_room(logged, geometry.data.length.saturating_sub(logged.usage.bytes));
-            self.allows(&logged.mounted)
+            self.allows(number)
                 && self.leaves_headroom(number, free, geometry.max_extents.saturating_sub(logged.usage.extents))
                 && (self.open(number).is_none() || !self.pools[number].is_within_budget(self.now, self.need))
                 && !(logged.mounted.is_dormant() && departed.contains(&logged.mounted.id))
@@ -313,13 +338,15 @@ impl<'a> Search<'a> {
     }
 
     /// Whether the disk could ever take the copy.
-    fn allows(&self, mounted: &Mounted) -> bool {
-        let Need { name, bytes, beside, .. } = *self.need;
+    fn allows(&self, number: NamespaceNumber) -> bool {
+        let (Need { name, bytes, beside, nodes_only, may_hold, .. }, mounted) = (*self.need, self.mounted(number));
+        let may_be_lent = !nodes_only && (!self.awaits_nodes || self.need.is_own(number));
         bytes <= mounted.disk.geometry.data.length
-            && mounted.owner.is_none_or(|owner| owner == name.tenant && !self.need.nodes_only)
+            && mounted.owner.is_none_or(|owner| owner == name.tenant && may_be_lent)
             && beside.iter().all(|&other| self.mounted(other).disk.host != mounted.disk.host)
             && (!self.keeps_racks_apart || self.is_in_another_rack(mounted))
             && !mounted.draining
+            && may_hold.is_none_or(|may_hold| may_hold(beside, number))
     }
 
     /// The disk, if it can take the copy once it has room.
@@ -329,7 +356,7 @@ impl<'a> Search<'a> {
             Some(writer) => reach.excludes(self.now, writer, self.need.name.tenant, number),
             None => self.need.needs_reach && reach.may_be_cut_off(number),
         });
-        (self.allows(self.mounted(number)) && !is_cut_off).then_some(serving)
+        (self.allows(number) && !is_cut_off).then_some(serving)
     }
 
     /// Whether the disk can take the copy now, and leave the room that others wait for.
@@ -383,14 +410,8 @@ impl<'a> Search<'a> {
 
     /// The answer when no disk is open to the copy.
     fn why_nowhere(&self) -> Reserved {
-        // A node that is restarting or opening, or only starved of CPU or I/O, is usually back within the put's deadline.
-        let is_returning = self.namespaces.iter().any(|(number, namespace)| {
-            (namespace.silent
-                || matches!(namespace.health, Health::Stalled | Health::Behind)
-                || matches!(namespace.visibility(), Visibility::Soon))
-                && !self.mounted(number).is_dormant()
-                && self.allows(self.mounted(number))
-        });
+        let is_returning =
+            self.namespaces.iter().any(|(number, it)| is_returning(it, self.mounted(number)) && self.allows(number));
         let any_size = Search { need: &Need { bytes: 0, ..*self.need }, ..*self };
         let if_reachable = Search { reachability: None, ..*self };
         let is_out_of_reach = self.namespaces.iter().any(|(number, _)| if_reachable.open(number).is_some());

@@ -1,0 +1,78 @@
+//! Saving whole prompts on a [`Stage`], as a client does.
+
+use std::ops::Range;
+
+use kvkeep_protocol::{Blocks, NamespaceId, data::Grant, objects::*};
+
+use crate::stage::*;
+
+/// The disk that [`Stage::lend`] adds.
+pub const LENT: u128 = 99;
+
+impl Stage {
+    pub fn lend(&mut self) {
+        self.lent.push(LENT.into());
+        self.add_node(LENT.into());
+    }
+
+    /// These blocks in runs of `blocks`. A prompt's keys count up from a multiple of 1,000,000.
+    pub fn prompt(&mut self, keys: Range<u128>, blocks: usize, block_size: u64) -> Reserve {
+        let run = |run: &[u128]| {
+            let (object, depth) = (u128::from(self.fresh()).into(), run[0] % 1_000_000);
+            let blocks = Blocks { object, block_size, first: 0, keys: run.iter().map(|&key| key.into()).collect() };
+            let link = Link { parent: (depth > 0).then(|| (run[0] - 1).into()), depth: depth as _, is_last: false };
+            Wanted::new(&blocks, blocks.shape().footprint(), Some(link))
+        };
+        Reserve::new(Vec::from_iter(keys).chunks(blocks).map(run).collect(), 30_000)
+    }
+
+    pub fn reserve_all(&mut self, reserve: &Reserve) -> Vec<Reserved> {
+        let Some(Reply::Reserved(answers)) = self.try_ask(CLIENT, Request::Reserve(reserve.clone())) else { panic!() };
+        answers
+    }
+
+    pub fn commit_run(&mut self, run: &Wanted, grants: &[Grant]) -> Option<Committed> {
+        self.commit(CLIENT, &Reserve::new(vec![run.clone()], 0), grants)
+    }
+
+    /// Asks once, and commits what is granted.
+    pub fn offer(&mut self, reserve: &Reserve) -> Vec<Reserved> {
+        let answers = self.reserve_all(reserve);
+        for (run, answer) in reserve.objects.iter().zip(&answers) {
+            if let Reserved::Granted(grants) = answer {
+                assert_eq!(self.commit_run(run, grants), Some(Committed::Saved));
+            }
+        }
+        answers
+    }
+
+    /// How many of these blocks are then kept for an hour.
+    pub fn keep(&mut self, keys: Range<u128>) -> u32 {
+        let keep = Keep { keys: keys.map(Into::into).collect(), prefix: true, seconds: 3600, least_life_ms: 0 };
+        let Some(Reply::Kept(answers)) = self.try_ask(CLIENT, Request::Keep(keep)) else { panic!() };
+        answers.iter().filter(|it| it.0 == Kept::Yes).map(|it| it.1).sum()
+    }
+
+    /// The disks from which the key can be read.
+    pub fn homes(&mut self, key: u128) -> Vec<NamespaceId> {
+        let Found::Hit(stored) = self.find(key) else { return Vec::new() };
+        stored.copies.iter().map(|copy| copy.namespace).collect()
+    }
+
+    /// Stops or resumes these disks' heartbeats, and waits until the primary has noticed.
+    pub fn set_beating(&mut self, disks: &[NamespaceId], is_beating: bool) {
+        disks.iter().for_each(|disk| self.nodes.get_mut(disk).unwrap().beating = is_beating);
+        self.pass_ms(2000);
+    }
+
+    /// Saves so many other objects, of which most must then have been evicted.
+    pub fn flood(&mut self, puts: u128) {
+        let first = u128::from(self.fresh()) << 64;
+        (first..first + puts).for_each(|key| _ = self.put(key));
+        assert!(self.hits(first..first + puts) < puts as usize / 2);
+    }
+
+    pub fn pinned_bytes(&self) -> u64 {
+        self.master.catalog().pinned().bytes
+    }
+}
