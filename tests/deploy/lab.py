@@ -22,10 +22,11 @@ def run(*words, **options):
     return ran.stdout
 
 
-def wait_for(condition, what):
+def wait_for(condition, what, seen=None):
+    """If it times out, it shows what `seen` gives, or else the condition's last result."""
     deadline = time.monotonic() + PATIENCE
     while not (result := condition()):
-        assert time.monotonic() < deadline, f"timed out waiting for {what}"
+        assert time.monotonic() < deadline, f"timed out waiting for {what}, and last saw {seen() if seen else result!r}"
         time.sleep(0.1)
     return result
 

@@ -40,6 +40,9 @@ def install(stack, checkout, masters):
     write_values("Install")
     run("kubectl", "label", "nodes", MACHINES[0], "kvkeep=storage")
     settings = f"monitoring.enabled=false,master.spread=false,master.replicas={masters}"
+    # Each machine is a rack, so two of three masters on one would rightly be a problem for good.
+    evenly = [{"topologyKey": "kubernetes.io/hostname", "maxSkew": 1, "whenUnsatisfiable": "DoNotSchedule"}]
+    settings += f" --set-json 'master.topologySpreadConstraints={json.dumps(evenly)}'"
     bash(f"helm install kvkeep deploy/chart --values values.yaml --set {settings} --wait")
     wait_healthy(disks=2)
     client = stack.enter_context(Client([master(0)], "acme", 60, credentials="credentials"))

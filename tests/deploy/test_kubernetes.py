@@ -52,7 +52,7 @@ def wait_healthy(disks):
         found = status()
         return found if not found["problems"] and len(found["namespaces"]) == disks else None
 
-    return wait_for(healthy, "a healthy cluster")
+    return wait_for(healthy, "a healthy cluster", seen=status)
 
 
 def get(kind):
