@@ -21,6 +21,8 @@ ipv6: false
 # The label that names a machine's rack, or empty for none. It is read from each pod, to which Kubernetes 1.35 and later copy
 # this one. Any other needs an admission policy that copies it.
 rackLabel: topology.kubernetes.io/zone
+# An admission policy holds each rollout while a pod of its set is down. It needs Kubernetes 1.30, and the right to make such a policy.
+guardRollouts: true
 
 master:
   # 1, 3 or 5. Run `kvkeep masters add` after raising it, and `kvkeep masters remove` before lowering it.

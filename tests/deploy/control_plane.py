@@ -15,7 +15,8 @@ SERVER = "https://127.0.0.1:6443"
 class ControlPlane:
     def __init__(self, stack):
         self.token = secrets.token_hex()
-        Path("tokens.csv").write_text(f"{self.token},admin,admin,system:masters\n")
+        users = {self.token: "admin", f"controllers-{self.token}": "system:kube-controller-manager"}
+        Path("tokens.csv").write_text("".join(f"{token},{it},{it},system:masters\n" for token, it in users.items()))
         run("openssl", "genrsa", "-out", "accounts.key", "2048")
         spawn(stack, "etcd.log", "etcd", "--data-dir=/run/etcd-" + self.token)
         flags = f"""--etcd-servers=http://127.0.0.1:2379 --cert-dir=. --token-auth-file=tokens.csv
@@ -32,6 +33,9 @@ class ControlPlane:
         run("kubectl", "config", "use-context", "test")
         flags = ["--kubeconfig=.kube/config", "--leader-elect=false", "--secure-port=0"]
         spawn(stack, "scheduler.log", "kube-scheduler", *flags)
+        own = Path(".kube/config").read_text().replace(self.token, f"controllers-{self.token}")
+        Path(".kube/controllers").write_text(own)
+        flags[0] = "--kubeconfig=.kube/controllers"
         # No machine sends heartbeats.
         spawn(stack, "controllers.log", "kube-controller-manager", *flags, "--controllers=*,-node-lifecycle-controller")
         for machine in MACHINES:
