@@ -18,18 +18,23 @@ use crate::support::*;
 
 /// A master's name is in its files. It is never dialled, since the address that leads to it is given.
 const MASTER: &str = "stored.invalid:7100";
-const VERSIONS: [&str; 7] = ["version-1", "version-2", "version-3", "version-6", "version-7", "version-8", "version-9"];
+const VERSIONS: [u8; 8] = [1, 2, 3, 6, 7, 8, 9, 10];
 
 pub fn unpack(fixture: &str, into: &Path) {
     let archive = format!("{}/tests/fixtures/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(into).status().unwrap().success());
 }
 
-fn open_stored(version: &str) -> Site {
-    let mut site = plan_stored(version);
+fn open_fixture(name: &str) -> Site {
+    let mut site = plan_stored(name);
     site.cluster.start_all().unwrap();
     site.cluster.wait_ready().unwrap();
-    if version < "version-6" {
+    site
+}
+
+fn open_stored(version: u8) -> Site {
+    let site = open_fixture(&format!("version-{version}"));
+    if version < 6 {
         resume(&site);
     }
     site
@@ -99,16 +104,45 @@ fn assert_holds_floats(site: &Site) {
 
 #[test]
 fn a_cluster_of_version_1_opens_whole_and_again_after_new_writes() {
-    opens_and_opens_again("version-1", assert_whole);
+    opens_and_opens_again(1, assert_whole);
 }
 
 #[test]
 fn clusters_of_later_versions_open_whole_and_again_after_new_writes() {
-    for version in &VERSIONS[1..] {
+    for &version in &VERSIONS[1..] {
         opens_and_opens_again(version, |site| {
             assert_whole(site);
             assert_holds_floats(site);
         });
+    }
+}
+
+#[test]
+fn stored_runs_and_encrypted_bodies_open_from_their_folder_and_from_their_backup() {
+    for from_backup in [false, true] {
+        let mut cluster = Cluster::plan(Spec { disk_size: 32 << 20, ..spec(1, 1) }).unwrap();
+        unpack("version-10-runs", cluster.dir());
+        let (folder, backup) = (cluster.masters[0].data.clone(), cluster.dir().join("backup"));
+        if from_backup {
+            kvkeep(["restore", backup.to_str().unwrap(), "--dir", folder.to_str().unwrap()]).succeeds();
+        } else {
+            fs::rename(cluster.dir().join("master"), folder).unwrap();
+        }
+        plan_as_stored(&mut cluster);
+        cluster.start_all().unwrap();
+        let mut site = Site { cluster };
+        if from_backup {
+            site.run(&["recover", "--accept-loss"]).succeeds();
+        }
+        site.cluster.wait_ready().unwrap();
+        for (tenant, encrypt) in [("plain", false), ("encrypted", true)] {
+            let client = Client::new(kvkeep::Config { encrypt, ..site.config(tenant) }).unwrap();
+            for place in ["snapshot", "log"] {
+                (0..40).filter(|&n| n != 30).for_each(|n| assert_holds_in(&client, &format!("{place} {n}"), 3000));
+                assert_eq!(client.get(format!("{place} 30")).unwrap(), None);
+                assert_holds_in(&client, &format!("{place} lone"), 300_000);
+            }
+        }
     }
 }
 
@@ -147,7 +181,7 @@ fn check_says_that_a_file_is_too_old_to_show_zeroed_slots_until_a_node_has_serve
     site.run(&["check", "--disk", &file]).succeeds();
 }
 
-fn opens_and_opens_again(version: &str, assert_whole: impl Fn(&Site)) {
+fn opens_and_opens_again(version: u8, assert_whole: impl Fn(&Site)) {
     let mut site = open_stored(version);
     assert_whole(&site);
     let place = |extent: StoredExtent| (extent.namespace, extent.offset, extent.length, extent.object);
@@ -218,7 +252,7 @@ fn a_backup_from_before_the_upgrade_brings_back_no_value_whose_removal_was_confi
 #[test]
 fn stored_pins_outlast_a_flood() {
     // From version 8 on a pin is stored with its end, which for a fixture is long past.
-    for version in VERSIONS.into_iter().filter(|&version| version < "version-8") {
+    for version in VERSIONS.into_iter().filter(|&version| version < 8) {
         let site = open_stored(version);
         let client = site.client("rival");
         for key in 0..100 {
@@ -306,7 +340,7 @@ fn a_cluster_that_an_earlier_release_recovered_opens_whole_and_can_be_recovered_
             assert_eq!(site.client("acme").get(format!("{key} removed")).unwrap(), None);
         }
     };
-    let mut site = open_stored("version-7-recovered");
+    let mut site = open_fixture("version-7-recovered");
     assert_whole(&site);
     site.cluster.kill_all();
     site.cluster.masters[0]
