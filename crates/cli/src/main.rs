@@ -23,7 +23,7 @@ mod watch;
 
 use std::{env, ffi::OsString, process::ExitCode};
 
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand, error::ErrorKind};
 use kvkeep_protocol::{Level, VERSION};
 
 /// A distributed disk-backed cache for LLM attention state
@@ -179,7 +179,8 @@ fn main() -> ExitCode {
         Ok(parsed) => parsed,
         Err(error) => {
             let _ = error.print();
-            return ExitCode::from(error.exit_code() as u8);
+            // A file that can't be read now may be readable at the next start.
+            return ExitCode::from(if error.kind() == ErrorKind::Io { 1 } else { error.exit_code() as u8 });
         }
     };
     meet_resource_limits();
@@ -201,7 +202,10 @@ fn main() -> ExitCode {
 /// Also starts the logs and, for a server, the metrics.
 fn parse(mut argv: Vec<OsString>) -> Result<(Cli, settings::FileSettings), clap::Error> {
     let command = settings::extend(Cli::command());
-    let bad_setting = |error| clap::Error::raw(clap::error::ErrorKind::InvalidValue, format!("{error:#}\n"));
+    let bad_setting = |error: anyhow::Error| {
+        let kind = if error.is::<std::io::Error>() { ErrorKind::Io } else { ErrorKind::InvalidValue };
+        clap::Error::raw(kind, format!("{error:#}\n"))
+    };
     let file = settings::from_file(&command, &argv).map_err(bad_setting)?;
     argv.extend(file.flags.iter().map(Into::into));
     let matches = command.try_get_matches_from(argv)?;

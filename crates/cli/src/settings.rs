@@ -1,11 +1,11 @@
 //! Every flag of `master` and `node` is also an environment variable and a key in a TOML file. A flag beats the
 //! environment, which beats the file. All three go through the flag's own parser.
 
-use std::{error::Error, ffi::OsString, fs, path::PathBuf};
+use std::{collections::BTreeMap, error::Error, ffi::OsString, fs, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::{Arg, ArgAction, ArgMatches, Command, error::ContextKind, parser::ValueSource, value_parser};
-use toml::{Table, Value};
+use toml::{Spanned, Value};
 
 pub const SERVERS: [&str; 2] = ["master", "node"];
 const CONFIG: &str = "config";
@@ -90,11 +90,12 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
     let names = || settings.iter().filter_map(|flag| flag.get_long()).filter(|&name| name != CONFIG);
     let mut flags = Vec::new();
     // The parser's own message quotes the line, and the file may be a credential given by mistake.
-    let table = text.parse::<Table>().map_err(|error| {
+    let table = toml::from_str::<BTreeMap<String, Spanned<Value>>>(text).map_err(|error| {
         let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
         anyhow!("TOML parse error at line {}: {}", before.split(|byte| *byte == b'\n').count(), error.message())
     })?;
     for (key, value) in table {
+        let (as_written, value) = (&text[value.span()], value.into_inner());
         let name = key.to_lowercase().replace('_', "-");
         let Some(flag) = settings.iter().find(|flag| name != CONFIG && flag.get_long() == Some(&name)) else {
             bail!("unknown setting {key:?}: expected one of {}", names().collect::<Vec<_>>().join(", "));
@@ -108,6 +109,9 @@ fn flags(text: &str, settings: &[&Arg], given: &ArgMatches) -> anyhow::Result<Ve
             flags.extend(on.then(|| format!("--{name}")));
             continue;
         }
+        // The rack 1.10 is not the rack 1.1.
+        let is_literal = (value.is_float() || value.is_integer()) && check_value(flag, as_written).is_ok();
+        let value = if is_literal { as_written.into() } else { value };
         let values = value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice);
         ensure!(
             values.len() == 1 || matches!(flag.get_action(), ArgAction::Append),

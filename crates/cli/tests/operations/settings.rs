@@ -61,6 +61,30 @@ fn switches_and_numbers_are_read_as_people_type_them() {
 }
 
 #[test]
+fn a_label_that_looks_like_a_number_stays_as_it_was_written() {
+    const RACKS: [&str; 3] = ["1.10", "2e3", "1_2"];
+    let mut cluster = Cluster::plan(spec(1, 3)).unwrap();
+    for (node, rack) in cluster.nodes.iter_mut().zip(RACKS) {
+        let file = node.data.with_extension("toml");
+        fs::write(&file, format!("\u{feff}rack = {rack} # by the door\r\nram-cache = 0x10_0000\r\n")).unwrap();
+        node.argv.extend(["--config".into(), file.into()]);
+    }
+    cluster.start_all().unwrap();
+    cluster.wait_ready().unwrap();
+    let disks = || cluster.status().unwrap().namespaces;
+    eventually("the labels", || disks().iter().all(|disk| disk.rack.is_some()));
+    for (node, rack) in cluster.nodes.iter().zip(RACKS) {
+        assert_eq!(disks().into_iter().find(|disk| disk.address == node.address).unwrap().rack.unwrap(), rack);
+    }
+}
+
+/// The units do not restart a server that exits with 2.
+#[test]
+fn a_file_that_cannot_be_read_is_no_mistake_in_the_settings() {
+    kvkeep(["master", "--dir=data", "--config=/not-mounted/master.toml"]).fails(1, "cannot read");
+}
+
+#[test]
 fn a_mistake_is_named_and_nothing_is_made() {
     let dir = TempDir::new().unwrap();
     let master = |text: &str| {
