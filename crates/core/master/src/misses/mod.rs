@@ -53,6 +53,9 @@ pub(crate) struct MissTracker {
     /// How each key last went. It is not cleared by a save, and is only asked about a key that was absent.
     fates: KeyedMap<Fingerprint, Fate>,
     earlier_fates: KeyedMap<Fingerprint, Fate>,
+    /// How the last sampled block went that each tenant missed. It stands for the gap before a stored block, since a large
+    /// cache's sample seldom holds that gap itself.
+    last_gaps: KeyedMap<TenantId, Fate>,
     just_declined: VecDeque<(Time, Fingerprint)>,
     spared: Spared,
     pub counts: Counts<Misses>,
@@ -67,6 +70,7 @@ impl MissTracker {
             stored: KeyedHash::map(secret),
             fates: KeyedHash::map(secret),
             earlier_fates: KeyedHash::map(secret),
+            last_gaps: KeyedHash::map(secret),
             just_declined: VecDeque::new(),
             spared: Spared(LruCache::unbounded_with_hasher(KeyedHash::new(secret))),
             counts: Counts::default(),
@@ -167,6 +171,7 @@ impl MissTracker {
         if self.fates.len() >= REMEMBERED {
             mem::swap(&mut self.earlier_fates, &mut self.fates);
             self.fates.clear();
+            self.last_gaps.clear();
         }
         self.fates.insert(key, fate);
     }
@@ -174,17 +179,23 @@ impl MissTracker {
     /// On the primary, for its own lookups and the standbys'.
     pub fn missed(&mut self, catalog: &Catalog, &Missed { name: (tenant, key), state }: &Missed) {
         let Some(key) = self.sample.pick(&key) else { return };
-        let fate = self.fates.get(&key).or(self.earlier_fates.get(&key)).copied();
-        self.count(catalog.tenant_number(tenant).map(|_| tenant), |counts, weight| {
+        let known_tenant = catalog.tenant_number(tenant).map(|_| tenant);
+        let fate = match state {
+            State::CutOff => self.last_gaps.get(&tenant).copied(),
+            _ => self.fates.get(&key).or(self.earlier_fates.get(&key)).copied(),
+        };
+        if let State::Absent = state {
+            self.last_gaps.extend(known_tenant.zip(fate));
+        }
+        self.count(known_tenant, |counts, weight| {
             let (cause, is_avoidable) = match (state, fate) {
                 (State::Hidden, _) => (&mut counts.hidden, false),
                 // The blocks behind an evicted one are the next to go, so that one went only just now.
-                (State::CutOff, _) => (&mut counts.evicted, true),
-                (State::Absent, Some(Fate::EvictedLately)) => (&mut counts.evicted, true),
-                (State::Absent, Some(Fate::Evicted)) => (&mut counts.evicted, false),
-                (State::Absent, Some(Fate::Declined)) => (&mut counts.declined, false),
-                (State::Absent, Some(Fate::Removed)) => (&mut counts.removed, false),
-                (State::Absent, None) => (&mut counts.never_saved, false),
+                (State::CutOff, Some(Fate::Evicted)) | (_, Some(Fate::EvictedLately)) => (&mut counts.evicted, true),
+                (_, Some(Fate::Evicted)) => (&mut counts.evicted, false),
+                (_, Some(Fate::Declined)) => (&mut counts.declined, false),
+                (_, Some(Fate::Removed)) => (&mut counts.removed, false),
+                (_, None) => (&mut counts.never_saved, false),
             };
             *cause += weight;
             counts.avoidable += if is_avoidable { weight } else { 0 };

@@ -57,6 +57,30 @@ fn each_block_of_a_prompt_misses_for_its_own_cause() {
     assert_eq!(by_cause(&stage), [3, 1, 1, 1, 1]);
 }
 
+#[test]
+fn blocks_behind_a_gap_miss_for_the_gaps_cause() {
+    let mut stage = Stage::with_nodes(1);
+    for key in 0..5 {
+        stage.put(key);
+    }
+    let Found::Hit(Stored { object, .. }) = stage.find(0) else { panic!() };
+    stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object: Some(object) });
+    stage.pass_ms(500);
+    assert_eq!(ask_for(&mut stage, 0..5), 0);
+    let Misses { removed, evicted, avoidable, .. } = stage.master.status().misses;
+    assert_eq!((removed, evicted, avoidable), (5, 0, 0));
+
+    for key in 5..80 {
+        stage.put(key);
+    }
+    stage.pass_ms(500);
+    let evicted = (1..80).find(|&key| stage.find(key) == Found::Miss).unwrap();
+    let stored = (1..80).rfind(|&key| stage.find(key) != Found::Miss).unwrap();
+    assert_eq!(ask_for(&mut stage, [evicted, stored]), 0);
+    let Misses { removed, evicted, avoidable, .. } = stage.master.status().misses;
+    assert_eq!((removed, evicted, avoidable), (5, 2, 2));
+}
+
 /// The hits and the misses of skewed traffic, after the cache has filled.
 fn play(blocks: u64, requests: u64) -> (u64, Misses) {
     let mut stage = Stage::with_nodes(0);
