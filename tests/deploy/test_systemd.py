@@ -67,6 +67,7 @@ class Machine:
         unit = configparser.ConfigParser()
         unit.read_string(self.bash(f"cat {path}"))
         service, user = unit["Service"], unit["Service"]["User"]
+        assert service["Restart"] == "always", "systemd takes a death by SIGHUP for a clean exit"
         if "StateDirectory" in service:
             self.bash(f"install -d -o {user} -m {service['StateDirectoryMode']} /var/lib/{service['StateDirectory']}")
         as_user = ["setpriv", f"--reuid={user}", f"--regid={user}", "--init-groups", "--no-new-privs"]
@@ -148,6 +149,14 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
         wait_for(lambda: overflow(store) or has_figures_above_zero(), "evictions, and an engine's traffic")
     for title in queries.keys() - {"Problems"}:
         wait_for(lambda title=title: all(map(query, queries[title])), f"figures in the panel {title}")
+
+    assert len(query('kvkeep_cluster_copies_dropped_total{cause="evicted"}')) == 1, "a sum counts each one once"
+
+    servers["witness1"].kill()
+    wait_for(lambda: query('ALERTS{alertname="KvkeepProblem",kind="witness_silent"}'), "an alert for the witness")
+    servers["witness1"].wait()
+    machines["witness1"].start_unit()
+    wait_for(lambda: query(*queries["Health"]) == [1], "the witness to return", seen=lambda: query("ALERTS"))
 
     servers["node1"].kill()
     wait_for(lambda: query(*queries["Health"]) == [0] and query(*queries["Problems"]) == [2], "the node to be missed")

@@ -447,3 +447,17 @@ def test_a_long_host_label_stays_whole_and_stays_text(start, page):
     expect(page.locator("#namespaces td").nth(1)).to_have_text(label)
     assert page.locator("#namespaces td").nth(1).evaluate("cell => cell.scrollWidth <= cell.clientWidth")
     expect(page.locator("img")).to_have_count(0)
+
+
+def test_a_lost_racks_disks_are_in_trouble_and_come_first(start, page):
+    cluster = start(nodes=3)
+    nodes = sorted(cluster.nodes, key=lambda node: node.address)
+    for number, node in enumerate(nodes):
+        node.kill()
+        node.start("--rack", f"rack-{number}")
+    wait_for(lambda: all(disk["rack"] and disk["state"] == "open" for disk in cluster.status()["namespaces"]))
+    nodes[2].kill()
+    page.goto(f"http://{cluster.addresses[0]}/")
+    expect(page.locator("#headline")).to_contain_text("rack lost")
+    expect(page.locator("#namespaces tr").first).to_contain_text(re.compile(f"(silent|dormant).*{nodes[2].address}"))
+    expect(page.locator("#namespaces .open")).to_have_count(2)

@@ -19,7 +19,9 @@ export function isServing({ id, state, silent }, bySubject) {
 // Only the primary knows how a disk is. A disk that is open and in trouble gets no green badge.
 function diskBadges(disk, bySubject) {
   const troubles = (bySubject.get(disk.id) ?? []).map(({ kind }) => adjective(kind));
-  return [...(troubles.length ? new Set(troubles) : [disk.state]), ...["draining", "departed"].filter((note) => disk[note])];
+  // A lost rack has one problem in place of its disks' own.
+  const state = disk.silent && disk.state === "open" ? "silent" : disk.state;
+  return [...(troubles.length ? new Set(troubles) : [state]), ...["draining", "departed"].filter((note) => disk[note])];
 }
 
 // A link or drive that has never had a queue has no known rate.
@@ -58,7 +60,7 @@ export function drawDisks(status, live) {
   const disks = status.namespaces.map((disk) => ({ ...disk, badges: live ? diskBadges(disk, bySubject) : ["unknown"] }));
   const wanted = byId("filter").value.trim().toLowerCase();
   const matching = disks.filter((disk) => [...disk.badges, disk.host, disk.address, disk.id].join(" ").toLowerCase().includes(wanted));
-  const troubleFirst = (disk) => [!bySubject.has(disk.id), disk.departed, disk.address];
+  const troubleFirst = (disk) => [!bySubject.has(disk.id), disk.departed, !disk.silent, disk.address];
   matching.sort((a, b) => chosen(a, b) || compare(troubleFirst(a), troubleFirst(b)));
   show("namespaces", ...matching.slice(0, MAX_ROWS).map(row));
 

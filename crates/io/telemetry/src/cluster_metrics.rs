@@ -22,8 +22,8 @@ impl Exposition {
         self.family(name, help, [(String::new(), value)]);
     }
 
-    fn by<const N: usize>(&mut self, name: &str, help: &str, label: &str, samples: [(&str, u64); N]) {
-        self.family(name, help, samples.map(|(kind, value)| (labels(&[(label, kind)]), value)));
+    fn by<'a>(&mut self, name: &str, help: &str, label: &str, samples: impl IntoIterator<Item = (&'a str, u64)>) {
+        self.family(name, help, samples.into_iter().map(|(kind, value)| (labels(&[(label, kind)]), value)));
     }
 }
 
@@ -59,7 +59,9 @@ pub(crate) fn render(status: &ClusterStatus, leads: bool) -> String {
         "Blocks that were stored without the pin that they asked for.",
         totals.pins_refused,
     );
-    let dropped = [("evicted", totals.evicted), ("lost", totals.lost), ("corrupt", totals.corrupt)];
+    // Every master knows the evictions, from the log.
+    let evicted = leads.then_some(("evicted", totals.evicted));
+    let dropped = evicted.into_iter().chain([("lost", totals.lost), ("corrupt", totals.corrupt)]);
     out.by("kvkeep_cluster_copies_dropped_total", "Copies dropped, by cause.", "cause", dropped);
     out.one("kvkeep_cluster_copies_made_total", "Copies repaired, moved or added.", totals.copied);
     lookup_latency(&mut out, totals);

@@ -34,7 +34,8 @@ fn of_master(MasterStatus { address, role, .. }: &MasterStatus) -> Option<Proble
 fn of_witness(disk: &NamespaceStatus) -> Option<Problem> {
     let NamespaceStatus { id, host, address, .. } = disk;
     let message = format!("Witness {id} on {host} at {address} does not answer.");
-    (disk.silent && !disk.departed && !disk.ahead).then(|| Problem::new("disk_silent", id, message))
+    let is_missed = disk.silent && (disk.seated || !disk.departed) && !disk.ahead;
+    is_missed.then(|| Problem::new("witness_silent", id, message))
 }
 
 fn of_disk(disk: &NamespaceStatus) -> Option<Problem> {
@@ -50,4 +51,18 @@ fn of_disk(disk: &NamespaceStatus) -> Option<Problem> {
     };
     let NamespaceStatus { id, host, address, .. } = disk;
     Some(Problem::new(kind, id, format!("Disk {id} on {host} at {address} {what}.")))
+}
+
+#[test]
+fn a_dead_witness_is_a_problem_for_as_long_as_it_has_a_seat() {
+    use kvkeep_protocol::{Extent, Geometry, mount::Disk};
+
+    let geometry = Geometry { data: Extent { offset: 0, length: 4096 }, max_extents: 1 };
+    let disk = Disk { address: "witness:1".into(), host: "witness".into(), geometry, write_budget: Some(0) };
+    let kind = |silent, departed, seated| {
+        let witness = NamespaceStatus { silent, departed, seated, ..NamespaceStatus::unmounted(1.into(), &disk) };
+        of_witness(&witness).map(|problem| problem.kind)
+    };
+    assert_eq!([kind(true, false, false), kind(true, true, true)], [0; 2].map(|_| Some("witness_silent".into())));
+    assert_eq!([kind(false, false, true), kind(true, true, false)], [None, None]);
 }

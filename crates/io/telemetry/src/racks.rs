@@ -26,7 +26,7 @@ pub(crate) fn add_problems(status: &mut ClusterStatus) {
             status.masters.iter().filter(|it| it.rack.as_deref() == Some(rack) && it.role == Role::Unreachable);
         let masters = Vec::from_iter(masters.map(|it| it.address.to_string()));
         let subjects = BTreeSet::from_iter(silent().map(|it| it.id.to_string()).chain(masters.iter().cloned()));
-        let symptoms = ["disk_silent", "disk_dormant", "disk_unreachable", "master_unreachable"];
+        let symptoms = ["disk_silent", "disk_dormant", "disk_unreachable", "witness_silent", "master_unreachable"];
         status.problems.retain(|it| !(symptoms.contains(&it.kind.as_str()) && subjects.contains(&it.subject)));
 
         let (count, bytes, objects) =
