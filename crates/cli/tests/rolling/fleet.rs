@@ -22,20 +22,27 @@ use crate::common::{PROGRAM, Ran, get};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Build {
+    Released,
     This,
     Next,
 }
 
 impl Build {
     pub fn program(self) -> PathBuf {
+        let built = |folder| Path::new(&env::var_os(folder).expect("run scripts/test-upgrade")).join("kvkeep");
         match self {
+            Self::Released => built("LAST_RELEASE"),
             Self::This => PROGRAM.into(),
-            Self::Next => Path::new(&env::var_os("NEXT_RELEASE").expect("run scripts/test-upgrade")).join("kvkeep"),
+            Self::Next => built("NEXT_RELEASE"),
         }
     }
 
     pub fn version(self) -> String {
-        format!("{}{}", kvkeep_protocol::VERSION, if self == Self::Next { "+next" } else { "" })
+        match self {
+            Self::Released => "0.4.0".into(),
+            Self::This => kvkeep_protocol::VERSION.into(),
+            Self::Next => format!("{}+next", kvkeep_protocol::VERSION),
+        }
     }
 }
 
@@ -84,11 +91,11 @@ impl Fleet {
     }
 
     /// It makes every kind of call, and records them. All workers share one local cache.
-    pub fn start_worker(&mut self, lends: bool) -> Result<()> {
+    pub fn start_worker(&mut self, build: Build, lends: bool) -> Result<()> {
         let (name, port) = (format!("worker-{}", self.workers.len()), Port::free()?);
         let disk = self.cluster.dir().join(format!("{name}.disk"));
         let words = "chaos load --tenants=acme --keys=256 --threads=1 --duration=1h --usual-timeout=1s";
-        let mut argv = Vec::from_iter([PROGRAM].into_iter().chain(words.split(' ')).map(OsString::from));
+        let mut argv = Vec::from_iter([build.program().into()].into_iter().chain(words.split(' ').map(OsString::from)));
         let mut flag = |name: &str, value: OsString| argv.extend([name.into(), value]);
         flag("--masters", self.cluster.masters_flag().into());
         flag("--credentials", self.credentials().into());
@@ -99,6 +106,22 @@ impl Fleet {
             flag("--listen", port.address().as_str().into());
         }
         self.workers.push_mut(Process::new(name, port, disk, argv)).start()
+    }
+
+    /// Three workers, of which the first lends a disk.
+    pub fn start_load(&mut self, build: Build) -> Result<()> {
+        [true, false, false].into_iter().try_for_each(|lends| self.start_worker(build, lends))?;
+        eventually("the workers", || Ok(self.history().read_dir().is_ok_and(|files| files.count() == 3)))
+    }
+
+    /// Reads every key back, stops the workers, and judges all that they recorded.
+    pub fn check_load(&mut self) -> Result<()> {
+        let history = self.history().display().to_string();
+        let read_back = "chaos load --tenants=acme --keys=256 --duration=100ms --read-back=60s --dumps --out";
+        self.run(Build::This, &format!("{read_back} {history}")).succeeds();
+        (0..3).for_each(|worker| self.stop(Member::Worker(worker)));
+        println!("{}", self.run(Build::This, &format!("chaos check {history}")).succeeds());
+        self.cluster.check_alive()
     }
 
     pub fn process(&mut self, member: Member) -> &mut Process {

@@ -1,10 +1,12 @@
-//! Rolling upgrades on real processes, between this release and a build that stands for the next. Run `scripts/test-upgrade`.
+//! Rolling upgrades on real processes, between this release and the last, or a build that stands for the next. Run
+//! `scripts/test-upgrade`.
 
 #[expect(dead_code, unused_imports, reason = "the other suites use the rest")]
 #[path = "../common/mod.rs"]
 mod common;
 mod fleet;
 mod orders;
+mod released;
 
 use std::{
     env, fs,
@@ -60,8 +62,7 @@ fn a_fleet_under_load_rolls_forward_and_back_in_any_order_and_then_finishes() ->
     fleet.cluster.start_all()?;
     fleet.cluster.wait_ready()?;
     // The last worker stays on this release to the end.
-    [true, false, false].into_iter().try_for_each(|lends| fleet.start_worker(lends))?;
-    eventually("the workers", || Ok(fleet.history().read_dir().is_ok_and(|files| files.count() == 3)))?;
+    fleet.start_load(This)?;
     let (mut trail, format) = (Trail::new(&fleet)?, fleet.disk_format(Node(0))?);
     assert!(fleet.run(Next, FINISH).succeeds().contains("nothing to finish"));
     fleet.run(Next, "note 7").fails(1, "does not know AdminRequest::Note");
@@ -97,13 +98,7 @@ fn a_fleet_under_load_rolls_forward_and_back_in_any_order_and_then_finishes() ->
     }
     assert_eq!(fleet.run(Next, "status --json --timeout=60s").json()["note"], 7);
     assert_eq!(fleet.status().level, NEXT_LEVEL);
-
-    let history = fleet.history().display().to_string();
-    let read_back = "chaos load --tenants=acme --keys=256 --duration=100ms --read-back=60s --dumps --out";
-    fleet.run(This, &format!("{read_back} {history}")).succeeds();
-    (0..3).for_each(|worker| fleet.stop(Worker(worker)));
-    println!("{}", fleet.run(This, &format!("chaos check {history}")).succeeds());
-    fleet.cluster.check_alive()
+    fleet.check_load()
 }
 
 #[test]
@@ -117,7 +112,7 @@ fn finishing_names_each_server_that_is_behind_and_one_that_returns_later_is_refu
     fleet.cluster.wait_ready()?;
     let mut trail = Trail::new(&fleet)?;
     (0..8).try_for_each(|_| trail.go_on())?;
-    fleet.start_worker(true)?;
+    fleet.start_worker(This, true)?;
     eventually("the lender", || Ok(fleet.status().servers.iter().flat_map(|it| &it.release).count() == 7))?;
 
     fleet.stop(Node(2));
