@@ -16,7 +16,7 @@ use std::{
 pub use fork::{ClosedInChild, ParentOnly};
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
 pub use memory::memory_limit_bytes;
-pub use own_table::OwnTable;
+pub use own_table::{OwnTable, hold_open};
 pub use predecessor::{after_predecessor, lock_after_predecessor};
 use rustix::process::{Resource, getrlimit};
 pub use shared_blocks::shared_ranges;

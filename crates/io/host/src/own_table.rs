@@ -98,6 +98,22 @@ impl Threads {
     }
 }
 
+/// Holds the socket open on a thread with a table of its own, until the result is dropped. It sends a zero byte after each
+/// period, so that no proxy takes the connection for idle.
+pub fn hold_open(socket: BorrowedFd, period: Duration) -> io::Result<impl Send + use<>> {
+    let (socket, (tell, outcome), (holder, dropped)) = (socket.as_raw_fd(), mpsc::channel(), mpsc::channel::<()>());
+    thread::Builder::new().name("lifeline".into()).stack_size(128 << 10).spawn(move || {
+        let kept = keep_only(vec![socket as u32]);
+        let is_kept = kept.is_ok();
+        _ = tell.send(kept);
+        while is_kept && dropped.recv_timeout(period) == Err(mpsc::RecvTimeoutError::Timeout) {
+            // SAFETY: this thread's own table holds the socket, and the byte outlives the call.
+            unsafe { libc::send(socket, [0u8].as_ptr().cast(), 1, libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL) };
+        }
+    })?;
+    outcome.recv().expect("the thread begins with this").map(|()| holder)
+}
+
 /// Gives this thread a copy of its table, with only these in it.
 fn keep_only(mut kept: Vec<u32>) -> io::Result<()> {
     block_signals();

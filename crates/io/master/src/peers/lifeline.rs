@@ -1,13 +1,12 @@
-//! A second connection to each master, which carries nothing, and closes the moment that this process is killed.
+//! A second connection to each master, which carries no messages, and closes the moment that this process is killed.
 //!
 //! The kernel closes a process's sockets only after it has freed its memory, and those of thousands of clients may come first.
 //! But a thread with a table of descriptors of its own closes that as it ends. See journal/noticing-a-kill.md.
 //!
 //! It is only a hint. Without one, a death is noticed when the link closes or falls silent.
 
-use std::{collections::BTreeMap, convert::Infallible, io, net, os::fd::AsFd};
+use std::{collections::BTreeMap, convert::Infallible, io, net, os::fd::AsFd, time::Duration};
 
-use kvkeep_host::OwnTable;
 use kvkeep_net::{FrameSender, Link};
 use kvkeep_protocol::Address;
 use parking_lot::Mutex;
@@ -15,11 +14,14 @@ use tokio::{net::TcpStream, sync::oneshot};
 
 use super::Frame;
 
+/// Well within any proxy's idle timeout. Its closing would look like a death.
+const STIR_EVERY: Duration = Duration::from_secs(3);
+
 /// Makes a lifeline of a new link, and keeps it until dropped.
 pub async fn hold(link: Link) -> Infallible {
     // One that was announced and could not be kept would look like a death.
-    let table = link.sender.duplicate_socket().and_then(|socket| OwnTable::new(&[socket.as_fd()]));
-    if table.is_ok() && link.sender.send(&Frame::Lifeline) {
+    let held = link.sender.duplicate_socket().and_then(|socket| kvkeep_host::hold_open(socket.as_fd(), STIR_EVERY));
+    if held.is_ok() && link.sender.send(&Frame::Lifeline) {
         link.sender.flushed().await;
     }
     drop(link);
@@ -45,16 +47,16 @@ impl Lifelines {
 
     /// Closes that master's link when its lifeline closes, unless a newer one has come.
     pub async fn watch(&self, from: &Address, lifeline: Link) -> io::Result<Infallible> {
-        let socket = TcpStream::from_std(net::TcpStream::from(lifeline.sender.duplicate_socket()?))?;
+        let mut socket = TcpStream::from_std(net::TcpStream::from(lifeline.sender.duplicate_socket()?))?;
         drop(lifeline);
-        let ((watch, replaced), mut byte) = (oneshot::channel(), [0]);
+        let ((watch, replaced), mut nowhere) = (oneshot::channel(), tokio::io::sink());
         self.0.lock().entry(from.clone()).or_default().watch = Some(watch);
         tracing::info!(master = %from, "a master's lifeline is open");
         tokio::select! {
             biased;
             _ = replaced => {}
             // A reset is more likely a firewall's, which has forgotten the idle connection.
-            Ok(0) = socket.peek(&mut byte) => {
+            Ok(_) = tokio::io::copy(&mut socket, &mut nowhere) => {
                 tracing::info!(master = %from, "a master's lifeline has closed");
                 self.0.lock()[from].link.iter().for_each(FrameSender::close);
             }
