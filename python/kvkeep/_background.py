@@ -85,7 +85,7 @@ class BackgroundSaver:
         keep: float | None = None,
     ) -> bool:
         """Starts a `Client.save_prefix`. False if it was shed, and then `on_done` is never called."""
-        return self._start(Kind.SAVE_PREFIX, keys, list(buffers), on_done, copy, keep)
+        return self._start(Kind.SAVE_PREFIX, keys, buffers, on_done, copy, keep)
 
     def put_many(
         self,
@@ -97,18 +97,22 @@ class BackgroundSaver:
         keep: float | None = None,
     ) -> bool:
         """Starts a `Client.put_many`. False if it was shed, and then `on_done` is never called."""
-        return self._start(Kind.PUT, keys, list(buffers), on_done, copy, keep)
+        return self._start(Kind.PUT, keys, buffers, on_done, copy, keep)
 
     def _start(
         self,
         kind: Kind,
         keys: Sequence[Key],
-        buffers: list[Buffer],
+        buffers: Iterable[Buffer],
         on_done: OnDone | None,
         copy: bool,
         keep: float | None,
     ) -> bool:
         self._check_process()
+        if copy and not isinstance(buffers, list | tuple):
+            # It may yield each block in the same buffer. A list is copied only once it is sure not to be shed.
+            buffers, copy = map(copy_of, buffers), False
+        buffers = list(buffers)
         id, save = new_id(), _Save(sum(map(size_of, buffers)), len(buffers), on_done)
         keep = self._keep if keep is None else keep
         request = Request(kind, keys, map(copy_of, buffers) if copy else buffers, *self._options, keep=keep)
