@@ -1,10 +1,13 @@
 """Torch tensors as buffers, whose memory can move during a call."""
 
+import _thread
 import contextlib
+import operator
 import select
 import signal
 import uuid
 import warnings
+from functools import partial
 
 import pytest
 import torch
@@ -138,3 +141,19 @@ def test_a_tensor_whose_memory_is_not_its_values_is_refused(cache):
         for call, key in (cache.put, "key"), (cache.get_into, "stored"):
             with pytest.raises(InvalidBufferError):
                 call(key, tensor)
+
+
+def test_a_signals_handler_waits_until_the_tensors_are_filled(cache):
+    def stop(*_):
+        raise TimeoutError
+
+    body, tensor, queue, taken = noise(), noise(), cache.queue(), []
+    assert cache.put("key", body) is Status.SAVED
+    queue.submit_get(["key"], [tensor])
+    select.select([queue], [], [])
+    earlier = signal.signal(signal.SIGUSR1, stop)
+    # No bytecode runs between the two calls, so the signal is still pending as the hit is copied.
+    with pytest.raises(TimeoutError):
+        list(map(operator.call, [partial(_thread.interrupt_main, signal.SIGUSR1), partial(queue._native.take, taken)]))
+    signal.signal(signal.SIGUSR1, earlier)
+    assert taken[0].outcome()[1] is None and torch.equal(tensor, body)

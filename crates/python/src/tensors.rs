@@ -130,7 +130,8 @@ fn length_of(tensor: &Bound<'_, PyAny>) -> PyResult<usize> {
             )));
         }
     }
-    let dtype = tensor.getattr(intern!(py, "dtype"))?.str()?;
+    // `str` would run a signal's handler here, where a call's buffers are locked and any exception is blamed on them.
+    let dtype = tensor.getattr(intern!(py, "dtype"))?.call_method0(intern!(py, "__str__"))?.cast_into::<PyString>()?;
     if PACKED.contains(&dtype.to_str()?) {
         return Err(InvalidBufferError::new_err(format!("a tensor of {dtype} is packed: pass tensor.int_repr()")));
     }
