@@ -578,15 +578,24 @@ def test_an_engine_that_spans_several_servers_is_refused():
         ("SlidingWindowManager", 512, [0, 0, 0, 4, 5, 6], 512),
         ("SlidingWindowManager", 512, [0, 0, 0, 0, 0, 6], None),
         ("SlidingWindowManager", 128, [0, 2, 3, 4, 5, 6], 0),
+        # A chunk's last token needs blocks that the token after it does not.
+        ("SlidingWindowManager", 129, [0, 2, 3, 4, 5, 6], 256),
+        ("ChunkedLocalAttentionManager", 512, [0, 0, 0, 0, 5, 6], 512),
+        ("ChunkedLocalAttentionManager", 512, [1, 2, 3, 4, 5, 6], 0),
     ],
 )
 def test_a_store_leaves_out_chunks_whose_needed_blocks_were_dropped(kind, window, blocks, start):
     from lmcache.integration.vllm.vllm_multi_process_adapter import LoadStoreOp
+    from vllm.v1.core import single_type_kv_cache_manager as managers
 
     from kvkeep.lmcache.dropped import trim_store
 
     def group(kind, window):
-        return type(kind, (), {"block_size": 128, "get_num_skipped_tokens": lambda _, end: max(0, end - window)})()
+        manager = object.__new__(getattr(managers, kind))
+        vars(manager).update(
+            block_size=128, sliding_window=window, attention_chunk_size=window, extra_retained_tokens=0
+        )
+        return manager
 
     full = [11, 12, 13, 14, 15, 16]
     store = LoadStoreOp(token_bytes=b"", block_ids=[full, blocks], start=0, end=768)

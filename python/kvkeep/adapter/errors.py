@@ -19,6 +19,12 @@ T = TypeVar("T")
 F = TypeVar("F")
 
 
+@functools.cache
+def warn_once(message: str) -> None:
+    """For a cause that requests can repeat. `message` must hold nothing of theirs."""
+    log.warning("kvkeep: %s", message)
+
+
 def never_raises(fallback: F) -> Callable[[Callable[P, T]], Callable[P, T | F]]:
     """Returns `fallback` in place of an exception. Faults in the cluster never come this way."""
 

@@ -14,7 +14,8 @@ from dataclasses import dataclass, fields, is_dataclass
 from enum import Enum
 from pathlib import PurePath
 
-#: Raised whenever an adapter changes how it lays out an object, or may have saved one under the wrong key.
+#: Raised whenever an adapter changes how it lays out an object, or may have saved one under the wrong key. If only
+#: some set-ups may have, their key space is narrowed by a `revision` instead, and the others stay warm.
 FORMAT_VERSION = 7
 
 

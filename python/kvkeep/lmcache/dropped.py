@@ -21,7 +21,8 @@ def trim_store(store: Any, groups: Sequence[Any], chunk_tokens: int) -> bool:
     for group, table in zip(groups, store.block_ids, strict=True):
         for chunk in range(first, chunks if _NULL_BLOCK in table else 0):
             start, blocks = store.start + chunk * chunk_tokens, _part(table, chunks, chunk, chunk + 1)
-            unneeded = max(0, group.get_num_skipped_tokens(start + chunk_tokens) - start) // group.block_size
+            # After a hit of a whole prompt, vLLM computes its last token again.
+            unneeded = max(0, group.get_num_skipped_tokens(start + chunk_tokens - 1) - start) // group.block_size
             if _NULL_BLOCK in blocks[unneeded:]:
                 first = chunk + 1
     store.block_ids = [_part(table, chunks, first, chunks) for table in store.block_ids]

@@ -55,6 +55,12 @@ def require_one_server(options: dict[str, Any]) -> None:
         raise Unsupported("with several lmcache.mp.server_urls, LMCache gives different ranks' state the same keys")
 
 
+def _drops_blocks(cache: Any) -> bool:
+    """Whether vLLM may give a running request's blocks to another in the next step, though a store is reading them."""
+    specs = (spec for group in cache.kv_cache_groups for spec in layer_specs(group).values())
+    return any("FullAttentionSpec" not in (kind.__name__ for kind in type(spec).__mro__) for spec in specs)
+
+
 @dataclass
 class _Naming:
     """The attribute `kvkeep` of LMCache's tracker of a request."""
@@ -87,9 +93,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         model_id = options.get("kvkeep.model_id")
         #: See `Step.never_ran`.
         self._never_ran: set[str] = set()
-        specs = (spec for group in kv_cache_config.kv_cache_groups for spec in layer_specs(group).values())
-        #: Whether vLLM may give a running request's blocks to another in the next step, though a store is reading them.
-        self._drops_blocks = any("FullAttentionSpec" not in (kind.__name__ for kind in type(s).__mro__) for s in specs)
+        self._drops_blocks = _drops_blocks(kv_cache_config)
         # LMCache loads the window of a hit's last token, so no token before that one may be computed again.
         self._reserve_last_token_for_lookup = self._drops_blocks and fewest_computed_tokens(vllm_config) > 1
         self._has_just_stored = False
@@ -133,7 +137,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
                     intercept(sibling, method, self._finish_in_sibling)
 
     def on_new_request(self, request: Any) -> None:
-        self._tracker.arrive()
+        self._tracker.arrive(request)
         never_raises(None)(self._tracker.track)(request)
         if self._get_or_create_request_tracker(request).kvkeep.may_load:
             super().on_new_request(request)
@@ -303,6 +307,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             parts=(config.parallel_config.tensor_parallel_size, config.parallel_config.pipeline_parallel_size),
             draft=has_draft(config) and config.speculative_config.draft_model_config.architectures,
         )
+        if _drops_blocks(cache):
+            layout = layout.narrow(revision=1)
         # Stages hold different layers, and all need one name.
         name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(marked_name(model_name, layout)))
         setattr(find_caller("WorkerBase"), _NAME_METHOD, lambda: name)

@@ -45,6 +45,12 @@ def wants_every_token(request: Any) -> bool:
     return bool(request.skip_reading_prefix_cache)
 
 
+def dies_of_loads(config: Any, scheduler: Any) -> bool:
+    """vLLM has no routed experts for a loaded block. Some releases end when any later request asks for them."""
+    is_on = config.aux_output_config.enable_return_routed_experts
+    return bool(is_on) and not hasattr(scheduler.aux_output_connector, "cap_external_hit")
+
+
 def recompute_failed_loads(connector: Any) -> None:
     """Call it while the connector is made. The scheduler reads the outermost connector's policy just afterwards."""
     transfer = (find_caller("MultiConnector") or connector)._kv_transfer_config

@@ -16,6 +16,7 @@ from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless, parse_harmless
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.settings import Settings
+from .cpu_lora import leaks_adapters
 from .engine import has_draft, layer_specs, tp_replicas
 from .harmless import HARMLESS
 
@@ -103,7 +104,8 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
     if config.scheduler_config.scheduler_cls:
         facts.check_origin(config.scheduler_config.get_scheduler_cls())
     _add_process(facts, config)
-    return Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
+    keyspace = Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
+    return keyspace.narrow(revision=1) if config.model_config.uses_mrope or leaks_adapters(config) else keyspace
 
 
 def describe_models(

@@ -2,16 +2,23 @@
 
 from __future__ import annotations
 
+import re
 import sys
 from typing import Any
 
-from ..adapter.errors import log
+from ..adapter.errors import log, warn_once
 from ..adapter.settings import mistaken_seconds
+
+#: The ids that vLLM's server gives to requests of the endpoints that generate, and take no `kv_transfer_params`.
+_MUTE_ENDPOINT = re.compile(r"(\d+_)?(generative-scoring|decision|transcribe|translate)-")
 
 
 def most_saved_tokens(request: Any) -> int:
     """Nothing that depends on a later token may be stored."""
-    if seconds(request, "ttl") == 0 or _is_beam(request):
+    if _may_have_lost_limits(request):
+        warn_once("beam searches, and requests to endpoints that take no kv_transfer_params, are not saved")
+        return 0
+    if seconds(request, "ttl") == 0:
         return 0
     return _limit(request, "lmcache.skip_save", "max_offload_tokens", "lmcache.max_offload_tokens")
 
@@ -28,9 +35,12 @@ def seconds(request: Any, option: str) -> float | None:
     return 0 if mistake else value
 
 
-def _is_beam(request: Any) -> bool:
-    """vLLM's server runs each step of a beam search as a request of its own, and drops the caller's limits."""
-    return request.max_tokens == 1 and "-beam-" in request.request_id and not request.kv_transfer_params
+def _may_have_lost_limits(request: Any) -> bool:
+    """vLLM's server drops the caller's limits from these in silence. Each step of a beam search is a request."""
+    if request.kv_transfer_params:
+        return False
+    is_beam = request.max_tokens == 1 and "-beam-" in request.request_id
+    return bool(is_beam or request.pooling_params is not None or _MUTE_ENDPOINT.match(request.request_id))
 
 
 def _limit(request: Any, switch: str, *names: str) -> int:

@@ -13,6 +13,7 @@ from typing import Any
 import torch
 from vllm.multimodal.hasher import MultiModalHasher
 
+from ..adapter.errors import warn_once
 from ..adapter.identity import Keyspace
 
 _HANDFUL = 64
@@ -27,7 +28,7 @@ class Medium:
     identifier: str
     start: int
     end: int
-    #: Of the tensors that the encoder is given. None if the scheduler can't see them.
+    #: Of the tensors that the encoder is given. None if the scheduler can't see them, or no hit may reach it.
     digest: str | None
     #: Whether the request's LoRA adapter applies to the encoder too.
     is_adapted: bool
@@ -73,6 +74,11 @@ class Names:
 
 def describe_medium(config: Any, item: Any) -> Medium:
     settings, place = config.model_config.multimodal_config, item.mm_position
+    is_adapted = bool(config.lora_config and config.lora_config.enable_tower_connector_lora)
+    if config.model_config.uses_mrope and settings.is_multimodal_pruning_enabled():
+        # vLLM then works the later positions out as it computes an item, counting from the token that opens it.
+        warn_once("with --video-pruning-rate, only the tokens before a prompt's first image or video are cached")
+        return Medium(item.identifier, max(0, place.offset - 1), place.offset + place.length, None, is_adapted)
     digest = None
     tensors = {name: element.data for name, element in sorted((item.data or {}).items())}
     # In place of its content, an item may have only its size, or its address in shared memory: a handful of numbers.
@@ -85,7 +91,6 @@ def describe_medium(config: Any, item: Any) -> Medium:
             is_embed=place.is_embed,
             encoder=repr([value for name, value in vars(settings).items() if name.startswith(_ENCODER_SETTINGS)]),
         )
-    is_adapted = bool(config.lora_config and config.lora_config.enable_tower_connector_lora)
     return Medium(item.identifier, place.offset, place.offset + place.length, digest, is_adapted)
 
 

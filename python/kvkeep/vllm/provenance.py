@@ -14,6 +14,7 @@ from typing import Any
 
 from ..adapter.errors import log
 from ..adapter.identity import Keyspace
+from .inputs import unnamed_input
 from .tracked import Tracked
 
 #: More than vLLM's caches hold. They too forget the least recently used first.
@@ -105,12 +106,21 @@ class Provenance:
         # A streaming session may have added some.
         if tracked.request.resumable:
             self._spoil_media(tracked.request)
+        if unnamed_input(tracked.request):
+            self.computes_wrongly(tracked)
         end = tracked.request.num_computed_tokens + tokens
         for medium in tracked.names.media if are_media_bidirectional else ():
             # Its first tokens should attend to its last, which have no state yet.
             if medium.start < end < medium.end:
                 self._disown(tracked, medium.start)
         self.note_foreign_block(tracked)
+
+    def computes_wrongly(self, tracked: Tracked) -> None:
+        """What the request computes in this step is not what vLLM's own caches take it for."""
+        self._disown(tracked, tracked.request.num_computed_tokens)
+        for medium in tracked.names.media:
+            if medium.is_adapted:
+                self._media.spoil(medium.identifier)
 
     def note_weights(self, keyspace: Keyspace, running: Iterable[Tracked]) -> None:
         """What the workers hold. Requests that have ended may have run with it too."""
@@ -164,7 +174,7 @@ class Provenance:
     def _disown(self, tracked: Tracked, token: int) -> None:
         """From this token on, the request's state is not what its names say."""
         tracked.may_save = False
-        if tracked.foreign_block is None:
+        if tracked.foreign_block is None or token // self._hash_tokens < tracked.foreign_block:
             tracked.foreign_block = token // self._hash_tokens
         self.note_foreign_block(tracked)
 

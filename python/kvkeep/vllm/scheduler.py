@@ -92,7 +92,7 @@ class Scheduler:
 
     @never_raises(None)
     def arrive(self, request: Any) -> None:
-        self._tracker.arrive()
+        self._tracker.arrive(request)
         if self._weights.settled:
             self._look_up(self._tracker.track(request))
 
@@ -255,7 +255,9 @@ class Scheduler:
 
     def _choose_load(self, tracked: Tracked, lookup: Lookup, found: Found) -> int | None:
         chunk_tokens, local_tokens, tokens = self._chunk_tokens, tracked.local_tokens, tracked.request.num_tokens
-        first, last = local_tokens // chunk_tokens, (local_tokens + tracked.most_loaded_tokens) // chunk_tokens
+        # A connector that hands the prompt over may have shortened it since the lookup began.
+        most_tokens = min(local_tokens + tracked.most_loaded_tokens, tokens - fewest_computed_tokens(self._config))
+        first, last = local_tokens // chunk_tokens, most_tokens // chunk_tokens
         if not (ends := found.ends[bisect_right(found.ends, first) : bisect_right(found.ends, last)]):
             return 0
         if not self._room.fits(ends[-1] * chunk_tokens, tokens):

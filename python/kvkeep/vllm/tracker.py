@@ -13,12 +13,15 @@ from typing import Any
 
 from vllm.v1.request import RequestStatus
 
-from ..adapter.errors import log, never_raises
+from ..adapter.errors import log, never_raises, warn_once
 from ..adapter.identity import Keyspace
 from ..adapter.intercept import find_caller, intercept
 from .barrier import Barrier
 from .calls import CANARY_METHOD, DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
+from .cpu_lora import leaks_adapters
+from .engine import dies_of_loads
 from .identity import why_not_cached
+from .inputs import drop_unwanted_shift, unnamed_input
 from .lora import ServerAdapters
 from .messages import Report
 from .names import Names
@@ -54,6 +57,7 @@ class Tracker:
         if reason := why_not_cached(config):
             log.error("kvkeep: RUNNING WITHOUT THE CACHE, as the model has %s", reason)
         self._is_cached = reason is None
+        self._leaks_adapters = leaks_adapters(config)
         #: Whether the workers have computed since their last inspection began, and done nothing else.
         self._has_only_stepped = False
         if executor is not None:
@@ -73,7 +77,8 @@ class Tracker:
         watch_for_hopeless_loads(manager, self._forgo_load)
         intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
 
-    def arrive(self) -> None:
+    def arrive(self, request: Any) -> None:
+        drop_unwanted_shift(request)
         if self._is_embedded and not self.requests:
             self.weights.suspect()
 
@@ -89,9 +94,14 @@ class Tracker:
             self.forget(earlier)
         names = Names(self._config, request, self._chunk_tokens, adapter)
         is_known = is_settled and self.weights.are_stable and not (lora and adapter is None)
+        if unnamed := unnamed_input(request):
+            warn_once(f"requests with {unnamed} are not cached, nor is what others compute on their state")
         # A streaming session takes back tokens that it has shown.
-        is_named = self._is_cached and is_known and not request.resumable
+        is_named = self._is_cached and is_known and not request.resumable and not unnamed
         tracked = Tracked(request, request.num_preemptions, keyspace, adapter, names, is_named, may_save=is_named)
+        if dies_of_loads(self._config, self.engines_scheduler):
+            warn_once("nothing is loaded, as this vLLM can't return routed experts after a load. Later releases can")
+            tracked.most_loaded_tokens = 0
         self.requests[request.request_id] = tracked
         return tracked
 
@@ -114,14 +124,22 @@ class Tracker:
     def note_step(self, scheduled: Mapping[str, int]) -> None:
         """Call it once vLLM has chosen a step's tokens, and before `may_save`."""
         release_stale_reservations(self.engines_scheduler)
+        requests = self.engines_scheduler.requests
+        is_leaking = self._leaks_adapters and any(requests[name].lora_request for name in scheduled)
+        for request_id, tokens in scheduled.items():
+            if tracked := self.requests.get(request_id):
+                self._provenance.computes(tracked, tokens, self._config.model_config.is_mm_prefix_lm)
+                if is_leaking and not tracked.request.lora_request:
+                    warn_once(
+                        "vLLM's CPU kernels compute the base model wrongly beside a LoRA request, so that is not saved"
+                    )
+                    self._provenance.computes_wrongly(tracked)
+        # These come last, as their hits in vLLM's own cache may be on blocks that this very step fills.
         admitted, self._admitted = self._admitted, []
         for new in admitted:
             if not self._note_admission(new):
                 new.may_save = False
                 self._provenance.admit_unknown(new.request)
-        for request_id, tokens in scheduled.items():
-            if tracked := self.requests.get(request_id):
-                self._provenance.computes(tracked, tokens, self._config.model_config.is_mm_prefix_lm)
 
     def may_save(self, tracked: Tracked) -> bool:
         return self.weights.settled and self._provenance.may_save(tracked)

@@ -6,7 +6,9 @@ from typing import Any
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, KVConnectorMetadata, SupportsHMA
 
+from ..adapter.errors import never_raises
 from ..adapter.intercept import find_caller
+from .inputs import drop_unwanted_shift
 
 
 class _NoPlan(KVConnectorMetadata):  # type: ignore[misc]
@@ -21,6 +23,10 @@ class Uncached(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
         scheduler = find_caller("SchedulerInterface")
         if getattr(scheduler, "connector", None) is self:
             scheduler.defer_block_free = False
+
+    @never_raises(None)
+    def on_new_request(self, request: Any) -> None:
+        drop_unwanted_shift(request)
 
     def get_num_new_matched_tokens(self, *args: Any, **kwargs: Any) -> tuple[int, bool]:
         return 0, False
