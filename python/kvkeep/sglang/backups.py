@@ -1,9 +1,11 @@
-"""SGLang refuses to flush its cache while a save is queued, even after it has swapped the weights."""
+"""SGLang refuses to flush its cache while a save or a lookup is under way, even after it has swapped the weights."""
 
 from __future__ import annotations
 
 import time
 from typing import Any
+
+from sglang.srt.mem_cache.base_prefix_cache import CacheRequestOutcome
 
 from ..adapter.errors import never_raises
 
@@ -13,20 +15,27 @@ _STEP_S = 0.01
 
 
 @never_raises(None)
+def abandon_lookups(scheduler: Any) -> None:
+    """The queued requests go on without what they have looked up or loaded."""
+    for request in scheduler.waiting_queue:
+        scheduler.tree_cache.finish(request.cache_request_handle, CacheRequestOutcome.ABORT)
+
+
+@never_raises(None)
 def finish_backups(scheduler: Any) -> None:
     """While the backend drops every save, lets SGLang work off its queue. That waits for the one save under way.
 
     Each step is collective, so all that decides their number is equal on all ranks. Pipeline stages take theirs apart.
     """
     tree = scheduler.tree_cache
-    if not scheduler.enable_hierarchical_cache or tree.pp_size > 1:
+    if not scheduler.enable_hierarchical_cache:
         return
     if not scheduler.running_batch.is_empty() or (scheduler.waiting_queue and not scheduler.pause_state.paused):
         return
+    # A paused scheduler would never collect them.
+    abandon_lookups(scheduler)
     for _ in range(round(2 * LONGEST_CALL_S / _STEP_S)):
-        pipeline = tree.buffer_pipeline
-        is_saving = tree.queued_backups or tree.ongoing_write_through or tree.ongoing_backup
-        if not is_saving and (pipeline is None or pipeline.is_idle() or scheduler.waiting_queue):
+        if tree.pp_size > 1 or not tree.transfers_in_flight():
             return
         tree.check_hicache_events()
         time.sleep(_STEP_S)

@@ -7,12 +7,15 @@ from collections.abc import Callable
 from typing import Any
 from weakref import WeakKeyDictionary, WeakSet
 
+from sglang.srt.runtime_context import get_exec
+
 from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace
 from ..adapter.tensors import digest_tensors
 from .causality import why_media_are_unknown, why_prefixes_differ
 
 #: Inputs that change the state of a request's tokens, and that SGLang's hashes leave out.
+#: tests/engines/inputs/sglang.txt lists all that a request can bring, with why each is safe.
 _UNHASHED_INPUTS = ("input_embeds", "token_type_ids", "multi_item_delimiter_indices", "decision_layout")
 
 
@@ -34,6 +37,16 @@ class Requests:
             log.warning("kvkeep: NO REQUEST REUSES ANOTHER'S STATE, as this model has %s", self._all_alone)
         elif self._media_alone:
             log.warning("kvkeep: requests with media reuse no state, as %s", self._media_alone)
+        features = get_exec().features
+        self._files_by_slot = features.enable_return_routed_experts or features.enable_return_indexer_topk
+        if self._files_by_slot:
+            log.warning("kvkeep: streaming sessions, and requests for routed experts or indexer top-k, reuse no state")
+
+    def hide_cached_state(self) -> None:
+        """From the requests that are queued, and from all that come until the next flush."""
+        self.mark += "'"
+        for request in self._scheduler.waiting_queue:
+            request.extra_key = (request.extra_key or "|lora=") + "'"
 
     def on_arrival(self, namespace: Callable[[Any], None], request: Any) -> None:
         """Puts the adapter's contents in the extra key, in place of an id that is random or names a path."""
@@ -48,13 +61,22 @@ class Requests:
 
     def before_match(self, proceed: Callable[..., Any], request: Any, *args: Any, **kwargs: Any) -> Any:
         """By now it has its media. If its state does not follow from its prefixes, it gets a key of its own."""
+        is_streaming = request.session is not None and request.session.streaming
+        # SGLang files these under each token's slot as it computes, so a slot that a load has filled, even from its
+        # host cache, has another request's. Any later turn of a streaming session may ask for them.
+        reads_slots = self._files_by_slot and (
+            request.return_routed_experts or request.return_indexer_topk or is_streaming
+        )
+        if reads_slots:
+            request.skip_radix_cache_insert = True
         if request not in self._alone and (
-            self._all_alone
+            reads_slots
+            or self._all_alone
             or (self._media_alone and request.multimodal_inputs is not None)
             or any(getattr(request, name) is not None for name in _UNHASHED_INPUTS)
         ):
             self._set_apart(request)
-        if request.session is not None and request.session.streaming:
+        if is_streaming:
             # A turn goes on from the state of all earlier ones, whatever adapter or inputs those had.
             (keys := self._session_keys.setdefault(request.session, set())).add(request.extra_key)
             if len(keys) > 1 and request not in self._alone:
@@ -69,7 +91,8 @@ class Requests:
         # A retracted request could find a part of its own state. A streaming session's later turn has its state
         # already, under a stand-in for a node on which SGLang's prefetch ends the scheduler.
         is_later_turn = request.session is not None and self._scheduler.tree_cache.session.will_lend_record(request)
-        if is_later_turn or request in self._alone:
+        # A pause is for new weights, and a lookup would keep SGLang from flushing the old ones' state.
+        if is_later_turn or request in self._alone or self._scheduler.pause_state.paused:
             return None
         return prefetch(request, *args, **kwargs)
 

@@ -15,6 +15,7 @@ from typing import Any
 import sglang
 import torch
 from sglang.srt.disaggregation.utils import DisaggregationMode
+from sglang.srt.managers.mm_schedule import clear_mm_embedding_cache
 from sglang.srt.runtime_context import get_disagg, get_mm, get_serving
 
 from ..adapter.costs import Costs
@@ -22,7 +23,7 @@ from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
-from .backups import finish_backups
+from .backups import abandon_lookups, finish_backups
 from .causality import require_causal
 from .harmless import HARMLESS
 from .identity import describe_rank, require_sound_attention
@@ -43,7 +44,10 @@ _HARMLESS = {
     *("AddExternalCorpusReqInput", "RemoveExternalCorpusReqInput", "ListExternalCorporaReqInput"),
 }
 #: Like a flush, these fail while a save is queued.
-_NEED_IDLE = {"ReleaseMemoryOccupationReqInput", "DetachHiCacheStorageReqInput", "PdRoleSwitchReqInput"}
+_NEED_IDLE = {
+    *("ReleaseMemoryOccupationReqInput", "DetachHiCacheStorageReqInput", "PdRoleSwitchReqInput"),
+    *("CheckpointReqInput", "ClearHiCacheReqInput"),
+}
 
 
 class NamedModel:
@@ -159,8 +163,8 @@ class Server:
             self._wrap(self._scheduler.tree_cache, "reset", self._on_flush)
         kind = type(message).__name__
         self._changing |= kind not in _HARMLESS
-        # A flush with a timeout waits for the saves by itself.
-        is_flush = kind == "FlushCacheReqInput" and not message.timeout_s
+        # A flush with a timeout waits for the saves by itself, but a paused scheduler does not collect them.
+        is_flush = kind == "FlushCacheReqInput" and (not message.timeout_s or self._scheduler.pause_state.paused)
         wants_flush = kind not in _HARMLESS and getattr(message, "flush_cache", False)
         if is_flush or wants_flush or kind in _NEED_IDLE:
             self._flushing = True
@@ -174,7 +178,8 @@ class Server:
             self._settle()
             if wants_flush and self._used and (self._changing or self._keyspace != before):
                 # The flush failed, and SGLang's own cache would answer with the old weights' state.
-                self._requests.mark += "'"
+                abandon_lookups(self._scheduler)
+                self._requests.hide_cached_state()
         return result
 
     @never_raises(None)
@@ -189,6 +194,7 @@ class Server:
         if keyspace != self._keyspace:
             log.info("kvkeep: the weights changed; key space %s", keyspace)
             self._mixed |= self._used
+            clear_mm_embedding_cache()
             self._keyspace = keyspace
             self._on_reset()
         self._changing = False

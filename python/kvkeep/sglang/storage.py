@@ -9,6 +9,7 @@ from __future__ import annotations
 import functools
 import time
 from collections.abc import Sequence
+from dataclasses import replace
 from typing import Any
 
 import sglang
@@ -40,6 +41,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
     def __init__(self, storage_config: hicache.HiCacheStorageConfig, kwargs: object = None) -> None:
         options = storage_config.extra_config
         settings = Settings.parse({k: v for k, v in options.items() if k not in _SGLANG_OPTIONS})
+        settings = replace(settings, lookup_timeout=min(settings.lookup_timeout, LONGEST_CALL_S))
         if storage_config.unified_suffixes or storage_config.unified_pool_plans:
             raise Unsupported("the unified key scheme is not supported")
         if storage_config.kv_sharded_store:
