@@ -4,6 +4,9 @@ That state's last bits differ between machines. So the first server leaves its o
 whose state is within a few roundings of the note put the note's digest in their keys. Any other server, and one that
 can't read the note, puts in the digest of its own. Either way a key names a state that is close to that of everyone who
 uses it, whatever becomes of the note.
+
+A new note would orphan all that was saved under the old one. So the note has no time to live, is pinned, has two copies
+where there are two hosts, and is kept for as long as any block is.
 """
 
 from __future__ import annotations
@@ -53,11 +56,20 @@ class Reference:
 
     def keyspace(self) -> Keyspace:
         if time.monotonic() >= self._next_refresh and self._store.available:
-            self._next_refresh = time.monotonic() + _REFRESH_S
-            if self._is_close(note := self._store.first_note(self._base.key("probe"), self._note)):
-                self._note = note
-                self._keyspace = self._narrow()
+            self._refresh()
         return self._keyspace
+
+    def keep(self, keyspace: Keyspace, seconds: float) -> bool:
+        """Whether this model's keys will be in `keyspace` for so long."""
+        return self._refresh() and self._keyspace == keyspace and self._store.keep([self._base.key("probe")], seconds)
+
+    def _refresh(self) -> bool:
+        """Returns whether the note could be read."""
+        self._next_refresh = time.monotonic() + _REFRESH_S
+        if self._is_close(note := self._store.first_note(self._base.key("probe"), self._note)):
+            self._note = note
+            self._keyspace = self._narrow()
+        return bool(note)
 
     def _narrow(self) -> Keyspace:
         return self._base.narrow(probe=hashlib.sha256(self._note).hexdigest())

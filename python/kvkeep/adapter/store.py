@@ -225,20 +225,25 @@ class Store:
                 self.client.remove(key)
                 self.client.put(key, note)
 
-    def read_note(self, key: bytes) -> bytes:
-        """Empty if there is none."""
+    def read_note(self, key: bytes) -> bytes | None:
+        """Empty if there is none, and None if it can't be read."""
         if self.available:
             with self._surviving_refusal():
-                return self.client.get(key, timeout=self.settings.lookup_timeout) or b""
-        return b""
+                note = self.client.get(key, timeout=self.settings.lookup_timeout)
+                return note or (None if last_cause() else b"")
+        return None
 
     def first_note(self, key: bytes, note: bytes) -> bytes:
         """The note that is stored, which is this one if there was none. Empty if it can't be read."""
-        if not (first := self.read_note(key)) and self.available:
-            with self._surviving_refusal():
-                self.client.put(key, note, timeout=self.settings.lookup_timeout, ttl=self.settings.ttl)
-            return self.read_note(key)
-        return first
+        # A put would replace one whose disks are only away.
+        if (first := self.read_note(key)) != b"":
+            return first or b""
+        with self._surviving_refusal():
+            for copies in sorted({max(2, self.settings.copies), self.settings.copies}, reverse=True):
+                status = self.client.put(key, note, timeout=self.settings.lookup_timeout, copies=copies, pin=True)
+                if status is not Status.UNAVAILABLE:
+                    break
+        return self.read_note(key) or b""
 
     def remove(self, key: bytes) -> None:
         with self._surviving_refusal():

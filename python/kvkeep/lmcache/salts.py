@@ -111,6 +111,6 @@ class PrefetchSalts:
     @never_raises(None)
     def _as_the_engine_asks(self, model: str, cache_salt: str) -> tuple[str, str] | None:
         if (engine := self._engines.get(model)) is None:
-            engine = self._store.read_note(self._notes.key(model)).decode()
+            engine = (self._store.read_note(self._notes.key(model)) or b"").decode()
         digest, _, name = engine.partition(" ")
         return (name, salt_for(Keyspace(bytes.fromhex(digest)), cache_salt)) if engine else None

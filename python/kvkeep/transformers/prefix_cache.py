@@ -47,7 +47,7 @@ class PrefixCache:
         self._store = Store(settings)
         try:
             self._store.reach()
-            keyspace = self._keyspace(trial) if trial else Keyspace()
+            keyspace = self._reference(trial).keyspace() if trial else Keyspace()
             self._store.announce(f"transformers {transformers.__version__}", keyspace, model.name_or_path)
             if trial:
                 self._mover(trial)
@@ -102,7 +102,8 @@ class PrefixCache:
             return 0
         tokens = _tokens(token_ids)
         agreed = common_length(known, tokens)
-        keys = self._chain(trial, tokens[: past.plain_length if 0 < agreed == len(known) else agreed], salt)
+        keyspace = self._keyspace(trial)
+        keys = _chain(keyspace, tokens[: past.plain_length if 0 < agreed == len(known) else agreed], salt)
         cached, end = len(self._store.match(keys)), len(keys) * BLOCK_TOKENS
         if cached < len(keys) and agreed < end:
             past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt) or past
@@ -117,8 +118,11 @@ class PrefixCache:
             blocks = [[block] for block in range(cached, len(keys))]
             deadline = time.monotonic() + self._store.timeout
             cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline, SaveOptions(ttl=ttl))
-        if (seconds := keep or self._store.settings.keep) and not self._store.keep(keys[:cached], seconds) and keep:
-            return 0
+        if cached and (seconds := max(keep or 0, self._store.settings.keep or 0)):
+            is_kept = self._store.keep(keys[:cached], keep or seconds)
+            is_kept &= self._reference(trial).keep(keyspace, seconds)
+            if keep and not is_kept:
+                return 0
         return cached * BLOCK_TOKENS
 
     def _make_sure(
@@ -178,12 +182,15 @@ class PrefixCache:
             raise Unsupported("the model's data type or device changed; make a new PrefixCache")
 
     def _keyspace(self, trial: Trial) -> Keyspace:
+        self._store.show_keyspace(keyspace := self._reference(trial).keyspace())
+        return keyspace
+
+    def _reference(self, trial: Trial) -> Reference:
         with self._lock:
             if trial not in self._references:
                 keyspace = trial.keyspace.narrow(dtypes=trial.dtypes)
                 self._references[trial] = Reference(self._store, keyspace, trial.states, trial.rounding)
-            reference = self._references[trial]
-        return reference.keyspace()
+            return self._references[trial]
 
     def _mover(self, trial: Trial) -> Mover:
         with self._lock:
@@ -191,13 +198,14 @@ class PrefixCache:
                 self._movers[size] = mover_for(self._store, trial.states[0].device, size)
             return self._movers[size]
 
-    def _chain(self, trial: Trial, tokens: Sequence[int], salt: str) -> list[bytes]:
-        return self._keyspace(trial).narrow(salt=salt).chain(tokens, BLOCK_TOKENS)
-
     def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[bytes]:
-        keys = self._chain(trial, prompt[:-1], salt) if trial else []
+        keys = _chain(self._keyspace(trial), prompt[:-1], salt) if trial else []
         self._store.record(keys, BLOCK_TOKENS, trial.object_bytes if trial else 0)
         return keys[: self._store.worth_loading(keys, trial.object_bytes, BLOCK_TOKENS)] if trial else []
+
+
+def _chain(keyspace: Keyspace, tokens: Sequence[int], salt: str) -> list[bytes]:
+    return keyspace.narrow(salt=salt).chain(tokens, BLOCK_TOKENS)
 
 
 def _check_salt(salt: object) -> None:
