@@ -12,4 +12,5 @@ Holding back only the finish reason would move nothing, but vLLM needs that besi
 
 **Test.** `test_a_request_that_waits_for_its_keep_moves_nobodys_log_probabilities` runs four requests of different widths together.
 
-**What is left.** `kvkeep.qualify` sends no keep, so it would not notice a release that packs something else by position.
+**Untested releases.** One might pack something else by position. So no output is held back if a batch has a field that is not known, and the reply then promises no keep.
+`test_no_output_is_held_back_from_a_batch_that_has_an_unknown_field` shows that. `kvkeep.qualify` also sends a batch with a keep, and compares its log-probabilities.

@@ -57,6 +57,7 @@ def test_a_sound_release_is_safe(try_release):
     code, lines = try_release()
     assert (code, failures(lines)) == (0, set())
     assert "ok     hits: the second server loaded at least 512 of each prompt's 516 tokens" in lines
+    assert any(line.startswith("ok     keeps:") for line in lines)
     assert lines[-1].startswith('It is safe to set "try_release": "0.99.0"')
 
 

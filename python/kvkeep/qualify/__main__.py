@@ -112,10 +112,13 @@ def _compare_servers(
         second.wait()
         loaded = [second.ask(prompt) for prompt in prompts]
         strangers = [second.ask(prompts[0], salt="another user"), second.ask([prompts[0][0] + 1, *prompts[0][1:]])]
+        kept = second.ask_to_keep(prompts) if isinstance(second, Vllm) else []
 
     spaces = [sorted(set(re.findall(r"kvkeep: .*key space (\w{12})", it.log()))) for it in (first, second)]
     is_same = spaces[0] == spaces[1] != []
     yield is_same, "key spaces: " + " and ".join(", ".join(each) or "none" for each in spaces)
+    if spaces[0] and f" {version}, tenant " not in first.log():
+        yield False, f"release: the server's is not {version}. Run this command with the server's own Python"
     if not is_same:
         yield from ((False, f"  in one only: {fact[:200]}") for fact in sorted(first.facts() ^ second.facts())[:10])
     least, wrongly = (how(it.cached_tokens for it in each) for how, each in ((min, loaded), (max, strangers)))
@@ -124,6 +127,9 @@ def _compare_servers(
     # The prompts end alike, so one's answer is what another's would be with the wrong state.
     hit, wrong = _distance(computed, loaded), _distance(computed, [*computed[1:], computed[0]])
     yield hit < _TOLERANCE * wrong, f"log-probabilities: a hit moves them by {hit:.4f}, and wrong state by {wrong:.4f}"
+    if kept:
+        moved = _distance(loaded, kept)
+        yield moved < _TOLERANCE * wrong, f"keeps: waiting for one moves the log-probabilities by {moved:.4f}"
 
 
 def _tokens(seed: int, count: int) -> list[int]:

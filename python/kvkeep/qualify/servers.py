@@ -97,10 +97,17 @@ class Vllm(Server):
         return ["--enable-prompt-tokens-details", "--kv-transfer-config", json.dumps(transfer)]
 
     def ask(self, prompt: Sequence[int], salt: str | None = None) -> Answer:
-        body = {"prompt": prompt, "max_tokens": _NEW_TOKENS, "temperature": 0, "ignore_eos": True, "cache_salt": salt}
+        return self._complete(prompt=prompt, cache_salt=salt)[0]
+
+    def ask_to_keep(self, prompts: Sequence[Sequence[int]]) -> list[Answer]:
+        """They run in one batch, from which the connector takes their last outputs until their keeps are decided."""
+        return self._complete(prompt=prompts, kv_transfer_params={"kvkeep.keep": 60})
+
+    def _complete(self, **fields: object) -> list[Answer]:
+        body = {"max_tokens": _NEW_TOKENS, "temperature": 0, "ignore_eos": True} | fields
         reply = self._call("/v1/completions", body | {"logprobs": _CANDIDATES, "return_tokens_as_token_ids": True})
         cached = (reply["usage"].get("prompt_tokens_details") or {}).get("cached_tokens")
-        return Answer(cached or 0, reply["choices"][0]["logprobs"]["top_logprobs"])
+        return [Answer(cached or 0, choice["logprobs"]["top_logprobs"]) for choice in reply["choices"]]
 
 
 class Sglang(Server):

@@ -10,7 +10,14 @@ from typing import Any, NamedTuple
 import numpy as np
 from vllm.v1.engine import EngineCoreOutputs
 
+from ..adapter.errors import warn_once
 from ..adapter.intercept import intercept
+
+#: What a batch holds beside its outputs. Anything else might go by position too.
+_KNOWN_FIELDS = {
+    *("engine_index", "outputs", "scheduler_stats", "timestamp", "utility_output", "finished_requests"),
+    *("wave_complete", "start_wave", "weight_version", "packed_logprobs"),
+}
 
 
 class _Output(NamedTuple):
@@ -30,6 +37,9 @@ class KeepAnswers:
 
     def _update(self, update: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         by_client = update(*args, **kwargs)
+        if self.awaited and not _KNOWN_FIELDS.issuperset(EngineCoreOutputs.__struct_fields__):
+            warn_once("replies have no kvkeep.kept_tokens, as this vLLM's outputs may not be safe to hold back")
+            self.awaited.clear()
         for client, batch in by_client.items() if self.awaited else ():
             outputs = _unpack(batch)
             self.held += [(client, it, kept) for it in outputs if (kept := self.awaited.get(it.output.request_id))]
