@@ -262,8 +262,9 @@ def test_an_installed_package_counts_by_its_files_and_settings(options, tmp_path
     assert_only_equals_share(options, installed, [(1, 1), (2, 1), (1, 2)])
 
 
-def test_the_trials_state_keeps_apart_what_no_fact_does(options):
-    # None of the model's classes is from this file.
+def test_the_trials_state_keeps_apart_what_no_fact_does(options, monkeypatch):
+    # The facts must not see this file.
+    monkeypatch.setattr("kvkeep.transformers.shared_code.FILES", [])
     wrongly = {"use_gqa_in_sdpa": lambda *_: False, "repeat_kv": lambda state, times: state.repeat(1, times, 1, 1)}
     with mock.patch.multiple("transformers.integrations.sdpa_attention", **wrongly):
         assert [run_once(tiny_model(), options)[0] for _ in range(2)] == [0, 384]

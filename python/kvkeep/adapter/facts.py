@@ -89,6 +89,8 @@ class Facts:
         self._harmless = harmless
         self._named = named
         self._packages = frozenset((*_LIBRARIES, *engine))
+        #: The packages whose functions are compared with their source.
+        self._compared: Collection[str] = ()
         #: Holding each object keeps its id from being used again.
         self._seen: dict[int, tuple[str, object]] = {}
         self._open_containers: set[int] = set()
@@ -171,6 +173,7 @@ class Facts:
 
     def add_patches(self, packages: Collection[str]) -> bool:
         """What others have done to `packages`. Returns whether the process has no code that is built on them."""
+        self._compared = packages
         self.add_kernels(compiled=True)
         self.values |= {f"source {package}": codes.digest_sources(package) for package in packages}
         dependants = addons.dependants(packages) - self._packages
@@ -179,10 +182,11 @@ class Facts:
         self.values |= {f"add-on {package}": digest for package in others if (digest := digest_package(package))}
         libraries = sources.libraries(packages) - dependants
         for place, code in (*codes.code_in({*packages, *_KERNEL_LIBRARIES}), *codes.operators()):
-            added = {package_of(definition_of(part)) for part in self._parts(code) if self._is_added(part, dependants)}
+            parts = self._parts(code)
+            added = {package_of(definition_of(part)) for part in parts if self._is_added(part, dependants)}
             # What the engine imports is no patch, wherever it lies. But it may have been edited there.
             self.values |= {f"source {package}": codes.digest_sources(package) for package in added & libraries}
-            if added - libraries:
+            if added - libraries or any(map(self._is_rewritten, parts)):
                 self._add_code(f"patch {place}", code)
         for place, value in sources.departures(packages):
             if not is_code(value):
@@ -260,6 +264,9 @@ class Facts:
         is_generated = is_generated and "mock" not in vars(code)
         is_foreign = self._is_users(code) or package_of(definition_of(code)) in dependants
         return is_foreign and not is_generated and not codes.is_compiled(code)
+
+    def _is_rewritten(self, code: Any) -> bool:
+        return package_of(definition_of(code)) in self._compared and sources.is_rewritten(code)
 
     def _release(self, code: Any) -> str:
         return version_of(code) + ("" if self._is_known(code) else f" {digest_package(package_of(code))}")
@@ -393,6 +400,9 @@ class Facts:
                 self._add_users_value(place, part.__self__)
             elif self._is_users(part) and not codes.is_compiled(part):
                 self._add_users_value(place, part)
+            elif self._is_rewritten(part):
+                self.values[place] = digest_code(part.__code__)
+                self.note_users_code(f"an edit of {name_of(part)}")
             elif not self._is_known(part):
                 self.values[place] = self._release(definition_of(part))
                 if isinstance(part, types.FunctionType):

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import ast
 import functools
+import importlib.machinery
 import importlib.util
 import re
 import sys
@@ -61,6 +62,17 @@ def departures(packages: Collection[str]) -> Iterator[tuple[str, Any]]:
                 yield ".".join(filter(None, (name, kind, member))), value
 
 
+def is_rewritten(function: Any) -> bool:
+    """Whether it passes for a function of its file, with other code than that file has under its name."""
+    if not isinstance(function, types.FunctionType):
+        return False
+    code, file = function.__code__, str(function.__globals__.get("__file__"))
+    # Dataclasses generate such methods.
+    if not file.endswith(".py") or (code.co_name.startswith(("__", "<")) and code.co_name != "__call__"):
+        return False
+    return code not in _compiled(file).get(code.co_name, [code])
+
+
 def libraries(packages: Collection[str]) -> set[str]:
     """The packages that the source of those imported files imports at its top."""
     return {name for _, file, fields in _files(packages) for name in _parse(file, fields.get("__package__")).imports}
@@ -107,6 +119,19 @@ def _is_same_scalar(one: object, other: object) -> bool:
 def _assigns(package: str, name: str) -> bool:
     word, pattern = name.encode(), re.compile(_ASSIGNMENT % {b"name": name.encode()})
     return any(word in (text := file.read_bytes()) and pattern.search(text) for file in python_files(package))
+
+
+@functools.cache
+def _compiled(file: str) -> dict[str, list[types.CodeType]]:
+    try:
+        codes: list[Any] = [importlib.machinery.SourceFileLoader("", file).get_code("")]
+    except (OSError, SyntaxError):
+        return {}
+    by_name: dict[str, list[types.CodeType]] = {}
+    for code in codes:
+        by_name.setdefault(code.co_name, []).append(code)
+        codes += [inner for inner in code.co_consts if isinstance(inner, types.CodeType)]
+    return by_name
 
 
 @functools.cache

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -19,6 +20,17 @@ from ..adapter.tensors import digest_tensors
 from .harmless import HARMLESS, SCRATCH
 
 _ENGINE = ("sglang", "sgl_kernel")
+#: SGLang's variables, and those that single kernels read.
+_VARIABLES = ("SGLANG_", "SGL_", "DUMPER_", "CK_MOE", "DG_USE_", "TRTLLM_DISABLE_", "USE_TRITON_")
+#: With these the dumper edits functions or replaces tensors, or can be told to.
+_DUMPERS_EDITS = ("DUMPER_SOURCE_PATCHER_CONFIG", "DUMPER_GRAFTER_ENABLE", "DUMPER_SERVER_PORT")
+#: With these arguments some weights lie in files, or in another library's memory.
+_HIDING = ("paged_experts_enable_disk", "kt_weight_path", "enable_hi_engram")
+
+
+def flag_that_hides_weights() -> str | None:
+    arguments = get_context().resolved_server_args_dict()
+    return next((f"--{name.replace('_', '-')}" for name in _HIDING if arguments[name]), None)
 
 
 def require_sound_attention(backend: Any) -> None:
@@ -43,7 +55,10 @@ def describe_arguments(
     if loaders := arguments.get("custom_weight_loader"):
         facts.note_users_code(f"the weight loaders {loaders}")
     declared = [name for name, field in vars(Envs).items() if isinstance(field, EnvField)]
-    facts.add_environment(["SGLANG_", "SGL_"], declared)
+    facts.add_environment(_VARIABLES, declared)
+    for name in _DUMPERS_EDITS:
+        if os.environ.get(name):
+            facts.note_users_code(f"the dumper's {name}")
     facts.add_plugins("sglang.srt.plugins", "sglang.srt.platforms")
     return facts
 
@@ -70,6 +85,12 @@ def _held_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:
     seen = set(map(_place, filter(_has_values, tensors.values())))
     for path, module in model.named_modules():
         kind: type = type(module)
+        # With paged experts, a layer's parameters hold only those that it has used last.
+        if store := getattr(getattr(module, "quant_method", None), "store", None):
+            for name, experts in store.host.items():
+                tensors.pop(f"{path}.{name}", None)
+                if not module.quant_method.tiered:
+                    tensors[f"{path}.{name}"] = experts
         fields = vars(module) | module._buffers
         for name in sorted(fields.keys() - {"_parameters", "_buffers"}):
             is_private = name.startswith("_") and name not in module._buffers

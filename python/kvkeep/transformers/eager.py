@@ -4,12 +4,15 @@ from __future__ import annotations
 
 import contextlib
 import threading
+import types
 from collections.abc import Iterator
 from typing import Any
 
 from torch._dynamo.eval_frame import DynamoStance
 
-_eager_threads: set[int] = set()
+from ..adapter.code import closure_of
+
+_eager_threads: list[int] = []
 
 
 def _get_stance(holder: Any) -> Any:
@@ -25,8 +28,14 @@ def eager_in_this_thread() -> Iterator[None]:
     # It stays for good, and gives other threads whatever stance the program has set.
     if not isinstance(vars(DynamoStance).get("stance"), property):
         DynamoStance.stance = property(_get_stance, _set_stance)
-    _eager_threads.add(threading.get_ident())
+    _eager_threads.append(threading.get_ident())
     try:
         yield
     finally:
-        _eager_threads.discard(threading.get_ident())
+        _eager_threads.remove(threading.get_ident())
+
+
+def is_one_graph(function: object) -> bool:
+    """Whether `torch.compile` has made it with `fullgraph=True`."""
+    context = closure_of(function).get("self") if isinstance(function, types.FunctionType) else None
+    return bool(getattr(context, "fullgraph", False))

@@ -20,10 +20,11 @@ import torch
 
 from ..adapter.identity import Unsupported
 from . import threads
+from .eager import eager_in_this_thread, is_one_graph
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .solitude import Solitude
 from .tracked import TrackedCache, common_length
-from .wrappers import guard_class, guard_instance
+from .wrappers import Guarded, guard_class, guard_instance
 
 #: These choose what a call returns.
 _HARMLESS = {"use_cache", "return_dict", "logits_to_keep", "labels"}
@@ -59,26 +60,45 @@ def restore_guards(entries: list[Any]) -> None:
         guard_class(type(module), "generate", _generate)
 
 
+def spare_whole_graphs(modules: list[Any]) -> None:
+    """The guards break a graph. So where the compiler allows no break, a call with a cache of ours runs without it."""
+    for module in modules:
+        for name in "forward", "_compiled_call_impl":
+            method: Any = vars(module).get(name)
+            guard, inner = (method.guard, method.method) if isinstance(method, Guarded) else (None, method)
+            if guard is not _eagerly and is_one_graph(inner):
+                setattr(module, name, Guarded(_eagerly, module, method))
+
+
+def _eagerly(module: Any, call: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
+    if _tracked(args, kwargs) is None:
+        return call(*args, **kwargs)
+    with eager_in_this_thread():
+        return call(*args, **kwargs)
+
+
 def _generate(module: Any, generate: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
     past = _tracked(args, kwargs)
     if past is None:
         return generate(*args, **kwargs)
     given = _by_name(generate, args, kwargs)
-    if not _uses_cache(module, given.get("generation_config"), kwargs):
-        # `generate` would feed the whole text at each step, on top of what the cache holds.
-        past.reset()
-        return generate(*args, **{name: value for name, value in kwargs.items() if value is not past})
-    restore_guards(past.model_state.entries)
     ids, mask = given.get("input_ids", given.get("inputs")), given.get("attention_mask")
     count, length = (value.shape[-1] if isinstance(value, torch.Tensor) else 0 for value in (ids, mask))
     has_only_new_tokens = count and length == past.get_seq_length() + count
+    if not _uses_cache(module, given.get("generation_config"), kwargs):
+        if past.get_seq_length() and (has_only_new_tokens or _is_tail(past, ids, count)):
+            raise PrefixMismatch("only the tokens after it, and `use_cache` off")
+        # `generate` would feed the whole text at each step, on top of what the cache holds.
+        return generate(*args, **{name: value for name, value in kwargs.items() if value is not past})
+    restore_guards(past.model_state.entries)
     if past.prompt is not None and not has_only_new_tokens:
         past.set_aside()
     outer_end, past.prompt_end = past.prompt_end, max(count, length, past.get_seq_length() + 1)
     try:
         return generate(*args, **kwargs)
     finally:
-        past.prompt_end, past.reserve = outer_end, None
+        past.prompt_end = outer_end
+        past.put_back()
 
 
 def _uses_cache(module: Any, config: Any, kwargs: Mapping[str, Any]) -> bool:
@@ -115,6 +135,8 @@ def _forward(module: Any, forward: Callable[..., Any], /, *args: Any, **kwargs: 
 def _end_forward(past: TrackedCache) -> None:
     past.in_forward = False
     threads.unwatch(past)
+    if past.prompt_end is None or past.reserve is None:
+        past.put_back()
 
 
 @_outside_compiler
@@ -195,7 +217,7 @@ def _draw_on_reserve(
     start, past.reserve = past.get_seq_length(), None
     if not start and _goes_on_from(inputs, reserve.get_seq_length()):
         raise PrefixMismatch("only the tokens after it, through a wrapper of `generate`")
-    if not start and _is_tail(past, reserve, inputs.get("input_ids")):
+    if not start and _is_tail(reserve, inputs.get("input_ids"), past.prompt_end):
         raise PrefixMismatch("only the tokens after it, without the whole prompt's `attention_mask`")
     if not fits or _obstacle(inputs, start) or _wants_each_token(module, inputs) or "labels" in inputs:
         return
@@ -221,14 +243,14 @@ def _goes_on_from(inputs: Mapping[str, Any], position: int) -> bool:
     return ids is not None and isinstance(mask, torch.Tensor) and mask.shape[-1] == position + ids.shape[-1]
 
 
-def _is_tail(past: TrackedCache, reserve: TrackedCache, ids: torch.Tensor | None) -> bool:
+def _is_tail(reserve: TrackedCache, ids: torch.Tensor | None, prompt_end: int | None) -> bool:
     """Whether a pass from position 0 is given the tokens that follow the loaded prefix, as if they were the prompt."""
     tokens, prompt = [] if ids is None else ids[0].tolist(), list(reserve.prompt or ())
     tail = prompt[reserve.get_seq_length() :]
     if not 0 < common_length(tokens, tail) == min(len(tokens), len(tail)):
         return False
     # In a prompt that repeats itself, only their number tells.
-    return common_length(tokens, prompt) < min(len(tokens), reserve.get_seq_length()) or past.prompt_end == len(tail)
+    return common_length(tokens, prompt) < min(len(tokens), reserve.get_seq_length()) or prompt_end == len(tail)
 
 
 def _first_logit(past: TrackedCache, module: Any, inputs: Mapping[str, Any], end: int) -> int:
@@ -287,6 +309,9 @@ def _obstacle(inputs: Mapping[str, Any], start: int) -> str | None:
 def _check_model(past: TrackedCache, module: Any) -> bool:
     """Whether `module`, as it is now, computed what `past` holds. An empty cache fits any model that can be known."""
     state, is_ours = past.model_state, _is_ours(past, module)
+    if past.is_patched():
+        state.warn("a cache whose layers or methods were replaced")
+        is_ours = False
     if past.get_seq_length():
         return is_ours and past.trial is not None and state.look() == past.trial.keyspace
     try:

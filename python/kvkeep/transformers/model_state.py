@@ -8,15 +8,15 @@ from typing import Any, NamedTuple
 
 import torch
 import transformers
-from transformers.masking_utils import ALL_MASK_ATTENTION_FUNCTIONS
-from transformers.modeling_utils import ALL_ATTENTION_FUNCTIONS
 
+from ..adapter.code import digest_sources
 from ..adapter.errors import log
 from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.readings import Readings
 from ..adapter.tensors import checksum_each, digest_tensors
+from . import shared_code
 from .interface import PrefixMismatch
 from .trial import Trial, matmul_precision, try_model
 from .wrappers import Guarded, unguarded
@@ -150,12 +150,12 @@ class ModelState:
         self._packed = facts.packed
         facts.add_environment(["TRANSFORMERS_"])
         configs = {id(entry.config): entry.config for entry in self.entries}.values()
-        for kind in sorted({str(config._attn_implementation) for config in configs}):
-            facts.add_entry(f"{kind} attention", transformers.AttentionInterface._global_mapping, kind)
-            facts.add_entry(f"{kind} mask", transformers.AttentionMaskInterface._global_mapping, kind)
-            # The models share one instance, whose own entries come first.
-            facts.add_entry(f"{kind} own attention", ALL_ATTENTION_FUNCTIONS._local_mapping, kind)
-            facts.add_entry(f"{kind} own mask", ALL_MASK_ATTENTION_FUNCTIONS._local_mapping, kind)
+        for name, (registry, setting) in shared_code.REGISTRIES.items():
+            for kind in sorted({str(getattr(config, setting, None)) for config in configs}):
+                facts.add_entry(f"{kind} {name}", registry._global_mapping, kind)
+                # The models share one instance, whose own entries come first.
+                facts.add_entry(f"{kind} own {name}", registry._local_mapping, kind)
+        facts.add_shared_code()
         device = self.model.device.type
         facts.add("autocast", torch.is_autocast_enabled(device) and torch.get_autocast_dtype(device))
         facts.add("float32 precision", matmul_precision(device))
@@ -169,9 +169,17 @@ class ModelFacts(Facts):
         super().__init__(harmless, engine=["accelerate"], named=named)
         #: The weights that torch's quantised kernels hold, by id, with their digests. They never change in place.
         self.packed: _Packed = {}
+        self._compared = ["transformers"]
         self._known = known
         self._entry = entry
         self._dtype = entry.dtype
+
+    def add_shared_code(self) -> None:
+        self.values["source transformers"] = digest_sources("transformers")
+        for file in shared_code.FILES:
+            self._add_functions_of(file)
+        for kind in shared_code.CLASSES:
+            self.add(kind.__name__, kind)
 
     def add_entry(self, path: str, table: Mapping[str, object], key: str) -> None:
         self.add(path, self._read(table, lambda name, _: name == key).get(key))
@@ -196,7 +204,7 @@ class ModelFacts(Facts):
 
     def _add_object(self, path: str, value: Any) -> None:
         # A compiled model holds its class's `forward`, which has a guard only if it was compiled after the first one.
-        super()._add_object(path, unguarded(value))
+        super()._add_object(path, value.method if isinstance(value, Guarded) else unguarded(value))
 
     def _add_state(self, path: str, value: Any) -> None:
         if not isinstance(value, torch.ScriptObject):

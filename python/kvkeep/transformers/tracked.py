@@ -57,6 +57,7 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         #: Of the last checked pass: its thread's autocast, and the model as other threads found it meanwhile.
         self.autocast: Callable[[], AbstractContextManager[object]] = nullcontext
         self.seen_by_others: set[Keyspace | None] = set()
+        self._set_aside: TrackedCache | None = None
         self._tokens: list[int] = []
         self._checksum = ""
         self.layers: list[Any]
@@ -88,7 +89,19 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         reserve = self.known_part()
         reserve.prompt = self.prompt
         self.reset()
-        self.reserve = reserve if reserve.known_tokens() else None
+        self.reserve = self._set_aside = reserve if reserve.known_tokens() else None
+
+    def put_back(self) -> None:
+        """Call it as the call ends for which the prefix was set aside. If that has computed nothing, it is undone."""
+        prefix, self.reserve, self._set_aside = self._set_aside, None, None
+        if prefix is not None and not self.get_seq_length():
+            self.take(prefix, prefix.get_seq_length())
+            self.prompt = prefix.prompt
+
+    def is_patched(self) -> bool:
+        """Whether other code than transformers' own would fill it."""
+        held = (value for part in (self, *self.layers) for value in vars(part).values() if value is not self.autocast)
+        return any(type(layer) is not DynamicLayer for layer in self.layers) or any(map(callable, held))
 
     def verify(self) -> list[int]:
         """`known_tokens`, after reading their state. torch counts no write through `.data`, or in inference mode."""

@@ -14,6 +14,7 @@ from transformers import DynamicCache, DynamicLayer, PreTrainedModel
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.probe import distance, tolerance
 from .causality import known_obstacle, observed_obstacle, require_causal
+from .eager import eager_in_this_thread
 from .interface import BLOCK_TOKENS
 
 _SUFFIX_TOKENS = 32
@@ -119,8 +120,10 @@ def feed(model: Any, ids: torch.Tensor, past: DynamicCache, is_spelt_out: bool =
 
 def _run(model: Any, ids: torch.Tensor, cuts: Sequence[int] = (), is_spelt_out: bool = False) -> _Result:
     past = DynamicCache(config=model.config)
-    for part in ids.tensor_split(list(cuts), dim=1):
-        output = feed(model, part, past, is_spelt_out, _SUFFIX_TOKENS)
+    # These shapes would use up the few recompilations that torch allows a compiled model.
+    with eager_in_this_thread():
+        for part in ids.tensor_split(list(cuts), dim=1):
+            output = feed(model, part, past, is_spelt_out, _SUFFIX_TOKENS)
     states = [state for layer in past.layers for state in (layer.keys, layer.values)]
     if not states or any(s is None or (s.device, s.shape) != (states[0].device, states[0].shape) for s in states):
         raise Unsupported("every layer must cache keys and values of one shape, on one device")

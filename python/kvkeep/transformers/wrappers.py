@@ -19,7 +19,8 @@ class Guarded:
 
     def __init__(self, guard: Guard, module: Any, method: Callable[..., Any]) -> None:
         functools.update_wrapper(self, method, updated=())
-        self.method = method
+        self.guard = guard
+        self.method: Callable[..., Any] = method.method if isinstance(method, Guarded) else method
         self._call = functools.partial(guard, module, method)
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
