@@ -12,7 +12,7 @@ from __future__ import annotations
 import queue
 import threading
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import contextmanager
 from typing import TypeAlias
 
@@ -22,6 +22,7 @@ from .. import Span
 from .errors import never_raises
 from .pages import DISCARD, HostMover, Pages
 from .store import PLAIN_SAVE, SaveOptions, Store
+from .threads import Threads
 
 _LOAD_LANES = 8
 _LOAD_BATCH_BYTES = 32 << 20
@@ -123,7 +124,7 @@ class _Lanes:
         self._count = count
         self._lane_bytes = lane_bytes
         # A new thread is on GPU 0. Leaving a stream would select that one, and take 0.5 GiB there for a context.
-        self._threads = ThreadPoolExecutor(count, "kvkeep-lane", torch.cuda.set_device, (device,))
+        self._threads = Threads(count, "kvkeep-lane", torch.cuda.set_device, (device,))
         self._free: queue.SimpleQueue[_Lane] = queue.SimpleQueue()
         for number in range(count):
             self._free.put(_Lane(gpu_buffers[number % len(gpu_buffers)], lane_bytes))

@@ -13,7 +13,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from itertools import zip_longest
 from typing import NamedTuple
@@ -26,6 +26,7 @@ from .errors import log, never_raises
 from .identity import Keyspace, Unsupported
 from .load_clock import LoadClock
 from .settings import Settings
+from .threads import Threads
 from .trace import Trace
 
 _LOOKUP_THREADS = 8
@@ -39,6 +40,9 @@ _SAMPLE_BYTES = 64 << 20
 _SAMPLE_SHARE = 0.1
 #: The most that the masters take. The end of a path says the most.
 _MODEL_NAME_BYTES = 200
+#: The masters round a time to live down to whole seconds, and a keep up.
+_ROUNDING_S = 2.0
+_LEAST_KEEP_S = 0.001
 _REFUSALS = (CredentialError, RefusedError)
 
 
@@ -61,6 +65,19 @@ class SaveOptions(NamedTuple):
 PLAIN_SAVE = SaveOptions()
 
 
+class Life(NamedTuple):
+    """A time to live, and a moment by `time.monotonic` before which it did not begin."""
+
+    ttl: float | None
+    began: float
+
+    def fit(self, keep: float) -> float:
+        """What to ask for now. A keep within the time to live counts from the save, though it is asked for later."""
+        if self.ttl is None or keep > self.ttl:
+            return keep
+        return min(keep, max(self.began + self.ttl - time.monotonic() - _ROUNDING_S, _LEAST_KEEP_S))
+
+
 def hits_of(keys: Sequence[bytes], object_bytes: int, origins: Sequence[Origin]) -> Iterator[Hit]:
     """The leading `keys`, as `Store.match` found them."""
     return (Hit(key, object_bytes, origin) for key, origin in zip(keys, origins, strict=False))
@@ -80,8 +97,8 @@ class Store:
         self.load_clock = LoadClock(self.costs)
         self._trace = Trace(os.path.expanduser(settings.trace)) if settings.trace else None
         self.client = settings.connect(rank)
-        self._threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-lookup")
-        self._keep_threads = ThreadPoolExecutor(_LOOKUP_THREADS, "kvkeep-keep")
+        self._threads = Threads(_LOOKUP_THREADS, "kvkeep-lookup")
+        self._keep_threads = Threads(_LOOKUP_THREADS, "kvkeep-keep")
         self._closed = threading.Event()
         self._lock = threading.Lock()
         self._has_tried = False
@@ -289,10 +306,11 @@ class Store:
     def save(
         self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float, options: SaveOptions = PLAIN_SAVE
     ) -> int:
-        """Saves the last `len(buffers)` blocks of `chain`."""
+        """Saves the last `len(buffers)` blocks of `chain`. The server's own `keep` follows, and nobody waits for it."""
         statuses: list[Status] = []
+        life = self.life(options.ttl)
         if (remaining := deadline - time.monotonic()) > 0 and self.takes_saves:
-            terms = options._replace(ttl=min(filter(None, [options.ttl, self.settings.ttl]), default=None))._asdict()
+            terms = options._replace(ttl=life.ttl)._asdict()
             with self._surviving_refusal():
                 statuses = self.client.save_prefix(
                     chain, buffers, timeout=remaining, copies=self.settings.copies, **terms
@@ -302,37 +320,62 @@ class Store:
         kept = sum(map(stored, statuses))
         sent = sum(size_of(buffer) for buffer, status in zip(buffers, statuses, strict=False) if status is Status.SAVED)
         counters.add(saved_objects=kept, saved_bytes=sent, dropped_saves=len(buffers) - kept)
-        return next((i for i, status in enumerate(statuses) if not stored(status)), len(statuses))
+        count = next((i for i, status in enumerate(statuses) if not stored(status)), len(statuses))
+        if count and self.settings.keep:
+            first = len(chain) - len(buffers)
+            new = [key for key, status in zip(chain[first:], statuses, strict=False) if status is Status.SAVED]
+            self.keep_later(chain[: first + count], new, life)
+        return count
 
-    @never_raises(False)
-    def keep(self, keys: Sequence[bytes], seconds: float, asked_at: float | None = None) -> bool:
-        """Whether none of these stored objects will be evicted for so long.
+    def keep_later(self, chain: Sequence[bytes], new: list[bytes], life: Life) -> None:
+        """Asks for the server's own `keep`, for a save that has added the `new` objects to `chain`."""
+        self._keep_threads.submit(self._keep_saved, chain, new, life, time.monotonic())
 
-        A prompt is saved in parts, by several ranks and threads. So one byte follows them all, and asks for the keep.
-        """
-        statuses: list[Status] = []
-        is_late = asked_at is not None and time.monotonic() > asked_at + self.timeout
-        if keys and self.takes_saves and not is_late:
-            with self._surviving_refusal():
-                chain = [*keys, Keyspace(keys[-1]).key("kept")]
-                statuses = self.client.save_prefix(chain, [b"\0"], keep=seconds)
-        if not (is_kept := not keys or statuses in ([Status.SAVED], [Status.EXISTS])):
-            counters.add(declined_keeps=1)
-            self._warn("a keep was declined")
+    def life(self, ttl: float | None = None) -> Life:
+        """Of blocks whose save begins now, with this `ttl` of their own."""
+        return Life(min(filter(None, [ttl, self.settings.ttl]), default=None), time.monotonic())
+
+    def keep(self, keys: Sequence[bytes], seconds: float) -> bool:
+        """Whether none of these stored objects will be evicted for so long."""
+        if not (is_kept := self._ask_to_keep(keys, seconds, "kept")):
+            self._note_declined_keep()
         return is_kept
 
-    def keep_later(self, keys: Sequence[bytes]) -> None:
-        """For the server's own `keep`, if it has one. Nobody waits for it."""
-        if self.settings.keep:
-            self._keep_threads.submit(self.keep, keys, self.settings.keep, time.monotonic())
+    def renew_keep(self, keys: Sequence[bytes]) -> None:
+        """The server's own, for objects that it has used. It is no fault if one expires too soon for that."""
+        if (seconds := self.settings.keep) and self.settings.ttl:
+            self._ask_to_keep(keys, seconds, "kept")
+        elif seconds:
+            self.keep(keys, seconds)
 
     def close(self) -> None:
+        self._keep_threads.shutdown()
         self._closed.set()
         self.client.close()
         self._threads.shutdown(cancel_futures=True)
-        self._keep_threads.shutdown(cancel_futures=True)
         if self._trace:
             self._trace.close()
+
+    @never_raises(None)
+    def _keep_saved(self, chain: Sequence[bytes], new: list[bytes], life: Life, asked_at: float) -> None:
+        """With the blocks before them, unless those are gone or have too little time left."""
+        is_late = time.monotonic() > asked_at + self.timeout
+        seconds = min(filter(None, [self.settings.keep, life.ttl]))
+        if is_late or not any(self._ask_to_keep(keys, life.fit(seconds), "saved") for keys in (chain, new)):
+            self._note_declined_keep()
+
+    @never_raises(False)
+    def _ask_to_keep(self, keys: Sequence[bytes], seconds: float, marker: str) -> bool:
+        """A prompt is saved in parts, by several ranks and threads. So one byte follows them all, and asks for this."""
+        statuses: list[Status] = []
+        if keys and self.takes_saves:
+            with self._surviving_refusal():
+                statuses = self.client.save_prefix([*keys, Keyspace(keys[-1]).key(marker)], [b"\0"], keep=seconds)
+        return not keys or statuses in ([Status.SAVED], [Status.EXISTS])
+
+    def _note_declined_keep(self) -> None:
+        counters.add(declined_keeps=1)
+        self._warn("a keep was declined")
 
     def _warn(self, what: str) -> None:
         if self.available and time.monotonic() >= self._next_warning:

@@ -129,14 +129,15 @@ class Connector:
         )
 
     def submit_batch_set(self, keys: Sequence[str], buffers: Sequence[memoryview]) -> int:
-        sizes = [buffer.nbytes for buffer in buffers]
+        sizes, life = [buffer.nbytes for buffer in buffers], self._store.life()
 
         def judge(results: list[Result], _: _Origins) -> tuple[bool, list[bool]]:
             done = [stored(result.status) for result in results]
             sent = sum(size for r, size in zip(results, sizes, strict=False) if r.status is Status.SAVED)
             counters.add(saved_objects=sum(done), saved_bytes=sent, dropped_saves=len(keys) - sum(done))
             if self._settings.keep:
-                self._store.keep_later([self._key(key) for key in itertools.compress(keys, done)])
+                new = [self._key(key) for key, r in zip(keys, results, strict=False) if r.status is Status.SAVED]
+                self._store.keep_later([self._key(key) for key in itertools.compress(keys, done)], new, life)
             return all(done), done
 
         def submit(ours: list[bytes]) -> int:

@@ -16,7 +16,7 @@ import sglang
 import torch
 from sglang.srt.disaggregation.utils import DisaggregationMode
 from sglang.srt.managers.mm_schedule import clear_mm_embedding_cache
-from sglang.srt.runtime_context import get_disagg, get_mm, get_serving
+from sglang.srt.runtime_context import get_disagg, get_memory, get_mm, get_serving
 
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
@@ -26,8 +26,9 @@ from ..adapter.settings import Settings
 from .backups import abandon_lookups, finish_backups
 from .causality import require_causal
 from .harmless import HARMLESS
-from .identity import describe_rank, require_sound_attention
+from .identity import describe_rank, flag_that_hides_weights, require_sound_attention
 from .requests import Requests
+from .resending import Resending
 
 #: The messages that are known to leave the weights alone. After any other, the weights are hashed again.
 _HARMLESS = {
@@ -55,6 +56,7 @@ class NamedModel:
 
     is_starting = is_decoding = False
     served_name = ""
+    resending = None
 
     def __init__(self, model_id: str | None) -> None:
         if not model_id:
@@ -84,10 +86,16 @@ class Server:
             raise Unsupported("with --trust-mm-content-hashes, media are known by what callers say and not by content")
         require_causal(scheduler.tp_worker.model_runner.model)
         require_sound_attention(scheduler.tp_worker.model_runner.attn_backend)
+        self._hiding_flag = flag_that_hides_weights()
+        if self._hiding_flag and not settings.model_id:
+            raise Unsupported(f'with {self._hiding_flag} some weights cannot be read, so set "model_id" to name them')
         self._scheduler = scheduler
+        # Under write_back, pages are saved as they leave the device, and so before those that lead to them.
+        is_in_order = get_memory().hicache_write_policy != "write_back"
+        self.resending = Resending() if settings.keep and is_in_order else None
         self.served_name: str = get_serving().served_model_name or ""
         self._on_reset = on_reset
-        self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=settings.model_id)
+        self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=settings.model_id, revision=1)
         self._wrappers = ExitStack()
         self._named, self._harmless = bool(settings.model_id), HARMLESS.adding(settings.harmless)
         self._requests = Requests(scheduler)
@@ -161,6 +169,7 @@ class Server:
             # The tree is made after the backend.
             self._watches_flushes = True
             self._wrap(self._scheduler.tree_cache, "reset", self._on_flush)
+            self._wrap(self._scheduler.tree_cache, "_finish_backup_ack", self._on_saved)
         kind = type(message).__name__
         self._changing |= kind not in _HARMLESS
         # A flush with a timeout waits for the saves by itself, but a paused scheduler does not collect them.
@@ -188,6 +197,9 @@ class Server:
         # An update of many messages is hashed once, at its end. Released weights can't be read.
         if updater._session is not None or "weights" in updater.offload_tags:
             return
+        if self._hiding_flag:
+            self.stop_sharing(f"the weights may have changed, and {self._hiding_flag} hides some")
+            return
         if (keyspace := self._identify()) is None:
             self.stop_sharing("the weights may have changed, and this server's ranks can't compare them")
             return
@@ -195,6 +207,7 @@ class Server:
             log.info("kvkeep: the weights changed; key space %s", keyspace)
             self._mixed |= self._used
             clear_mm_embedding_cache()
+            self._scheduler.tree_cache.storage_existence_cache.clear()
             self._keyspace = keyspace
             self._on_reset()
         self._changing = False
@@ -208,7 +221,17 @@ class Server:
         reset()
         self._used = self._mixed = False
         self._requests.mark = ""
+        if self.resending:
+            self.resending.clear()
         self._on_reset()
+
+    def _on_saved(self, finish: Callable[..., None], operation: Any, **outcome: Any) -> None:
+        if self.resending:
+            # A backend that is being detached logs no metrics, and its ranks have not agreed.
+            is_serving = outcome["log_metrics"] and not self._flushing
+            has_failed = is_serving and outcome["requested_tokens"] and not outcome["agreed_tokens"]
+            self.resending.note_end(self._scheduler.tree_cache, operation, bool(has_failed))
+        finish(operation, **outcome)
 
     def _on_batch(self, run: Callable[..., Any], batch: Any, *args: Any, **kwargs: Any) -> Any:
         self._used = True

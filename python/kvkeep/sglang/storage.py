@@ -192,11 +192,15 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         pool, deadline = self._pools[transfer.name], time.monotonic() + min(self._store.timeout, LONGEST_CALL_S)
         # A window or a state is of use without the earlier ones, so it must not be evicted as their tail.
         earlier = _earlier(extra_info) if _is_prefix(transfer) else []
-        chain, pages = pool.keys(keyspace, [*earlier[-1:], *names]), pool.pages(len(names), transfer.host_indices)
+        # A keep covers only the keys that it is given.
+        skipped = 0 if self._store.settings.keep else max(0, len(earlier) - 1)
+        chain, pages = pool.keys(keyspace, [*earlier[skipped:], *names]), pool.pages(len(names), transfer.host_indices)
+        may_resend = transfer.name == _KV and self._model.resending and not self._model.resending.has(names)
+        if may_resend and self._store.available and not all(self._store.exists(chain[: -len(names)])):
+            return 0
         # No such key is stored. It is the same for every rank and pool that saves up to this page.
-        options = SaveOptions(max(0, len(earlier) - 1), beside=[keyspace.key(names[-1])])
-        if (saved := self._store.save(chain, pages, deadline, options)) and self._store.settings.keep:
-            self._store.keep_later(pool.keys(keyspace, [*earlier, *names[:saved]]))
+        options = SaveOptions(skipped, beside=[keyspace.key(names[-1])])
+        saved = self._store.save(chain, pages, deadline, options)
         self._offer(pool, names, chain[-len(names) :][:saved], extra_info)
         return saved
 

@@ -19,7 +19,7 @@ from ..adapter.probe import Reference, tolerance
 from ..adapter.settings import Settings, mistaken_seconds
 from ..adapter.staging import Mover, mover_for
 from ..adapter.store import SaveOptions, Store
-from .guards import install_guards, restore_guards
+from .guards import install_guards, restore_guards, spare_whole_graphs
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
 from .second_pass import agreed_length, on_copies
@@ -42,6 +42,7 @@ class PrefixCache:
         self._movers: dict[int, Mover] = {}
         self._lock = threading.Lock()
         install_guards(self._state.entries)
+        spare_whole_graphs([model, *self._state.entries])
         self._check_model()
         trial = self._state.trial(thorough=True)
         self._store = Store(settings)
@@ -60,6 +61,7 @@ class PrefixCache:
         _check_salt(salt)
         self._check_model()
         restore_guards(self._state.entries)
+        spare_whole_graphs([self._model, *self._state.entries])
         prompt = _tokens(input_ids)
         trial = self._state.trial()
         keys = self._match(trial, prompt, salt)
@@ -111,6 +113,7 @@ class PrefixCache:
         if cached < len(keys) and past.sure_length < (end := len(keys) * BLOCK_TOKENS):
             past, end = self._make_sure(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt)
             keys = keys[: end // BLOCK_TOKENS]
+        life = self._store.life(ttl) if cached < len(keys) else None
         # The known tokens are those that every beam shares.
         tensors = [tensor[:1] for tensor in past.tensors()]
         if cached < len(keys) and list(map(_form, tensors)) == list(map(_form, trial.states)):
@@ -118,10 +121,12 @@ class PrefixCache:
             blocks = [[block] for block in range(cached, len(keys))]
             deadline = time.monotonic() + self._store.timeout
             cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline, SaveOptions(ttl=ttl))
+            # That counts the blocks that another worker is still sending, and may fail to.
+            cached = [*self._store.exists(keys[:cached]), False].index(False)
         if cached and (seconds := max(keep or 0, self._store.settings.keep or 0)):
-            is_kept = self._store.keep(keys[:cached], keep or seconds)
-            is_kept &= self._reference(trial).keep(keyspace, seconds)
-            if keep and not is_kept:
+            self._store.renew_keep(keys[:cached])
+            is_kept = not keep or self._store.keep(keys[:cached], life.fit(keep) if life else keep)
+            if not (is_kept and self._reference(trial).keep(keyspace, seconds)) and keep:
                 return 0
         return cached * BLOCK_TOKENS
 

@@ -18,7 +18,7 @@ from ..adapter.costs import GRACE_S, local_head
 from ..adapter.counters import counters
 from ..adapter.errors import never_raises
 from ..adapter.identity import Keyspace
-from ..adapter.store import Store
+from ..adapter.store import Life, Store
 from .groups import Group
 from .messages import object_keys
 
@@ -99,9 +99,13 @@ class Lookups:
         """Brings what a load of this prompt would read into the local cache, or nothing if its turn comes too late."""
         self._prefetch_threads.submit(self._prefetch, lookup)
 
-    def keep(self, lookup: Lookup, seconds: float, kept_chunks: Future[int]) -> None:
-        """Has the cluster keep what a load of this prompt would read. Call it once its saves have ended."""
-        self._threads.submit(lambda: kept_chunks.set_result(self._keep(lookup, seconds)))
+    def keep(self, lookup: Lookup, seconds: float | None, life: Life | None, kept_chunks: Future[int]) -> None:
+        """Has the cluster keep what a load of this prompt would read, for the server's time and for `seconds`.
+
+        Call it once its saves have ended.
+        """
+        deadline = time.monotonic() + self._store.timeout
+        self._threads.submit(lambda: kept_chunks.set_result(self._keep(lookup, seconds, life, deadline)))
 
     def await_marker(self, lookup: Lookup) -> None:
         """Call it before a prefill's answer leaves. It returns at once unless the prefill outran one small put."""
@@ -135,11 +139,15 @@ class Lookups:
         self._store.prefetch([key for part in parts for key in part], deadline)
 
     @never_raises(0)
-    def _keep(self, lookup: Lookup, seconds: float) -> int:
+    def _keep(self, lookup: Lookup, seconds: float | None, life: Life | None, deadline: float) -> int:
+        if time.monotonic() > deadline:
+            counters.add(declined_keeps=1)
+            return 0
         chunks = self._match(lookup, time.monotonic(), 0).chunks
         counters.add(declined_keeps=lookup.most and not chunks)
         keys = self._partial_keys(lookup, chunks) + self._keys(lookup, self._chains(lookup), lookup.names[:chunks])
-        return chunks if self._store.keep(keys, seconds) else 0
+        self._store.renew_keep(keys)
+        return chunks if seconds and self._store.keep(keys, life.fit(seconds) if life else seconds) else 0
 
     def _partial_keys(self, lookup: Lookup, resume: int) -> list[bytes]:
         """Of the windows and states that a request needs to resume after so many chunks."""

@@ -207,12 +207,13 @@ class Scheduler:
 
     def _keep(self, tracked: Tracked) -> None:
         kept: Future[int] = Future()
-        seconds = self._store.settings.keep if tracked.keep is None else tracked.keep
-        if seconds and (lookup := tracked.lookup) and self._saves_on:
+        if (tracked.keep or self._store.settings.keep) and (lookup := tracked.lookup) and self._saves_on:
             # After a preemption, the lookup covers a part of the answer too.
             prompt = self._lookup_of(tracked.names, tracked.request.num_prompt_tokens)
             most = min(prompt.most, tracked.savable_chunks(tracked.request.num_tokens))
-            tracked.after_saves(lambda: self._lookups.keep(replace(lookup, most=most), seconds, kept))
+            tracked.after_saves(
+                lambda: self._lookups.keep(replace(lookup, most=most), tracked.keep, tracked.life, kept)
+            )
         else:
             kept.set_result(0)
         if tracked.keep is not None:
@@ -321,6 +322,7 @@ class Scheduler:
             number, ended = self._holds.take(save)
             self._plan.saves[number] = save
             tracked.saves.append(ended)
+            tracked.life = tracked.life or self._store.life(tracked.ttl)
 
     def _is_state_of(self, tracked: Tracked, block: int, tokens: int) -> bool:
         """vLLM may have given the block to another request since it offered it."""

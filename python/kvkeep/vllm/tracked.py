@@ -10,7 +10,7 @@ from typing import Any
 
 from ..adapter.costs import Sizes
 from ..adapter.identity import Keyspace
-from ..adapter.store import SaveOptions
+from ..adapter.store import Life, SaveOptions
 from .groups import Group
 from .limits import most_loaded_tokens, most_saved_tokens, seconds
 from .lookup import Found, Lookup
@@ -47,6 +47,8 @@ class Tracked:
 
     may_save: bool = True
     saves: list[Future[None]] = field(default_factory=list)
+    #: That of the first of them.
+    life: Life | None = None
     #: Objects that are waiting for room among the held blocks, or for the end of an outage.
     put_off_objects: int = 0
     _sent: defaultdict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
