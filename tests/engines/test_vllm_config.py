@@ -273,6 +273,15 @@ def test_an_installed_patchs_global_counts_though_it_is_named_like_a_harmless_va
         assert (code_key(config) != before) == counts
 
 
+@pytest.mark.parametrize("function", [ops.rms_norm, cpu_attn.CPUAttentionBackendImpl.forward])
+def test_a_function_whose_code_was_edited_in_memory_needs_a_name(config, function, monkeypatch):
+    plain, original = code_key(config), function.__code__
+    monkeypatch.setattr(function, "__code__", original.replace(co_consts=(*original.co_consts, 0.5)))
+    assert_needs_a_name(config, plain)
+    monkeypatch.undo()
+    assert code_key(config) == plain
+
+
 def test_a_package_that_imports_vllm_counts_whatever_it_does(config, install):
     plain = code_key(config)
     install("def tune():\n    import vllm")
@@ -549,6 +558,7 @@ def test_an_image_that_attends_both_ways_is_saved_only_if_it_is_computed_whole(f
     def admit(local_tokens):
         request = SimpleNamespace(lora_request=None, resumable=False, block_hashes=list(range(10)), max_tokens=16)
         request.num_computed_tokens, request.prompt_is_token_ids, request.kv_transfer_params = local_tokens, None, None
+        request.request_id, request.sampling_params, request.pooling_params = "a", SamplingParams(), None
         names = SimpleNamespace(media=[Medium("image", 100, 300, "digest", is_adapted=False)])
         tracked = Tracked(request, 0, Keyspace(), None, names, is_named=True, local_tokens=local_tokens)
         provenance.admit(tracked, Keyspace())
@@ -641,7 +651,7 @@ def test_only_position_encodings_that_ignore_later_tokens_are_cached(
     config.model_config.max_model_len = 8192
     monkeypatch.setattr(type(config.model_config), "using_transformers_backend", lambda _: by_transformers)
     tracker = Tracker(config, None, "finish", on_forget=None)
-    tracker._chunk_tokens = 128
+    tracker._chunk_tokens, tracker.engines_scheduler = 128, None
     tracker.start_inspection({})
     tracker.update(Report(inspections=[Inspection(0, [], {}, Weights((None, None), None, None, is_unstable=False))]))
     request = Request("request", [5] * 300, SamplingParams(), None)

@@ -12,6 +12,7 @@ os.environ |= vllm_environment(threads=1)
 import vllm_models as models
 from vllm import LLM, SamplingParams
 from vllm.logging_utils.dump_input import prepare_object_to_dump
+from vllm.v1.engine import EngineCoreOutputs
 
 from kvkeep import Origin
 from kvkeep.adapter.costs import Costs
@@ -27,8 +28,8 @@ class Engine:
             str(model),
             **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 1100}
             | {"kv_cache_memory_bytes": 64 << 20, "block_size": 32, "async_scheduling": False}
+            | {"kv_transfer_config": connector({"model_id": "chat@1"} | options)}
             | more,
-            kv_transfer_config=connector({"model_id": "chat@1"} | options),
         )
         self.scheduler = self.llm.llm_engine.engine_core.engine_core.scheduler
         # If only its core were shut down, the garbage collector would do so again, and end the next engine's groups.
@@ -208,6 +209,16 @@ def test_a_request_that_waits_for_its_keep_moves_nobodys_log_probabilities(engin
     expected = answers(max_offload_tokens=0)
     assert len(expected) == 4 * 5 + 16 * 2 + 20
     assert answers(**{"kvkeep.keep": 600}) == pytest.approx(expected, abs=1e-3)
+
+
+def test_no_output_is_held_back_from_a_batch_that_has_an_unknown_field(engine, monkeypatch):
+    class Newer(EngineCoreOutputs):
+        packed_token_ids: list[int] | None = None
+
+    monkeypatch.setattr("kvkeep.vllm.keeps.EngineCoreOutputs", Newer)
+    engine.finish(name := engine.add(prompt := prompt_of(1), **{"kvkeep.keep": 600}))
+    assert engine.ended[name].kv_transfer_params is None
+    assert engine.ask(prompt)[1] == 1
 
 
 def test_a_preempted_request_keeps_its_prompt_and_not_its_answer(engine):

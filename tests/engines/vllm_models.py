@@ -199,6 +199,26 @@ def llava(folder):
     return folder
 
 
+def qwen2_5_vl(folder):
+    """It has M-RoPE. Its words are the numbers below 1,000."""
+    marks = ["<|image_pad|>", "<|video_pad|>", "<|vision_start|>", "<|vision_end|>"]
+    names = [*map(str, range(1000)), *marks, "<unk>", *(f"<{number}>" for number in range(1005, 1024))]
+    vocabulary = Tokenizer(models.WordLevel({name: number for number, name in enumerate(names)}, unk_token="<unk>"))
+    vocabulary.pre_tokenizer = pre_tokenizers.WhitespaceSplit()
+    tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_object=vocabulary, unk_token="<unk>")
+    tokenizer.add_special_tokens({"additional_special_tokens": marks})
+    size = {"shortest_edge": 56 * 56, "longest_edge": 224 * 224}
+    images, videos = transformers.Qwen2VLImageProcessor(size=size), transformers.Qwen2VLVideoProcessor(size=size)
+    transformers.Qwen2_5_VLProcessor(images, tokenizer, videos).save_pretrained(folder)
+    rope = {"rope_type": "default", "rope_theta": 10000.0, "mrope_section": [8, 12, 12]}
+    text = SHAPE | {"num_hidden_layers": 2, "rope_parameters": rope, "bos_token_id": 1, "eos_token_id": 2}
+    vision = {"depth": 1, "hidden_size": 64, "intermediate_size": 64, "out_hidden_size": 256, "num_heads": 1}
+    vision |= {"fullatt_block_indexes": [0], "tokens_per_second": 2}
+    ids = {"image_token_id": 1000, "video_token_id": 1001, "vision_start_token_id": 1002, "vision_end_token_id": 1003}
+    config = transformers.Qwen2_5_VLConfig(text_config=text, vision_config=vision, **ids)
+    return _write(folder, config, transformers.AutoModelForImageTextToText)
+
+
 def image(seed):
     """As a `data:` URL."""
     pixels = torch.randint(256, (112, 112, 3), dtype=torch.uint8, generator=torch.Generator().manual_seed(seed))

@@ -1,7 +1,8 @@
 """Engines of two releases share one cache during an upgrade, so their keys must not change by accident.
 
-If keys must change to shut out wrong state, raise `FORMAT_VERSION` and say in the changelog that the engines start
-cold. Then, or if you have only moved code, record them again with `python tests/python/test_released_keys.py`.
+If keys must change to shut out wrong state, raise `FORMAT_VERSION` or a `revision`, and say in the changelog which
+engines start cold. Then, or if you have only moved code, record them again with
+`python tests/python/test_released_keys.py`.
 """
 
 import ast

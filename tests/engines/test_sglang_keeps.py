@@ -1,0 +1,33 @@
+"""A whole SGLang server with `keep`, whose conversations begin with a prompt that the cluster has lost."""
+
+import pytest
+from harness import tiny_model, tokens, wait_for
+from sglang_harness import PAGE, Sglang, running
+
+
+@pytest.mark.parametrize(("mode", "ranks"), [("cache", 2), ("buffer_only", 1)])
+def test_a_prefix_that_only_sglang_still_holds_is_saved_again(cluster, options, tmp_path, mode, ranks):
+    def wait_for_kept(pages):
+        # A page has 48 KiB over all ranks, and barely compresses.
+        wait_for(lambda: cluster.kept_bytes(options["tenant"]) > pages * 40_000, f"{pages} pages to be kept", 60)
+
+    tiny_model().save_pretrained(model := tmp_path / "model")
+    system, flags = tokens(0, 10 * PAGE), ("--hicache-host-memory-mode", mode, "--tp-size", str(ranks))
+    with running(Sglang(tmp_path / "log", model, options | {"keep": 600, "ttl": 600}, *flags)) as (server,):
+        server.fill([*system, 5], pages=10 * ranks)
+        wait_for_kept(10)
+        assert cluster.ask("purge", options["tenant"]).returncode == 0
+        wait_for(lambda: not cluster.kept_bytes(options["tenant"]), "the purge to show")
+        _, expected = server.ask(talk := system + tokens(1, 10 * PAGE + 1))
+
+        def is_saved():
+            # Without a copy on the host, SGLang can offer a page only as it is used.
+            if mode == "buffer_only":
+                server.ask(talk)
+            return server.count("saved_objects") >= 30 * ranks
+
+        wait_for(is_saved, "the whole conversation to be saved", 60)
+        wait_for_kept(20)
+        server.flush()
+        server.assert_hit(talk, expected, 20 * PAGE)
+        assert server.count("declined_keeps") == 0

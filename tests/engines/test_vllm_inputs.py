@@ -1,0 +1,129 @@
+"""State that depends on more than a request's names, and hits that vLLM would get wrong. Each test has one engine."""
+
+import contextlib
+import importlib.util
+import os
+import sys
+import time
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+from harness import byte_tokenizer, connector, tokens, vllm_environment, wait_for
+from inputs_review import assert_reviewed, vllm_inputs
+
+os.environ |= vllm_environment(threads=1)
+if not importlib.util.find_spec("triton"):
+    # As in test_vllm_memory.py, for the model runner that returns routed experts.
+    sys.path += map(str, Path(sys.base_prefix).parent.glob("sglang/lib/*/site-packages"))
+    with mock.patch.dict(importlib.import_module("triton.backends").backends, cpu=mock.Mock()):
+        importlib.import_module("vllm.triton_utils")
+
+import vllm
+from test_vllm_requests import CHUNK, SEEDS, Engine, models, prompt_of
+from vllm import PoolingParams, SamplingParams
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, SupportsHMA
+from vllm.lora.request import LoRARequest
+
+from kvkeep.vllm.uncached import Uncached
+
+IS_OLDEST = vllm.__version__.startswith("0.32.")
+GREEDY = {"temperature": 0, "ignore_eos": True, "logprobs": 0}
+
+
+class HandOver(KVConnectorBase_V1, SupportsHMA):
+    """Another maker's connector. It loads nothing, and cuts a prefill's last token off as NIXL does for Mamba."""
+
+    vars().update({name: value for name, value in vars(Uncached).items() if not name.startswith("_")})
+
+    def on_new_request(self, request):
+        if request.kv_transfer_params.get("do_remote_decode"):
+            del request.prompt_token_ids[-1], request._all_token_ids[-1]
+            request.num_prompt_tokens -= 1
+
+
+def started(model, options, **more):
+    return contextlib.closing(Engine(model, options, **more))
+
+
+def before_hand_over(options):
+    other = {"kv_connector": "HandOver", "kv_connector_module_path": __name__, "kv_role": "kv_both"}
+    children = {"connectors": [connector(options), other]}
+    return {"kv_connector": "MultiConnector", "kv_role": "kv_both", "kv_connector_extra_config": children}
+
+
+def submit(engine, prompt, params=None, name="", **more):
+    name += str(next(SEEDS))
+    engine.llm.llm_engine.add_request(name, prompt, params or SamplingParams(max_tokens=2, **GREEDY), **more)
+    return name
+
+
+def test_all_that_vllm_reads_from_a_request_is_reviewed():
+    assert_reviewed("vllm", vllm_inputs(Path(vllm.__file__).parent))
+
+
+def test_a_hit_leaves_a_token_of_a_prompt_that_another_connector_has_cut(tmp_path, named):
+    with started(models.llama(tmp_path / "model"), named, kv_transfer_config=before_hand_over(named)) as engine:
+        engine.ask(prompt := prompt_of(3))
+        loaded = [engine.ask(prompt[: 3 * CHUNK + more], max_tokens=1, do_remote_decode=True)[1] for more in (1, 2)]
+        assert loaded == [2, 3]
+
+
+def test_the_base_models_state_is_saved_only_if_no_adapter_has_leaked_into_it(tmp_path, options):
+    lora = LoRARequest("private", 1, str(models.adapter(tmp_path / "adapter", seed=1)))
+    with started(models.llama(tmp_path / "model"), options, enable_lora=True, max_lora_rank=8) as engine:
+        score, _ = engine.ask(prompt := prompt_of(3), salt="computed")
+        submit(engine, {"prompt_token_ids": [5]}, SamplingParams(max_tokens=20, **GREEDY), lora_request=lora)
+        engine.add(prompt[: 2 * CHUNK + 8], max_load_tokens=0)
+        engine.step_until(lambda: len(engine.scheduler.running) == 2, steps=1)
+        engine.step_until(lambda: not engine.scheduler.has_requests())
+        # This one runs alone, on what the last has left in vLLM's own cache.
+        engine.ask(prompt)
+        assert engine.ask(prompt) == (score.expected, 0 if IS_OLDEST else 3)
+        assert engine.ask(prompt) == (score.expected, 3)
+
+
+def test_routed_experts_are_those_of_the_prompt_whatever_is_stored(tmp_path, options, monkeypatch):
+    monkeypatch.setenv("VLLM_USE_V2_MODEL_RUNNER", "1")
+    more = {"enable_return_routed_experts": True, "dtype": "bfloat16", "max_num_seqs": 4}
+    with started(models.qwen3_moe(tmp_path / "model"), options, **more) as engine:
+        prompt = {"prompt_token_ids": prompt_of(2)}
+        engine.finish(first := submit(engine, prompt))
+        engine.finish(second := submit(engine, prompt))
+        # It needs no loaded token's experts, but the next request would find its blocks in vLLM's own cache.
+        late = submit(engine, prompt, SamplingParams(max_tokens=2, routed_experts_prompt_start=2 * CHUNK, **GREEDY))
+        engine.step_until(lambda: not engine.scheduler.has_requests())
+        assert engine.ended[late].num_cached_tokens == (0 if IS_OLDEST else 2 * CHUNK)
+        engine.finish(third := submit(engine, prompt))
+        expected, *others = (engine.ended[it].outputs[0].routed_experts[: 2 * CHUNK] for it in (first, second, third))
+        assert [np.array_equal(rows, expected) for rows in others] == [True, True]
+
+
+def test_a_request_whose_endpoint_drops_its_limits_is_not_saved(tmp_path, options, cluster):
+    with started(model := models.llama(tmp_path / "model"), options) as engine:
+        prompt = {"prompt_token_ids": prompt_of(2)}
+        endpoints = "generative-scoring-", "decision-", "transcribe-", "translate-", "cmpl-decision-", "decision-"
+        assert [engine.finish(submit(engine, prompt, name=name))[1] for name in endpoints] == [0, 0, 0, 0, 0, 2]
+    before = cluster.objects()
+    byte_tokenizer().save_pretrained(model)
+    with started(model, options, runner="pooling", convert="embed", skip_tokenizer_init=False) as engine:
+        name = submit(engine, prompt, PoolingParams(task="embed"))
+        engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
+    assert cluster.objects() <= before
+
+
+def test_a_servers_keep_covers_the_answer_and_later_turns_though_it_equals_the_ttl(tmp_path, options, cluster):
+    def are_all_kept(chunks):
+        sizes = [it["length"] for it in cluster.extents() if it["object"] not in before and it["length"] > 10**5]
+        return sum(sizes) > chunks * 300_000 and cluster.kept_bytes(options["tenant"]) >= sum(sizes)
+
+    before = {extent["object"] for extent in cluster.extents()}
+    with started(models.llama(tmp_path / "model"), options | {"keep": 600, "ttl": 600}) as engine:
+        name = engine.add(prompt := tokens(0, 2 * CHUNK - 8), max_tokens=30, **{"kvkeep.keep": 600})
+        engine.step_until(lambda: any(it.num_tokens > 2 * CHUNK + 1 for it in engine.scheduler.running), steps=1)
+        wait_for(lambda: are_all_kept(2), "a running request's chunks to be kept", 30)
+        time.sleep(3)
+        engine.finish(name)
+        assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == CHUNK
+        assert engine.ask([*prompt, *engine.ended[name].outputs[0].token_ids, *prompt_of(2)])[1] == 2
+        wait_for(lambda: are_all_kept(4), "the second turn to be kept", 30)
