@@ -3,8 +3,8 @@
 use kvkeep_protocol::{Extent, Few, KeyDigest, MountGeneration, NamespaceId, ObjectId};
 
 use crate::{
-    Catalog, Cause, Command, Mounted, Name, Namespace, NamespaceNumber, Pinned, PolicyHint, Record, Slot, Taken,
-    Tenant, Usage,
+    Amount, Catalog, Cause, Command, Mounted, Name, Namespace, NamespaceNumber, Pinned, PolicyHint, Record, Slot,
+    Taken, Tenant, Usage,
 };
 
 /// What a command did, in the order that it happened.
@@ -180,6 +180,7 @@ impl Catalog {
         namespace.newest = namespace.newest.max(record.generation);
         self.doubts.stored(namespace.mounted.id, record.generation);
         self.tenants[usize::from(record.tenant.0)].count(record, |sum, more| sum + more);
+        self.holdings.count(home, record.tenant, Amount::of(record), Amount::plus);
         self.records += 1;
         slot
     }
@@ -203,6 +204,7 @@ impl Catalog {
         }
         let name = Name { tenant: self.tenants[usize::from(record.tenant.0)].id, key: record.key };
         self.tenants[usize::from(record.tenant.0)].count(&record, |sum, less| sum - less);
+        self.holdings.count(home, record.tenant, Amount::of(&record), Amount::less);
         self.records -= 1;
         if let Some(old) = &mut self.doubts.old {
             old.removed(name, &namespace.mounted, record.generation, heir.is_none(), self.position);

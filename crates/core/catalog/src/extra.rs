@@ -5,26 +5,40 @@
 use std::collections::BTreeMap;
 
 use kvkeep_protocol::KeyDigest;
-use rustc_hash::FxHashMap;
 
-use crate::{Catalog, Name, Record, RunAll, Slot, TenantNumber};
+use crate::{Amount, ByTenant, Catalog, Name, Record, RunAll, Slot, TenantNumber};
 
 #[derive(Debug, Default)]
 pub(crate) struct Extra {
     by_key: BTreeMap<(TenantNumber, KeyDigest), u64>,
-    bytes: FxHashMap<TenantNumber, u64>,
+    by_tenant: ByTenant,
     records: u64,
 }
 
 impl Catalog {
     /// The bytes that count toward the tenant's quota.
     pub fn counted_bytes(&self, tenant: TenantNumber) -> u64 {
-        self.tenant(tenant).used - self.extra.bytes.get(&tenant).unwrap_or(&0)
+        self.tenant(tenant).used - self.extra_of(tenant).bytes
+    }
+
+    /// Each copy counts as one extent.
+    pub fn extra_of(&self, tenant: TenantNumber) -> Amount {
+        self.extra.by_tenant.of(tenant)
+    }
+
+    pub fn extra_records(&self) -> u64 {
+        self.extra.records
     }
 
     /// The records that count toward the record limit, with what the runs' tables count as.
     pub fn counted_records(&self) -> u64 {
         self.records - self.extra.records + self.runs.records
+    }
+
+    /// The tenant's part of [`Self::counted_records`].
+    pub fn counted_records_of(&self, tenant: TenantNumber) -> u64 {
+        let tables = self.runs.records_by_tenant.get(&tenant).unwrap_or(&0);
+        self.tenant(tenant).records - self.extra_of(tenant).extents + tables
     }
 
     pub fn keys_with_extra_copies(&self) -> impl Iterator<Item = Name> {
@@ -54,8 +68,9 @@ impl Catalog {
         let now = self.copies_in(record.tenant, record.key).skip(record.copies_asked()).count() as u64;
         let before = if now > 0 { self.extra.by_key.insert(key, now) } else { self.extra.by_key.remove(&key) };
         let before = before.unwrap_or(0);
-        let bytes = self.extra.bytes.entry(record.tenant).or_default();
-        *bytes = (*bytes + now * record.footprint()).saturating_sub(before * record.footprint());
+        let amount = |copies| Amount { bytes: copies * record.footprint(), extents: copies };
+        self.extra.by_tenant.count(record.tenant, amount(now), Amount::plus);
+        self.extra.by_tenant.count(record.tenant, amount(before), Amount::less);
         self.extra.records = self.extra.records + now - before;
     }
 

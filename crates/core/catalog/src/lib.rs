@@ -15,6 +15,7 @@ mod extra;
 mod former_tenants;
 mod freezing;
 mod history;
+mod holdings;
 mod image;
 mod increment;
 mod index;
@@ -56,6 +57,7 @@ pub use commands::*;
 pub use compact::Move;
 pub use doubts::{Call, CallOutcome, CallState, Doubts, Trust};
 pub use freezing::PartialImage;
+pub use holdings::{Amount, ByTenant};
 pub use image::{Frozen, Image};
 pub use increment::{Increment, Recorder, StoredIncrement};
 pub use kvkeep_protocol::tasks::{RunAll, Task, run_in_turn};
@@ -79,6 +81,7 @@ use crate::{
     extra::Extra,
     former_tenants::FormerTenants,
     history::{History, Start},
+    holdings::Holdings,
     image::FrozenTenants,
     index::Index,
     legacy::OldPins,
@@ -224,6 +227,7 @@ pub struct Catalog {
     records: u64,
     objects: u64,
     extra: Extra,
+    holdings: Holdings,
     evicted: u64,
     pins: Pins,
     old_pins: OldPins,
@@ -256,6 +260,7 @@ impl Catalog {
             records: 0,
             objects: 0,
             extra: Extra::default(),
+            holdings: Holdings::default(),
             evicted: 0,
             pins: Pins::new(hash_seed),
             old_pins: OldPins::default(),

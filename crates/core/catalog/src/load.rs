@@ -20,7 +20,7 @@ use kvkeep_space::Occupied;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    Catalog, ClockLeads, Doubts, Labels, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot,
+    Amount, Catalog, ClockLeads, Doubts, Labels, Mounted, Name, Namespace, NamespaceNumber, Record, RunAll, Slot,
     StoredIncrement, Tenant, TenantNumber, Usage,
     absence::Absences,
     command::{check_version, well_formed},
@@ -357,6 +357,8 @@ impl Catalog {
             self.tenants[usize::from(tenant)].used += usage.bytes;
             self.tenants[usize::from(tenant)].uncompressed += usage.uncompressed;
             self.tenants[usize::from(tenant)].records += usage.records;
+            let held = Amount { bytes: usage.bytes, extents: usage.extents };
+            self.holdings.count(section.home, TenantNumber(tenant), held, Amount::plus);
             self.records += usage.records;
         }
     }

@@ -14,6 +14,7 @@ use kvkeep_protocol::{
     Blocks, KeyDigest, KeyedHash, ObjectId,
     tasks::{map_all, shares},
 };
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::{
@@ -46,12 +47,21 @@ pub(crate) struct Runs {
     count: u64,
     /// The sum of [`table_records`].
     pub records: u64,
+    pub records_by_tenant: FxHashMap<TenantNumber, u64>,
     live_blocks: u64,
 }
 
 impl Runs {
     pub fn new(hash_seed: u64) -> Self {
-        Self { tables: Tables::default(), index: None, hash_seed, count: 0, records: 0, live_blocks: 0 }
+        Self {
+            tables: Tables::default(),
+            index: None,
+            hash_seed,
+            count: 0,
+            records: 0,
+            records_by_tenant: FxHashMap::default(),
+            live_blocks: 0,
+        }
     }
 
     pub fn freeze(&self) -> TablePages {
@@ -104,7 +114,7 @@ impl Runs {
         index.insert(&[index::hash(self.hash_seed, tenant, name)], run);
         index::hasher(self.hash_seed, tenant).in_batches(keys, |_, hashes| index.insert(hashes, run));
         self.count += 1;
-        self.records += table_records(keys.len() as u64);
+        self.count_table(tenant, table_records(keys.len() as u64), |sum, more| sum + more);
         self.live_blocks += keys.len() as u64;
     }
 
@@ -113,7 +123,8 @@ impl Runs {
         let Some(run) = self.number(tenant, name) else { return Vec::new() };
         let table = self.tables.pages.get(run);
         let keys = if table.dead_blocks() == 0 { Vec::from_iter(table.keys()) } else { table.live_keys().collect() };
-        self.records -= table_records(table.keys().len() as u64);
+        let records = table_records(table.keys().len() as u64);
+        self.count_table(tenant, records, |sum, less| sum - less);
         self.unindex(run, tenant, &keys);
         self.unindex(run, tenant, &[name]);
         self.tables.remove(run);
@@ -128,6 +139,12 @@ impl Runs {
         self.tables.mark_dead(run, self.tables.pages.get(run).position(key).expect("the key is live in it"));
         self.unindex(run, tenant, &[key]);
         self.live_blocks -= 1;
+    }
+
+    fn count_table(&mut self, tenant: TenantNumber, records: u64, step: fn(u64, u64) -> u64) {
+        for sum in [&mut self.records, self.records_by_tenant.entry(tenant).or_default()] {
+            *sum = step(*sum, records);
+        }
     }
 
     fn unindex(&mut self, run: RunNumber, tenant: TenantNumber, keys: &[KeyDigest]) {
@@ -243,7 +260,7 @@ impl Catalog {
                 }
                 table.live_keys().chain([name]).for_each(|key| part.add(index::hash(seed, tenant, key), Slot(run.0)));
                 loaded.runs += 1;
-                loaded.records += table_records(table.keys().len() as u64);
+                *loaded.records.entry(tenant).or_default() += table_records(table.keys().len() as u64);
                 loaded.live_blocks += table.live_blocks();
                 loaded.with_dead.extend((table.dead_blocks() > 0).then_some((tenant, name, table.dead_blocks())));
             }
@@ -254,7 +271,7 @@ impl Catalog {
         self.runs.index = Some(BlockIndex::of(parts, run_all));
         for Loaded { runs, records, live_blocks, gone, with_dead } in loaded {
             self.runs.count += runs;
-            self.runs.records += records;
+            records.into_iter().for_each(|(tenant, more)| self.runs.count_table(tenant, more, |sum, more| sum + more));
             self.runs.live_blocks += live_blocks;
             gone.into_iter().for_each(|run| self.runs.tables.remove(run));
             with_dead.into_iter().for_each(|(tenant, name, dead)| self.count_dead(tenant, name, dead));
@@ -273,7 +290,7 @@ impl Catalog {
 #[derive(Default)]
 struct Loaded {
     runs: u64,
-    records: u64,
+    records: FxHashMap<TenantNumber, u64>,
     live_blocks: u64,
     gone: Vec<RunNumber>,
     with_dead: Vec<(TenantNumber, KeyDigest, u64)>,

@@ -132,7 +132,7 @@ impl Master {
                     self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret)));
                     self.news = true;
                 }
-                (Change::Inserted { .. }, _) => {}
+                (&Change::Inserted { slot, .. }, Role::Primary(primary)) => primary.inserted(catalog, slot),
                 (change, Role::Primary(primary)) => {
                     let Self { time, config, ranking, out, .. } = self;
                     primary.observe(

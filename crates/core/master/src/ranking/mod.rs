@@ -21,7 +21,7 @@ use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
 use self::notes::{NewCopy, Note, Notes};
 pub use self::turn::{PolicyTurn, PolicyTurnDone};
 pub(crate) use self::{
-    notes::{Advice, Amount, Effort, Goal, Order},
+    notes::{Advice, Effort, Goal, Order},
     queues::Scope,
     ranker::Ranker,
 };

@@ -1,6 +1,6 @@
 //! What the master tells the eviction policy, and what it asks of it.
 
-use kvkeep_catalog::{Catalog, Move, NamespaceNumber, Record, Slot, TenantNumber};
+use kvkeep_catalog::{Amount, Catalog, Move, NamespaceNumber, Slot, TenantNumber};
 use kvkeep_eviction::{End, Hint, Used};
 use kvkeep_protocol::{Few, KeyDigest, TenantId, Time};
 
@@ -83,29 +83,6 @@ impl NewCopy {
     }
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Amount {
-    pub bytes: u64,
-    /// Entries of a disk's index.
-    pub extents: u64,
-}
-
-impl Amount {
-    pub const NONE: Self = Self { bytes: 0, extents: 0 };
-
-    pub fn of(record: &Record) -> Self {
-        Self { bytes: record.footprint(), extents: record.extent_count() }
-    }
-
-    pub fn plus(self, other: Self) -> Self {
-        Self { bytes: self.bytes + other.bytes, extents: self.extents + other.extents }
-    }
-
-    pub fn less(self, other: Self) -> Self {
-        Self { bytes: self.bytes.saturating_sub(other.bytes), extents: self.extents.saturating_sub(other.extents) }
-    }
-}
-
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Effort {
     /// Passes over the chains that saves are adding to.
@@ -116,7 +93,6 @@ pub(crate) enum Effort {
 
 /// A request for victims.
 pub(crate) struct Order {
-    /// They compete as if they were one.
     pub scopes: Few<Scope>,
     pub goal: Goal,
     pub most_victims: usize,
@@ -125,10 +101,16 @@ pub(crate) struct Order {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Goal {
-    /// Room in the order's one scope.
-    Room(Amount),
-    /// Fewer records in the cluster.
+    /// Room in this scope. Each of the order's scopes gives only what those before it could not.
+    Room(Scope, Amount),
+    /// Fewer records in the cluster. The order's scopes compete as if they were one.
     RecordLimit,
+}
+
+impl Goal {
+    pub fn scope(self) -> Scope {
+        if let Self::Room(scope, _) = self { scope } else { Scope::Cluster }
+    }
 }
 
 /// The policy's answer to some orders.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::{Catalog, Ranks, Slot};
+use kvkeep_catalog::{Amount, Catalog, Ranks, Slot};
 use kvkeep_eviction::{End, Policy, Rank, Used};
 use kvkeep_protocol::{
     TenantId, Time,
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    Advice, Amount, Effort, Goal, Order, Scope,
+    Advice, Effort, Goal, Order, Scope,
     notes::{Note, Notes},
     queues::Queues,
     read_log::ReadLog,
@@ -180,32 +180,33 @@ impl Ranker {
             if is_draw && empty_draws >= MAX_EMPTY_DRAWS {
                 continue;
             }
-            queues.clear();
-            queues.extend(order.scopes.iter().flat_map(|&scope| self.queues.within(scope)));
             let is_growing = |end| match end {
                 _ if order.effort != Effort::Usual => false,
                 End::Joint(slot) => self.just_saved.contains(&slot),
                 _ => self.growing.contains_key(&end),
             };
-            let mut victims = self.policy.victims(&queues, is_growing);
-            let mut missing = match order.goal {
-                Goal::Room(amount) => amount,
-                Goal::RecordLimit => Amount { bytes: u64::MAX, extents: 0 },
+            let (mut missing, scopes_at_once) = match order.goal {
+                Goal::Room(_, amount) => (amount, 1),
+                Goal::RecordLimit => (Amount { bytes: u64::MAX, extents: 0 }, usize::MAX),
             };
             let mut count = 0;
-            while missing != Amount::NONE
-                && count < order.most_victims
-                && let Some(slot) = victims.next()
-            {
-                if self.just_saved.contains(&slot) {
-                    passed_over.push(slot);
-                    continue;
+            for scopes in order.scopes.chunks(scopes_at_once) {
+                queues.clear();
+                queues.extend(scopes.iter().flat_map(|&scope| self.queues.within(scope)));
+                let mut victims = self.policy.victims(&queues, is_growing);
+                while missing != Amount::NONE
+                    && count < order.most_victims
+                    && let Some(slot) = victims.next()
+                {
+                    if self.just_saved.contains(&slot) {
+                        passed_over.push(slot);
+                        continue;
+                    }
+                    missing = missing.less(Amount { bytes: victims.least_bytes(slot), extents: 1 });
+                    advice.victims.push(Some(slot));
+                    count += 1;
                 }
-                missing = missing.less(Amount { bytes: victims.least_bytes(slot), extents: 1 });
-                advice.victims.push(Some(slot));
-                count += 1;
             }
-            drop(victims);
             empty_draws += usize::from(is_draw && count == 0);
             advice.orders.push((order, count));
         }

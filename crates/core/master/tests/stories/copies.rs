@@ -1,5 +1,7 @@
 //! Spares, repairs and drains cost no saved object without need.
 
+mod departed;
+
 use std::ops::Range;
 
 use kvkeep_master::Config;

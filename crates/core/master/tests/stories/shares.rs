@@ -1,5 +1,7 @@
 //! Nothing is evicted beside room that could be used, and a tenant with a quota pushes out nobody else.
 
+mod walls;
+
 use kvkeep_master::Config;
 use kvkeep_protocol::{admin::*, objects::*, *};
 

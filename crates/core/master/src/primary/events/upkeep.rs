@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use kvkeep_catalog::Catalog;
+use kvkeep_catalog::{Catalog, Slot};
 
 use crate::{
     context::Context,
@@ -23,6 +23,11 @@ impl Primary {
         !self.admin.is_purge_in_log() && !catalog.doubts().concern_all()
     }
 
+    /// A record has been added. Nothing else needs to hear of that, so it is spared a [`Context`].
+    pub fn inserted(&mut self, catalog: &Catalog, slot: Slot) {
+        self.evictions.inserted(catalog, slot);
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         self.placement.parked.end_overdue(cx);
         let gap = cx.now - self.last_round;
@@ -41,7 +46,7 @@ impl Primary {
             self.declined.review(cx);
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
-            self.evictions.review(cx);
+            self.evictions.review(cx, &self.namespaces);
             self.pins.count_time(cx, gap);
             self.pins.review(cx, &self.reservations);
             let ended = self.reservations.review_stalls(cx, &mut self.evictions, &mut self.placement.stalls);

@@ -15,6 +15,8 @@ const PART: u64 = 4;
 pub(super) enum Bound {
     /// A quarter of its quota, and three quarters of the records and slots that the quota stands for.
     Tenant(TenantId),
+    /// Three quarters of its share of the record limit, with runs' tables. Lenders change that share, so this one never ends a pin.
+    TenantRecords(TenantId),
     /// A quarter of its bytes, for what its own worker writes there. This one never ends a pin.
     OwnDisk(NamespaceNumber),
     /// Three quarters of its bytes and slots. Other workers' blocks and spares lie there by chance, and should cut no chain.
@@ -43,6 +45,10 @@ impl Room {
 
     fn held(pinned: Pinned) -> Self {
         Self { bytes: pinned.bytes, records: pinned.extents }
+    }
+
+    fn with_tables(pinned: Pinned) -> Self {
+        Self { bytes: pinned.bytes, records: pinned.extents + pinned.tables }
     }
 
     pub fn plus(self, other: Self) -> Self {
@@ -77,12 +83,14 @@ impl Charges {
                 Some((_, disk)) if disk.is_dormant() || disk.draining => &[Bound::Nodes],
                 _ => &[Bound::Nodes, Bound::NodesInService],
             };
-            for &bound in on_disk.iter().chain(&[Bound::Tenant(tenant), Bound::Records]) {
+            for &bound in on_disk.iter().chain(&[Bound::Tenant(tenant), Bound::TenantRecords(tenant), Bound::Records]) {
                 let sum = charges.0.entry(bound).or_default();
                 *sum = sum.plus(Room { bytes, records: 1 });
             }
         }
-        charges.0.entry(Bound::Records).and_modify(|sum| sum.records += table_records(blocks));
+        for bound in [Bound::TenantRecords(tenant), Bound::Records] {
+            charges.0.entry(bound).and_modify(|sum| sum.records += table_records(blocks));
+        }
         charges
     }
 
@@ -113,6 +121,8 @@ impl Charges {
 pub(super) struct Bounds<'a> {
     catalog: &'a Catalog,
     max_records: u64,
+    /// A quota of this size stands for all of the record limit.
+    whole_quota: u64,
     nodes: Room,
     in_service: Room,
     held_in_service: Room,
@@ -128,10 +138,12 @@ impl<'a> Bounds<'a> {
 
     pub fn of(catalog: &'a Catalog, max_records: u64) -> Self {
         let [mut nodes, mut in_service, mut held_in_service, mut held_on_lent] = [Room::NONE; 4];
+        let mut lent_bytes = 0;
         for (_, disk) in catalog.namespaces().filter(|(_, it)| !it.mounted.is_witness_only()) {
             let (size, held) = (Room::of_disk(disk.mounted.disk.geometry), Room::held(disk.usage.pinned));
             if disk.mounted.owner.is_some() {
                 held_on_lent = held_on_lent.plus(held);
+                lent_bytes += size.bytes;
                 continue;
             }
             nodes = nodes.plus(size);
@@ -141,7 +153,9 @@ impl<'a> Bounds<'a> {
         }
         // Not the sum over the nodes' disks, which would count spares and stand-ins.
         let held_on_nodes = Room::held(catalog.pinned()).less(held_on_lent);
-        Self { catalog, max_records, nodes, in_service, held_in_service, held_on_nodes }
+        let quotas = catalog.tenants().iter().take_while(|_| lent_bytes > 0).filter_map(|tenant| tenant.quota);
+        let whole_quota = quotas.fold(0, u64::saturating_add).clamp(nodes.bytes, nodes.bytes + lent_bytes);
+        Self { catalog, max_records, whole_quota, nodes, in_service, held_in_service, held_on_nodes }
     }
 
     pub fn has_nodes(&self) -> bool {
@@ -154,22 +168,23 @@ impl<'a> Bounds<'a> {
             Bound::OwnDisk(number) | Bound::LentDisk(number) => Room::held(self.catalog.namespace(number).usage.pinned),
             Bound::Nodes => self.held_on_nodes,
             Bound::NodesInService => self.held_in_service,
-            Bound::Records => {
-                Room::held(self.catalog.pinned()).plus(Room { bytes: 0, records: self.catalog.pinned().tables })
-            }
+            Bound::TenantRecords(id) => Room::with_tables(self.catalog.pins().held_by(id)),
+            Bound::Records => Room::with_tables(self.catalog.pinned()),
         }
     }
 
     fn most(&self, bound: Bound) -> Room {
+        let quota = |id| self.catalog.tenant_number(id).and_then(|it| self.catalog.tenant(it).quota);
+        let share = |id, records: u64, whole_quota: u64| {
+            let share = quota(id).and_then(|it| (u128::from(records) * u128::from(it)).checked_div(whole_quota.into()));
+            share.and_then(|it| it.try_into().ok()).unwrap_or(u64::MAX)
+        };
         let (bytes, records) = match bound {
-            Bound::Tenant(id) => match self.catalog.tenant_number(id).and_then(|it| self.catalog.tenant(it).quota) {
-                Some(quota) => {
-                    let all = u128::from(self.max_records.min(self.nodes.records));
-                    let share = (all * u128::from(quota)).checked_div(self.nodes.bytes.into());
-                    (quota / PART, share.and_then(|it| it.try_into().ok()).unwrap_or(u64::MAX))
-                }
-                None => (u64::MAX, u64::MAX),
-            },
+            Bound::Tenant(id) => (
+                quota(id).map_or(u64::MAX, |quota| quota / PART),
+                share(id, self.max_records.min(self.nodes.records), self.nodes.bytes),
+            ),
+            Bound::TenantRecords(id) => (u64::MAX, share(id, self.max_records, self.whole_quota)),
             Bound::OwnDisk(number) => {
                 (self.catalog.namespace(number).mounted.disk.geometry.data.length / PART, u64::MAX)
             }

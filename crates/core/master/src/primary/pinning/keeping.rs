@@ -188,7 +188,7 @@ impl Pins {
         let bound = self.bound_passed(bounds, charges)?;
         probe::reached("master: a keep did not fit its bound");
         Some(match bound {
-            Bound::Tenant(_) => NotKept::TenantLimit,
+            Bound::Tenant(_) | Bound::TenantRecords(_) => NotKept::TenantLimit,
             Bound::Records => NotKept::RecordLimit,
             _ => NotKept::DiskLimit,
         })

@@ -15,15 +15,16 @@ mod surplus;
 mod unswept;
 mod windows;
 
-use std::{collections::BTreeSet, mem};
+use std::collections::BTreeSet;
 
+pub(crate) use kvkeep_catalog::Amount;
 use kvkeep_catalog::{
     Catalog, Cause, Command, CopyName, Move, NamespaceNumber, ObjectCommand, Record, Removal, Slot, TenantNumber,
 };
 use kvkeep_eviction::Endings;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    Few, Time,
+    TenantId, Time,
     probe::{self, Guard},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -35,9 +36,9 @@ pub(in crate::primary) use self::{
     unswept::Unswept,
     windows::{Grid, TooFew},
 };
-use self::{departed::Departed, growing::Growing, limits::RecordSearch, shares::OverShare, surplus::Surplus};
+use self::{departed::Departed, growing::Growing, limits::RecordSearch, shares::Shares, surplus::Surplus};
 use super::queue::Line;
-pub(crate) use crate::ranking::{Amount, Effort};
+pub(crate) use crate::ranking::Effort;
 use crate::{
     context::Context,
     ranking::{Advice, Goal, Order, Scope},
@@ -49,6 +50,7 @@ pub(crate) struct Evictions {
     victims: FxHashSet<Slot>,
     /// What they count as toward the record limit.
     freeing_records: u64,
+    freeing_records_of: FxHashMap<TenantNumber, u64>,
     unproposed: Vec<(NamespaceNumber, CopyName)>,
     freeing: FxHashMap<Scope, Amount>,
     /// The bytes that commits have let each scope evict ahead of need.
@@ -56,8 +58,7 @@ pub(crate) struct Evictions {
     surplus: Surplus,
     pub growing: Growing,
     pub endings: FxHashMap<TenantNumber, Endings>,
-    /// As of the last review.
-    pub over_share: OverShare,
+    shares: Shares,
     pub unswept: Unswept,
     departed: Departed,
     /// Copies that are granted, and not yet records.
@@ -74,18 +75,26 @@ pub(crate) struct Evictions {
     next_scan: Time,
 }
 
+/// Call it only between the policy's turns, since [`Evictions::freeing`] does not count what has been ordered.
+fn order(cx: &mut Context, order: Order) {
+    if !matches!(order.goal, Goal::Room(_, Amount::NONE)) {
+        cx.ranking.order(order);
+    }
+}
+
 impl Evictions {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             victims: FxHashSet::default(),
             freeing_records: 0,
+            freeing_records_of: FxHashMap::default(),
             unproposed: Vec::new(),
             freeing: FxHashMap::default(),
             debts: FxHashMap::default(),
             surplus: Surplus::default(),
             growing: Growing::new(hash_seed),
             endings: FxHashMap::default(),
-            over_share: OverShare::default(),
+            shares: Shares::default(),
             unswept: Unswept::default(),
             departed: Departed::default(),
             reserved_records: 0,
@@ -133,39 +142,27 @@ impl Evictions {
         self.debts.get(&scope).copied().unwrap_or(0)
     }
 
-    /// Wins back the headroom that the scope is `short` of: from spares, and then as far as its debt covers whole victims.
-    pub fn evict_ahead(&mut self, cx: &mut Context, scope: Scope, short: Amount, most_victims: usize) {
-        let short =
-            if let Scope::Namespace(disk) = scope { self.drop_spares_past_share(cx, disk, short) } else { short };
+    /// Wins back the headroom that a disk is `short` of: from spares, and then as far as its debt covers whole victims.
+    pub fn evict_ahead(&mut self, cx: &mut Context, disk: NamespaceNumber, short: Amount, writer: Option<TenantId>) {
+        let (scope, short) = (Scope::Namespace(disk), self.drop_spares_past_share(cx, disk, short));
+        let wanted = self.covered_by_debt(scope, short);
+        let over = self.over_share(cx.catalog, disk, wanted, writer);
+        let scopes = over.scopes.into_iter().chain((!over.has_writer).then_some(scope)).collect();
+        order(cx, Order { scopes, goal: Goal::Room(scope, wanted), most_victims: usize::MAX, effort: Effort::Usual });
+    }
+
+    fn covered_by_debt(&mut self, scope: Scope, short: Amount) -> Amount {
         if short.bytes == 0 {
             self.forgive(scope);
         }
-        let mut wanted = Amount { bytes: short.bytes.min(self.debt(scope)), ..short };
-        if let (Scope::Namespace(disk), Some(tenant)) = (scope, self.over_share.of_slots) {
-            let slots = Amount { bytes: 0, extents: mem::take(&mut wanted.extents) };
-            self.evict_up_to(cx, Scope::TenantOn(disk, tenant), slots, most_victims, Effort::Usual);
-        }
-        self.evict_up_to(cx, scope, wanted, most_victims, Effort::Usual);
-    }
-
-    /// Orders this much to be evicted, or as much of it as `most_victims` hold. Call it only between the policy's turns,
-    /// since [`Self::freeing`] does not count what has been ordered.
-    fn evict_up_to(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, most_victims: usize, effort: Effort) {
-        if wanted != Amount::NONE {
-            cx.ranking.order(Order {
-                scopes: Few::from_elem(scope, 1),
-                goal: Goal::Room(wanted),
-                most_victims,
-                effort,
-            });
-        }
+        Amount { bytes: short.bytes.min(self.debt(scope)), ..short }
     }
 
     /// Evicts as many of the policy's victims as each order needs.
     pub fn take_advice(&mut self, cx: &mut Context, advice: Advice) {
         cx.catalog.prefetch_records(advice.victims.iter().flatten().copied());
         // One order's victims count for the others too, as a disk's do for their tenant.
-        let freeing_before = Vec::from_iter(advice.orders.iter().map(|(order, _)| self.freeing(order.scopes[0])));
+        let freeing_before = Vec::from_iter(advice.orders.iter().map(|(order, _)| self.freeing(order.goal.scope())));
         let mut for_limit =
             advice.orders.iter().filter(|(order, _)| matches!(order.goal, Goal::RecordLimit)).peekable();
         if for_limit.peek().is_some() {
@@ -174,15 +171,19 @@ impl Evictions {
         let mut rest = &advice.victims[..];
         for ((order, count), before) in advice.orders.iter().zip(freeing_before) {
             let victims = rest.split_off(..*count).expect("each order has its victims");
-            let (mut victims, scope) = (victims.iter().flatten().peekable(), order.scopes[0]);
+            let (mut victims, scope) = (victims.iter().flatten().peekable(), order.goal.scope());
             let is_due = |this: &Self, cx: &Context, slot| match order.goal {
-                Goal::Room(wanted) => {
+                Goal::Room(_, wanted) => {
                     let short = before.plus(wanted).less(this.freeing(scope));
                     let is_covered =
                         order.effort != Effort::Usual || cx.catalog.record(slot).footprint() <= this.debt(scope);
                     short.extents > 0 || short.bytes > 0 && is_covered
                 }
-                Goal::RecordLimit => this.records_over_limit(cx) > 0,
+                Goal::RecordLimit => {
+                    let is_by_share = matches!(order.scopes[0], Scope::Tenant(_));
+                    this.records_over_limit(cx) > 0
+                        && (!is_by_share || this.has_records_to_give(cx.catalog, cx.catalog.record(slot).tenant))
+                }
             };
             while let Some(&slot) = victims.next_if(|&&slot| is_due(self, cx, slot)) {
                 let before = self.freeing(scope);
@@ -190,12 +191,12 @@ impl Evictions {
                 let freed = self.freeing(scope).less(before).bytes;
                 self.debts.entry(scope).and_modify(|debt| *debt = debt.saturating_sub(freed));
             }
-            if matches!(order.goal, Goal::Room(wanted) if before.plus(wanted).less(self.freeing(scope)).bytes == 0) {
+            if matches!(order.goal, Goal::Room(_, wanted) if before.plus(wanted).less(self.freeing(scope)).bytes == 0) {
                 self.forgive(scope);
             }
             let is_all_taken = victims.peek().is_none();
             victims.rev().filter(|slot| !self.victims.contains(slot)).for_each(|&slot| cx.ranking.put_back(slot));
-            if let Scope::Tenant(tenant) = order.scopes[0]
+            if let Scope::Tenant(tenant) = scope
                 && *count == order.most_victims
                 && is_all_taken
             {
@@ -207,7 +208,7 @@ impl Evictions {
     /// Evicts this much and returns true, or else evicts nothing that can be read. The put must have found the policy at hand.
     pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
         let wanted = match scope {
-            Scope::Tenant(_) => self.evict_departed_bytes(cx.catalog, scope, wanted),
+            Scope::Tenant(tenant) => self.evict_departed_bytes(cx.catalog, tenant, wanted),
             _ => self.drop_spares(cx, scope, wanted),
         };
         if wanted == Amount::NONE {
@@ -258,6 +259,7 @@ impl Evictions {
         self.victims.insert(slot).then(|| {
             let (record, home) = (catalog.record(slot), catalog.namespace_of(slot));
             self.freeing_records += limits::counted_records(record);
+            *self.freeing_records_of.entry(record.tenant).or_default() += limits::counted_records(record);
             for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
                 let freeing = self.freeing.entry(scope).or_default();
                 *freeing = freeing.plus(Amount::of(record));
@@ -271,6 +273,7 @@ impl Evictions {
         let was_victim = self.victims.remove(&slot);
         if was_victim {
             self.freeing_records -= limits::counted_records(record);
+            *self.freeing_records_of.entry(record.tenant).or_default() -= limits::counted_records(record);
             for scope in [Scope::Namespace(home), Scope::Tenant(record.tenant)] {
                 self.freeing.entry(scope).and_modify(|freeing| *freeing = freeing.less(Amount::of(record)));
             }
@@ -302,19 +305,25 @@ impl Evictions {
         self.surplus.end_batch(cx);
     }
 
-    pub fn review(&mut self, cx: &mut Context) {
+    pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces) {
         if self.record_search == RecordSearch::Resting {
             self.record_search = RecordSearch::Drawn;
         }
-        self.over_share = OverShare::find(cx);
+        self.shares.review(cx, namespaces);
         self.growing.review(cx.now);
         self.departed.review(cx);
         self.review_quotas(cx);
     }
 
+    pub fn inserted(&mut self, catalog: &Catalog, slot: Slot) {
+        self.shares.count(catalog.namespace_of(slot), catalog.record(slot), Amount::plus);
+        self.departed.inserted(catalog, catalog.record(slot));
+    }
+
     /// A record has gone, for any cause. Returns whether it was a victim.
     pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) -> bool {
         self.surplus.removed(catalog, removal);
+        self.shares.count(removal.namespace, &removal.record, Amount::less);
         self.unmark_victim(removal.slot, removal.namespace, &removal.record)
     }
 

@@ -1,13 +1,15 @@
 //! The records of [departed](crate::departures) disks can't be read, but count toward quotas and the record limit. So they
 //! are the first to go there, unless they are pinned.
+//!
+//! A copy that its object still lacks a stand-in for stays. It holds the place in those limits that the repair will need.
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Slot};
+use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Record, Slot, TenantNumber};
 use rustc_hash::FxHashMap;
 
 use super::{Amount, Evictions};
-use crate::{context::Context, departures::departed, ranking::Scope};
+use crate::{context::Context, departures::departed};
 
 /// One scan of a disk finds this many at most.
 const RECORDS_PER_SCAN: usize = 1 << 14;
@@ -16,13 +18,21 @@ const RECORDS_PER_SCAN: usize = 1 << 14;
 pub(super) struct Departed {
     /// Those that hold records, as of the last review.
     disks: BTreeSet<NamespaceNumber>,
-    searches: FxHashMap<Scope, Search>,
+    searches: FxHashMap<Sought, Search>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Sought {
+    Any,
+    Of(TenantNumber),
+    /// Only those that have their stand-ins.
+    Extra,
 }
 
 struct Search {
-    /// The disks that may hold more of the scope's records. The last is the one that `found` lies on.
+    /// The disks that may hold more of what is sought.
     disks: Vec<NamespaceNumber>,
-    found: Vec<CopyName>,
+    found: Vec<(NamespaceNumber, CopyName)>,
 }
 
 impl Departed {
@@ -44,12 +54,36 @@ impl Departed {
         self.searches.clear();
     }
 
-    fn next(&mut self, catalog: &Catalog, scope: Scope, can_go: impl Fn(Slot) -> bool) -> Option<Slot> {
-        if self.disks.is_empty() {
+    /// If the new record is a stand-in, the copy that it stands in for may go from now on.
+    pub(super) fn inserted(&mut self, catalog: &Catalog, record: &Record) {
+        let Some(search) = self.searches.get_mut(&Sought::Extra).filter(|_| catalog.has_extra_copies(record)) else {
+            return;
+        };
+        for slot in catalog.copies_in(record.tenant, record.key) {
+            let copy = CopyName { name: catalog.name_of(slot), copy: catalog.record(slot).copy_id() };
+            search.found.extend(self.disks.get(&catalog.namespace_of(slot)).map(|&home| (home, copy)));
+        }
+        if search.found.len() > 2 * RECORDS_PER_SCAN {
+            self.searches.remove(&Sought::Extra);
+        }
+    }
+
+    fn next(&mut self, catalog: &Catalog, sought: Sought, is_victim: impl Fn(Slot) -> bool) -> Option<Slot> {
+        if self.disks.is_empty() || sought == Sought::Extra && catalog.extra_records() == 0 {
             return None;
         }
-        let tenant = if let Scope::Tenant(number) = scope { Some(number) } else { None };
-        let search = self.searches.entry(scope).or_insert_with(|| {
+        let has_departed =
+            |home| self.disks.contains(&home) && catalog.get_namespace(home).is_some_and(|it| it.mounted.is_dormant());
+        let can_go = |slot| {
+            let record = catalog.record(slot);
+            let is_extra = || catalog.has_extra_copies(record) && catalog.is_surplus(slot, |other| !is_victim(other));
+            let is_gone = |other| is_victim(other) || has_departed(catalog.namespace_of(other));
+            let needs_no_repair =
+                || record.copies_asked() == 1 || catalog.copies_in(record.tenant, record.key).all(is_gone);
+            !is_victim(slot) && !record.is_pinned() && (sought != Sought::Extra && needs_no_repair() || is_extra())
+        };
+        let tenant = if let Sought::Of(number) = sought { Some(number) } else { None };
+        let search = self.searches.entry(sought).or_insert_with(|| {
             // Those that left last are the likeliest to return.
             let mut disks = Vec::from_iter(self.disks.iter().copied());
             disks.sort_by_key(|&it| {
@@ -58,45 +92,43 @@ impl Departed {
             Search { disks, found: Vec::new() }
         });
         loop {
+            while let Some((home, copy)) = search.found.pop() {
+                if let Some(slot) = catalog.find_copy(home, copy).filter(|&slot| has_departed(home) && can_go(slot)) {
+                    return Some(slot);
+                }
+            }
             let &home = search.disks.last()?;
-            let may_hold_some = catalog.get_namespace(home).is_some_and(|disk| {
-                let is_anothers =
-                    disk.mounted.owner.zip(tenant).is_some_and(|(owner, it)| owner != catalog.tenant(it).id);
-                disk.mounted.is_dormant() && !is_anothers
-            });
-            if may_hold_some && search.found.is_empty() {
+            let is_anothers = |(owner, it)| owner != catalog.tenant(it).id;
+            if has_departed(home) && !catalog.namespace(home).mounted.owner.zip(tenant).is_some_and(is_anothers) {
                 let frozen = catalog.freeze(home);
                 let records =
                     frozen.records().filter(|(slot, it)| tenant.is_none_or(|own| own == it.tenant) && can_go(*slot));
-                search.found.extend(records.take(RECORDS_PER_SCAN).map(|(_, record)| frozen.name_of(record)));
+                search.found.extend(records.take(RECORDS_PER_SCAN).map(|(_, record)| (home, frozen.name_of(record))));
             }
-            match search.found.pop().filter(|_| may_hold_some) {
-                Some(copy) => match catalog.find_copy(home, copy) {
-                    Some(slot) if can_go(slot) => return Some(slot),
-                    _ => {}
-                },
-                None => {
-                    search.disks.pop();
-                    search.found.clear();
-                }
+            if search.found.is_empty() {
+                search.disks.pop();
             }
         }
     }
 }
 
 impl Evictions {
-    /// Evicts one copy on a departed disk from a tenant or from the cluster, and gives what that frees.
-    pub(super) fn evict_departed(&mut self, catalog: &Catalog, scope: Scope) -> Option<Amount> {
-        let can_go = |slot| !self.victims.contains(&slot) && !catalog.record(slot).is_pinned();
-        let slot = self.departed.next(catalog, scope, can_go)?;
+    /// Evicts one copy on a departed disk, and gives what that frees.
+    pub(super) fn evict_departed(&mut self, catalog: &Catalog, sought: Sought) -> Option<Amount> {
+        let slot = self.departed.next(catalog, sought, |slot| self.victims.contains(&slot))?;
         self.add_victim(catalog, slot);
         Some(Amount::of(catalog.record(slot)))
     }
 
     /// The same, until this many bytes of the tenant's are being freed. Gives what is still missing.
-    pub(super) fn evict_departed_bytes(&mut self, catalog: &Catalog, scope: Scope, mut missing: Amount) -> Amount {
+    pub(super) fn evict_departed_bytes(
+        &mut self,
+        catalog: &Catalog,
+        tenant: TenantNumber,
+        mut missing: Amount,
+    ) -> Amount {
         while missing != Amount::NONE
-            && let Some(freed) = self.evict_departed(catalog, scope)
+            && let Some(freed) = self.evict_departed(catalog, Sought::Of(tenant))
         {
             missing = missing.less(freed);
         }

@@ -4,10 +4,13 @@
 use std::mem;
 
 use kvkeep_catalog::{Catalog, Record, Slot, TenantNumber, table_records};
-use kvkeep_protocol::{Few, TenantId};
+use kvkeep_protocol::{
+    Few, TenantId,
+    probe::{self, Guard},
+};
 use rand::Rng;
 
-use super::{Amount, Effort, Evictions};
+use super::{Amount, Effort, Evictions, departed::Sought, order, shares::Limit};
 use crate::{
     context::Context,
     primary::room::queue::Line,
@@ -36,13 +39,15 @@ const MAX_BATCH: u64 = 64;
 const RECORDS_PER_VICTIM_OF_BATCH: u64 = 8192;
 
 /// Where the record limit's next victims are sought. A search that finds none leads to the next.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum RecordSearch {
-    /// On a few disks, which may happen to hold only pins.
+    /// In the tenant that is furthest over its share, or else on a few disks, which may happen to hold only pins.
     Drawn,
+    /// While some tenant is over its share, this and the next leave out those that are within theirs.
     Everywhere,
     /// In saves under way too.
     LastResort,
+    InEveryTenant,
     /// Until the next round. Asking the policy again at once would only keep both threads spinning.
     Resting,
 }
@@ -53,6 +58,7 @@ impl RecordSearch {
             _ if has_found => Self::Drawn,
             Self::Drawn => Self::Everywhere,
             Self::Everywhere if is_awaited => Self::LastResort,
+            Self::LastResort => Self::InEveryTenant,
             _ => Self::Resting,
         }
     }
@@ -125,6 +131,10 @@ fn counted(cx: &Context) -> u64 {
     cx.catalog.counted_records().max(for_tables.map_or(0, |records| records + cx.catalog.records()))
 }
 
+fn with_extra_copies(cx: &Context) -> u64 {
+    counted(cx) + cx.catalog.extra_records()
+}
+
 /// What the records and the copies under way may come to.
 fn most_records(cx: &Context) -> u64 {
     cx.config.max_records.saturating_add(MAX_OVERDRAFT.min(cx.config.max_records / RECORD_OVERDRAFT))
@@ -135,7 +145,7 @@ pub(in crate::primary) fn records_in_hand(cx: &Context) -> u64 {
     most_records(cx) - record_line(cx)
 }
 
-fn record_line(cx: &Context) -> u64 {
+pub(super) fn record_line(cx: &Context) -> u64 {
     cx.config.max_records - cx.config.max_records / RECORD_HEADROOM
 }
 
@@ -191,7 +201,8 @@ impl Evictions {
         let catalog = cx.catalog;
         let under_way = |it| self.reserved(it) + self.reserved_for_spares.get(&it).unwrap_or(&0);
         let fits = |it| catalog.tenant(it).used + under_way(it) + charge.bytes <= spare_line(quota(catalog, it));
-        charge.tenant.is_none_or(fits) && catalog.records() + self.reserved_records + charge.records <= record_line(cx)
+        charge.tenant.is_none_or(fits)
+            && with_extra_copies(cx) + self.reserved_records + charge.records <= record_line(cx)
     }
 
     pub fn charge(&mut self, charge: Charge) {
@@ -245,22 +256,23 @@ impl Evictions {
             let spares = self.freeing(scope).bytes - freeing;
             self.evict_departed_bytes(
                 catalog,
-                scope,
+                number,
                 over(self, catalog.counted_bytes(number) + spares, quota_line(quota)),
             );
             let over = |used: u64, limit| over(self, used + spares, limit);
-            match [quota, quota_line(quota)].map(|limit| over(catalog.counted_bytes(number), limit)) {
-                [Amount::NONE, short] => self.evict_ahead(cx, scope, short, most),
-                [excess, _] => self.evict_up_to(cx, scope, excess, most, Effort::LastResort),
-            }
+            let (wanted, effort) = match [quota, quota_line(quota)].map(|it| over(catalog.counted_bytes(number), it)) {
+                [Amount::NONE, short] => (self.covered_by_debt(scope, short), Effort::Usual),
+                [excess, _] => (excess, Effort::LastResort),
+            };
+            order(cx, Order { scopes: [scope].into(), goal: Goal::Room(scope, wanted), most_victims: most, effort });
         }
-        // Hidden copies whose objects have stand-ins count here, though toward no limit. So they can't pile up.
-        let line = record_line(cx);
-        let is_over = |this: &Self| catalog.records() - this.victims.len() as u64 > line;
-        if is_over(self) && self.unswept.holds_up(catalog, Scope::Cluster) {
+        // Extra copies count toward no limit. So that they can't pile up, they push out other extra copies, and only those.
+        let is_over = |this: &Self, cx: &Context| with_extra_copies(cx) > record_line(cx) + this.freeing_records;
+        if is_over(self, cx) && self.unswept.holds_up(catalog, Scope::Cluster) {
             return;
         }
-        while is_over(self) && (self.drop_any_spare(cx) || self.evict_departed(catalog, Scope::Cluster).is_some()) {}
+        while is_over(self, cx) && (self.drop_any_spare(cx) || self.evict_departed(catalog, Sought::Extra).is_some()) {}
+        while self.records_over_limit(cx) > 0 && self.evict_departed(catalog, Sought::Any).is_some() {}
         if self.record_search != RecordSearch::Resting {
             self.keep_to_record_limit(cx, most);
         }
@@ -287,11 +299,16 @@ impl Evictions {
             scopes,
             goal: Goal::RecordLimit,
             most_victims: most_victims as usize,
-            effort: if search == RecordSearch::LastResort { Effort::LastResort } else { Effort::Usual },
+            effort: if search <= RecordSearch::Everywhere { Effort::Usual } else { Effort::LastResort },
         };
-        let everywhere = (search != RecordSearch::Drawn).then_some(Scope::Cluster);
-        if let Some(scope) = self.over_share.of_records.map(Scope::Tenant).or(everywhere) {
-            return cx.ranking.order(order(Few::from_elem(scope, 1), wanted));
+        let scopes = match (search, self.furthest_over(catalog, Limit::Records).first().copied()) {
+            (RecordSearch::Drawn, tenant) => tenant.map(|it| Few::from([Scope::Tenant(it)])),
+            (_, Some(tenant)) if probe::broken(Guard::SearchWidens) => Some([Scope::Tenant(tenant)].into()),
+            (RecordSearch::InEveryTenant, _) | (_, None) => Some([Scope::Cluster].into()),
+            (_, Some(_)) => Some(self.all_with_records_to_give(catalog)),
+        };
+        if let Some(scopes) = scopes {
+            return cx.ranking.order(order(scopes, wanted));
         }
         for _ in 0..wanted.div_ceil(batch) {
             let mut draw = || catalog.namespace_of(Slot(cx.out.rng.random_range(0..catalog.slot_limit())));

@@ -1,47 +1,241 @@
-//! A quota is a share of the nodes' bytes, and stands for the same share of their index slots and of the record limit.
+//! A quota stands for a share of the nodes' bytes, of their index slots and of the record limit.
 //!
-//! Small objects use those up long before the bytes. So while a tenant holds more than its share of them, it alone
-//! gives up objects when they run short.
+//! A tenant may use more while nobody else needs it. When one of the three runs short, the tenants that are furthest over
+//! their shares of it give up objects first.
+//!
+//! Disks evict before they are quite full, and so before anyone need be over a share. If quotas divide the disks, the tenants that
+//! are saving give up that margin, and not those that are idle.
 
-use kvkeep_catalog::{Tenant, TenantNumber};
+use std::{cmp::Reverse, mem};
 
-use crate::context::Context;
+use kvkeep_catalog::{ByTenant, Catalog, NamespaceNumber, Record, TenantNumber};
+use kvkeep_namespace::{Namespaces, Visibility};
+use kvkeep_protocol::{
+    Few, TenantId,
+    mount::Health,
+    probe::{self, Guard},
+};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-/// The tenants that are furthest over their shares, if any is.
-#[derive(Default)]
-pub(in crate::primary) struct OverShare {
-    pub of_slots: Option<TenantNumber>,
-    pub of_records: Option<TenantNumber>,
+use super::{Amount, Evictions, limits::record_line};
+use crate::{context::Context, ranking::Scope};
+
+/// Bounds the work of one search, however many tenants there are.
+const MAX_SUSPECTS: usize = 32;
+/// Disks keep 5% free, and puts under way may hold as much again. So some tenant holds this part of its share when they evict.
+const MOST: f64 = 0.85;
+/// A tenant that is saving gives up the margin until it is down to this part of its share.
+const LEAST: f64 = 0.5;
+
+/// Why a tenant should give up objects. The greatest goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Excess {
+    /// It is idle, and holds this much over [`MOST`] of its share.
+    Margin(u64),
+    /// It is saving, and holds this much over [`LEAST`] of its share.
+    MarginWhileSaving(u64),
+    /// It holds this much over its share, or while saving over [`MOST`] of it.
+    Over(u64),
 }
 
-/// What a byte of quota stands for.
-struct Shares {
-    slots: f64,
-    records: f64,
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Limit {
+    Bytes,
+    Slots,
+    Records,
+}
+
+#[derive(Default)]
+pub(super) struct Shares {
+    /// By [`Limit`], what a byte of quota stands for.
+    per_byte: [f64; 3],
+    /// Whether the quotas fit the disks, and tenants with none hold next to nothing.
+    do_quotas_divide: bool,
+    node_bytes: u64,
+    lent_bytes: FxHashMap<TenantId, u64>,
+    /// The disks that are lent or take no puts. Neither their room nor their records count toward shares of the nodes.
+    left_out: FxHashSet<NamespaceNumber>,
+    held_there: ByTenant,
+    /// The tenants that have saved in this round, and in the last.
+    saving: [FxHashSet<TenantNumber>; 2],
+    /// By [`Limit`].
+    suspects: [Suspects; 3],
+}
+
+/// Some tenants that may be over a share.
+#[derive(Default)]
+struct Suspects {
+    tenants: Vec<TenantNumber>,
+    /// Whether no other is.
+    are_all: bool,
+    /// Whether all tenants have been looked at in this round.
+    is_fresh: bool,
+}
+
+fn numbers(catalog: &Catalog) -> impl Iterator<Item = TenantNumber> + use<> {
+    (0..=u16::MAX).map(TenantNumber).take(catalog.tenants().len())
 }
 
 impl Shares {
-    fn of(cx: &Context) -> Self {
-        let disks =
-            cx.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none() && !it.is_dormant());
-        let (mut bytes, mut slots) = (0.0, 0.0);
-        for geometry in disks.map(|mounted| mounted.disk.geometry) {
-            bytes += geometry.data.length as f64;
-            slots += geometry.max_extents as f64;
+    pub(super) fn review(&mut self, cx: &Context, namespaces: &Namespaces) {
+        let (catalog, mut in_service) = (cx.catalog, Amount::NONE);
+        self.node_bytes = 0;
+        self.lent_bytes.clear();
+        for (number, namespace) in namespaces.iter() {
+            let mounted = &catalog.namespace(number).mounted;
+            let is_away = mounted.is_dormant() || matches!(namespace.visibility(), Visibility::Hidden);
+            let takes_puts = !is_away && !mounted.draining && namespace.health != Health::ReadOnly;
+            self.set_left_out(catalog, number, mounted.owner.is_some() || !takes_puts);
+            let size = Amount { bytes: mounted.disk.geometry.data.length, extents: mounted.disk.geometry.max_extents };
+            match mounted.owner {
+                Some(owner) => *self.lent_bytes.entry(owner).or_default() += size.bytes,
+                None if mounted.is_witness_only() => {}
+                None => {
+                    self.node_bytes += size.bytes;
+                    in_service = in_service.plus(if takes_puts { size } else { Amount::NONE });
+                }
+            }
         }
-        Self { slots: slots / bytes, records: cx.config.max_records as f64 / bytes }
+
+        let (mut quotas, mut without_quota, mut room) = (0.0, 0.0, in_service);
+        for number in numbers(catalog) {
+            match self.quota(catalog, number) {
+                Some(quota) => quotas += quota as f64,
+                None => without_quota += catalog.counted_bytes(number) as f64,
+            }
+            room = room.less(self.on_nodes(catalog, number).less(self.counted_on_nodes(catalog, number)));
+        }
+        let (claimed, all_bytes) = (quotas + without_quota, self.node_bytes + self.lent_bytes.values().sum::<u64>());
+        self.do_quotas_divide = quotas <= all_bytes as f64 && without_quota <= all_bytes as f64 / 100.0;
+        // The tenants share the loss of the disks that are away. If they claim more than all, the policy chooses among them.
+        let of_nodes = claimed.clamp(in_service.bytes as f64, self.node_bytes as f64).max(1.0);
+        let of_records = quotas.max(in_service.bytes as f64).max(1.0);
+        self.per_byte =
+            [room.bytes as f64 / of_nodes, room.extents as f64 / of_nodes, record_line(cx) as f64 / of_records];
+        self.saving = [FxHashSet::default(), mem::take(&mut self.saving[0])];
+        self.suspects.iter_mut().for_each(|suspects| suspects.is_fresh = false);
+    }
+
+    fn set_left_out(&mut self, catalog: &Catalog, disk: NamespaceNumber, is_left_out: bool) {
+        let has_changed = if is_left_out { self.left_out.insert(disk) } else { self.left_out.remove(&disk) };
+        if has_changed {
+            let step = if is_left_out { Amount::plus } else { Amount::less };
+            catalog.held_on(disk).for_each(|(tenant, held)| self.held_there.count(tenant, held, step));
+        }
+    }
+
+    /// A record has come or gone.
+    pub(super) fn count(&mut self, home: NamespaceNumber, record: &Record, step: fn(Amount, Amount) -> Amount) {
+        if self.left_out.contains(&home) {
+            self.held_there.count(record.tenant, Amount::of(record), step);
+        }
+    }
+
+    pub(super) fn saw_save(&mut self, tenant: TenantNumber) {
+        self.saving[0].insert(tenant);
+        for suspects in self.suspects.iter_mut().filter(|it| !it.tenants.contains(&tenant)) {
+            if suspects.tenants.len() == MAX_SUSPECTS {
+                suspects.tenants.pop();
+                suspects.are_all = false;
+            }
+            suspects.tenants.push(tenant);
+        }
+    }
+
+    /// As far as there are disks for it. Otherwise one boundless quota would leave the others no share.
+    fn quota(&self, catalog: &Catalog, tenant: TenantNumber) -> Option<u64> {
+        let tenant = catalog.tenant(tenant);
+        Some(tenant.quota?.min(self.node_bytes + self.lent_bytes.get(&tenant.id).unwrap_or(&0)))
+    }
+
+    fn on_nodes(&self, catalog: &Catalog, tenant: TenantNumber) -> Amount {
+        catalog.held_by(tenant).less(self.held_there.of(tenant))
+    }
+
+    /// Spares and stand-ins count toward no share. They take from the room that is shared out.
+    fn counted_on_nodes(&self, catalog: &Catalog, tenant: TenantNumber) -> Amount {
+        self.on_nodes(catalog, tenant).less(catalog.extra_of(tenant))
+    }
+
+    fn of(&self, catalog: &Catalog, tenant: TenantNumber, limit: Limit) -> Option<u64> {
+        Some((self.quota(catalog, tenant)? as f64 * self.per_byte[limit as usize]) as u64)
     }
 }
 
-impl OverShare {
-    pub(super) fn find(cx: &Context) -> Self {
-        let shares = Shares::of(cx);
-        let furthest_over = |share: f64| {
-            let excess =
-                |(number, tenant): (_, &Tenant)| Some((number, tenant.records as f64 - share * tenant.quota? as f64));
-            let excesses = (0..=u16::MAX).map(TenantNumber).zip(cx.catalog.tenants()).filter_map(excess);
-            excesses.filter(|&(_, excess)| excess > 0.0).max_by(|a, b| a.1.total_cmp(&b.1)).map(|(number, _)| number)
+/// Who gives up room on one disk.
+#[derive(Default)]
+pub(in crate::primary) struct OverShare {
+    /// Those of the tenants that are over their shares, the furthest first.
+    pub scopes: Few<Scope>,
+    /// Whether the writer's is the last of them. It then has no claim on anyone else's room.
+    pub has_writer: bool,
+}
+
+impl Evictions {
+    /// Victims do not count, and nor do pinned records, since their tenant can't give those up.
+    fn past_share(&self, catalog: &Catalog, tenant: TenantNumber, limit: Limit) -> Option<Excess> {
+        let share = self.shares.of(catalog, tenant, limit)?;
+        let on_nodes = || self.shares.counted_on_nodes(catalog, tenant).less(self.freeing(Scope::Tenant(tenant)));
+        let (held, share) = match limit {
+            Limit::Bytes => (on_nodes().bytes, share),
+            Limit::Slots => (on_nodes().extents, share),
+            Limit::Records => {
+                let (pins, freeing) = (catalog.pinned_by(tenant), self.freeing_records_of.get(&tenant).unwrap_or(&0));
+                let pinned = if probe::broken(Guard::SearchWidens) { 0 } else { pins.records + pins.tables };
+                (catalog.counted_records_of(tenant).saturating_sub(*freeing), share.max(pinned))
+            }
         };
-        Self { of_slots: furthest_over(shares.slots), of_records: furthest_over(shares.records) }
+        let past = |part: f64| held.checked_sub((share as f64 * part) as u64).filter(|&excess| excess > 0);
+        if limit == Limit::Records || !self.shares.do_quotas_divide {
+            past(1.0).map(Excess::Over)
+        } else if self.shares.saving.iter().any(|round| round.contains(&tenant)) {
+            past(MOST).map(Excess::Over).or(past(LEAST).map(Excess::MarginWhileSaving))
+        } else {
+            past(1.0).map(Excess::Over).or(past(MOST).map(Excess::Margin))
+        }
+    }
+
+    /// The tenants that are furthest over their shares, in that order. It is empty only if none is.
+    pub(super) fn furthest_over(&mut self, catalog: &Catalog, limit: Limit) -> &[TenantNumber] {
+        let mut suspects = mem::take(&mut self.shares.suspects[limit as usize]);
+        let ranked = |tenant| Some((Reverse(self.past_share(catalog, tenant, limit)?), tenant));
+        let mut over = Vec::from_iter(suspects.tenants.drain(..).filter_map(ranked));
+        if !suspects.is_fresh || over.is_empty() && !suspects.are_all {
+            over = numbers(catalog).filter_map(ranked).collect();
+            (suspects.is_fresh, suspects.are_all) = (true, over.len() <= MAX_SUSPECTS);
+        }
+        over.sort_unstable();
+        suspects.tenants.extend(over.into_iter().take(MAX_SUSPECTS).map(|(_, tenant)| tenant));
+        self.shares.suspects[limit as usize] = suspects;
+        &self.shares.suspects[limit as usize].tenants
+    }
+
+    /// For a disk that is `short` of bytes, or else of slots.
+    pub fn over_share(
+        &mut self,
+        catalog: &Catalog,
+        disk: NamespaceNumber,
+        short: Amount,
+        writer: Option<TenantId>,
+    ) -> OverShare {
+        if short == Amount::NONE || catalog.namespace(disk).mounted.owner.is_some() {
+            return OverShare::default();
+        }
+        let writer = writer.and_then(|id| catalog.tenant_number(id)).filter(|&it| catalog.tenant(it).quota.is_some());
+        writer.into_iter().for_each(|writer| self.shares.saw_save(writer));
+        let limit = if short.bytes > 0 { Limit::Bytes } else { Limit::Slots };
+        let over = self.furthest_over(catalog, limit);
+        let writers_place = over.iter().position(|&tenant| Some(tenant) == writer);
+        let ahead = over.iter().copied().take(writers_place.map_or(usize::MAX, |place| place + 1));
+        OverShare { scopes: ahead.map(|it| Scope::TenantOn(disk, it)).collect(), has_writer: writers_place.is_some() }
+    }
+
+    /// Whether the record limit may take this tenant's objects while another is over its share.
+    pub(super) fn has_records_to_give(&self, catalog: &Catalog, tenant: TenantNumber) -> bool {
+        catalog.tenant(tenant).quota.is_none() || self.past_share(catalog, tenant, Limit::Records).is_some()
+    }
+
+    pub(super) fn all_with_records_to_give(&self, catalog: &Catalog) -> Few<Scope> {
+        numbers(catalog).filter(|&it| self.has_records_to_give(catalog, it)).map(Scope::Tenant).collect()
     }
 }

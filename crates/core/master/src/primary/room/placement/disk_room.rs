@@ -41,6 +41,8 @@ pub(super) struct DiskRoom<'a> {
 /// Why a disk can't make the room. The last of these that any disk gives decides the answer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Lack {
+    /// The writer is over its share, and only tenants within theirs could make the room.
+    OwnVictims,
     Victims,
     /// Puts under way or victims that are leaving hold it.
     NotYet,
@@ -48,29 +50,46 @@ enum Lack {
     Windows,
 }
 
+/// Whose objects a disk may evict.
+#[derive(Clone, Copy)]
+enum Whose {
+    Only(TenantNumber),
+    /// Those of the tenants that are over their shares, and then anyone's, unless the writer is one of them.
+    ByShares,
+    /// In the same order, for when no disk has the writer's.
+    Anyones,
+}
+
 impl DiskRoom<'_> {
     /// Evicts on the first disk, from `first` on, that can give up enough.
     pub fn make(&mut self, cx: &mut Context, first: NamespaceNumber, earlier: Option<Step>) -> Result<Step, Unplaced> {
         let (search, need) = (self.search, self.search.need);
-        let only_of = match search.is_room_disputed(first) {
-            true => Some(cx.catalog.tenant_number(need.name.tenant).ok_or(Reserved::Declined)?),
-            false => None,
+        let whose = match search.is_room_disputed(first) {
+            true => Whose::Only(cx.catalog.tenant_number(need.name.tenant).ok_or(Reserved::Declined)?),
+            false => Whose::ByShares,
         };
         for effort in [Effort::Usual, Effort::LastResort] {
-            let (mut lack, mut tried) = (Lack::Victims, 0);
+            let (mut lack, mut tried, mut of_others) = (Lack::Victims, 0, Vec::new());
             for home in search.evicting_from(first) {
                 // Disks that are mostly pinned seldom take their turn, and so gather at the front.
                 tried += usize::from(!is_mostly_pinned(cx.catalog.namespace(home)));
                 if tried > DISKS_TRIED {
                     break;
                 }
-                match self.make_on(cx, home, earlier.filter(|step| step.home == home), only_of, effort)? {
+                match self.make_on(cx, home, earlier.filter(|step| step.home == home), whose, effort)? {
+                    Ok(step) => return Ok(step),
+                    Err(Lack::OwnVictims) => of_others.push(home),
+                    Err(here) => lack = lack.max(here),
+                }
+            }
+            for home in of_others {
+                match self.make_on(cx, home, earlier.filter(|step| step.home == home), Whose::Anyones, effort)? {
                     Ok(step) => return Ok(step),
                     Err(here) => lack = lack.max(here),
                 }
             }
             if let Some(home) = self.could_move_pins
-                && let Ok(step) = self.make_on(cx, home, earlier.filter(|step| step.home == home), only_of, effort)?
+                && let Ok(step) = self.make_on(cx, home, earlier.filter(|step| step.home == home), whose, effort)?
             {
                 return Ok(step);
             }
@@ -78,10 +97,10 @@ impl DiskRoom<'_> {
                 Lack::Windows => return Err(Reserved::Declined.into()),
                 Lack::BesidePins => return Err(Reserved::Refused(NoRoom::Pinned).into()),
                 Lack::NotYet => return Err(Wait::Turn(self.line(cx, first)).into()),
-                Lack::Victims => {}
+                Lack::OwnVictims | Lack::Victims => {}
             }
         }
-        Err(if only_of.is_some() { Reserved::Declined } else { Reserved::Refused(NoRoom::Pinned) }.into())
+        Err(if matches!(whose, Whose::Only(_)) { Reserved::Declined } else { Reserved::Refused(NoRoom::Pinned) }.into())
     }
 
     /// A put holds up its whole pool only if the next room on any disk would do for it.
@@ -97,7 +116,7 @@ impl DiskRoom<'_> {
         cx: &mut Context,
         home: NamespaceNumber,
         earlier: Option<Step>,
-        only_of: Option<TenantNumber>,
+        whose: Whose,
         effort: Effort,
     ) -> Result<Result<Step, Lack>, Unplaced> {
         let (search, bytes, scope) = (self.search, self.search.need.bytes, Scope::Namespace(home));
@@ -139,7 +158,7 @@ impl DiskRoom<'_> {
             return Err(Wait::Policy(self.line(cx, home)).into());
         }
         if needs_windows {
-            if step.has_windows || only_of.is_some() {
+            if step.has_windows || matches!(whose, Whose::Only(_)) {
                 return Err(Reserved::Declined.into());
             }
             if bytes + logged.usage.pinned.bytes > geometry.data.length {
@@ -150,13 +169,14 @@ impl DiskRoom<'_> {
                 None => Err(if being_written > 0 { Lack::NotYet } else { Lack::Windows }),
             });
         }
-        let over_share = self.evictions.over_share.of_slots.filter(|_| wanted.bytes == 0 && only_of.is_none());
-        let mut scopes = over_share
-            .map(Some)
-            .into_iter()
-            .chain([only_of])
-            .map(|it| it.map_or(scope, |it| Scope::TenantOn(home, it)));
-        let has_evicted = scopes.any(|scope| self.evictions.evict_all_of(cx, scope, wanted, effort));
+        let over =
+            self.evictions.over_share(cx.catalog, home, wanted, search.need.writer.and(Some(search.need.name.tenant)));
+        let (scopes, lack) = match whose {
+            Whose::Only(tenant) => ([Scope::TenantOn(home, tenant)].into(), lack),
+            Whose::ByShares if over.has_writer => (over.scopes, Lack::OwnVictims),
+            Whose::ByShares | Whose::Anyones => (over.scopes.into_iter().chain([scope]).collect(), lack),
+        };
+        let has_evicted = scopes.into_iter().any(|scope| self.evictions.evict_all_of(cx, scope, wanted, effort));
         Ok(if has_evicted { Ok(Step { has_evicted, ..step }) } else { Err(lack) })
     }
 

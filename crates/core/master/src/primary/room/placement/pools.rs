@@ -83,6 +83,8 @@ pub(in crate::primary) struct Debt {
     disk: NamespaceNumber,
     /// `None` while its pool has room.
     bytes: Option<u64>,
+    /// `None` for a copy between nodes.
+    writer: Option<TenantId>,
 }
 
 #[derive(Default)]
@@ -94,8 +96,8 @@ pub(super) struct Pools {
     /// Those that are no lenders, and have a disk that is not dormant.
     node_count: usize,
     pub racks: Racks,
-    /// The disks that copies have committed to, or in place of, since the last flush.
-    owing: BTreeSet<NamespaceNumber>,
+    /// The disks that copies have committed to, or in place of, since the last flush, each with its latest writer.
+    owing: BTreeMap<NamespaceNumber, Option<TenantId>>,
     /// That of the namespaces at the last refresh.
     version: Option<u64>,
     bytes_until_stale: u64,
@@ -210,18 +212,18 @@ impl Pools {
     pub fn debt(&self, disk: NamespaceNumber, need: &Need, has_evicted: bool) -> Debt {
         let halves = u64::from(need.writer.is_some()) + if has_evicted { 0 } else { 2 };
         let is_due = need.is_own(disk) || self.beside(disk).is_full;
-        Debt { disk, bytes: is_due.then_some(need.bytes / 2 * halves) }
+        Debt { disk, bytes: is_due.then_some(need.bytes / 2 * halves), writer: need.writer.and(Some(need.name.tenant)) }
     }
 
-    pub fn owe(&mut self, evictions: &mut Evictions, Debt { disk, bytes }: Debt) {
+    pub fn owe(&mut self, evictions: &mut Evictions, Debt { disk, bytes, writer }: Debt) {
         let Some(bytes) = bytes else { return evictions.forgive(Scope::Namespace(disk)) };
-        self.owing.insert(disk);
+        self.owing.insert(disk, writer);
         evictions.owe(Scope::Namespace(disk), bytes);
     }
 
     /// The ranges of puts under way count as free here, since those may yet store nothing.
     pub fn evict_ahead(&mut self, cx: &mut Context, namespaces: &Namespaces, evictions: &mut Evictions) {
-        for number in mem::take(&mut self.owing) {
+        for (number, writer) in mem::take(&mut self.owing) {
             let Some(logged) = cx.catalog.get_namespace(number) else { continue };
             if namespaces[number].writable(&logged.mounted).is_none() {
                 continue;
@@ -233,14 +235,14 @@ impl Pools {
                 extents: geometry.max_extents - geometry.max_extents / INDEX_HEADROOM,
             });
             if short != Amount::NONE && evictions.unswept.holds_up(cx.catalog, scope) {
-                self.owing.insert(number);
+                self.owing.insert(number, writer);
                 continue;
             }
             let is_deferred = short.extents == 0
                 && short.bytes > 0
                 && evictions.debt(scope) < cx.out.rng.random_range(0..=usage.bytes / DEFERRED_PART);
             if !is_deferred {
-                evictions.evict_ahead(cx, scope, short, usize::MAX);
+                evictions.evict_ahead(cx, number, short, writer);
             }
         }
     }

@@ -1,0 +1,148 @@
+//! With quotas that fit the disks, a tenant within its own loses nothing to another, and waits for no other's keeps.
+
+use super::*;
+
+fn set_quota(stage: &mut Stage, blocks: u64) {
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(blocks * 4096) });
+}
+
+fn hits_as(stage: &mut Stage, client: ConnectionId, keys: std::ops::Range<u128>) -> usize {
+    keys.filter(|&key| matches!(stage.find_as(client, key), Found::Hit(_))).count()
+}
+
+/// Each is read once, so that the policy would rather evict an idle tenant's objects.
+fn put_and_read(stage: &mut Stage, keys: std::ops::Range<u128>) {
+    for key in keys {
+        let put = stage.wanted(key, SMALL);
+        save_patiently(stage, BUSY, &put);
+        assert_eq!(hits_as(stage, BUSY, key..key + 1), 1);
+    }
+}
+
+#[test]
+fn keeps_past_their_tenants_share_of_the_records_stop_no_put() {
+    for has_grown in [false, true] {
+        let mut stage = one_disk(10_000, 1 << 16, |config| config.max_records = 500);
+        set_quota(&mut stage, 4000);
+        (0..100).for_each(|key| _ = stage.put(key));
+        let keep = Keep { keys: (0..100).map(Into::into).collect(), prefix: true, seconds: 3600, least_life_ms: 0 };
+        assert_eq!(stage.try_ask(CLIENT, Request::Keep(keep)), Some(Reply::Kept(vec![(Kept::Yes, 100)])));
+        if has_grown {
+            stage.add_disk(1.into(), 90_000 * 4096, 1 << 16)
+        } else {
+            set_quota(&mut stage, 200)
+        }
+        flood(&mut stage);
+        assert_eq!(stage.hits(0..100), 100);
+        assert!(hits_as(&mut stage, BUSY, 1000..3000) >= 390);
+    }
+}
+
+#[test]
+fn runs_within_a_quota_take_no_other_tenants_records() {
+    // With no time between them, the limit is reached within one of the primary's rounds.
+    for gap_ms in [0, 50] {
+        let mut stage = one_disk(100_000, 1 << 16, |config| config.max_records = 1000);
+        set_quota(&mut stage, 40_000);
+        give_busy_a_quota(&mut stage, 40_000);
+        (0..300).for_each(|key| _ = stage.put(key));
+        stage.pass_ms(100);
+        for first in (1000..21_000u128).step_by(100) {
+            let (object, keys) = (u128::from(stage.fresh()).into(), (first..first + 100).map(Into::into).collect());
+            let blocks = Blocks { object, block_size: 100, first: 0, keys };
+            stage.save(BUSY, &Reserve::new(vec![Wanted::new(&blocks, blocks.shape().footprint(), None)], 1000));
+            assert_eq!(hits_as(&mut stage, BUSY, first..first + 1), 1);
+            stage.pass_ms(gap_ms);
+        }
+        assert_eq!(stage.hits(0..300), 300);
+        assert!(stage.master.catalog().counted_records() >= 950, "it may use what nobody else does");
+    }
+}
+
+#[test]
+fn a_lender_within_its_quota_takes_no_other_tenants_records() {
+    let mut stage = one_disk(10_000, 1 << 16, |config| config.max_records = 500);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 10_000 * 4096, 1 << 16);
+    set_quota(&mut stage, 10_000);
+    give_busy_a_quota(&mut stage, 10_000);
+    (0..200).for_each(|key| put_as(&mut stage, BUSY, key, 1));
+    for key in 1000..3000 {
+        let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+        save_patiently(&mut stage, CLIENT, &own);
+    }
+    assert_eq!((hits_as(&mut stage, BUSY, 0..200), stage.hits(1000..3000)), (200, 300));
+}
+
+#[test]
+fn records_on_a_lent_disk_take_no_share_of_the_nodes_slots() {
+    let (mut stage, quiet) = (one_disk(10_000, 500, |_| {}), ConnectionId(6));
+    stage.master.connected(quiet, Principal::Tenant(TenantId::of("quiet")));
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 10_000 * 4096, 1 << 16);
+    set_quota(&mut stage, 3000);
+    give_busy_a_quota(&mut stage, 3000);
+    for key in 0..1500 {
+        let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+    (0..100).for_each(|key| put_as(&mut stage, quiet, key, 1));
+    flood(&mut stage);
+    assert_eq!((hits_as(&mut stage, quiet, 0..100), stage.hits(0..1500)), (100, 1500));
+}
+
+fn four_nodes(quiet_quota: u64, busy_quota: u64) -> Stage {
+    let mut stage = one_disk(500, 1 << 16, |_| {});
+    (1..4u128).for_each(|disk| stage.add_disk(disk.into(), 500 * 4096, 1 << 16));
+    set_quota(&mut stage, quiet_quota);
+    give_busy_a_quota(&mut stage, busy_quota);
+    stage
+}
+
+#[test]
+fn quotas_that_add_up_to_all_of_the_disks_keep_their_tenants_apart() {
+    for quota in [40, 200, 1000, 1800] {
+        let mut stage = four_nodes(quota, 2000 - quota);
+        (0..2 * u128::from(quota)).for_each(|key| _ = stage.put(key));
+        stage.pass_ms(2000);
+        let before = stage.hits(0..4000);
+        put_and_read(&mut stage, 10_000..15_000);
+        assert_eq!(stage.hits(0..4000), before, "with a quota of {quota}");
+        assert!(stage.master.status().objects >= 1850, "with a quota of {quota}");
+    }
+}
+
+#[test]
+fn a_tenant_takes_no_other_tenants_room_while_a_node_is_away() {
+    for (away_ms, copies) in [(2000, 1), (15_000, 1), (15_000, 2)] {
+        let (mut stage, quiet) = (four_nodes(400, 1400), 360 / u128::from(copies));
+        for key in 0..quiet {
+            let put = Reserve { copies, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &put);
+        }
+        put_and_read(&mut stage, 10_000..12_000);
+        stage.node(0).beating = false;
+        stage.master.closed(stage.nodes[&0.into()].link);
+        stage.pass_ms(away_ms);
+        put_and_read(&mut stage, 12_000..14_000);
+        assert!(hits_as(&mut stage, BUSY, 10_000..14_000) >= 1000);
+        stage.node(0).beating = true;
+        stage.restart_node(0.into());
+        assert_eq!(stage.hits(0..quiet), quiet as usize, "after {away_ms} ms, with {copies} copies");
+    }
+}
+
+#[test]
+fn kept_runs_take_only_their_tenants_share_of_the_records() {
+    let mut stage = one_disk(100_000, 1 << 16, |config| config.max_records = 1000);
+    give_busy_a_quota(&mut stage, 40_000);
+    let is_kept = |&first: &u128| {
+        let (object, keys) = (u128::from(stage.fresh()).into(), || (first..first + 100).map(Into::into));
+        let blocks = Blocks { object, block_size: 100, first: 0, keys: keys().collect() };
+        stage.save(BUSY, &Reserve::new(vec![Wanted::new(&blocks, blocks.shape().footprint(), None)], 1000));
+        let keep = Keep { keys: keys().collect(), prefix: true, seconds: 3600, least_life_ms: 0 };
+        stage.try_ask(BUSY, Request::Keep(keep)) == Some(Reply::Kept(vec![(Kept::Yes, 100)]))
+    };
+    // Each counts as 21 of the 300 records that its tenant may keep.
+    assert_eq!((0..4000).step_by(100).filter(is_kept).count(), 14);
+}
