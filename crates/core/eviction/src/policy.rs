@@ -1,15 +1,19 @@
 //! How saves, reads and removals change what is known of each block.
 //!
-//! Invariant: the work of a call is bounded by its arguments and [`MAX_WALK`], however many records there are.
+//! Invariant: the work of a call is bounded by its arguments and [`MAX_CHAIN`], however many records there are.
 
 mod victims;
 
 use kvkeep_catalog::table_records;
-use kvkeep_protocol::{Few, KeyDigest, tasks::RunAll};
+use kvkeep_protocol::{
+    Few, KeyDigest,
+    probe::{self, Guard},
+    tasks::RunAll,
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 pub use victims::{End, Victims};
-use victims::{Shortlist, Value};
+use victims::{MAX_CHAIN, Shortlist, Value};
 
 use crate::{
     Hint, Queue, Rank, Save, Slot, Used,
@@ -126,11 +130,62 @@ impl Policy {
         if let Some(parent) = hint.parent.filter(|&parent| parent != slot && self.table.stored(parent).is_some()) {
             self.spread_growth(parent, hint.rank.history());
             self.table.link(parent, slot);
-            let parent_entry = self.table.get(parent);
-            if parent_entry.history().last && parent_entry.state() == State::Expendable {
-                self.table.set_state(parent, State::Live);
-            }
+            self.revive(parent);
         }
+    }
+
+    /// This block and those before it, as far back as eviction has chosen them.
+    pub fn chosen_up_to(&self, slot: Slot) -> impl Iterator<Item = Slot> {
+        let chosen = |slot| matches!(self.table.get(slot).state(), State::Expendable | State::Victim).then_some(slot);
+        std::iter::successors(chosen(slot), move |&slot| chosen(self.table.follows(slot)?)).take(MAX_CHAIN)
+    }
+
+    /// A save builds on this block, so it and those before it are no longer expendable. That is no evidence of their reuse.
+    pub fn revive(&mut self, slot: Slot) {
+        Vec::from_iter(self.chosen_up_to(slot)).into_iter().for_each(|slot| self.revive_one(slot));
+    }
+
+    /// The same for the first block that a save builds on. It may be live while some before it are not, as when a client has read
+    /// only the end of its prompt.
+    pub fn revive_past_live(&mut self, slot: Slot) {
+        let mut next = Some(slot);
+        for _ in 0..MAX_WALK {
+            let Some(slot) = next else { return };
+            self.revive_one(slot);
+            next = self.table.follows(slot);
+        }
+        next.into_iter().for_each(|slot| self.revive(slot));
+    }
+
+    fn revive_one(&mut self, slot: Slot) {
+        if self.table.get(slot).state() == State::Expendable && !probe::broken(Guard::BuiltOnStays) {
+            self.table.set_state(slot, State::Live);
+        }
+    }
+
+    /// A save has found this block stored already. It is [revived](Self::revive), and is as young as the rest of that save.
+    pub fn offered_again(&mut self, slot: Slot, parent: Option<Slot>) {
+        let Some(entry) = self.table.stored(slot) else { return };
+        self.table.update(slot, entry.history(), self.clock.tick);
+        if let Some(parent) = parent.filter(|&parent| self.table.follows(slot) != Some(parent)) {
+            self.adopt(parent, slot);
+        }
+        self.revive(slot);
+    }
+
+    /// The block before this one is about to be saved again, so the end of the present one breaks no chain here.
+    pub fn detach(&mut self, slot: Slot) {
+        if self.table.stored(slot).is_some() {
+            self.table.leave_siblings(slot);
+        }
+    }
+
+    /// For a block whose key has been saved again: [detaches](Self::detach) its newest children, and gives them oldest first.
+    pub fn detach_children(&mut self, slot: Slot) -> impl Iterator<Item = Slot> + use<> {
+        let children = Vec::from_iter(self.table.children(slot).take(MAX_CHAIN));
+        children.iter().for_each(|&child| self.detach(child));
+        self.table.stored(slot).into_iter().for_each(|_| _ = self.table.leave_children(slot));
+        children.into_iter().rev()
     }
 
     /// Tells of a block that was inserted before its parent. Unknown slots are skipped.

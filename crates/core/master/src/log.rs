@@ -119,7 +119,7 @@ impl Master {
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);
             }
-            self.ranking.observe(catalog, change);
+            self.ranking.observe(catalog, command, change);
             self.increments.observe(catalog, change);
             match (change, &mut self.role) {
                 (&Change::Promoted { nonce }, &mut Role::Promoting { nonce: ours }) if nonce == ours => {

@@ -25,6 +25,8 @@ pub enum Guard {
     FreeAfterCommit,
     /// Broken: a put keeps its victims though it has no plan for some copy.
     PlanBeforeEvicting,
+    /// Broken: eviction goes on with a chain that a save has begun to build on.
+    BuiltOnStays,
     /// Broken: the record limit seeks victims only in a tenant that is over its share, though it has pinned them all.
     SearchWidens,
     /// Broken: an object's copies go to different hosts, in any racks.

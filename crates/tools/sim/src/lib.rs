@@ -8,6 +8,7 @@ mod anew;
 mod bodies;
 mod bursts;
 mod clients;
+mod conversations;
 mod core_thread;
 mod dialler;
 mod false_marks;
@@ -40,6 +41,7 @@ use std::{
 use kvkeep_protocol::probe::{self, Guard};
 
 pub use bursts::{Calls, Goodput, Loss, Spell, run_spells};
+pub use conversations::{Shortage, run_conversations};
 pub use faults::Fault;
 pub use oracle::{Promise, Violation};
 pub use plan::Plan;

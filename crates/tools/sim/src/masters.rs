@@ -90,6 +90,7 @@ impl World {
             report_page: self.plan.report_page,
             ..Config::new(consensus)
         };
+        let config = Config { max_records: self.max_records.unwrap_or(config.max_records), ..config };
         let folder = &self.masters.entry(host).or_default().folder;
         folder.fail_after(None);
         let Opened { log, snapshots, restored } = match kvkeep_consensus::open(Arc::new(folder.clone())) {

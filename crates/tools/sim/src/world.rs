@@ -78,6 +78,8 @@ pub struct World {
     /// Each mount that a primary has opened, with the nonce of that primary's promotion.
     pub opened_mounts: BTreeSet<(u64, MountGeneration)>,
     pub spells: Spells,
+    /// In place of the masters' default.
+    pub max_records: Option<u64>,
     pub rollout: Rollout,
     pub clusters: Clusters,
     pub neighbour: Option<Box<Neighbour>>,
@@ -124,6 +126,7 @@ impl World {
             local_cache: BTreeMap::new(),
             oracle: Oracle::new(),
             opened_mounts: BTreeSet::new(),
+            max_records: None,
             spells: Spells::default(),
             rollout: Rollout::default(),
             clusters: Clusters::default(),

@@ -31,7 +31,7 @@ const ATTEMPTS: usize = 8;
 /// Bounds the work of one search, after which growing chains are no longer passed over.
 const MAX_SKIPPED: usize = 16_384;
 /// The longest chain that is sure to go tail first, which bounds the work of one choice.
-const MAX_CHAIN: usize = 16_384;
+pub(super) const MAX_CHAIN: usize = 16_384;
 
 /// How much a block deserves its space: its level in the model, and within a level, how recently it was used.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,10 +125,11 @@ impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
         let limit = MAX_SKIPPED.saturating_sub(self.skipped.len());
         let onward = || descendants.iter().map(|it| it.slot).chain([slot]);
         let earlier = std::iter::successors(Some(slot), |&slot| table.parent(slot)).take(limit);
-        let tails = onward().filter(|&slot| table.get(slot).child().is_none()).map(End::Tail);
-        let joints = onward().chain(earlier.clone().skip(1)).map(End::Joint);
-        let ends = tails.chain(earlier.clone().last().map(End::Head)).chain(joints);
-        if limit == 0 || !ends.inspect(|_| self.policy.looks += 1).any(&self.is_growing) {
+        // A tail may have children, if its save starts another branch.
+        let is_growing = &self.is_growing;
+        let onward_grows = onward().map(|it| is_growing(End::Tail(it)) || is_growing(End::Joint(it)));
+        let earlier_grows = earlier.clone().map(|it| is_growing(End::Head(it)) || is_growing(End::Joint(it)));
+        if limit == 0 || !onward_grows.chain(earlier_grows).inspect(|_| self.policy.looks += 1).any(|grows| grows) {
             return false;
         }
         // A walk from an earlier block would stop at the skipped ones, and never see the growing tail.

@@ -132,7 +132,7 @@ impl Table {
         self.set_before(entry.child, to.0);
     }
 
-    pub(super) fn leave_siblings(&mut self, slot: Slot) {
+    pub fn leave_siblings(&mut self, slot: Slot) {
         let Fork { before, older } = self.links(self.get(slot));
         self.redirect(before, slot, older);
         self.set_before(older, before);
@@ -140,7 +140,7 @@ impl Table {
     }
 
     /// Returns the newest. They stay linked to each other, as there may be millions.
-    pub(super) fn leave_children(&mut self, slot: Slot) -> u32 {
+    pub fn leave_children(&mut self, slot: Slot) -> u32 {
         let child = self.cell(slot).replace_child(NO_SLOT);
         self.set_before(child, NO_SLOT);
         child

@@ -13,10 +13,11 @@ mod turn;
 use std::mem;
 
 use kvkeep_catalog::{
-    Catalog, Cause, Change, Command, Move, Name, PinCommand, PolicyHint, Ranks, RunAll, Slot, TenantNumber,
+    Catalog, Cause, Change, Command, Move, Name, ObjectCommand, PinCommand, PolicyHint, Ranks, RunAll, Slot,
+    TenantNumber,
 };
 use kvkeep_eviction::{End, Hint, Rank, Used, View, ghost_key};
-use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, TenantId, Time};
+use kvkeep_protocol::{Few, KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time};
 
 use self::notes::{NewCopy, Note, Notes};
 pub use self::turn::{PolicyTurn, PolicyTurnDone};
@@ -53,6 +54,8 @@ pub(crate) struct Ranking {
     early: KeyedMap<KeyDigest, KeyDigest>,
     /// The last block saved, which is usually the next one's parent.
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
+    /// The object whose copy the present command replaced last, and which of its copies that was.
+    replaced: Option<(ObjectId, usize)>,
     /// The uses that should go into the log.
     news: Vec<Command>,
     /// As of the last save.
@@ -74,6 +77,7 @@ impl Ranking {
             origin: catalog.mark().position,
             early: KeyedHash::map(seed),
             newest: None,
+            replaced: None,
             news: Vec::new(),
             later_blocks: 0,
         }
@@ -140,7 +144,7 @@ impl Ranking {
         if origin != self.origin || !self.is_away() {
             return None;
         }
-        advice.catch_up(&self.notes).into_iter().for_each(|slot| self.restore(slot));
+        advice.catch_up(&ranker.policy, &self.notes).into_iter().for_each(|slot| self.restore(slot));
         self.news.append(&mut ranker.read_log.unlogged);
         self.spare_notes = notes;
         ranker.policy.refresh(&mut self.view);
@@ -153,7 +157,7 @@ impl Ranking {
         self.notes.all.push(note);
     }
 
-    pub fn observe(&mut self, catalog: &Catalog, change: &Change) {
+    pub fn observe(&mut self, catalog: &Catalog, command: &Command, change: &Change) {
         self.misses.observe(catalog, change);
         match *change {
             Change::Inserted { slot, hint: Some(hint) } => self.saved(catalog, slot, hint),
@@ -165,8 +169,14 @@ impl Ranking {
             }
             Change::Pin(name) => self.follow_pin(catalog, name),
             // By now each of its copies has adopted one of its child's.
-            Change::Stored(ref verdict) if verdict.accepted && !self.early.is_empty() => {
-                self.early.remove(&self.newest.map_or(verdict.name.key, |(_, last_block, _)| last_block));
+            Change::Stored(ref verdict) if verdict.accepted => {
+                if !self.early.is_empty() {
+                    self.early.remove(&self.newest.map_or(verdict.name.key, |(_, last_block, _)| last_block));
+                }
+                if self.replaced.take().is_some() {
+                    let copies = Few::from_iter(catalog.copies(verdict.name)).into_iter().enumerate();
+                    self.notes.all.extend(copies.rev().map(|(nth, slot)| Note::Succeeded { slot, nth }));
+                }
             }
             Change::Removed(ref removal) => {
                 // One that has taken this one's place on its disk has its past too, unless the same command dropped both.
@@ -175,6 +185,11 @@ impl Ranking {
                     removal.heir.filter(|&it| is_left(it) && catalog.namespace_of(it) == removal.namespace)
                 {
                     self.note(Note::Copied { copy: NewCopy::of(catalog, heir), original: Some(removal.slot) });
+                }
+                if matches!(command, Command::Object(ObjectCommand::Save(_))) {
+                    let nth = self.replaced.filter(|it| it.0 == removal.record.object).map_or(0, |it| it.1 + 1);
+                    self.replaced = Some((removal.record.object, nth));
+                    self.note(Note::Replaced { slot: removal.slot, nth });
                 }
                 self.newest = None;
                 let was_evicted = removal.cause == Cause::Evicted;
@@ -224,11 +239,32 @@ impl Ranking {
             self.note(Note::Adopted { parent: slot, child });
         }
         if let Some(missing) = follows.filter(|_| parent.is_none()) {
-            if self.early.len() >= MAX_EARLY {
-                self.early.clear();
-            }
-            self.early.insert(missing, record.key);
+            self.link_later(missing, record.key);
         }
+    }
+
+    fn link_later(&mut self, parent: KeyDigest, child: KeyDigest) {
+        if self.early.len() >= MAX_EARLY {
+            self.early.clear();
+        }
+        self.early.insert(parent, child);
+    }
+
+    /// A save goes on from this block, if it is stored.
+    pub fn built_on(&mut self, catalog: &Catalog, name: Name) {
+        self.notes.all.extend(catalog.copies(name).map(Note::BuiltOn));
+    }
+
+    /// A save has found this block stored already, and `parent`, the one before it, if that is given.
+    pub fn offered_again(&mut self, catalog: &Catalog, name: Name, parent: Option<KeyDigest>) {
+        let mut parents = parent.into_iter().flat_map(|key| catalog.copies(Name { key, ..name }));
+        self.notes.all.extend(catalog.copies(name).map(|slot| Note::OfferedAgain { slot, parent: parents.next() }));
+    }
+
+    /// The block before this one is yet to be saved. Eviction passes over their chain until it is, or until the deadline.
+    pub fn awaits_parent(&mut self, catalog: &Catalog, name: Name, parent: KeyDigest, deadline: Time) {
+        self.link_later(parent, name.key);
+        catalog.copies(name).for_each(|slot| self.growing(End::Head(slot), deadline));
     }
 
     pub fn moved(&mut self, moves: &[Move]) {

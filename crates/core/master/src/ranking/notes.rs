@@ -40,6 +40,23 @@ pub(super) enum Note {
         parent: Slot,
         child: Slot,
     },
+    /// A save goes on from this block.
+    BuiltOn(Slot),
+    /// A save has found this block stored already.
+    OfferedAgain {
+        slot: Slot,
+        parent: Option<Slot>,
+    },
+    /// This copy, the `nth` of its object, is about to be removed for a put that replaces it.
+    Replaced {
+        slot: Slot,
+        nth: usize,
+    },
+    /// That put's `nth` copy takes the children of the replaced ones from the `nth` on.
+    Succeeded {
+        slot: Slot,
+        nth: usize,
+    },
     Removed {
         slot: Slot,
         key: KeyDigest,

@@ -33,6 +33,8 @@ pub(crate) struct Ranker {
     /// Saved since the last advice, and first to go or in a chain. They and their chains are passed over once, or their own
     /// commits would evict them.
     just_saved: FxHashSet<Slot>,
+    /// The children of replaced copies, each with the `nth` of its parent, until their new parent is in.
+    inherited: Vec<(Slot, usize)>,
     next_review: Time,
     pub(super) read_log: ReadLog,
 }
@@ -44,6 +46,7 @@ impl Ranker {
             queues: Queues::default(),
             growing: FxHashMap::default(),
             just_saved: FxHashSet::default(),
+            inherited: Vec::new(),
             next_review: Time::default(),
             read_log: ReadLog::default(),
         }
@@ -122,6 +125,15 @@ impl Ranker {
                 self.just_saved.insert(parent);
                 self.growing.remove(&End::Head(child));
             }
+            Note::BuiltOn(slot) => self.policy.revive_past_live(slot),
+            Note::OfferedAgain { slot, parent } => self.policy.offered_again(slot, parent),
+            Note::Replaced { slot, nth } => {
+                self.inherited.retain(|&(child, _)| child != slot);
+                self.inherited.extend(self.policy.detach_children(slot).map(|child| (child, nth)));
+            }
+            Note::Succeeded { slot, nth } => {
+                self.inherited.extract_if(.., |it| it.1 >= nth).for_each(|(child, _)| self.policy.adopt(slot, child));
+            }
             Note::Removed { slot, ref key, heir, was_evicted } => {
                 if let Some(heir) = heir {
                     self.policy.hand_over(slot, heir);
@@ -146,7 +158,13 @@ impl Ranker {
                 let chain = copies_read.split_off(..copies as usize).expect("each read has its copies");
                 self.read(now, chain, news_of);
             }
-            Note::Growing(end, deadline) => _ = self.growing.insert(end, deadline),
+            Note::Growing(end, deadline) => {
+                self.growing.insert(end, deadline);
+                match end {
+                    End::Head(slot) => self.policy.detach(slot),
+                    End::Tail(slot) | End::Joint(slot) => self.policy.revive(slot),
+                }
+            }
             Note::Grown(end) => _ = self.growing.remove(&end),
             Note::Restored(slot) => self.policy.restore(slot),
             Note::PutBack(slot) => self.policy.put_back(slot),

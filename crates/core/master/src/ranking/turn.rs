@@ -1,8 +1,9 @@
 //! One batch of work for the eviction policy, which takes the policy along.
 
 use kvkeep_catalog::Slot;
+use kvkeep_eviction::{End, Policy};
 use kvkeep_protocol::Time;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
     Advice, Order,
@@ -36,19 +37,24 @@ impl PolicyTurn {
 impl Advice {
     /// Follows each victim through the removals and moves that the policy had not heard of. A slot is reused, so
     /// without this another record would be evicted in a victim's place. Takes out, and gives, those that have been
-    /// pinned since.
-    pub(super) fn catch_up(&mut self, since: &Notes) -> Vec<Slot> {
+    /// pinned since, or that a save has begun to build on.
+    pub(super) fn catch_up(&mut self, policy: &Policy, since: &Notes) -> Vec<Slot> {
         if self.victims.is_empty() || since.all.is_empty() {
             return Vec::new();
         }
-        let mut pinned = Vec::new();
+        let (mut spared, mut walked) = (Vec::new(), FxHashSet::default());
         let mut places: FxHashMap<Slot, usize> = self.victims.iter().flatten().copied().zip(0..).collect();
         for note in &since.all {
             let (from, to) = match *note {
                 Note::Removed { slot, .. } => (slot, None),
                 Note::Moved(moved) => (moved.from, Some(moved.to)),
                 Note::Pin { slot, is_pinned: true } => {
-                    pinned.extend(places.get(&slot).copied());
+                    spared.extend(places.get(&slot).copied());
+                    continue;
+                }
+                Note::BuiltOn(slot) | Note::Growing(End::Tail(slot), _) | Note::OfferedAgain { slot, .. } => {
+                    let chosen = policy.chosen_up_to(slot).take_while(|&slot| walked.insert(slot));
+                    spared.extend(chosen.filter_map(|slot| places.get(&slot)));
                     continue;
                 }
                 _ => continue,
@@ -58,6 +64,6 @@ impl Advice {
                 places.extend(to.map(|to| (to, place)));
             }
         }
-        pinned.into_iter().filter_map(|place| self.victims[place].take()).collect()
+        spared.into_iter().filter_map(|place| self.victims[place].take()).collect()
     }
 }

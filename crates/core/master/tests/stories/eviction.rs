@@ -1,5 +1,7 @@
 //! A save under way does not evict the blocks that it builds on, and never leaves a put waiting for good.
 
+mod building_on;
+
 use kvkeep_catalog::Name;
 use kvkeep_protocol::{
     ConnectionId, KeyDigest, NamespaceId, Principal, TenantId, admin::AdminRequest, data::Grant, objects::*,

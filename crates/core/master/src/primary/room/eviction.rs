@@ -6,6 +6,7 @@
 //! A victim stays readable, and its range stays taken, until the entry that drops it has committed.
 //! Invariant: a victim counts as being freed once, from when it is chosen until its record goes, for whatever cause.
 
+mod built_on;
 mod contiguous;
 mod departed;
 mod growing;

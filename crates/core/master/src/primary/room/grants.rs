@@ -143,10 +143,12 @@ impl<'cx> Granting<'_, 'cx> {
         }
         let mut answers = Vec::with_capacity(self.request.objects.len());
         let follows = |a: &Wanted, b: &Wanted| a.link.is_some() && parent(b) == Some(a.last_key());
+        self.evictions.build_on(cx, self.namespaces, (self.tenant, &self.request.objects), held, self.deadline(cx.now));
         let mut stored = Stored::new(cx.catalog, self.namespaces, held);
         for blocks in self.request.objects.chunk_by(follows) {
             self.answer_chain(cx, blocks, &mut stored, &mut answers);
         }
+        self.evictions.put_off_victims(&self.request.objects, held, &mut answers);
         Some((answers, self.wait))
     }
 

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use kvkeep_catalog::Name;
+use kvkeep_catalog::{Catalog, Name};
 use kvkeep_eviction::End;
-use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, Time};
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, ObjectId, Time};
 
 use crate::context::Context;
 
@@ -31,6 +31,8 @@ pub(in crate::primary) struct Growing {
     /// Only of stored blocks, aborted ones, and those that a request follows on from. An abort leaves its entry here, since the
     /// client usually starts that block over.
     successors: KeyedMap<KeyDigest, (KeyDigest, Time)>,
+    /// The hidden or evicted objects that saves are to replace, and so count as not stored, each until a deadline.
+    leaving: KeyedMap<ObjectId, Time>,
     /// The last block stored, which is usually the next one's parent.
     newest: Option<KeyDigest>,
     next_review: Time,
@@ -38,8 +40,8 @@ pub(in crate::primary) struct Growing {
 
 impl Growing {
     pub(super) fn new(hash_seed: u64) -> Self {
-        let successors = KeyedHash::map(hash_seed);
-        Self { successors, newest: None, next_review: Time::default() }
+        let (successors, leaving) = (KeyedHash::map(hash_seed), KeyedHash::map(hash_seed));
+        Self { successors, leaving, newest: None, next_review: Time::default() }
     }
 
     pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
@@ -69,20 +71,40 @@ impl Growing {
 
     /// A chain's blocks mostly commit together, and then leave no entry here.
     pub fn stored(&mut self, cx: &mut Context, block: &InChain) {
-        let (catalog, name) = (cx.catalog, block.name);
-        let previous = self.newest.replace(name.key);
-        let is_awaited = |key: KeyDigest| catalog.holder(Name { key, ..name }).is_none();
+        let (previous, parent) = (self.newest.replace(block.name.key), block.parent);
+        self.expect_next(cx, block);
+        let Some(parent) = parent.map(|key| Name { key, ..block.name }) else { return };
+        self.end(cx, parent);
+        if previous != Some(parent.key) && self.is_awaited(cx.catalog, parent) {
+            cx.ranking.awaits_parent(cx.catalog, block.name, parent.key, block.deadline);
+        }
+    }
 
-        let next = block.next.map(|next| (next, block.deadline)).or_else(|| self.successors.get(&name.key).copied());
-        if let Some((next, deadline)) = next.filter(|&(next, _)| is_awaited(next)) {
+    /// A save has found this block stored already, which is as if it had just stored it.
+    pub(super) fn found(&mut self, cx: &mut Context, block: &InChain) {
+        let awaited = block.parent.filter(|&key| self.is_awaited(cx.catalog, Name { key, ..block.name }));
+        if let Some(parent) = awaited {
+            cx.ranking.awaits_parent(cx.catalog, block.name, parent, block.deadline);
+        }
+        cx.ranking.offered_again(cx.catalog, block.name, block.parent.filter(|_| awaited.is_none()));
+        self.expect_next(cx, block);
+    }
+
+    pub(super) fn will_replace(&mut self, object: ObjectId, deadline: Time) {
+        if self.leaving.len() < MAX_ENTRIES {
+            self.leaving.insert(object, deadline);
+        }
+    }
+
+    fn expect_next(&mut self, cx: &mut Context, &InChain { name, next, deadline, .. }: &InChain) {
+        let next = next.map(|next| (next, deadline)).or_else(|| self.successors.get(&name.key).copied());
+        if let Some((next, deadline)) = next.filter(|&(key, _)| self.is_awaited(cx.catalog, Name { key, ..name })) {
             self.expect(cx, name, next, deadline);
         }
+    }
 
-        let Some(parent) = block.parent else { return };
-        self.end(cx, Name { key: parent, ..name });
-        if previous != Some(parent) && is_awaited(parent) {
-            catalog.copies(name).for_each(|slot| cx.ranking.growing(End::Head(slot), block.deadline));
-        }
+    fn is_awaited(&self, catalog: &Catalog, name: Name) -> bool {
+        catalog.holder(name).is_none_or(|record| self.leaving.contains_key(&record.object))
     }
 
     pub(super) fn review(&mut self, now: Time) {
@@ -90,6 +112,8 @@ impl Growing {
             self.next_review = now + REVIEW_PERIOD;
             self.successors.retain(|_, &mut (_, deadline)| now < deadline);
             self.successors.shrink_to(4 * self.successors.len() + 1024);
+            self.leaving.retain(|_, &mut deadline| now < deadline);
+            self.leaving.shrink_to(4 * self.leaving.len());
         }
     }
 }

@@ -1,0 +1,108 @@
+//! Conversations come back to a full cache after eviction has begun on them. Each can be loaded once its save has ended.
+
+use super::*;
+
+const TURN: usize = 6;
+
+fn full_nodes(rng: &mut SmallRng) -> Stage {
+    let mut stage = Stage::with_nodes(0);
+    (0..4u128).for_each(|disk| stage.add_disk(disk.into(), 128 * 4096, 1000));
+    for _ in 0..50 {
+        save_from(&mut stage, &Vec::from_iter((0..12).map(|_| rng.random())), 0, rng);
+    }
+    stage
+}
+
+/// Saves the blocks from `first` on, which commit in any order. Gives how many existed.
+fn save_from(stage: &mut Stage, keys: &[u128], first: usize, rng: &mut SmallRng) -> usize {
+    let (blocks, mut waiting) = (Saving::of(stage, keys).blocks, Vec::from_iter(first..keys.len()));
+    let (mut writing, mut existed) = (Vec::new(), 0);
+    for _ in 0..1000 {
+        let objects = Vec::from_iter(waiting.iter().map(|&depth| blocks[depth].objects[0].clone()));
+        if !objects.is_empty() {
+            let request = Request::Reserve(Reserve::new(objects, 1000));
+            let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
+            for (depth, answer) in std::mem::take(&mut waiting).into_iter().zip(answers) {
+                match answer {
+                    Reserved::Granted(grants) => writing.push((depth, grants)),
+                    Reserved::Later => waiting.push(depth),
+                    Reserved::Exists => existed += 1,
+                    other => panic!("{other:?}"),
+                }
+            }
+        } else if writing.is_empty() {
+            return existed;
+        }
+        for _ in 0..rng.random_range(0..=writing.len()) {
+            let (depth, grants) = writing.swap_remove(rng.random_range(0..writing.len()));
+            assert_eq!(stage.commit(CLIENT, &blocks[depth], &grants), Some(Committed::Saved));
+        }
+        stage.pass_ms(10);
+    }
+    panic!("the save still waits");
+}
+
+fn load(stage: &mut Stage, keys: &[u128]) -> usize {
+    let keys = Vec::from_iter(keys.iter().map(|&key| KeyDigest::from(key)));
+    let lookup = Lookup { prefix: true, asked: keys.len() as u32, ..Lookup::of(keys) };
+    let Some(Reply::Found(found)) = stage.try_ask(CLIENT, Request::Lookup(lookup)) else { panic!() };
+    found.iter().take_while(|it| matches!(it, Found::Hit(_))).count()
+}
+
+#[test]
+fn a_save_evicts_neither_its_stored_head_nor_the_blocks_behind_the_gap_that_it_fills() {
+    for (seed, loads) in (0..4).flat_map(|seed| [(seed, "all"), (seed, "none"), (seed, "the last")]) {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (mut stage, mut talks, mut behind_gaps) = (full_nodes(rng), vec![Vec::new(); 40], 0);
+        for save in 0..1000 {
+            let keys = &mut talks[rng.random_range(0..40)];
+            keys.truncate(if keys.len() < 6 * TURN { keys.len() } else { 0 });
+            keys.extend((0..TURN).map(|_| rng.random::<u128>()));
+            let cached = if loads == "all" { load(&mut stage, keys) } else { leading(&stage, keys) };
+            if loads == "the last" && cached > 0 {
+                assert_eq!(load(&mut stage, &keys[cached - 1..cached]), 1);
+            }
+            behind_gaps += save_from(&mut stage, keys, cached, rng);
+            assert_eq!(leading(&stage, keys), keys.len(), "seed {seed}, save {save} from {cached}, loads: {loads}");
+        }
+        assert!(behind_gaps > 0, "no save met a gap");
+    }
+}
+
+#[test]
+fn prompts_whose_hidden_blocks_are_saved_again_keep_the_rest_and_their_other_branches() {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let mut stage = full_nodes(rng);
+    let mut talks = Vec::from_iter((0..4).map(|_| Vec::from_iter((0..20).map(|_| rng.random::<u128>()))));
+    for at in 0..4 {
+        talks.push(talks[at][..10].iter().copied().chain((0..10).map(|_| rng.random())).collect());
+    }
+    for keys in &talks {
+        save_from(&mut stage, keys, 0, rng);
+        assert_eq!(load(&mut stage, keys), 20);
+    }
+    stage.node(0).beating = false;
+    stage.master.closed(stage.nodes[&0.into()].link);
+    stage.pass_ms(2000);
+    for keys in &talks[..4] {
+        let cached = load(&mut stage, keys);
+        save_from(&mut stage, keys, cached, rng);
+    }
+    (0..20).for_each(|_| _ = stage.put(rng.random()));
+    stage.node(0).beating = true;
+    stage.restart_node(0.into());
+    assert_eq!(Vec::from_iter(talks.iter().map(|keys| load(&mut stage, keys))), [20; 8]);
+}
+
+#[test]
+fn a_block_whose_eviction_is_in_the_log_is_saved_again_and_not_said_to_exist() {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let (mut stage, keys) = (Stage::with_nodes(1), Vec::from_iter((0..8).map(|_| rng.random())));
+    save_from(&mut stage, &keys, 0, rng);
+    // One request, whose first object has all of the others evicted.
+    let mut request = stage.wanted(1, BLOCKS * SMALL + 3000);
+    request.objects.extend(Saving::of(&mut stage, &keys).blocks.into_iter().flat_map(|block| block.objects));
+    let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, Request::Reserve(request)) else { panic!() };
+    assert_eq!(leading(&stage, &keys), 0);
+    assert!(!answers.contains(&Reserved::Exists), "{answers:?}");
+}
