@@ -4,7 +4,7 @@ import signal
 
 from control_plane import MACHINES
 from lab import bash, run, wait_for
-from test_changes import assert_all_hit, install
+from test_changes import assert_all_hit, attempt, install
 from test_kubernetes import get
 
 from kvkeep import Status
@@ -40,3 +40,18 @@ def test_a_rollout_waits_while_a_master_is_down(stack, checkout):
     run("kubectl", "rollout", "status", "statefulset/kvkeep-master")
     assert_all_hit(client)
     assert sorted(pod.spec["nodeName"] for pod in kubelet.running("master")) == MACHINES
+
+
+def test_the_guard_can_be_turned_off_and_on_again(stack, checkout):
+    def may_stop_one():
+        controller = "--as=system:kube-controller-manager --as-group=system:masters"
+        return attempt(f"kubectl delete pod kvkeep-master-2 --dry-run=server {controller}").returncode == 0
+
+    kubelet, _ = install(stack, checkout, 3)
+    (frozen,) = (pod for pod in kubelet.running("master") if pod.name == "kvkeep-master-0")
+    frozen.process.send_signal(signal.SIGSTOP)
+    for is_on in True, False, True:
+        bash(f"helm upgrade kvkeep deploy/chart --reuse-values --set guardRollouts={str(is_on).lower()}")
+        wait_for(lambda is_on=is_on: may_stop_one() != is_on, "the guard to follow its setting")
+    frozen.process.send_signal(signal.SIGCONT)
+    wait_for(may_stop_one, "the guard to see the master's return")

@@ -1,13 +1,15 @@
 {{- /* A StatefulSet that starts its pods in parallel rolls on although one that it has yet to reach is down, and a disruption
 budget does not bind it. This policy refuses the controller that step, and the controller tries again.
-Helm leaves both objects in place, since an API server may stop watching StatefulSets for good once no policy reads them. */}}
+An API server stops watching StatefulSets for good once no bound policy reads them. So Helm leaves the policy in place, with
+one binding that matches no pod. */}}
 {{- if .Values.guardRollouts | toString | ne "false" }}
 {{- $name := printf "%s.%s.kvkeep-rollout" .Release.Name .Release.Namespace }}
 {{- $metadata := omit (include "kvkeep.metadata" (list . "rollout") | fromYaml) "namespace" }}
-{{- $_ := set $metadata.annotations "helm.sh/resource-policy" "keep" }}
+{{- $lasting := set (deepCopy $metadata) "name" $name }}
+{{- $_ := set $lasting.annotations "helm.sh/resource-policy" "keep" }}
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
-metadata: {{ toJson (set $metadata "name" $name) }}
+metadata: {{ toJson $lasting }}
 spec:
   paramKind: {apiVersion: apps/v1, kind: StatefulSet}
   matchConstraints:
@@ -25,11 +27,11 @@ spec:
         || has(params.metadata.deletionTimestamp)
         || !oldObject.status.?conditions.orValue([]).exists(it, it.type == 'Ready' && it.status == 'True')
       message: Another pod of this set is not ready, so the rollout waits. Mend that pod, or delete it.
-{{- range list "master" "node" "witness" }}
+{{- range list "master" "node" "witness" "none" }}
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
-metadata: {{ toJson (set $metadata "name" (printf "%s-%s" $name .)) }}
+metadata: {{ toJson (set (eq . "none" | ternary $lasting $metadata) "name" (printf "%s-%s" $name .)) }}
 spec:
   policyName: {{ $name }}
   validationActions: [Deny]
