@@ -55,7 +55,7 @@ pub(crate) struct MissTracker {
     earlier_fates: KeyedMap<Fingerprint, Fate>,
     /// How the last sampled block went that each tenant missed. It stands for the gap before a stored block, since a large
     /// cache's sample seldom holds that gap itself.
-    last_gaps: KeyedMap<TenantId, Fate>,
+    last_gaps: KeyedMap<TenantId, Option<Fate>>,
     just_declined: VecDeque<(Time, Fingerprint)>,
     spared: Spared,
     pub counts: Counts<Misses>,
@@ -181,11 +181,12 @@ impl MissTracker {
         let Some(key) = self.sample.pick(&key) else { return };
         let known_tenant = catalog.tenant_number(tenant).map(|_| tenant);
         let fate = match state {
-            State::CutOff => self.last_gaps.get(&tenant).copied(),
+            State::CutOff => self.last_gaps.get(&tenant).copied().flatten(),
             _ => self.fates.get(&key).or(self.earlier_fates.get(&key)).copied(),
         };
-        if let State::Absent = state {
-            self.last_gaps.extend(known_tenant.zip(fate));
+        // In a sparse sample, a block that was never saved is far more often a prompt's new end than a gap.
+        if matches!(state, State::Absent) && (fate.is_some() || self.sample.weight() == 1) {
+            self.last_gaps.extend(known_tenant.map(|tenant| (tenant, fate)));
         }
         self.count(known_tenant, |counts, weight| {
             let (cause, is_avoidable) = match (state, fate) {

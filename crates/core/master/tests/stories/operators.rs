@@ -79,6 +79,10 @@ fn blocks_behind_a_gap_miss_for_the_gaps_cause() {
     assert_eq!(ask_for(&mut stage, [evicted, stored]), 0);
     let Misses { removed, evicted, avoidable, .. } = stage.master.status().misses;
     assert_eq!((removed, evicted, avoidable), (5, 2, 2));
+
+    assert_eq!(ask_for(&mut stage, [1000, stored]), 0);
+    let Misses { never_saved, evicted, .. } = stage.master.status().misses;
+    assert_eq!((never_saved, evicted), (2, 2));
 }
 
 /// The hits and the misses of skewed traffic, after the cache has filled.
