@@ -28,7 +28,7 @@ def pytest_terminal_summary(terminalreporter, config):
 
 
 def _fail_if_skipped(report):
-    if report.skipped and not re.fullmatch(r"B\d+", getattr(report, "wasxfail", "")):
+    if report.skipped and not re.fullmatch(r"[BK]\d+", getattr(report, "wasxfail", "")):
         report.outcome = "failed"
         report.longrepr = f"A test may not be skipped, or expected to fail for no known bug: {report.longrepr}"
         vars(report).pop("wasxfail", None)

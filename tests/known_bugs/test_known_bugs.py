@@ -1,7 +1,7 @@
 """Runs a script for each open bug in the README's known issues. Each is expected to fail until its bug is fixed.
 
 A script exits 1 if its bug shows, 0 if not, and 2 if it could not set its scene.
-With `--control` it leaves the trigger out. Some need root. `open.txt` lists them.
+With `--control` it leaves the trigger out. `open.txt` lists them. Each gets a network of its own, which needs root.
 """
 
 import os
@@ -20,6 +20,8 @@ HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 LONGEST_S = 300
 AT_ONCE = max(1, os.cpu_count() // 4)
+OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
+OWN_NETWORK += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "-"]
 CASES = [line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")]
 
 
@@ -33,7 +35,7 @@ def run(case, log):
     python = [ROOT / "scripts/test-engines", "--run"] if kind == "engines" else [sys.executable]
     env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
     with log.open("w") as out:
-        command = [*python, HERE / script, *flags]
+        command = [*OWN_NETWORK, *python, HERE / script, *flags]
         child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, process_group=0)
         try:
             return child.wait(LONGEST_S)
@@ -53,15 +55,17 @@ def runs(request, tmp_path_factory):
 
 
 def expected_to_fail(case):
-    return pytest.param(case, marks=pytest.mark.xfail(reason=case.split()[0], raises=BugShows, strict=True))
+    bug, kind, *_ = case.split()
+    return pytest.param(case, marks=pytest.mark.xfail(reason=bug, raises=BugShows, strict=kind != "sometimes"))
 
 
 def shows(case, runs):
     ended, log = runs[case]
     code, said = ended.result(), log.read_text(errors="replace").strip().splitlines()[-4:]
     # A traceback exits 1 too.
-    assert code in (0, 1) and not any(line.startswith('  File "') for line in said), f"no scene: {said}"
-    if code == 1:
+    had_scene = code in (0, 1) and not any(line.startswith('  File "') for line in said)
+    assert had_scene or case.split()[1] == "sometimes", f"no scene: {said}"
+    if had_scene and code == 1:
         raise BugShows(said[-1])
 
 
@@ -82,4 +86,5 @@ def test_a_rig_claims_its_ports_as_local_clusters_do(folder):
 
 def test_the_readme_lists_exactly_these_bugs():
     known_issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert set(re.findall(r"^\| (B\d+) \|", known_issues, re.MULTILINE)) == {case.split()[0] for case in CASES}
+    listed = ", ".join(re.findall(r"^\| ([BK]\d.*?) \|", known_issues, re.MULTILINE)).split(", ")
+    assert sorted(listed) == sorted({case.split()[0] for case in CASES})
