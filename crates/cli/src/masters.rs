@@ -137,11 +137,12 @@ fn see_off(operator: &mut Operator, address: &Address) -> anyhow::Result<Cluster
 
 fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterStatus> {
     let mut operator = Operator { admin: operator.connect.admin_for_growth()?, timeout: operator.timeout };
+    let request = AdminRequest::AddMaster(address.clone());
     if entry(&operator.status()?, address).is_none() {
         check_newcomer(&mut operator, address)?;
-        operator.request(AdminRequest::AddMaster(address.clone()))?;
+        operator.begin(request.clone())?;
     }
-    operator.wait_until(&format!("{address} to catch up and vote"), |status| votes(status, address))
+    operator.insist_until(&format!("{address} to catch up and vote"), Some(request), |status| votes(status, address))
 }
 
 /// One that does not answer passes, since it may still be starting.
@@ -166,6 +167,7 @@ fn of_another_cluster(address: &Address, other: impl Display) -> anyhow::Error {
 }
 
 fn remove(operator: &mut Operator, address: &Address) -> anyhow::Result<ClusterStatus> {
-    operator.request(AdminRequest::RemoveMaster(address.clone()))?;
-    operator.wait_until(&format!("{address} to leave"), |status| entry(status, address).is_none())
+    let request = AdminRequest::RemoveMaster(address.clone());
+    operator.begin(request.clone())?;
+    operator.insist_until(&format!("{address} to leave"), Some(request), |status| entry(status, address).is_none())
 }

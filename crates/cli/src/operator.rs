@@ -57,6 +57,14 @@ impl Operator {
         self.admin.request(request, self.timeout).map(drop).map_err(explain)
     }
 
+    /// For a request that will be [insisted on](Self::insist_until), so that a lost answer does not matter.
+    pub fn begin(&mut self, request: AdminRequest) -> anyhow::Result<()> {
+        match self.admin.request(request, self.timeout) {
+            Ok(_) | Err(AdminError::Interrupted) => Ok(()),
+            Err(error) => Err(explain(error)),
+        }
+    }
+
     /// Waits for something that has begun, and that goes on whether or not anyone waits.
     pub fn wait_until(&mut self, what: &str, done: impl Fn(&ClusterStatus) -> bool) -> anyhow::Result<ClusterStatus> {
         self.insist_until(what, None, done)
