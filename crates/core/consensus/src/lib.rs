@@ -49,7 +49,7 @@ mod replica;
 pub use api::*;
 pub use disk::{
     BackupWriter, DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader, SnapshotStore,
-    SnapshotWriter, Span, StoreBatch, Stored, TransferDone, TransferJob, open, open_with,
+    SnapshotWriter, Span, StoreBatch, Stored, TransferDone, TransferJob, holds_no_history, open, open_with,
 };
 pub use entry::SnapshotMeta;
 pub use limits::*;

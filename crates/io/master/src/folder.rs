@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use kvkeep_consensus::{File, Folder, Opened, SnapshotStore};
+use kvkeep_consensus::{File, Folder, Opened, SnapshotStore, holds_no_history};
 
 use crate::identity;
 
@@ -27,7 +27,7 @@ pub fn open(path: &Path) -> anyhow::Result<(Opened, bool)> {
     let open = || {
         let directory = Directory::lock(path)?;
         let is_new = !directory.list()?.iter().any(|name| name.starts_with("log-"));
-        if directory.list()?.iter().all(|name| name == "lost+found") {
+        if directory.list()?.iter().all(|name| holds_no_history(name)) {
             identity::renew(path)?;
         }
         let opened = kvkeep_consensus::open_with(directory.clone(), crate::background::run_all)?;
@@ -48,7 +48,11 @@ pub fn open(path: &Path) -> anyhow::Result<(Opened, bool)> {
 pub fn restore(path: &Path, backup: impl io::Read) -> anyhow::Result<u64> {
     let directory = Directory::lock(path)?;
     for entry in fs::read_dir(path)? {
-        ensure!(entry?.file_name() == "lost+found", "the directory is not empty: move what it holds aside first");
+        let name = entry?.file_name();
+        ensure!(
+            holds_no_history(&name.to_string_lossy()),
+            "the directory is not empty: move what it holds aside first"
+        );
     }
     let position = SnapshotStore::new(directory.clone()).restore(backup, kvkeep_master::State::check_backup)?;
     rustix::fs::syncfs(&directory.handle)?;
@@ -144,6 +148,17 @@ mod tests {
         assert!(format!("{:#}", open(&path).err().unwrap()).contains("another master is running on it"));
         drop(first);
         open(&path).unwrap();
+    }
+
+    #[test]
+    fn stray_files_make_a_new_directory_neither_a_copy_nor_unfit_for_a_restore() {
+        for name in [".keep", "lock", "incoming-snapshot.partial"] {
+            let path = tempfile::tempdir().unwrap();
+            fs::write(path.path().join(name), "").unwrap();
+            assert!(restore(path.path(), io::empty()).unwrap_err().to_string().contains("not a backup"), "{name}");
+            fs::write(path.path().join(name), "").unwrap();
+            assert!(!open(path.path()).unwrap().1, "{name}");
+        }
     }
 
     /// Root may read anything, so the test runs again as another user.

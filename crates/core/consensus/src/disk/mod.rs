@@ -123,7 +123,7 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
         } else if name.starts_with("log-") || name.starts_with("snapshot-") {
             // Without it, the rest could pass for the whole history.
             return Err(DiskError::Renamed(name));
-        } else if !(name == "lock" || name == "lost+found" || name.starts_with('.')) {
+        } else if !holds_no_history(&name) {
             foreign.get_or_insert(name);
         }
     }
@@ -173,6 +173,13 @@ pub fn open_with(folder: Arc<dyn Folder>, run_all: RunAll) -> Result<Opened, Dis
     spans.retain(|_| snapshot.is_some());
     let increments = store.usable_increments(&spans, &log, hard.commit, run_all);
     Ok(Opened { log: log_store, snapshots: store, restored: Restored { hard, log, snapshot, increments } })
+}
+
+/// Whether a folder with only such files is a new one.
+pub fn holds_no_history(name: &str) -> bool {
+    ["lock", "lost+found"].contains(&name)
+        || name.starts_with('.')
+        || name.strip_suffix(PARTIAL).is_some_and(is_our_partial)
 }
 
 fn is_our_partial(stem: &str) -> bool {
