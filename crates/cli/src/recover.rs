@@ -6,9 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use kvkeep_net::AdminError;
 use kvkeep_protocol::{
-    Address,
+    Address, ClusterId, NamespaceId, TenantId,
     admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus},
     limits::{HEARTBEAT, LEASE},
 };
@@ -24,6 +25,10 @@ use crate::{
 const TRIES: u32 = 5;
 /// A disk gets as long to answer as a primary would give it, however short the timeout, before its cluster is given up.
 const LEAST_WAIT_FOR_LOST_NODES: Duration = LEASE;
+/// How long a master may take to load its state.
+const LONGEST_LOAD: Duration = Duration::from_secs(600);
+/// The catalog skips this many epochs when it empties the cache.
+const EMPTYING_LEAP: u32 = 1024;
 
 #[derive(clap::Args)]
 pub struct RecoverArgs {
@@ -66,29 +71,90 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
         let have_mounted = status.namespaces.iter().all(|disk| disk.state != NamespaceState::Quarantined);
         ahead(status) > 0 || are_back && have_mounted && !status.withholding
     };
+    let drains = Vec::from_iter(status.namespaces.iter().filter(|disk| disk.draining).map(|disk| disk.id));
+    let answered = operator.admin.masters();
+    // The view of the master that took an order, until the cache is seen to have been emptied since.
+    let (mut before, mut has_dropped) = (None::<ClusterStatus>, false);
     for _ in 0..TRIES {
-        if give_order(&args, &mut operator, &status)? == AdminRequest::StartNewCluster {
-            // The first connections belong to the old cluster.
-            operator = args.operator.open()?;
+        match give_order(&args, &mut operator, &status)? {
+            Given::Recovery(view) => _ = before.get_or_insert(view),
+            Given::Purges => (before, has_dropped) = (None, true),
+            Given::NewCluster(old) => {
+                (before, has_dropped) = (None, true);
+                operator = find_successor(&args.operator, old)?;
+            }
         }
         if status.primary.is_some() {
             let _ = operator.wait_until("the disks to be emptied", |now| ahead(now) == 0 || now.epoch > status.epoch);
         }
         let _ = operator.wait_until("the disks", settled);
         status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
+        if let Some(view) = before.take_if(|view| status.epoch.0.saturating_sub(view.epoch.0) >= EMPTYING_LEAP) {
+            has_dropped = true;
+            output::line(format_args!("history was lost, so the cache was emptied: dropped {} objects", view.objects))?;
+        }
         if is_well(&status) {
-            return say_who_leads(&status);
+            resume_drains(&mut operator, &status, &drains);
+            return report(&status, &answered, has_dropped);
         }
     }
     bail!(Failure::Unavailable("the recovery has not ended; watch `kvkeep status`".into()))
 }
 
-/// Returns the order once a master has taken it.
-fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatus) -> anyhow::Result<AdminRequest> {
+/// Emptying the cache forgets every disk, and so its drain.
+fn resume_drains(operator: &mut Operator, status: &ClusterStatus, drains: &[NamespaceId]) {
+    for &namespace in drains.iter().filter(|&&id| !status.namespaces.iter().any(|it| it.id == id && it.draining)) {
+        if operator.request(AdminRequest::Drain { namespace, on: true }).is_err() {
+            output::note(format_args!("disk {namespace} was being drained: if it returns, run `kvkeep drain` again"));
+        }
+    }
+}
+
+fn report(status: &ClusterStatus, answered: &[Address], has_dropped: bool) -> anyhow::Result<()> {
+    let is_hidden = status.withholding || status.problems.iter().any(|problem| problem.kind == "history_unconfirmed");
+    if is_hidden {
+        output::line("earlier objects stay hidden until more disks have been heard: watch `kvkeep status`")?;
+    } else if !has_dropped {
+        output::line(format_args!("kept the cache, with {} objects", status.objects))?;
+    }
+    for master in answered.iter().filter(|&master| status.masters.iter().all(|member| member.address != *master)) {
+        output::note(format_args!("{master} is running but is no member: stop it, or use `kvkeep masters add`"));
+    }
+    say_who_leads(status)
+}
+
+/// Connects to the new cluster. Its masters take their new id one by one, and until then they pass for two clusters.
+fn find_successor(args: &OperatorArgs, old: Option<ClusterId>) -> anyhow::Result<Operator> {
+    let deadline = Instant::now() + args.timeout;
+    loop {
+        let mut operator = args.open()?;
+        if operator.admin.status(HEARTBEAT).is_ok_and(|view| view.cluster != old) || Instant::now() >= deadline {
+            return Ok(operator);
+        }
+        thread::sleep(HEARTBEAT / 4);
+    }
+}
+
+/// An order that a master has taken.
+#[expect(clippy::large_enum_variant)]
+enum Given {
+    /// With its view from just before.
+    Recovery(ClusterStatus),
+    /// In place of this one.
+    NewCluster(Option<ClusterId>),
+    Purges,
+}
+
+fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatus) -> anyhow::Result<Given> {
     let (nodes_lost, master) = (args.nodes_lost, status.primary.clone().map_or_else(|| best_informed(operator), Ok)?);
     // A node takes a few seconds to notice that its primary has gone silent.
     let patience = (operator.timeout / 2).max(if nodes_lost { LEAST_WAIT_FOR_LOST_NODES } else { Duration::ZERO });
-    let (order, consequence) = match insist(operator, &master, &AdminRequest::CanRecover { nodes_lost }, patience)? {
+    let obstacle = match insist(operator, &master, &AdminRequest::CanRecover { nodes_lost }, patience)? {
+        AdminReply::PurgeInstead(tenants) => return purge(args, operator, &tenants).map(|()| Given::Purges),
+        AdminReply::Busy(why) => Some(why),
+        _ => None,
+    };
+    let (order, consequence) = match obstacle {
         Some(why) if !nodes_lost => bail!(
             "{why}. The other masters may be running beyond a partition. Start the absent nodes. If they are gone for \
              good, make sure that the absent masters are stopped, and add --nodes-lost"
@@ -116,34 +182,71 @@ fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatu
             ),
         ),
     };
-    if !args.accept_loss {
-        bail!("{consequence}. Nothing was changed: add --accept-loss to go on");
-    }
-    if let Some(why) = insist(operator, &master, &order, operator.timeout)? {
+    ask_consent(args, &consequence)?;
+    let view = view_of(operator, &master, operator.timeout).ok_or_else(|| explain(AdminError::Unreachable))?;
+    if let AdminReply::Busy(why) = insist(operator, &master, &order, operator.timeout)? {
         bail!(Failure::Unavailable(format!("{why}; run `kvkeep recover` again")));
     }
-    if order == AdminRequest::StartNewCluster {
-        output::line(
-            "started a new, empty cluster. Before any other master or node returns, empty its folder or delete its disk files",
-        )?;
+    if order != AdminRequest::StartNewCluster {
+        return Ok(Given::Recovery(view));
     }
-    Ok(order)
+    output::line(format_args!(
+        "started a new, empty cluster: dropped {} objects. Before any other master or node returns, empty its folder or \
+         delete its disk files",
+        view.objects
+    ))?;
+    Ok(Given::NewCluster(view.cluster))
 }
 
-/// Repeats a request for as long as the master is busy. Gives the reason if it still is after this long.
+fn ask_consent(args: &RecoverArgs, consequence: &str) -> anyhow::Result<()> {
+    ensure!(args.accept_loss, "{consequence}. Nothing was changed: add --accept-loss to go on");
+    Ok(())
+}
+
+fn purge(args: &RecoverArgs, operator: &mut Operator, tenants: &[TenantId]) -> anyhow::Result<()> {
+    let listed = operator.status()?.tenants;
+    let label = |id: &TenantId| listed.iter().find(|it| it.id == *id).map_or_else(|| id.to_string(), |it| it.label());
+    let names = Vec::from_iter(tenants.iter().map(|id| format!("{:?}", label(id))));
+    let all = names.join(", ");
+    ask_consent(args, &format!("only lent disks have seen history that the primary lacks, so {all} would be purged"))?;
+    for (&tenant, name) in tenants.iter().zip(&names) {
+        let purged = operator.request(AdminRequest::Purge(tenant));
+        // A witness may have shown lost history meanwhile. It then confirms nothing, and the next try empties the cache.
+        if purged.is_err() && operator.status()?.namespaces.iter().any(|disk| disk.ahead && disk.owner.is_none()) {
+            break;
+        }
+        purged?;
+        output::line(format_args!("purged tenant {name}, whose lent disk had seen lost history"))?;
+    }
+    Ok(())
+}
+
+/// Repeats a request for as long as the master is busy or refuses, since it takes a moment to find that a primary is gone.
+/// The time that any master spends loading does not count.
 fn insist(
     operator: &mut Operator,
     master: &Address,
     request: &AdminRequest,
     patience: Duration,
-) -> anyhow::Result<Option<String>> {
-    let deadline = Instant::now() + patience;
+) -> anyhow::Result<AdminReply> {
+    let (began, mut deadline) = (Instant::now(), Instant::now() + patience);
     loop {
-        match operator.admin.request_at(master, request.clone(), operator.timeout).map_err(explain)? {
-            AdminReply::Busy(why) if Instant::now() >= deadline => return Ok(Some(why)),
-            AdminReply::Busy(_) => thread::sleep(HEARTBEAT / 4),
-            _ => return Ok(None),
+        match operator.admin.request_at(master, request.clone(), operator.timeout) {
+            Ok(AdminReply::Loading(who)) if began.elapsed() > LONGEST_LOAD => {
+                bail!(Failure::Unavailable(format!("{who} is still loading its log; run `kvkeep recover` again")))
+            }
+            Ok(AdminReply::Loading(_)) => deadline = Instant::now() + patience,
+            Ok(AdminReply::Busy(_)) | Err(AdminError::Refused(_)) if Instant::now() < deadline => {}
+            reply => return reply.map_err(explain),
         }
+        thread::sleep(HEARTBEAT / 4);
+    }
+}
+
+fn view_of(operator: &mut Operator, master: &Address, timeout: Duration) -> Option<ClusterStatus> {
+    match operator.admin.request_at(master, AdminRequest::Status, timeout) {
+        Ok(AdminReply::Status(view)) => Some(*view),
+        _ => None,
     }
 }
 
@@ -152,9 +255,7 @@ fn insist(
 fn best_informed(operator: &mut Operator) -> anyhow::Result<Address> {
     let timeout = operator.timeout / 10;
     let masters = operator.admin.masters();
-    let ask = |master: Address| match operator.admin.request_at(&master, AdminRequest::Status, timeout) {
-        Ok(AdminReply::Status(view)) => Some((master, (is_unfinished(&view), view.position))),
-        _ => None,
-    };
+    let ask =
+        |master: Address| view_of(operator, &master, timeout).map(|it| (master, (is_unfinished(&it), it.position)));
     Ok(masters.into_iter().filter_map(ask).max_by_key(|(_, rank)| *rank).context("no master can be reached")?.0)
 }

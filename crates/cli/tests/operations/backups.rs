@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
 
 use anyhow::Result;
 use kvkeep::Status;
-use kvkeep_cluster::{Objects, Process};
+use kvkeep_cluster::{Cluster, Objects, Process};
 
 use crate::support::*;
 
@@ -15,7 +15,8 @@ fn step(site: &Site, name: &str, dir: &Path) -> Ran {
     let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/backup.md")).unwrap();
     let line = page.lines().find(|line| line.starts_with(&format!("kvkeep {name} "))).unwrap();
     let mut command = command(line.replace("/var/lib/kvkeep-master", dir.to_str().unwrap()).split(' ').skip(1));
-    command.env("KVKEEP_MASTERS", site.cluster.masters_flag()).env("KVKEEP_CREDENTIALS", site.credentials().unwrap());
+    command.env("KVKEEP_MASTERS", site.cluster.masters_flag());
+    command.envs(site.credentials().map(|folder| ("KVKEEP_CREDENTIALS", folder)));
     command.current_dir(site.cluster.dir());
     Ran::to_the_end(command)
 }
@@ -133,4 +134,74 @@ fn a_backup_or_a_restore_that_fails_changes_nothing() -> Result<()> {
         assert_eq!(fs::read_dir(&fresh)?.count(), 0);
     }
     Ok(())
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Real {
+    Running,
+    Paused,
+    LackingAStandby,
+}
+
+/// "Try a backup". The spares reach the real cluster, and would be let in.
+fn try_on_spares(state: Real, copies_disks: bool) -> Result<()> {
+    let (mut real, objects) = (Site::open(spec(3, 3)), Objects::new("key", 30, &[1000]));
+    let mut spares = Site { cluster: Cluster::plan(spec(3, if copies_disks { 3 } else { 0 }))? };
+    real.run(&["quota", "acme", "1GB"]).succeeds();
+    objects.put(&real.client("acme"))?;
+    for (node, spare) in real.cluster.nodes.iter_mut().zip(&spares.cluster.nodes) {
+        node.stop();
+        spare.restore_copy(&node.data)?;
+        node.start()?;
+    }
+    real.cluster.wait_ready()?;
+    step(&real, "backup", Path::new("")).succeeds();
+    fs::copy(real.cluster.dir().join(BACKUP), spares.cluster.dir().join(BACKUP))?;
+    let before = real.cluster.status()?;
+    let standby = real.cluster.masters.iter().position(|it| Some(&it.address) != before.primary.as_ref()).unwrap();
+    match state {
+        Real::Running => {}
+        Real::Paused => real.cluster.processes().for_each(Process::freeze),
+        Real::LackingAStandby => real.cluster.masters[standby].kill(),
+    }
+
+    spares.cluster.masters.iter().for_each(|master| drop(step(&spares, "restore", &master.data).succeeds()));
+    spares.cluster.start_all()?;
+    let flags: &[_] = if copies_disks { &[] } else { &["--nodes-lost"] };
+    let list = spares.cluster.masters_flag();
+    let said = kvkeep([&["recover", "--accept-loss", "--timeout=20s", "--masters", &list], flags].concat()).succeeds();
+    assert!(said.contains(if copies_disks { "kept the cache, with 30" } else { "dropped 30 objects" }), "{said}");
+    real.cluster.processes().filter(|_| state == Real::Paused).for_each(Process::wake);
+    assert_eq!(spares.run(&["status", "--json"]).json()["tenants"][0]["quota"], 1_000_000_000);
+    assert!(spares.cluster.status()?.masters.iter().all(|it| it.voter && list.contains(it.address.as_str())));
+    spares.run(&["quota", "acme", "2GB"]).succeeds();
+    if copies_disks {
+        assert_eq!(objects.hits(&spares.client("acme"))?, objects);
+        spares.run(&["purge", "acme"]).succeeds();
+    }
+
+    real.cluster.start_all()?;
+    real.cluster.wait_ready()?;
+    assert_eq!((objects.hits(&real.client("acme"))?, real.cluster.status()?.cluster), (objects, before.cluster));
+    assert_eq!(real.run(&["status", "--json"]).json()["tenants"][0]["quota"], 1_000_000_000);
+    for master in &real.cluster.masters {
+        let log = fs::read_to_string(&master.log)?;
+        assert!(spares.cluster.processes().all(|spare| !log.contains(spare.address.as_str())), "{log}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_running_cluster_notices_no_trial_with_copies_of_its_disks() -> Result<()> {
+    try_on_spares(Real::Running, true)
+}
+
+#[test]
+fn nor_does_a_paused_one() -> Result<()> {
+    try_on_spares(Real::Paused, true)
+}
+
+#[test]
+fn a_cluster_that_lacks_a_master_notices_no_trial_without_disks() -> Result<()> {
+    try_on_spares(Real::LackingAStandby, false)
 }

@@ -320,7 +320,7 @@ fn a_recovery_that_was_stored_and_then_interrupted_ends_when_it_is_run_again() -
         }
         assert!(!recover_at(&rig, lone, &["--accept-loss"])?.succeeds().contains(NEW_CLUSTER));
         rig.revive()?;
-        if master_restarts { rig.all_miss(&kept) } else { rig.all_hit(&kept) }?;
+        rig.all_hit(&kept)?;
         rig.all_miss(&removed)?;
         rig.all_hit(&rig.put("new", 10, &[KB])?)?;
         rig.finish()?;
@@ -404,7 +404,7 @@ fn a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object() ->
 }
 
 #[test]
-fn a_recovery_that_another_masters_election_overtakes_keeps_every_object_when_it_is_run_again() -> Result<()> {
+fn a_recovery_that_another_masters_election_overtakes_is_finished_unaided_with_every_object() -> Result<()> {
     let mut rig = Rig::with(as_shipped(3, 3))?;
     let kept = rig.put("kept", 10, &[KB])?;
     let [primary, standby, lone] = rig.roles()?;
@@ -420,12 +420,6 @@ fn a_recovery_that_another_masters_election_overtakes_keeps_every_object_when_it
     eventually("the first step", || Ok(matches!(ask(), Ok(AdminReply::Busy(why)) if why.contains("yet to store"))))?;
     eventually("the disks", || Ok(rig.nodes.iter().all(|node| node.log_tail(20).contains("storing a recovery"))))?;
     rig.start_all()?;
-    for master in [primary, standby, lone] {
-        await_view(&rig, master, "it to stand down", |view| {
-            view.problems.iter().any(|it| it.message.contains("recovered without"))
-        })?;
-    }
-    rig.run(&["recover", "--accept-loss"]).succeeds();
     rig.all_hit(&kept)?;
     rig.all_hit(&later)?;
     rig.finish()

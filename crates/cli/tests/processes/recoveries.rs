@@ -410,3 +410,34 @@ fn a_lone_master_does_not_wait_for_a_disk_that_has_just_been_replaced() -> Resul
     rig.recover();
     rig.all_hit(&objects)
 }
+
+#[test]
+fn a_drive_that_takes_no_writes_does_not_hold_up_the_roll_call_after_a_recovery() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let objects = rig.put("object", 30, &[KB])?;
+    let (_, elsewhere) = rig.split(&objects, rig.disk_of(0)?.id)?;
+    let [_, one, other] = rig.roles()?;
+    [one, other].into_iter().for_each(|master| rig.masters[master].kill());
+    eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
+    Rig::limit_writes(&rig.nodes[0], Some(0))?;
+    kvkeep(["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout", "20s"]).succeeds();
+    rig.all_hit(&elsewhere)
+}
+
+#[test]
+fn a_recovery_that_empties_the_cache_says_so_and_ends_no_drain() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(1, 2))?;
+    let (objects, drained, backup) = (rig.put("object", 10, &[KB])?, rig.disk_of(0)?.id, rig.path("backup"));
+    rig.run(&["drain", &drained.to_string()]).succeeds();
+    rig.masters[0].stop();
+    rig.masters[0].save_copy(&backup)?;
+    rig.revive()?;
+    objects.remove(&rig.client)?;
+    rig.masters[0].stop();
+    rig.masters[0].restore_copy(&backup)?;
+    rig.masters[0].start()?;
+    await_stop(&rig, 0)?;
+    assert!(rig.run(&["recover", "--accept-loss"]).succeeds().contains("dropped 10 objects"));
+    assert!(rig.disk_of(0)?.draining);
+    rig.finish()
+}

@@ -1,6 +1,6 @@
 //! What goes into a [`Consensus`](crate::Consensus) and what comes out.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 pub use bytes::Bytes;
 use kvkeep_protocol::{
@@ -34,9 +34,9 @@ pub struct Config {
     pub doubt: Option<fn(bool) -> Bytes>,
     /// This master's folder is a copy. If it votes in such an election, even an unused log begins with the doubt.
     pub is_copied: bool,
-    /// Makes the proposal with which a leader says that its forced election lost nothing, from the count of forced
-    /// recoveries. It is stored together with the forced membership, so no crash comes between them.
-    pub lossless: Option<fn(u32) -> Bytes>,
+    /// Makes the proposal with which a leader says that its forced election lost nothing, from the numbers that
+    /// it skips and its own. It is stored together with the forced membership, so no crash comes between them.
+    pub lossless: Option<fn(RangeInclusive<u32>) -> Bytes>,
 }
 
 impl Config {
@@ -99,7 +99,7 @@ pub struct Order {
     pub keeps: Keeps,
 }
 
-/// When the state outlasts a recovery. It never does if the log lacks an earlier one.
+/// When the state outlasts a recovery. It never does if the log lacks an earlier one that may have emptied it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Keeps {
     /// The caller will find out from its witnesses whether anything was lost.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES, mount::Recovery, wire::Wire};
 
 use crate::{
-    LogIndex, MAX_MASTERS, Order,
+    LogIndex, MAX_ENTRY_BYTES, MAX_MASTERS, Order,
     disk::recovery::can_store,
     entry::{BootId, DiskState, Entry, MAX_NUMBER, Position, SnapshotMeta},
     replica::Stamp,
@@ -57,6 +57,9 @@ pub(crate) enum Body {
         version: String,
         /// Where its membership is in its log, if that makes it a voter.
         voter_since: Position,
+        /// The primary that it is or follows.
+        #[wire(added)]
+        primary: Option<Address>,
     },
     /// Raft's pre-vote. It changes no term.
     Poll {
@@ -122,6 +125,9 @@ pub(crate) enum Body {
     Force {
         survivors: BTreeSet<Address>,
         order: Order,
+        /// What the winner proposes with its election, if the state does not outlast it.
+        #[wire(added)]
+        on_loss: Option<Bytes>,
     },
 }
 
@@ -141,8 +147,10 @@ impl PeerMessage {
                 }
                 Body::PollGranted { .. } => true,
                 Body::Poll { last, .. } => within_term(last),
-                Body::Force { survivors, order } => {
-                    (1..=MAX_MASTERS).contains(&survivors.len()) && can_store(order.recovery)
+                Body::Force { survivors, order, on_loss } => {
+                    (1..=MAX_MASTERS).contains(&survivors.len())
+                        && can_store(order.recovery)
+                        && on_loss.as_ref().is_none_or(|bytes| bytes.len() <= MAX_ENTRY_BYTES)
                 }
                 // The library takes a message of term 0 for one of its own.
                 _ if self.term == 0 => false,

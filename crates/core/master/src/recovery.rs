@@ -7,10 +7,10 @@
 //!
 //! Whatever ends an alarm first moves the epoch past the lost ones, so that the marks which raised it never count again.
 
-use std::mem;
+use std::{collections::BTreeSet, mem, ops::RangeInclusive};
 
 use kvkeep_catalog::{Catalog, Command, Mounted, TermCommand, WitnessCommand};
-use kvkeep_consensus::{Bytes, Keeps, Order, Refused};
+use kvkeep_consensus::{Bytes, Consensus, Keeps, Order, Refused};
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
@@ -24,6 +24,7 @@ use crate::{
     context::Caller,
     departures::{departed, location},
     near_disks::{may_be_genuine, sign},
+    requests::reply_to_begun,
     role::Role,
 };
 
@@ -32,21 +33,23 @@ const MAX_RECOVERIES_AHEAD: u32 = 1 << 16;
 /// More failovers than a lost stretch of history is likely to hold.
 const PURGE_LEAP: u32 = 1024;
 
-fn entry(command: &Command) -> Bytes {
+fn entry(commands: impl IntoIterator<Item = Command>) -> Bytes {
     let mut bytes = Vec::new();
-    command.append_to(&mut bytes);
+    commands.into_iter().for_each(|command| command.append_to(&mut bytes));
     bytes.into()
 }
 
-fn lossless(times: u32) -> Command {
-    Command::Term(TermCommand::Forced { times, at_start: times.saturating_sub(1), without_loss: true })
+/// The catalog empties itself at any gap in the numbers, so each is named.
+fn lossless(numbers: RangeInclusive<u32>) -> impl Iterator<Item = Command> {
+    let forced = |times: u32| TermCommand::Forced { times, at_start: times.saturating_sub(1), without_loss: true };
+    numbers.map(forced).map(Command::Term)
 }
 
 /// Adds what a leader logs with its election itself.
 pub(crate) fn with_opening_entries(config: kvkeep_consensus::Config) -> kvkeep_consensus::Config {
     kvkeep_consensus::Config {
-        doubt: Some(|is_copied| entry(&Command::Witness(WitnessCommand::Doubt { is_copied }))),
-        lossless: Some(|times| entry(&lossless(times))),
+        doubt: Some(|is_copied| entry([Command::Witness(WitnessCommand::Doubt { is_copied })])),
+        lossless: Some(|numbers| entry(lossless(numbers))),
         ..config
     }
 }
@@ -77,8 +80,15 @@ impl Master {
         for to in self.consensus.peers() {
             self.out.effects.push(Effect::SendToPeer { to, message: ToPeer::Shown(order.recovery, marks.clone()) });
         }
-        self.near_disks.note_order(order.recovery, marks);
-        self.consensus.force_recovery(order)
+        self.near_disks.note_order(order.recovery, marks.clone());
+        // Only this process knows the marks, so they are logged with the election. A promotion may come after a restart.
+        let (times, at_start) = (order.recovery.number, 0);
+        let on_loss = if self.consensus.reaches_every_member() {
+            TermCommand::Forced { times, at_start, without_loss: false }
+        } else {
+            TermCommand::ForcedApart { times, at_start, shown: marks }
+        };
+        self.consensus.force_recovery(order, Some(entry([Command::Term(on_loss)])))
     }
 
     /// Call with every message from a disk, and returns whether the primary is to see it.
@@ -114,15 +124,21 @@ impl Master {
             NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
                 let recovery = self.consensus.committed_recovery();
                 let near = self.near_disks.heard(now, link, disk, false);
-                if near.is_false {
+                near.seen = mount.seen;
+                let (is_false, lacks_it) = (near.is_false, near.stored.number < recovery.number);
+                // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
+                let must_store = lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty();
+                if is_false || must_store {
+                    self.as_primary(now, |primary, _| primary.mount_put_off(disk));
+                }
+                if is_false {
                     return false;
                 }
-                near.seen = mount.seen;
-                let lacks_it = near.stored.number < recovery.number;
-                // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
-                if lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty() {
+                if must_store {
                     self.out.order(link, disk, NodeOrder::Recover(recovery));
-                    return probe::broken(Guard::RecoveryFences);
+                    // A lost mark counts even if the disk can store nothing, and its mount is refused anyway.
+                    let is_ahead = mount.seen.is_some_and(|mark| self.catalog().has_lost(mark, None));
+                    return is_ahead || probe::broken(Guard::RecoveryFences);
                 }
             }
             NodeMessage::Recovered { latest, is_durable, seen } if !is_lent => {
@@ -148,8 +164,8 @@ impl Master {
         ahead > MAX_RECOVERIES_AHEAD || ahead > 0 && !may_be_genuine(&self.catalog(), named)
     }
 
-    fn next_recovery(&mut self, above: Recovery) -> Recovery {
-        let next = self.consensus.next_recovery(above);
+    fn next_recovery(&mut self, above: Recovery, may_empty: bool) -> Recovery {
+        let next = self.consensus.next_recovery(above, may_empty);
         sign(&self.catalog(), next)
     }
 
@@ -171,11 +187,19 @@ impl Master {
         named.filter(|&it| Some(it) != self.begun_recovery).max().unwrap_or_default()
     }
 
-    /// Whether the absent masters can be kept from going on. If not, gives the reason.
-    pub(crate) fn can_recover(&self, nodes_lost: bool) -> Result<(), String> {
-        if self.consensus.is_loading() {
-            return Err("this master is still loading its log".into());
+    /// The answer to `CanRecover`.
+    pub(crate) fn judge_recovery(&self, nodes_lost: bool) -> AdminReply {
+        if let Some(lenders) = self.only_lenders_ahead() {
+            return AdminReply::PurgeInstead(lenders);
         }
+        match self.consensus.check_that_none_serves() {
+            Ok(()) => self.can_recover(nodes_lost).map_or_else(AdminReply::Busy, |()| AdminReply::Done),
+            refusal => reply_to_begun(refusal),
+        }
+    }
+
+    /// Whether the absent masters can be kept from going on. If not, gives the reason.
+    fn can_recover(&self, nodes_lost: bool) -> Result<(), String> {
         if self.consensus.reaches_every_member() {
             return Ok(());
         }
@@ -236,8 +260,12 @@ impl Master {
     }
 
     fn lacks_history(&self, catalog: &Catalog) -> bool {
+        let is_lost = |mark| catalog.has_lost(mark, None) && catalog.may_be_genuine(mark, None);
+        let on_disks = self.recovery_on_disks();
+        let has_missed_one = on_disks.number > self.consensus.latest_recovery_in_reach().number;
         catalog.doubts().lost.contains_key(&None)
-            || self.recovery_on_disks().number > self.consensus.latest_recovery_in_reach().number
+            || has_missed_one && self.near_disks.marks().into_iter().any(is_lost)
+            || self.consensus.has_missed_an_emptying(on_disks)
     }
 
     /// One that an election has overtaken. Disks hold its number, so the next primary would have to stand down.
@@ -247,18 +275,41 @@ impl Master {
 
     /// The epoch to leap past, if a disk or a master has history that this primary lacks.
     fn alarm(&mut self, now: Time) -> Option<Epoch> {
-        let has_diverged = self.consensus.status().problems.iter().any(|problem| problem.kind == "master_diverged");
-        self.lost_epoch(now).or(has_diverged.then_some(Epoch(0)))
+        self.lost_epoch(now).or(self.has_a_master_diverged().then_some(Epoch(0)))
+    }
+
+    fn has_a_master_diverged(&self) -> bool {
+        self.consensus.status().problems.iter().any(|problem| problem.kind == "master_diverged")
+    }
+
+    /// Their tenants, if lent disks alone have raised this primary's alarm. Such a disk's word costs no other tenant anything.
+    pub fn only_lenders_ahead(&self) -> Option<Vec<TenantId>> {
+        let Role::Primary(primary) = &self.role else { return None };
+        let refused = primary.disks_ahead().map(|(_, owner)| owner);
+        let tenants: BTreeSet<_> =
+            self.catalog().doubts().lost.keys().copied().chain(refused).collect::<Option<_>>()?;
+        (!tenants.is_empty() && !self.has_a_master_diverged()).then(|| tenants.into_iter().collect())
     }
 
     /// A primary whose history is in no doubt logs such a number by itself, which drops no master and no object. Most
     /// witnesses must hold it, so that no other recovery can have been carried out under the same one.
     pub(crate) fn finish_recovery(&mut self, now: Time) {
-        let (Role::Primary(_), Some(begun)) = (&self.role, self.unfinished_recovery()) else { return };
+        let Some(begun) = self.unfinished_recovery() else { return };
+        if !matches!(self.role, Role::Primary(_)) {
+            // Another master won, and all have stood down for this number. With all of them here, the order gives up nothing.
+            let has_stopped_all = self.consensus.superseded_by() == begun && self.consensus.reaches_every_member();
+            if has_stopped_all && !Consensus::may_empty(begun) {
+                probe::reached("master: carried out an order for which all had stood down");
+                self.recover(now, false);
+            }
+            return;
+        }
+        let numbers = self.consensus.numbers_through(begun);
         let is_safe = {
             let catalog = self.catalog();
             let has_stored = |disk| self.near_disks.of_node(disk).is_some_and(|near| near.stored == begun);
-            begun.number == self.consensus.forced_recoveries() + 1
+            (begun.number == self.consensus.forced_recoveries() + 1 || !self.consensus.has_missed_an_emptying(begun))
+                && self.recovery_on_disks().number < begun.number
                 && !self.lacks_history(&catalog)
                 && !self.near_disks.marks().into_iter().any(|mark| catalog.has_lost(mark, None))
                 && catalog.doubts().calls.is_empty()
@@ -268,8 +319,8 @@ impl Master {
         if is_safe && self.alarm(now).is_none() && self.consensus.accept_loss(begun).is_ok() {
             probe::reached("master: finished a recovery that an election had overtaken");
             self.begun_recovery = None;
-            self.out.propose(&lossless(begun.number));
-            self.promote(now, Epoch(0));
+            lossless(numbers).for_each(|command| self.out.propose(&command));
+            self.promote_with_recovery(now);
         }
     }
 
@@ -283,16 +334,19 @@ impl Master {
             self.consensus.stand_down_for(begun);
             return AdminReply::Busy("the masters have yet to log the recovery".into());
         }
-        match (&self.role, self.consensus.primary()) {
-            (Role::Primary(_), _) if lost.is_none() => return AdminReply::Done,
-            (Role::Promoting { .. }, _) => return AdminReply::Done,
-            (Role::Standby, _) if self.consensus.is_forcing() => return AdminReply::Done,
-            (Role::Standby, Some(_)) => {
-                return AdminReply::Refused("there is a primary, so no master is being waited for".into());
-            }
+        match self.role {
+            Role::Primary(_) if lost.is_none() => return AdminReply::Done,
+            Role::Promoting { .. } => return AdminReply::Done,
+            Role::Standby if self.consensus.is_forcing() => return AdminReply::Done,
             _ => {}
         }
-        let recovery = match self.can_recover(nodes_lost).and_then(|()| self.store_on_witnesses()) {
+        match self.judge_recovery(nodes_lost) {
+            AdminReply::Done => {}
+            obstacle => return obstacle,
+        }
+        // A roll call that names no witnesses would end on silence.
+        let has_witnesses = self.catalog().doubts().names_witnesses();
+        let recovery = match self.store_on_witnesses(lost.is_some() || !has_witnesses) {
             Ok(recovery) => recovery,
             Err(why) => return AdminReply::Busy(why),
         };
@@ -302,27 +356,26 @@ impl Master {
                 if !self.consensus.reaches_a_majority() {
                     probe::reached("master: left a minority's recovery to the witnesses");
                 }
-                // A roll call that names no witnesses would end on silence.
-                let has_witnesses = are_most_witnesses(&self.catalog(), |_| true).is_some();
                 let keeps = if has_witnesses { Keeps::IfWitnessed } else { Keeps::IfIntact };
                 self.force_recovery(Order { recovery, keeps })
             }
         };
         self.begun_recovery.take_if(|_| begun.is_ok());
-        crate::requests::reply_to_begun(begun)
+        reply_to_begun(begun)
     }
 
     /// Gives the recovery once enough disks have stored it.
-    fn store_on_witnesses(&mut self) -> Result<Recovery, String> {
+    fn store_on_witnesses(&mut self, may_empty: bool) -> Result<Recovery, String> {
         let on_disks = self.recovery_on_disks();
         self.stand_down_for(on_disks);
-        let next = self.next_recovery(on_disks);
+        let next = self.next_recovery(on_disks, may_empty);
         // Having stood down for this very recovery is no reason to draw another.
         let is_outranked = |begun: &mut Recovery| {
             *begun != self.consensus.superseded_by()
                 || on_disks.max(self.consensus.latest_recovery_in_reach()).number >= begun.number
         };
         self.begun_recovery.take_if(|begun| begun.number < next.number && is_outranked(begun));
+        self.begun_recovery.take_if(|begun| may_empty && !Consensus::may_empty(*begun));
         let recovery = *self.begun_recovery.get_or_insert(next);
         // An empty catalog has no one to fence, and can't sign. If its election failed, the disks would pass for liars.
         let is_empty = self.catalog().mark().signature == 0 && are_most_witnesses(&self.catalog(), |_| true).is_none();
@@ -349,8 +402,14 @@ impl Master {
         self.consensus.accept_loss(recovery)?;
         let nonce = self.out.rng.random();
         self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least: lost }));
-        self.promote(now, Epoch(0));
+        self.promote_with_recovery(now);
         Ok(())
+    }
+
+    /// What the recovery does to the cache is stored and sent together with its number, since no other process could say.
+    fn promote_with_recovery(&mut self, now: Time) {
+        self.promote(now, Epoch(0));
+        self.feed_consensus(now);
     }
 
     /// The disks are told first, while they still listen to this master. Empty masters have no say over any.
@@ -358,6 +417,7 @@ impl Master {
         if self.consensus.is_forcing() {
             return Ok(());
         }
+        self.consensus.check_that_none_serves()?;
         if self.consensus.primary().is_some() && self.lost_epoch(now).is_none() {
             return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
         }
@@ -365,10 +425,14 @@ impl Master {
         let mut keeps = Keeps::IfIntact;
         if let Some(from) = self.consensus.cluster() {
             let to = from.successor(self.out.rng.random());
-            self.near_disks.all().for_each(|(disk, near)| self.out.order(near.link, disk, NodeOrder::MoveTo(to)));
+            let lent = self.as_primary(now, |primary, cx| primary.lent_disks(cx.catalog)).unwrap_or_default();
+            let disks = self.near_disks.all().map(|(disk, near)| (disk, near.link)).chain(lent);
+            BTreeSet::from_iter(disks)
+                .into_iter()
+                .for_each(|(disk, link)| self.out.order(link, disk, NodeOrder::MoveTo(to)));
             keeps = Keeps::Nothing { from, to };
         }
-        let recovery = self.next_recovery(self.near_disks.latest_recovery());
+        let recovery = self.next_recovery(self.near_disks.latest_recovery(), true);
         (self.begun_recovery, self.news) = (None, true);
         self.force_recovery(Order { recovery, keeps })
     }

@@ -169,10 +169,16 @@ impl Master {
     fn admin(&mut self, now: Time, connection: ConnectionId, request: RequestId, body: AdminRequest) {
         self.serve_group(now);
         let caller = Caller { connection, request };
-        if let AdminRequest::Purge(tenant) = body
+        if let AdminRequest::Purge(tenant) | AdminRequest::PurgeOnce(tenant, _) = body
             && self.leaps_for_purge(now, caller, tenant)
         {
             return;
+        }
+        if let AdminRequest::CanRecover { .. } | AdminRequest::Recover { .. } | AdminRequest::StartNewCluster = body
+            && self.consensus.primary().is_none()
+            && let Some(loading) = self.consensus.loading_master()
+        {
+            return self.out.answer(caller, AdminReply::Loading(loading.clone()));
         }
         let begun = match (body, &self.role) {
             (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),
@@ -185,7 +191,7 @@ impl Master {
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
             (AdminRequest::CanRecover { nodes_lost }, _) => {
-                let reply = self.can_recover(nodes_lost).map_or_else(AdminReply::Busy, |()| AdminReply::Done);
+                let reply = self.judge_recovery(nodes_lost);
                 return self.out.answer(caller, reply);
             }
             (AdminRequest::Recover { nodes_lost }, _) => {

@@ -33,7 +33,8 @@ impl Role {
 
 /// What a master announces before it can serve. The cluster and its members both come from the folder, if that has any.
 pub(crate) fn introduction(config: &Config, consensus: &Consensus) -> Announce {
-    let status = consensus.status();
+    let mut status = consensus.status();
+    status.masters.retain(|master| consensus.may_dial(&master.address));
     let is_member = |who: &_| status.masters.iter().any(|master| master.address == *who);
     // A list beside another cluster's folder says nothing of that cluster, until an operator has recovered it here.
     let was_recovered = consensus.forced_recoveries() > 0 && is_member(&config.me);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::problem::Problem;
 use crate::{
-    Address, ClusterId, Epoch, MountGeneration, NamespaceId, ObjectId, TenantId,
+    Address, ClusterId, Epoch, ExtentGeneration, MountGeneration, NamespaceId, ObjectId, TenantId,
     key_spaces::KeySpaceStatus,
     mount::{Disk, Load},
     outcomes::{Misses, Outcomes, Period},
@@ -66,9 +66,14 @@ pub enum AdminRequest {
     },
     /// `Done` comes once the tenant's earlier objects are gone, and erased from every disk that is in service.
     Purge(TenantId),
+    /// Changes nothing. Answered by a `Ticket` for `PurgeOnce`.
+    TakeTicket,
+    /// A `Purge` that may be repeated. If the tenant has been purged since the ticket was taken, it only waits for that.
+    PurgeOnce(TenantId, ExtentGeneration),
     /// Tells the master a tenant's name, so that it can show that in place of its id.
     NameTenant(String),
-    /// Changes nothing. `Done` if enough disks are within reach for that `Recover`, and otherwise `Busy`.
+    /// Changes nothing. `Done` if enough disks are within reach for that `Recover`, and `Busy` if too few are.
+    /// It is `Refused` while a master within reach has a primary.
     CanRecover {
         nodes_lost: bool,
     },
@@ -107,6 +112,12 @@ pub enum AdminReply {
     Upgrade(Box<UpgradeStatus>),
     /// The next bytes of its file.
     Backup(Vec<u8>),
+    /// No recovery can be judged until this master has loaded its state.
+    Loading(Address),
+    /// It lies above every grant and every purge so far.
+    Ticket(ExtentGeneration),
+    /// Only these tenants' lent disks have seen lost history. So there is nothing to recover: purge them.
+    PurgeInstead(Vec<TenantId>),
 }
 
 /// One master's view. Only the primary's is current.

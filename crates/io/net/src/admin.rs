@@ -1,4 +1,5 @@
-//! An operator's blocking client. A request that changes something is never sent twice unless it was refused.
+//! An operator's blocking client. A request that changes something is sent twice only if it was refused, or
+//! if a repeat changes nothing more.
 
 use std::{
     sync::mpsc::{self, Receiver},
@@ -159,6 +160,15 @@ impl Admin {
 
     /// Asks the primary, and gives its last reply.
     pub fn request(&mut self, request: AdminRequest, timeout: Duration) -> Result<AdminReply, AdminError> {
+        let request = match request {
+            AdminRequest::Purge(tenant) => match self.request(AdminRequest::TakeTicket, timeout) {
+                Ok(AdminReply::Ticket(ticket)) => AdminRequest::PurgeOnce(tenant, ticket),
+                // A primary of 0.4.0 gives no tickets.
+                Ok(_) | Err(AdminError::Refused(_)) => request,
+                Err(error) => return Err(error),
+            },
+            request => request,
+        };
         self.stream(request, timeout, |_| {})
     }
 
@@ -173,23 +183,25 @@ impl Admin {
         let deadline = Instant::now() + timeout;
         let may_repeat = matches!(
             request,
-            AdminRequest::Purge(_)
+            AdminRequest::TakeTicket
+                | AdminRequest::PurgeOnce(..)
                 | AdminRequest::Drain { .. }
                 | AdminRequest::SetQuota { .. }
                 | AdminRequest::UpgradeStatus
                 | AdminRequest::FinishUpgrade { .. }
         );
+        let is_purge = matches!(request, AdminRequest::Purge(_) | AdminRequest::PurgeOnce(..));
         loop {
             let primary = self.find(deadline, |finder| Some(finder.primary()?.0))?;
             match self.exchange(primary, &request, timeout, &mut page) {
                 Err(AdminError::NoPrimary) if Instant::now() < deadline => self.pause(deadline),
                 Err(AdminError::Interrupted) if may_repeat && Instant::now() < deadline => self.pause(deadline),
                 Ok(AdminReply::Busy(_)) if Instant::now() + RETRY_AFTER < deadline => self.pause(deadline),
-                Err(AdminError::Interrupted) if matches!(request, AdminRequest::Purge(_)) => {
+                Err(AdminError::Interrupted) if is_purge => {
                     return Err(AdminError::Unconfirmed(SLOW_PURGE.into()));
                 }
                 // A purge waits for its witnesses only after it has been applied.
-                Ok(AdminReply::Busy(why)) if matches!(request, AdminRequest::Purge(_)) => {
+                Ok(AdminReply::Busy(why)) if is_purge => {
                     return Err(AdminError::Unconfirmed(why));
                 }
                 Ok(AdminReply::Busy(why)) => return Err(AdminError::Refused(why)),

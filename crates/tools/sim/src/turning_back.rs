@@ -161,15 +161,18 @@ impl World {
     fn recover_again_if_advised(&mut self, since: Duration) {
         let Some(host) = self.master_to_recover() else { return };
         let status = self.running(host).master.status();
-        let is_advised = status.problems.iter().any(|it| it.message.contains("`kvkeep recover` empties the cache"));
+        let says = |words| status.problems.iter().any(|it| it.message.contains(words));
+        let is_advised = says("was recovered without");
         let mut others = status.masters.iter().filter(|it| !self.hosts[host_at(&it.address)].lost);
         let number = self.masters[&host].running.as_ref().map(|it| it.master.consensus().superseded_by());
         let has_gone_on =
             number <= self.masters[&host].running.as_ref().map(|it| it.master.consensus().latest_recovery_in_reach());
         if is_advised && !has_gone_on && others.all(|it| it.role != Role::Unreachable) {
             probe::reached("sim: recovered again after an interruption");
-            // The master that began it must keep the cache.
-            if status.problems.iter().all(|it| it.kind != "recovery_unfinished") {
+            // The cache must be kept, unless the status says otherwise. The master that began the recovery always keeps it.
+            if says("`kvkeep recover` empties the cache")
+                && status.problems.iter().all(|it| it.kind != "recovery_unfinished")
+            {
                 self.oracle.may_empty_the_cache();
             }
             self.ask(host, AdminRequest::Recover { nodes_lost: self.now >= since + PATIENCE });
@@ -178,7 +181,10 @@ impl World {
 
     /// It is refused while a disk is away. In the end the operator says that those are lost, and at last gives up the cluster.
     fn order_recovery(&mut self, host: HostId, since: Duration) {
-        if self.now < since + 2 * PATIENCE {
+        if let Some(lenders) = self.masters[&host].running.as_ref().and_then(|it| it.master.only_lenders_ahead()) {
+            probe::reached("sim: purged a lender in place of a recovery");
+            lenders.into_iter().for_each(|tenant| _ = self.ask(host, AdminRequest::Purge(tenant)));
+        } else if self.now < since + 2 * PATIENCE {
             self.ask(host, AdminRequest::Recover { nodes_lost: self.now >= since + PATIENCE });
         } else {
             self.masters.values_mut().for_each(|master| master.backup = None);

@@ -90,6 +90,9 @@ impl Consensus {
 
     /// The message says what is true of this master now, however long it is held.
     pub(super) fn send(&mut self, to: &Address, body: Body) {
+        if !self.may_dial(to) {
+            return;
+        }
         let as_follower = self.lead.as_ref().and_then(|lead| lead.followers.get(to)?.boot);
         let to_boot = as_follower.or(self.peers.get(to).map(|peer| peer.standing.boot)).unwrap_or_default();
         let heard = self.peers.get(to).filter(|peer| peer.heard.is_some() && peer.standing.boot == to_boot);

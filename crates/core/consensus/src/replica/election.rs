@@ -13,7 +13,7 @@ use rand::Rng;
 
 use super::{Consensus, library::message};
 use crate::{
-    Keeps, Order,
+    Bytes, Keeps, Order,
     entry::{DiskState, Position},
     membership::raft_id,
     message::{Body, Standing},
@@ -67,6 +67,7 @@ struct Ballot {
 struct Forced {
     survivors: BTreeSet<Address>,
     order: Order,
+    on_loss: Option<Bytes>,
     until: Duration,
     ordered_here: bool,
 }
@@ -82,28 +83,34 @@ impl Election {
 }
 
 impl Consensus {
-    pub(super) fn on_force(&mut self, survivors: BTreeSet<Address>, order: Order) {
+    pub(super) fn on_force(&mut self, survivors: BTreeSet<Address>, order: Order, on_loss: Option<Bytes>) {
         // A repeat may come after its order has been carried out.
         let is_new = order.recovery > self.me.forced;
         let leaderless = self.lead.is_none() && self.election.leader.is_none();
         if is_new && leaderless && survivors.contains(&self.config.me) && self.election.forced.is_none() {
-            self.begin_force(survivors, order, false);
+            self.begin_force(survivors, order, on_loss, false);
         }
     }
 
-    pub(super) fn begin_force(&mut self, mut survivors: BTreeSet<Address>, order: Order, ordered_here: bool) {
+    pub(super) fn begin_force(
+        &mut self,
+        mut survivors: BTreeSet<Address>,
+        order: Order,
+        on_loss: Option<Bytes>,
+        ordered_here: bool,
+    ) {
         survivors.retain(|who| !self.cannot_follow(who));
         tracing::warn!(?survivors, "an operator forced recovery: history that only other masters hold will be lost");
         let until = self.clock + FORCE_LASTS * self.config.timings.election;
-        self.election.forced = Some(Forced { survivors, order, until, ordered_here });
+        self.election.forced = Some(Forced { survivors, order, on_loss, until, ordered_here });
         (self.election.poll, self.election.ballot, self.election.due) = (None, None, self.clock);
         self.refresh_members();
     }
 
     pub(super) fn repeat_force(&mut self) {
-        let Some(Forced { survivors, order, ordered_here: true, .. }) = &self.election.forced else { return };
+        let Some(Forced { survivors, order, on_loss, ordered_here: true, .. }) = &self.election.forced else { return };
         let survivors = survivors.clone();
-        self.pass_on_force(&survivors, &survivors, *order);
+        self.pass_on_force(&survivors, &survivors, *order, on_loss.clone());
     }
 
     fn end_force(&mut self) {
@@ -399,11 +406,15 @@ impl Consensus {
         }
         (self.election.poll, self.election.ballots_seen) = (None, 0);
         let forced = self.election.forced.take();
-        let is_lossless = forced.as_ref().is_some_and(|&Forced { order, .. }| {
-            self.may_keep(order) && (order.keeps == Keeps::IfWitnessed || self.hold_every_commit(&ballot.votes))
+        let outcome = forced.as_ref().and_then(|&Forced { order, ref on_loss, .. }| {
+            if self.may_keep(order) && (order.keeps == Keeps::IfWitnessed || self.hold_every_commit(&ballot.votes)) {
+                self.config.lossless.map(|make| make(self.numbers_through(order.recovery)))
+            } else {
+                on_loss.clone()
+            }
         });
         let opening = self.opening_membership(forced.map(|it| (it.survivors, it.order.recovery)));
         let doubt = (!by_majority).then(|| ballot.votes.values().any(|vote| vote.is_copied));
-        self.begin_leading(voted, opening, doubt, is_lossless);
+        self.begin_leading(voted, opening, doubt, outcome);
     }
 }

@@ -2,25 +2,54 @@
 //!
 //! The caller must have kept the absent masters from going on, as `kvkeep-master` does through the witnesses. If it can't,
 //! it orders a new cluster, whose history never meets theirs. No clock has a say in either.
+//!
+//! No number is used twice, so an attempt that comes to nothing leaves a gap. A log may skip numbers and keep its state,
+//! since the witnesses show whatever was done under them. They can't if the state was emptied, which seats new witnesses
+//! without the old ones. So a recovery that may empty it takes a multiple of [`EMPTYING`], and a log that skips one keeps nothing.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
 use kvkeep_protocol::{Address, ClusterId, mount::Recovery};
 use rand::Rng;
 
 use super::Consensus;
 use crate::{
-    Keeps, LogIndex, MAX_MASTERS, Order, Refused,
+    Bytes, Keeps, LogIndex, MAX_MASTERS, Order, Refused,
     disk::recovery::{HAS_ID, can_store},
+    entry::DiskState,
     membership::Membership,
     message::Body,
 };
 
+const EMPTYING: u32 = 64;
+
+/// Whether a recovery between these two may have emptied the state.
+fn skips_an_emptying(logged: Recovery, next: u32) -> bool {
+    (logged.number + 1).next_multiple_of(EMPTYING) < next
+}
+
 impl Consensus {
     /// One that outranks this, and every other that the masters within reach have heard of.
-    pub fn next_recovery(&mut self, above: Recovery) -> Recovery {
+    pub fn next_recovery(&mut self, above: Recovery, may_empty: bool) -> Recovery {
         let last = above.max(self.memo.superseded_by).max(self.latest_recovery_in_reach());
-        Recovery { number: last.number.saturating_add(1).min(HAS_ID - 1), id: self.rng.random() }
+        let step = if may_empty || self.has_missed_an_emptying(last) { EMPTYING } else { 1 };
+        let number = (last.number.min(HAS_ID) + 1).next_multiple_of(step);
+        Recovery { number: number.min(HAS_ID - 1), id: self.rng.random() }
+    }
+
+    /// Whether this recovery was drawn as one that may empty the state.
+    pub fn may_empty(recovery: Recovery) -> bool {
+        recovery.number.is_multiple_of(EMPTYING)
+    }
+
+    /// Whether the logs within reach lack a recovery, up to this one, that may have emptied the state.
+    pub fn has_missed_an_emptying(&self, through: Recovery) -> bool {
+        skips_an_emptying(self.latest_recovery_in_reach(), through.number.saturating_add(1))
+    }
+
+    /// This recovery's number, and those before it that this master's log skips.
+    pub fn numbers_through(&self, recovery: Recovery) -> RangeInclusive<u32> {
+        (self.me.forced.number + 1).min(recovery.number)..=recovery.number
     }
 
     /// The latest in the log of any master within reach.
@@ -39,18 +68,16 @@ impl Consensus {
     }
 
     /// Goes on with the masters that are reachable now. What only the others hold is lost, and is dropped from them
-    /// when they return.
-    pub fn force_recovery(&mut self, order: Order) -> Result<(), Refused> {
+    /// when they return. If the state does not outlast that, the winner proposes `on_loss` with its election.
+    pub fn force_recovery(&mut self, order: Order, on_loss: Option<Bytes>) -> Result<(), Refused> {
+        self.check_that_none_serves()?;
         self.change_cluster_for(order);
         if self.lead.is_some() || self.election.leader.is_some() {
             return Err(Refused::Invalid("there is a primary, so no master is being waited for".into()));
         }
         // A listed master that this log lacks may have joined since. One that was removed claims no later vote.
-        // If the log lacks this master too, they may all have moved. One with a member's folder has, listed or not.
-        let has_joined = |who: &Address| {
-            self.log().membership().is_none_or(|(_, logged)| !logged.is_member(&self.config.me))
-                || self.peers[who].voter_since > self.log().last()
-        };
+        // Restored or moved masters can show no such vote. One with a member's folder has moved, listed or not.
+        let has_joined = |who: &Address| self.keeps_to_its_list() || self.peers[who].voter_since > self.log().last();
         let known = |who: &&Address| {
             self.members.is_member(who)
                 || self.member_of(self.peers[*who].standing.owner).is_some()
@@ -62,16 +89,41 @@ impl Consensus {
         let (given_up, current): (BTreeSet<_>, _) = near.iter().cloned().partition(|who| self.gives_way(who));
         let survivors = if current.is_empty() { given_up } else { current };
         if survivors.contains(&self.config.me) {
-            self.begin_force(survivors.clone(), order, true);
+            self.begin_force(survivors.clone(), order, on_loss.clone(), true);
         }
-        self.pass_on_force(&near, &survivors, order);
+        self.pass_on_force(&near, &survivors, order, on_loss);
         Ok(())
     }
 
-    pub(super) fn pass_on_force(&mut self, to: &BTreeSet<Address>, survivors: &BTreeSet<Address>, order: Order) {
+    /// A cluster that is serving is never overruled. Only its primary can tell whether it has lost history.
+    pub fn check_that_none_serves(&self) -> Result<(), Refused> {
+        let me = &self.config.me;
+        let near = self.peers.iter().filter(|(who, _)| self.lead.is_none() && self.is_reachable(who));
+        let mut named = self.primary().into_iter().chain(near.filter_map(|(_, peer)| peer.primary.as_ref()));
+        match named.find(|primary| *primary != me) {
+            Some(primary) => {
+                Err(Refused::Invalid(format!("there is a primary, {primary}, so no master is being waited for")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// A master within reach that has yet to load its state, and so can't say what a recovery would lose.
+    pub fn loading_master(&self) -> Option<&Address> {
+        let mut others = self.peers.keys().filter(|who| self.standing(who).is_some_and(|it| it.loading));
+        self.is_loading().then_some(&self.config.me).or_else(|| others.next())
+    }
+
+    pub(super) fn pass_on_force(
+        &mut self,
+        to: &BTreeSet<Address>,
+        survivors: &BTreeSet<Address>,
+        order: Order,
+        on_loss: Option<Bytes>,
+    ) {
         for who in to {
             if *who != self.config.me {
-                self.send(who, Body::Force { survivors: survivors.clone(), order });
+                self.send(who, Body::Force { survivors: survivors.clone(), order, on_loss: on_loss.clone() });
             }
         }
     }
@@ -109,8 +161,13 @@ impl Consensus {
         self.members.has_quorum(|who| self.is_reachable(who))
     }
 
+    /// A log that is empty, damaged or copied may lack some members, so the listed masters then count too.
     pub fn reaches_every_member(&self) -> bool {
-        self.members.members().into_iter().all(|who| self.is_reachable(who))
+        let members = self.members.members();
+        let listed = self.config.masters.iter().filter(|_| self.me.is_copied || self.me.disk != DiskState::Intact);
+        !members.is_empty()
+            && self.lead.as_ref().is_none_or(|lead| !lead.has_dropped_masters)
+            && members.into_iter().chain(listed).all(|who| self.is_reachable(who))
     }
 
     /// The latest forced recovery that this master knows to have committed.
@@ -136,14 +193,18 @@ impl Consensus {
         self.has_left_its_cluster() || self.memo.superseded_by > self.me.forced
     }
 
-    fn has_left_its_cluster(&self) -> bool {
+    pub(super) fn has_left_its_cluster(&self) -> bool {
         let logged: Option<ClusterId> = self.log().membership_at(LogIndex::MAX).map(|(_, it)| it.cluster);
         self.cluster.zip(logged).is_some_and(|(ours, logged)| ours != logged)
     }
 
     /// Whether the state can outlast this order. A master may have heard of the order's own recovery from a disk.
     pub(super) fn may_keep(&self, order: Order) -> bool {
-        !self.has_left_its_cluster() && (!self.is_superseded() || self.memo.superseded_by == order.recovery)
+        let has_missed_none = !self.is_superseded() || self.memo.superseded_by == order.recovery;
+        !self.has_left_its_cluster()
+            && !skips_an_emptying(self.me.forced, order.recovery.number)
+            && self.memo.superseded_by <= order.recovery
+            && (has_missed_none || order.keeps == Keeps::IfWitnessed)
     }
 
     /// Another master, or a disk, has named this recovery.

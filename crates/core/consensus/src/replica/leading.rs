@@ -13,7 +13,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::{Consensus, library::message, transfer::Outgoing};
 use crate::{
-    LogIndex, MAX_ENTRY_BYTES, Output, Refused,
+    Bytes, LogIndex, MAX_ENTRY_BYTES, Output, Refused,
     entry::{BootId, Payload, Position},
     membership::Membership,
     message::{Body, Standing},
@@ -29,6 +29,8 @@ pub(super) struct Leading {
     pub hand_over: Option<HandOver>,
     /// Whether `Elected` has been output.
     pub announced: bool,
+    /// Its forced election dropped masters that no operator has removed, and that may still be running.
+    pub has_dropped_masters: bool,
     /// The commit index at the last heartbeat. A follower that has stored this much has caught up.
     pub recent_commit: LogIndex,
     /// The last of the entries with which this term began.
@@ -180,20 +182,23 @@ impl Consensus {
         self.progress(who).map_or(0, |progress| progress.matched)
     }
 
-    /// `doubt` is there if history may have been lost, and says whether a copied folder voted.
+    /// `doubt` is there if history may have been lost, and says whether a copied folder voted. `outcome` says what a
+    /// forced election does to the state.
     pub(super) fn begin_leading(
         &mut self,
         voted: BTreeMap<Address, BootId>,
         membership: Option<Membership>,
         doubt: Option<bool>,
-        is_lossless: bool,
+        outcome: Option<Bytes>,
     ) {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
         self.me.lagging = false;
         // A full window would take seconds to cross a slow link, and every poll and vote would wait behind it.
         self.peers.values_mut().filter(|it| it.standing.lagging).for_each(|it| it.window.resize(self.clock, 1));
-        self.lead = Some(Leading { voted: voted.clone(), ..Leading::default() });
+        let changed = self.log().membership().zip(membership.as_ref());
+        let has_dropped_masters = changed.is_some_and(|((_, old), new)| !old.members().is_subset(&new.members()));
+        self.lead = Some(Leading { voted: voted.clone(), has_dropped_masters, ..Leading::default() });
         self.settle();
         if let Some((make, is_copied)) = self.config.doubt.zip(doubt)
             && (is_copied || !self.log().never_held_proposals())
@@ -203,8 +208,8 @@ impl Consensus {
         if let Some(membership) = membership {
             self.append(Payload::Membership(Box::new(membership)));
         }
-        if let Some(lossless) = self.config.lossless.filter(|_| is_lossless && !self.log().never_held_proposals()) {
-            self.append(Payload::Proposal(lossless(self.forced_recoveries())));
+        if let Some(outcome) = outcome.filter(|_| !self.log().never_held_proposals()) {
+            self.append(Payload::Proposal(outcome));
         }
         self.refresh_members();
         if !voted.is_empty() {

@@ -77,8 +77,9 @@ impl Consensus {
         });
         let Some((survivors, forced)) = forced else { return Some(current) };
         probe::reached("consensus: forced recovery");
+        let stays = |who: &Address| !self.keeps_to_its_list() || self.may_dial(who);
         let Membership { voters, learners, .. } = current.towards(survivors);
-        let learners = learners.into_iter().take(MAX_MASTERS - voters.len()).collect();
+        let learners = learners.into_iter().filter(|who| stays(who)).take(MAX_MASTERS - voters.len()).collect();
         let cluster = known.unwrap_or(current.cluster);
         Some(Membership { cluster, forced, voters, outgoing: BTreeSet::new(), learners })
     }

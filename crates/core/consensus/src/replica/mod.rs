@@ -109,6 +109,7 @@ struct Peer {
     unheard: BTreeSet<Address>,
     voter_since: Position,
     version: Option<String>,
+    primary: Option<Address>,
 }
 
 impl Peer {
@@ -128,6 +129,7 @@ impl Peer {
             unheard,
             voter_since,
             version: None,
+            primary: None,
         }
     }
 }
@@ -210,12 +212,12 @@ impl Consensus {
         // No entry reaches such a master if it is no member, so its terms and votes then count for nothing.
         let gives_way = self.gives_way(from);
         match body {
-            Body::Hello { unheard, version, voter_since } => {
+            Body::Hello { unheard, version, voter_since, primary } => {
                 let peer = self.peers.get_mut(from).expect("it was admitted");
                 (peer.unheard, peer.voter_since) = (unheard, if gives_way { Position::default() } else { voter_since });
-                peer.version = Some(version);
+                (peer.version, peer.primary) = (Some(version), primary);
             }
-            Body::Force { survivors, order } if for_this_boot => self.on_force(survivors, order),
+            Body::Force { survivors, order, on_loss } if for_this_boot => self.on_force(survivors, order, on_loss),
             _ if gives_way && !self.members.is_member(from) => {}
             Body::Poll { round, last } => self.on_poll(from, term, sender, round, last),
             Body::Vote { last } => self.on_vote_request(from, term, last),
@@ -293,6 +295,8 @@ impl Consensus {
         }
         if let Body::Force { order, .. } = message.body
             && message.to_boot == self.me.boot
+            && self.lead.is_none()
+            && self.election.leader.as_ref().is_none_or(|(leader, _)| leader == from)
         {
             self.change_cluster_for(order);
         }
@@ -332,6 +336,7 @@ impl Consensus {
             unheard,
             version: VERSION.into(),
             voter_since: if self.members.is_voter(&self.config.me) { since } else { Position::default() },
+            primary: self.primary().cloned(),
         };
         for who in self.peers() {
             self.send(&who, hello.clone());

@@ -50,7 +50,21 @@ impl Consensus {
         // While recovering, the membership on disk may be out of date.
         let listed = self.config.masters.iter().filter(|_| self.me.recovering);
         let all: BTreeSet<_> = self.peers.keys().chain(listed).filter(|who| **who != self.config.me).collect();
-        all.into_iter().cloned().collect()
+        all.into_iter().filter(|who| self.may_dial(who)).cloned().collect()
+    }
+
+    /// Whether this master's folder is a copy, or was made at another address. The masters that its log names may then be
+    /// the cluster that it was copied from, which must never hear of what happens here.
+    pub(super) fn keeps_to_its_list(&self) -> bool {
+        self.me.is_copied || self.log().membership().is_none_or(|(_, logged)| !logged.is_member(&self.config.me))
+    }
+
+    /// Whether this master may speak to that one, or lead clients and nodes there.
+    pub fn may_dial(&self, who: &Address) -> bool {
+        *who == self.config.me
+            || self.config.masters.contains(who)
+            || self.peers.get(who).is_some_and(|peer| peer.heard.is_some())
+            || self.members.is_member(who) && (self.has_order() || !self.keeps_to_its_list())
     }
 
     /// The proposals in this master's log that have not been handed over. `None` unless it may be counted toward a
@@ -211,9 +225,14 @@ impl Consensus {
         if let Some((who, _)) = &self.foreigner {
             Some(format!("{who} and {me} have disks from different clusters"))
         } else if self.is_superseded() && self.primary().is_none() {
+            let advice = if self.has_left_its_cluster() || self.has_missed_an_emptying(self.memo.superseded_by) {
+                "`kvkeep recover` empties the cache"
+            } else {
+                "or if that recovery was interrupted, run `kvkeep recover`"
+            };
             Some(format!(
                 "the cluster was recovered without {me}: start the masters that went on, and add it if it was removed. \
-                 If they are gone for good, `kvkeep recover` empties the cache"
+                 If they are gone for good, {advice}"
             ))
         } else if stuck && self.too_many_disks_lost(|who| self.standing(who).map(|standing| standing.disk)) {
             Some(

@@ -1,6 +1,7 @@
 //! The real replica in a simulated group. Times here are simulated, so they don't depend on the machine.
 
 mod lagging;
+mod overruling;
 mod parted;
 mod random;
 mod stories;

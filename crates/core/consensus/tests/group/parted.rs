@@ -320,9 +320,9 @@ fn masters_that_return_before_a_recovery_has_committed_catch_up() {
         world.cut.extend((0..2).flat_map(|near| (2..5).flat_map(move |far| [(near, far), (far, near)])));
         world.run(3000);
         // As when the disks have told every master its number.
-        let recovery = world.consensus(0).next_recovery(Recovery::default());
+        let recovery = world.consensus(0).next_recovery(Recovery::default(), false);
         (0..5).for_each(|master| world.consensus(master).stand_down_for(recovery));
-        world.consensus(0).force_recovery(Order { recovery, keeps: Keeps::IfWitnessed }).unwrap();
+        world.consensus(0).force_recovery(Order { recovery, keeps: Keeps::IfWitnessed }, None).unwrap();
         let has_won = |world: &mut World, it| world.consensus(it).is_forcing() && !world.consensus(it).has_order();
         world.wait_until("the election", |world| (0..2).any(|it| has_won(world, it)));
         // The winner meets the others, and can commit nothing until the second survivor wakes.

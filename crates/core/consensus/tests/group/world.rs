@@ -195,12 +195,12 @@ impl World {
     }
 
     pub fn force(&mut self, master: usize, keeps: Keeps) -> Result<(), Refused> {
-        let recovery = self.consensus(master).next_recovery(Default::default());
-        self.consensus(master).force_recovery(Order { recovery, keeps })
+        let recovery = self.consensus(master).next_recovery(Default::default(), false);
+        self.consensus(master).force_recovery(Order { recovery, keeps }, None)
     }
 
     pub fn accept_loss(&mut self, master: usize) -> Result<(), Refused> {
-        let recovery = self.consensus(master).next_recovery(Default::default());
+        let recovery = self.consensus(master).next_recovery(Default::default(), false);
         self.consensus(master).accept_loss(recovery)
     }
 

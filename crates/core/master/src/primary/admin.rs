@@ -1,6 +1,8 @@
 //! An operator's changes. Each is answered once it has taken effect.
 
-use kvkeep_catalog::{Catalog, Command, DiskCommand, MAX_TENANTS, TenantCommand, TermCommand, WitnessCommand};
+use kvkeep_catalog::{
+    CallState, Catalog, Command, DiskCommand, MAX_TENANTS, TenantCommand, TermCommand, WitnessCommand,
+};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     ExtentGeneration, Level, NamespaceId, TenantId,
@@ -26,6 +28,7 @@ enum Until {
     Forgotten(NamespaceId),
     Purged(TenantId, ExtentGeneration),
     Raised(Level),
+    Ticket(ExtentGeneration),
 }
 
 #[derive(Default)]
@@ -74,6 +77,11 @@ impl Admin {
                 "a disk has seen history that the masters have lost: see `kvkeep status`".into(),
             );
         }
+        let doubts = cx.catalog.doubts();
+        let is_dropping = doubts.calls.iter().any(|call| call.state == CallState::Abandoned);
+        if choice == Choice::DropHidden && roll_call.is_over() && !is_dropping && !doubts.awaits_operator {
+            return refuse(cx, caller, "the roll call has ended, so no object is hidden and none was dropped".into());
+        }
         match roll_call.resume(cx, choice) {
             Ok(()) => self.apply(cx, caller, &Command::Witness(WitnessCommand::Resume)),
             Err(reason) => cx.out.answer(caller, AdminReply::Busy(reason)),
@@ -95,6 +103,30 @@ impl Admin {
         let below = namespaces.divide_grants();
         cx.out.propose(&Command::Tenant(TenantCommand::Purge { tenant, below }));
         self.in_log.push(cx, (caller, Until::Purged(tenant, below)));
+    }
+
+    /// It goes through the log, since a deposed primary's ticket could lie below a purge that is already over.
+    pub fn give_ticket(&mut self, cx: &mut Context, namespaces: &mut Namespaces, caller: Caller) {
+        self.in_log.push(cx, (caller, Until::Ticket(namespaces.divide_grants())));
+    }
+
+    pub fn purge_once(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &mut Namespaces,
+        caller: Caller,
+        tenant: TenantId,
+        ticket: ExtentGeneration,
+    ) {
+        let applied = cx.catalog.tenant_number(tenant).map(|number| cx.catalog.tenant(number).purged_below);
+        let proposed = self.in_log.iter().filter_map(|&(_, until)| match until {
+            Until::Purged(whose, below) if whose == tenant => Some(below),
+            _ => None,
+        });
+        match proposed.chain(applied).max().filter(|&below| below > ticket) {
+            Some(below) => self.in_log.push(cx, (caller, Until::Purged(tenant, below))),
+            None => self.purge(cx, namespaces, caller, tenant),
+        }
     }
 
     pub fn raise_level(&mut self, cx: &mut Context, caller: Caller, to: Level, skip_dormant: bool) {
@@ -148,7 +180,7 @@ impl Admin {
         let catalog = cx.catalog;
         let seating = Seating { catalog, namespaces };
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
-            Until::Applied | Until::Enrolled(_) | Until::Raised(_) => true,
+            Until::Applied | Until::Enrolled(_) | Until::Raised(_) | Until::Ticket(_) => true,
             // The masters may be stopped as soon as this is answered, and vacant seats would then need an operator.
             Until::Forgotten(id) => is_condemned(catalog, id) != Some(true) && !seating.is_filling_seats(),
             Until::Purged(_, below) => purges.is_done(catalog, namespaces, below),
@@ -156,6 +188,7 @@ impl Admin {
         for (caller, until) in self.waiting.extract_if(.., is_due) {
             match until {
                 Until::Purged(..) => witnesses.hold(cx, caller, Answer::Purged),
+                Until::Ticket(ticket) => cx.out.answer(caller, AdminReply::Ticket(ticket)),
                 Until::Applied | Until::Enrolled(_) | Until::Forgotten(_) | Until::Raised(_) => {
                     cx.out.answer(caller, AdminReply::Done)
                 }

@@ -24,6 +24,8 @@ struct Group {
     mount: Mount,
     stored: Recovery,
     mounted_on: Option<usize>,
+    reply: Option<AdminReply>,
+    loads_for_ever: bool,
 }
 
 impl Group {
@@ -35,7 +37,17 @@ impl Group {
             ..Stage::with_nodes(1).node(0).mount.clone()
         };
         let (folders, running, now, stored) = Default::default();
-        let mut group = Self { folders, running, starts: 0, now, mount, stored, mounted_on: None };
+        let mut group = Self {
+            folders,
+            running,
+            starts: 0,
+            now,
+            mount,
+            stored,
+            mounted_on: None,
+            reply: None,
+            loads_for_ever: false,
+        };
         (0..3).for_each(|master| group.start(master));
         group.pass_ms(2000);
         group.mount();
@@ -61,10 +73,31 @@ impl Group {
         self.running.iter().position(leads).expect("there is a primary")
     }
 
-    fn ask(&mut self, nth: usize, request: AdminRequest) {
+    fn post(&mut self, nth: usize, request: AdminRequest) {
         let now = Time(self.now);
         self.master(nth).receive(now, OPERATOR, ToMaster::Admin(RequestId(1), request));
+    }
+
+    fn ask(&mut self, nth: usize, request: AdminRequest) -> Option<AdminReply> {
+        self.post(nth, request);
         self.pass_ms(10);
+        self.reply.take()
+    }
+
+    /// Stops between two flushes.
+    fn run_until(&mut self, done: impl Fn(&mut Self) -> bool) {
+        let deadline = self.now + Duration::from_secs(5);
+        while !done(self) {
+            assert!(self.now < deadline);
+            if !(0..3).any(|nth| self.turn(nth)) {
+                self.tick();
+            }
+        }
+    }
+
+    fn tick(&mut self) {
+        self.now += Duration::from_millis(10);
+        self.running.iter_mut().flatten().for_each(|(master, ..)| master.tick(Time(self.now), self.now));
     }
 
     fn say(&mut self, nth: usize, message: NodeMessage) {
@@ -95,8 +128,7 @@ impl Group {
 
     fn pass_ms(&mut self, ms: u64) {
         for _ in 0..ms / 10 {
-            self.now += Duration::from_millis(10);
-            self.running.iter_mut().flatten().for_each(|(master, ..)| master.tick(Time(self.now), self.now));
+            self.tick();
             if let Some(primary) = self.mounted_on {
                 self.say(primary, NodeMessage::Heartbeat(Health::Good, Load::default()));
             }
@@ -113,6 +145,9 @@ impl Group {
             match effect {
                 Effect::Store(batch) => master.stored(now, log.write(&[batch]).unwrap()),
                 Effect::Run(job) => master.finished(now, job.run()),
+                Effect::WriteSnapshot(job) => master.snapshot_written(job.run(snapshots)),
+                Effect::Send(_, FromMaster::Admin(_, reply)) => self.reply = Some(reply),
+                Effect::LoadSnapshot(_) if self.loads_for_ever => {}
                 Effect::LoadSnapshot(job) => drop(master.snapshot_loaded(job.run(snapshots).unwrap())),
                 Effect::Send(_, FromMaster::Node(_, order)) => self.obey(nth, order),
                 Effect::SendToPeer { to, message } => {
@@ -167,24 +202,29 @@ fn has(status: &ClusterStatus, kind: &str) -> bool {
 
 #[test]
 fn a_recovery_forgives_what_a_disk_showed_to_the_master_that_lost_its_election_and_nothing_later() {
-    for (order, went_on) in [RECOVER, AdminRequest::StartNewCluster].iter().flat_map(|it| [(it, 0), (it, 1)]) {
+    let cases = [(0, false), (1, false), (0, true), (1, true)];
+    for (order, (went_on, restarts)) in
+        [RECOVER, AdminRequest::StartNewCluster].iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
         let mut group = Group::new();
         let primary = group.primary();
         let lost = Mark { epoch: Epoch(7), position: 100, nonce: 7, signature: 0 };
         let marks =
             [0, went_on].map(|more| group.master(primary).catalog().sign(Mark { position: 100 + more, ..lost }));
-        let [ahead, behind, _] = group.restart_two();
+        // After an attempt to empty the cache that a restart has cut short, the next election empties it.
+        group.running[(primary + 2) % 3] = None;
+        group.pass_ms(1000);
         group.mount.seen = Some(marks[0]);
-        // After an attempt that a restart has cut short, the next empties the cache.
+        assert!(has(&group.mount(), "history_lost"));
+        group.ask(primary, RECOVER);
+        let [ahead, behind, _] = group.restart_two();
         group.say_leaderless(behind);
         group.ask(behind, RECOVER);
-        group.start(behind);
-        group.pass_ms(2000);
-        group.say_leaderless(behind);
-        for _ in 0..2 {
-            group.ask(behind, order.clone());
-            group.pass_ms(300);
-        }
+        group.post(behind, order.clone());
+        // Only the winner has stored its election.
+        group.run_until(|group| group.master(ahead).consensus().forced_recoveries() > 0);
+        group.turn(ahead);
+        [ahead, behind].into_iter().filter(|_| restarts).for_each(|master| group.start(master));
         group.pass_ms(2000);
         assert_eq!(group.primary(), ahead);
 
@@ -222,6 +262,75 @@ fn a_primary_finishes_a_recovery_that_its_election_overtook_unless_history_was_l
             // A recovery that empties the cache leaps over a thousand epochs.
             assert_eq!((status.epoch, status.namespaces[0].state), (Epoch(4), NamespaceState::Open));
             assert!(status.primary.is_some());
+        }
+    }
+}
+
+impl Group {
+    /// A recovery that empties the cache leaps over a thousand epochs.
+    #[track_caller]
+    fn assert_cache_was_kept(&mut self) {
+        let status = self.mount();
+        assert!(status.epoch < Epoch(1000) && status.primary.is_some(), "{status:?}");
+        assert_eq!(status.namespaces[0].state, NamespaceState::Open);
+    }
+
+    fn order(&mut self, nth: usize) {
+        self.say_leaderless(nth);
+        self.ask(nth, RECOVER);
+        assert_eq!(self.ask(nth, RECOVER), Some(AdminReply::Done));
+    }
+}
+
+#[test]
+fn a_recovery_keeps_the_cache_after_an_order_has_lapsed_or_its_master_has_restarted() {
+    for lapses in [true, false] {
+        let mut group = Group::new();
+        let [ahead, behind, _] = group.restart_two();
+        if lapses {
+            let frozen = group.running[behind].take();
+            group.order(ahead);
+            group.pass_ms(15_000);
+            group.running[behind] = frozen;
+        } else {
+            group.say_leaderless(ahead);
+            group.ask(ahead, RECOVER);
+            group.start(ahead);
+        }
+        group.pass_ms(2000);
+        group.order(ahead);
+        group.pass_ms(2000);
+        assert_eq!(group.stored.number, 2);
+        group.assert_cache_was_kept();
+    }
+}
+
+#[test]
+fn an_interrupted_recovery_is_finished_unaided_though_another_master_wins() {
+    let mut group = Group::new();
+    let [_, behind, absent] = group.restart_two();
+    group.say_leaderless(behind);
+    group.ask(behind, RECOVER);
+    group.start(absent);
+    group.pass_ms(2000);
+    assert_ne!(group.primary(), behind);
+    group.mount();
+    group.pass_ms(2000);
+    group.assert_cache_was_kept();
+}
+
+#[test]
+fn no_recovery_is_judged_while_a_master_within_reach_is_loading() {
+    let mut group = Group::new();
+    (0..3).for_each(|nth| group.master(nth).snapshot_now());
+    group.pass_ms(100);
+    let [ahead, behind, _] = group.restart_two();
+    group.loads_for_ever = true;
+    group.start(ahead);
+    group.pass_ms(1000);
+    for request in [AdminRequest::CanRecover { nodes_lost: true }, RECOVER, AdminRequest::StartNewCluster] {
+        for asked in [ahead, behind] {
+            assert_eq!(group.ask(asked, request.clone()), Some(AdminReply::Loading(address(ahead))));
         }
     }
 }

@@ -818,3 +818,67 @@ fn a_disk_that_is_away_when_new_witnesses_sit_holds_up_nothing() {
     start(&mut stage, 3, spare);
     assert_eq!((stage.find(0), stage.hits(1..3), stage.master.status().problems), (Found::Miss, 2, vec![]));
 }
+
+#[test]
+fn hidden_objects_are_dropped_at_once_or_the_order_is_refused() {
+    for is_late in [false, true] {
+        let mut stage = Stage::with_nodes(3);
+        put_copies(&mut stage, 1, 3);
+        stop(&mut stage, 2);
+        stage.restart();
+        stage.pass_ms(if is_late { LEASE_MS } else { 1000 });
+        let reply = stage.admin(AdminRequest::Resume(Choice::DropHidden));
+        assert!(if is_late { matches!(reply, AdminReply::Refused(_)) } else { reply == AdminReply::Done }, "{reply:?}");
+        stage.pass_ms(LEASE_MS);
+        assert_eq!(stage.hits(1..2), usize::from(is_late));
+    }
+}
+
+#[test]
+fn a_purge_that_is_repeated_takes_nothing_that_was_saved_since() {
+    let mut stage = Stage::with_nodes(1);
+    stage.put(1);
+    for key in [2, 3] {
+        let AdminReply::Ticket(ticket) = stage.admin(AdminRequest::TakeTicket) else { panic!() };
+        let purge = AdminRequest::PurgeOnce(tenant(), ticket);
+        assert_eq!(stage.admin(purge.clone()), AdminReply::Done);
+        stage.put(key);
+        for _ in 0..2 {
+            assert_eq!(stage.admin(purge.clone()), AdminReply::Done);
+            assert_eq!((stage.hits(1..key), stage.hits(key..key + 1)), (0, 1));
+            stage.restart();
+            stage.pass_ms(1000);
+        }
+    }
+}
+
+/// Another tenant has an object on the node. Disk 7 is lent, and has seen lost history. Disk 8 is lent too.
+fn with_a_lender_ahead() -> (Stage, ConnectionId) {
+    let (mut stage, other) = (Stage::with_nodes(1), ConnectionId(5));
+    stage.master.connected(other, Principal::Tenant(TenantId::of("other")));
+    let reserve = stage.wanted(1, SMALL);
+    stage.save(other, &reserve);
+    [7, 8].into_iter().for_each(|disk| lend(&mut stage, disk));
+    let lost = stage.master.catalog().sign(Mark { epoch: Epoch(7), position: 100, nonce: 7, signature: 0 });
+    stage.node(7).mount.seen = Some(lost);
+    stage.restart_node(7.into());
+    assert!(problem(&stage, "history_lost").contains("lent"));
+    (stage, other)
+}
+
+#[test]
+fn a_lenders_lost_mark_makes_no_recovery_empty_the_cache() {
+    let (mut stage, other) = with_a_lender_ahead();
+    assert_eq!(stage.admin(AdminRequest::Recover { nodes_lost: false }), AdminReply::PurgeInstead(vec![tenant()]));
+    stage.pass_ms(1000);
+    assert!(matches!(stage.find_as(other, 1), Found::Hit(_)));
+}
+
+#[test]
+fn a_primary_moves_its_lent_disks_to_a_new_cluster() {
+    let (mut stage, _) = with_a_lender_ahead();
+    stage.nodes.clear();
+    assert_eq!(stage.admin(AdminRequest::StartNewCluster), AdminReply::Done);
+    let moved = stage.unobeyed.iter().filter(|(_, order)| matches!(order, NodeOrder::MoveTo(_)));
+    assert_eq!(Vec::from_iter(moved.map(|&(disk, _)| disk)), [0, 7, 8].map(NamespaceId::from));
+}

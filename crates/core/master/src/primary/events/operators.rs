@@ -28,6 +28,10 @@ impl Primary {
                 self.admin.apply(cx, caller, &Command::Tenant(TenantCommand::SetQuota { tenant, bytes }))
             }
             AdminRequest::Purge(tenant) => self.admin.purge(cx, &mut self.namespaces, caller, tenant),
+            AdminRequest::TakeTicket => self.admin.give_ticket(cx, &mut self.namespaces, caller),
+            AdminRequest::PurgeOnce(tenant, ticket) => {
+                self.admin.purge_once(cx, &mut self.namespaces, caller, tenant, ticket)
+            }
             AdminRequest::HandOver(to) => self.handover.prepare(cx, caller, to),
             #[cfg(feature = "next-release")]
             AdminRequest::Note(_) if cx.catalog.level() < Level::SUPPORTED => {
@@ -48,6 +52,10 @@ impl Primary {
 
     pub fn due_handover(&mut self, cx: &mut Context) -> Option<(Caller, Option<Address>)> {
         self.handover.take_due(cx, self.reservations.len())
+    }
+
+    pub fn mount_put_off(&mut self, disk: NamespaceId) {
+        self.roll_call.put_off(disk);
     }
 
     pub fn handover_refused(&mut self) {
@@ -79,6 +87,13 @@ impl Primary {
 
     pub fn links_of_disks(&self) -> impl Iterator<Item = ConnectionId> {
         self.namespaces.iter().filter_map(|(_, namespace)| namespace.link)
+    }
+
+    /// The lent disks that have mounted here, or wait to because they are ahead.
+    pub fn lent_disks(&self, catalog: &Catalog) -> Vec<(NamespaceId, ConnectionId)> {
+        let mounted = self.namespaces.iter().filter(|&(number, _)| catalog.namespace(number).mounted.owner.is_some());
+        let ahead = self.mounts.ahead().filter(|it| it.owner.is_some()).map(|it| (it.namespace, it.connection));
+        mounted.filter_map(|(_, it)| Some((it.id, it.link?))).chain(ahead).collect()
     }
 
     pub fn disks_ahead(&self) -> impl Iterator<Item = (NamespaceId, Option<TenantId>)> {

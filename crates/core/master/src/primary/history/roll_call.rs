@@ -4,7 +4,10 @@
 //! majority of the witnesses end that, or an operator's [`Choice`], and silence never does. The other disks get a lease to
 //! speak, in case some witness has gone back in time too. A new primary begins the roll call again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kvkeep_catalog::{Call, CallOutcome, CallState, Catalog, Command, Mounted, WitnessCommand};
 use kvkeep_namespace::Namespaces;
@@ -32,6 +35,8 @@ pub(crate) struct RollCall {
     calls: Vec<Calling>,
     /// Leaves out the primary's own stalls, during which it could hear no one.
     waited: Duration,
+    /// The disks that have asked to mount, and may not yet. Their heartbeats hold no call open.
+    put_off: BTreeSet<NamespaceId>,
 }
 
 struct Calling {
@@ -100,7 +105,19 @@ impl RollCall {
         let upgrade = catalog.upgrade();
         let calls =
             if let Some(WitnessCommand::Upgrade { calls, .. }) = &upgrade { calls } else { &catalog.doubts().calls };
-        Self { calls: calls.iter().map(|call| Calling::new(catalog, call)).collect(), waited: Duration::ZERO }
+        let calls = calls.iter().map(|call| Calling::new(catalog, call)).collect();
+        Self { calls, waited: Duration::ZERO, put_off: BTreeSet::new() }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn put_off(&mut self, disk: NamespaceId) {
+        if self.calls.iter().any(|calling| calling.unheard.contains_key(&disk)) {
+            self.heard(None, disk);
+            self.put_off.insert(disk);
+        }
     }
 
     /// Needs no quorum check: a deposed primary, to which every later mark looks lost, can commit nothing.
@@ -137,7 +154,7 @@ impl RollCall {
 
     /// A disk that has not heard of this primary may send it heartbeats and no mount. It is not silent.
     pub fn heard(&mut self, owner: Option<TenantId>, disk: NamespaceId) {
-        for calling in self.calls.iter_mut().filter(|_| owner.is_none()) {
+        for calling in self.calls.iter_mut().filter(|_| owner.is_none() && !self.put_off.contains(&disk)) {
             calling.unheard.entry(disk).and_modify(|spoke| *spoke = self.waited);
         }
     }
@@ -198,7 +215,9 @@ impl RollCall {
     /// An operator's answer to the whole of `history_unconfirmed`.
     pub fn resume(&mut self, cx: &mut Context, choice: Choice) -> Result<(), String> {
         let (waited, lease) = (self.waited, cx.config.lease);
-        if self.calls.iter().any(|calling| calling.is_listening(waited, lease)) {
+        // A call that ended by itself meanwhile would serve what is to be dropped.
+        let is_urgent = choice == Choice::DropHidden && self.calls.iter().any(|it| it.call.is_heard(|_| true));
+        if !is_urgent && self.calls.iter().any(|calling| calling.is_listening(waited, lease)) {
             return Err(STILL_LISTENING.into());
         }
         self.decide(cx, choice, |_| true)
