@@ -136,6 +136,19 @@ def empty_cache(engine):
     assert engine.llm.reset_prefix_cache()
 
 
+def test_transfer_params_that_are_no_object_store_nothing_and_end_no_engine(engine):
+    engine.ask(prompt := tokens(next(SEEDS), 600), extra_args={"kv_transfer_params": 0})
+    for chunks in 0, 2:
+        engine.assert_loads(prompt, chunks)
+
+
+def test_a_producer_stores_and_never_loads(engine):
+    with mock.patch.object(engine.scheduler.connector._vllm_config.kv_transfer_config, "kv_role", "kv_producer"):
+        engine.ask(prompt := tokens(next(SEEDS), 600))
+        engine.assert_loads(prompt, 0)
+    engine.assert_loads(prompt, 2)
+
+
 def test_nothing_is_stored_on_top_of_blocks_that_were_emptied_beside_a_running_request(engine):
     prompt = tokens(next(SEEDS), 600)
     engine.ask(prompt[:300])

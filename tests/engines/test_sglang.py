@@ -87,6 +87,16 @@ def fill(backend):
     assert backend.batch_set_v1(KEYS, slots(backend.mem_pool_host, range(4))) == [True] * 4
 
 
+def test_no_option_makes_a_lookup_outlast_sglangs_patience(make, named, monkeypatch):
+    fill(backend := make(named | {"lookup_timeout": 120}))
+    origins, timeouts = backend._store.client.origins, []
+    monkeypatch.setattr(
+        backend._store.client, "origins", lambda keys, **how: timeouts.append(how["timeout"]) or origins(keys, **how)
+    )
+    assert backend.batch_exists(KEYS) == 4
+    assert max(timeouts) <= 30
+
+
 @pytest.mark.parametrize("mla", [False, True])
 @pytest.mark.parametrize("layout", ["page_first", "layer_first", "page_first_direct"])
 def test_pages_round_trip(make, named, layout, mla):

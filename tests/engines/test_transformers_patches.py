@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 import torch
+import transformers
 from harness import tiny_model
 from test_transformers import GREEDY, IDS, assert_same_output, run_once
 from test_transformers_generate import experts_model
@@ -130,6 +131,20 @@ def test_only_the_new_tokens_are_refused_if_the_cache_is_off(options, mask):
         with pytest.raises(PrefixMismatch, match="only the tokens after it"):
             model.generate(IDS[:, 384:], past_key_values=(past := cache.load(IDS)), **mask, **GREEDY)
         assert_same_output(model.generate(IDS, past_key_values=past, **GREEDY), model.generate(IDS, **GREEDY))
+
+
+class IgnoresLogitsToKeep(transformers.LlamaForCausalLM):
+    def forward(self, input_ids=None, **kwargs):
+        return super().forward(input_ids, **kwargs | {"logits_to_keep": 0})
+
+
+@torch.no_grad()
+def test_a_model_that_ignores_logits_to_keep_returns_all_its_rows_after_a_hit(named):
+    (model := tiny_model()).__class__ = IgnoresLogitsToKeep
+    with PrefixCache(model, **named) as cache:
+        expected = model(IDS, past_key_values=(past := cache.load(IDS)), logits_to_keep=1).logits
+        assert cache.save(IDS, past) == 384
+        torch.testing.assert_close(model(IDS, past_key_values=cache.load(IDS), logits_to_keep=1).logits, expected)
 
 
 EARLIER_CALLS = {

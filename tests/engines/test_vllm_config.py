@@ -376,6 +376,19 @@ def test_a_plug_in_of_ones_own_needs_a_name(config, monkeypatch):
     assert_needs_a_name(config, plain)
 
 
+class OwnExecutor(UniProcExecutor):
+    pass
+
+
+@pytest.mark.parametrize("executor", [OwnExecutor, f"{__name__}.OwnExecutor"])
+def test_an_executor_of_ones_own_needs_a_name(config, executor):
+    config.parallel_config.distributed_executor_backend = UniProcExecutor
+    assert model_key(config) == model_key(config)
+    config.parallel_config.distributed_executor_backend = executor
+    assert model_key(config) != model_key(config)
+    assert model_key(config, "a name") == model_key(config, "a name")
+
+
 def test_a_scheduler_of_ones_own_needs_a_name(config):
     config.scheduler_config.scheduler_cls = "vllm.v1.core.sched.async_scheduler.AsyncScheduler"
     assert model_key(config) == model_key(config)

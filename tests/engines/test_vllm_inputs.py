@@ -127,3 +127,10 @@ def test_a_servers_keep_covers_the_answer_and_later_turns_though_it_equals_the_t
         assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == CHUNK
         assert engine.ask([*prompt, *engine.ended[name].outputs[0].token_ids, *prompt_of(2)])[1] == 2
         wait_for(lambda: are_all_kept(4), "the second turn to be kept", 30)
+
+
+def test_a_server_whose_keys_hold_a_secret_promises_no_keep(tmp_path, options, cluster):
+    """A program that holds the engine shares nothing without a `model_id`. The test above has one."""
+    with started(models.llama(tmp_path / "model"), options | {"model_id": None}) as engine:
+        engine.finish(name := engine.add(prompt_of(2), **{"kvkeep.keep": 600}))
+        assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == cluster.kept_bytes(options["tenant"]) == 0

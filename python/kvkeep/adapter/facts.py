@@ -20,7 +20,6 @@ import importlib.metadata
 import json
 import logging
 import os
-import secrets
 import sys
 import threading
 import types
@@ -39,6 +38,7 @@ from . import code as codes
 from .code import definition_of, digest_code, digest_package, is_code, name_of, package_of, version_of
 from .errors import log
 from .harmless import Harmless
+from .identity import Secret
 from .readings import Attributes, Matters, Readings
 from .tensors import digest_tensors, unpacked
 
@@ -110,7 +110,7 @@ class Facts:
         """For a server, which must go on serving. If anything is unknown, it shares with no one."""
         if self.unknown:
             warn_of_no_sharing(self.unknown[0])
-            return secrets.token_hex(32)
+            return Secret.draw()
         if self.tensors:
             self.values["tensors"] = digest_tensors(self.tensors.items())
         return self.digest(subject)

@@ -26,11 +26,21 @@ class Unsupported(ValueError):
         super().__init__(f"kvkeep refuses to start: {reason}")
 
 
+class Secret(str):
+    """Stands in the keys for what can't be identified. Nobody can make such keys again."""
+
+    @classmethod
+    def draw(cls) -> Secret:
+        return cls(secrets.token_hex(16))
+
+
 @dataclass(frozen=True)
 class Keyspace:
     """A digest of facts, from which keys derive."""
 
     digest: bytes = b"kvkeep keys, version %d" % FORMAT_VERSION
+    #: Whether one of the facts was a `Secret`.
+    is_private: bool = False
 
     def __str__(self) -> str:
         """Short enough for an operator to compare two servers' logs."""
@@ -39,11 +49,12 @@ class Keyspace:
     def narrow(self, **facts: object) -> Keyspace:
         """The keyspace in which `facts` also hold. A fact whose value can't be spelt out raises `TypeError`."""
         text = json.dumps(facts, sort_keys=True, default=_plain)
-        return Keyspace(self._derive(b"facts", text.encode()))
+        is_private = self.is_private or any(isinstance(fact, Secret) for fact in facts.values())
+        return Keyspace(self._derive(b"facts", text.encode()), is_private)
 
     def private(self) -> Keyspace:
         """A keyspace shared with no one, for weights that have changed in an unknown way."""
-        return self.narrow(nonce=secrets.token_hex(16))
+        return self.narrow(nonce=Secret.draw())
 
     def key(self, name: bytes | str) -> bytes:
         """The key of the block that the engine calls `name`."""

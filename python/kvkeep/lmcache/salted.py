@@ -27,7 +27,7 @@ from ..adapter.tensors import digest_tensors
 from ..vllm.calls import OWN_PREFIX
 from ..vllm.engine import fewest_computed_tokens, has_draft, layer_specs, recompute_failed_loads, wants_every_token
 from ..vllm.groups import describe_groups
-from ..vllm.identity import require_causal
+from ..vllm.identity import require_causal, require_sound_scheduler
 from ..vllm.inspector import Inspector
 from ..vllm.messages import Report
 from ..vllm.parking import deferred_blocks_freed, release_parked
@@ -82,6 +82,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         options = vllm_config.kv_transfer_config.kv_connector_extra_config
         require_causal(vllm_config, kv_cache_config)
+        require_sound_scheduler(vllm_config)
         require_one_server(options)
         if options.pop(_LAZY_OFFLOAD, False):
             log.warning(
@@ -238,6 +239,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             # LMCache's server knows a lookup by its request, so it could answer a second one with the first's result.
             # Its load can't end before its hit does, so a limit short of the prompt forgoes it.
             is_wanted = not wants_every_token(request) and tracked.most_loaded_tokens >= request.num_tokens
+            is_wanted &= self._vllm_config.kv_transfer_config.is_kv_consumer
             # Its stores can't carry a request's own time to live, and must not outlast it.
             naming.may_load, naming.may_save = is_wanted and not had_lookup, tracked.ttl is None
             # Also when the rate is None, since callers too can put entries here.

@@ -72,6 +72,8 @@ class Requests:
         if request not in self._alone and (
             reads_slots
             or self._all_alone
+            # SGLang reads these positions' hidden states, and dies if a hit has covered them.
+            or request.token_indices_to_pool is not None
             or (self._media_alone and request.multimodal_inputs is not None)
             or any(getattr(request, name) is not None for name in _UNHASHED_INPUTS)
         ):

@@ -255,8 +255,8 @@ def _is_tail(reserve: TrackedCache, ids: torch.Tensor | None, prompt_end: int | 
 
 def _first_logit(past: TrackedCache, module: Any, inputs: Mapping[str, Any], end: int) -> int:
     """The first position whose logits are wanted, of a pass that ends at `end`."""
-    if "logits_to_keep" not in (*inputs, *inspect.signature(module.forward).parameters):
-        # `generate` takes its first token from the prompt's last.
+    if "logits_to_keep" not in inspect.signature(module.forward).parameters:
+        # It may ignore that argument. `generate` takes its first token from the prompt's last.
         return min(end, past.prompt_end or 0) - 1
     wanted = inputs.get("logits_to_keep")
     return end - wanted if type(wanted) is int and wanted > 0 else 0

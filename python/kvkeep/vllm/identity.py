@@ -10,6 +10,7 @@ import torch
 import vllm
 import vllm.envs
 from vllm.model_executor.models.config import MODELS_CONFIG_MAP
+from vllm.v1.executor.abstract import Executor
 
 from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
@@ -30,11 +31,7 @@ def require_supported(config: Any, cache: Any, settings: Settings) -> None:
     parallel = config.parallel_config
     if parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size > 1:
         settings.require_experimental("under context parallelism")
-    if parallel.distributed_executor_backend == "external_launcher" and parallel.world_size > 1:
-        raise Unsupported("external_launcher runs a scheduler in each rank, and they would disagree about hits")
-    algorithm = config.cache_config.prefix_caching_hash_algo
-    if not algorithm.startswith("sha256"):
-        raise Unsupported(f"{algorithm} block hashes can collide; use sha256, vLLM's default")
+    require_sound_scheduler(config)
     if cache.has_mamba_layers and not config.cache_config.enable_prefix_caching:
         raise Unsupported("vLLM keeps the states of Mamba layers only with --enable-prefix-caching")
     for group in cache.kv_cache_groups:
@@ -44,6 +41,15 @@ def require_supported(config: Any, cache: Any, settings: Settings) -> None:
     if len(cache.prefix_cacheable_group_ids) < len(cache.kv_cache_groups):
         settings.require_experimental("a model with ring buffers")
     require_causal(config, cache)
+
+
+def require_sound_scheduler(config: Any) -> None:
+    parallel = config.parallel_config
+    if parallel.distributed_executor_backend == "external_launcher" and parallel.world_size > 1:
+        raise Unsupported("external_launcher runs a scheduler in each rank, and they would disagree about hits")
+    algorithm = config.cache_config.prefix_caching_hash_algo
+    if not algorithm.startswith("sha256"):
+        raise Unsupported(f"{algorithm} block hashes can collide; use sha256, vLLM's default")
 
 
 def require_causal(config: Any, cache: Any) -> None:
@@ -103,6 +109,8 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
     facts.add("takes media", config.model_config.supports_multimodal_inputs)
     if config.scheduler_config.scheduler_cls:
         facts.check_origin(config.scheduler_config.get_scheduler_cls())
+    if isinstance(executor := config.parallel_config.distributed_executor_backend, type) or "." in str(executor):
+        facts.check_origin(Executor.get_class(config))
     _add_process(facts, config)
     keyspace = Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
     return keyspace.narrow(revision=1) if config.model_config.uses_mrope or leaks_adapters(config) else keyspace

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from typing import Any
 
+from ..adapter.errors import warn_once
 from ..adapter.intercept import find_caller
 
 _SHIFT = "mrope_position_delta"
@@ -21,11 +22,12 @@ def unnamed_input(request: Any) -> str | None:
     return None
 
 
-def drop_unwanted_shift(request: Any) -> None:
-    """Call it as the request arrives. vLLM shifts its positions, unchecked, for any connector that may load.
-
-    Only a connector that hands state over needs that. Without one, the request runs as it would without kvkeep.
-    """
+def clean_transfer_params(request: Any) -> None:
+    """Call it as the request arrives. What vLLM reads only if there is a connector must not hurt the engine."""
+    if not isinstance(request.kv_transfer_params, dict | None):
+        warn_once("a request whose kv_transfer_params are not an object is not saved")
+        request.kv_transfer_params = {"max_offload_tokens": 0}
+    # Only a connector that hands state over needs the shift, and vLLM does not check its range.
     if _SHIFT in (params := _transfer_params(request)) and _is_kvkeeps(find_caller("SchedulerInterface").connector):
         del params[_SHIFT]
 

@@ -21,7 +21,7 @@ from .calls import CANARY_METHOD, DUMMY_STEPS, accept_method, idle_method, leave
 from .cpu_lora import leaks_adapters
 from .engine import dies_of_loads
 from .identity import why_not_cached
-from .inputs import drop_unwanted_shift, unnamed_input
+from .inputs import clean_transfer_params, unnamed_input
 from .lora import ServerAdapters
 from .messages import Report
 from .names import Names
@@ -78,7 +78,7 @@ class Tracker:
         intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
 
     def arrive(self, request: Any) -> None:
-        drop_unwanted_shift(request)
+        clean_transfer_params(request)
         if self._is_embedded and not self.requests:
             self.weights.suspect()
 

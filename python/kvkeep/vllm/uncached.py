@@ -8,7 +8,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 
 from ..adapter.errors import never_raises
 from ..adapter.intercept import find_caller
-from .inputs import drop_unwanted_shift
+from .inputs import clean_transfer_params
 
 
 class _NoPlan(KVConnectorMetadata):  # type: ignore[misc]
@@ -26,7 +26,7 @@ class Uncached(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
 
     @never_raises(None)
     def on_new_request(self, request: Any) -> None:
-        drop_unwanted_shift(request)
+        clean_transfer_params(request)
 
     def get_num_new_matched_tokens(self, *args: Any, **kwargs: Any) -> tuple[int, bool]:
         return 0, False

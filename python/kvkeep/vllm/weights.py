@@ -8,14 +8,13 @@ before it.
 
 from __future__ import annotations
 
-import secrets
 from collections.abc import Callable, Sequence
 from typing import Any
 
 from ..adapter.code import package_of
 from ..adapter.errors import log
 from ..adapter.facts import unnamed_code, warn_of_no_sharing
-from ..adapter.identity import Keyspace
+from ..adapter.identity import Keyspace, Secret
 from ..adapter.intercept import intercept
 from ..adapter.places import noted_places, vllm_places
 from ..adapter.weights import TouchedWeights
@@ -35,7 +34,7 @@ def identify_weights(config: Any, model_id: str | None, executor: Any) -> Sequen
         digests = executor.collective_rpc(digest_weights) if executor is not None else [None]
         if None in digests:
             log.warning("kvkeep: %s, so this server shares no state with others until it restarts", reason)
-            return [secrets.token_hex(16)]
+            return [Secret.draw()]
         log.warning("kvkeep: %s, so this server shares only with others that know the weights by their tensors", reason)
         return [digests, model_id]
 
@@ -61,6 +60,12 @@ class ServerWeights:
     def are_stable(self) -> bool:
         """Whether they stay what `keyspace` names until the next call to the workers."""
         return not any(worker.weights.is_unstable for worker in self.workers.values())
+
+    @property
+    def are_private(self) -> bool:
+        """Whether `keyspace` holds a secret, and so ends at the next inspection or restart."""
+        facts = (fact for worker in self.workers.values() for fact in self._describe(worker.weights))
+        return self.keyspace.is_private or any(isinstance(fact, Secret) for fact in (*self._first_weights, *facts))
 
     @property
     def needs_step(self) -> bool:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import secrets
 import sys
 import time
 from collections.abc import Callable, Iterable
@@ -13,7 +12,7 @@ import torch
 
 from ..adapter.errors import log, never_raises
 from ..adapter.facts import BuiltModelFacts
-from ..adapter.identity import Unsupported
+from ..adapter.identity import Secret, Unsupported
 from ..adapter.intercept import find_caller, intercept
 from ..adapter.places import vllm_places
 from ..adapter.tensors import checksum_tensors, digest_tensors
@@ -66,7 +65,7 @@ class WorkerWeights:
             self._digest = None if checksum == self._first_checksum else digest_tensors(tensors)
             self._checksum = checksum
         if any(self._take_replaced_kernels()):
-            self._hidden = secrets.token_hex(16)
+            self._hidden = Secret.draw()
         if shared := next(
             (name for name, tensor in (*tensors, *self.tables.tensors().items()) if is_shared(tensor)), None
         ):
@@ -107,7 +106,7 @@ class WorkerWeights:
     def _reload(self, reload: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         """Weights that are out of sight are known by the files from which all of them were last read."""
         self._take_replaced_kernels()
-        self._hidden, began = secrets.token_hex(16), time.time()
+        self._hidden, began = Secret.draw(), time.time()
         given = dict(zip(("weights_iterator", "weights_path", "is_checkpoint_format"), args, strict=False)) | kwargs
         config = self._worker.vllm_config
         places = vllm_places(config, given.get("weights_path"))
