@@ -2,7 +2,8 @@
 //!
 //! A waiter with a plan holds its room. Of those without, the largest in each line is next there, and younger ones leave it
 //! its room too, which any older one may take. So none starves, and no two wait for each other. A waiter is known by its key, and keeps its place and its
-//! plan while its client asks again. Large puts at a quota go one or two at a time, so there it keeps its turn too.
+//! plan while its client asks again. Large puts at a quota go one or two at a time, so there it keeps its turn too. So does a
+//! chain that waits for enough room to begin.
 
 use std::{
     cmp::Reverse,
@@ -16,6 +17,8 @@ use rustc_hash::FxHashMap;
 
 /// A waiter that has not asked again for this long, or for half of its time, has given up. A client backs off for half as long at most.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(1);
+/// A chain's turn holds up all puts, so it lasts only this long after a try. A client whose request was parked asks again at once.
+pub(super) const CHAINS_TURN: Duration = Duration::from_millis(50);
 /// In about 50 MB. Past this, one that holds nothing keeps no place.
 const MAX_WAITERS: usize = 1 << 18;
 
@@ -82,8 +85,8 @@ pub(in crate::primary) struct Waiter {
     pub has_plan: bool,
     /// The lines in which it is next.
     pub next_in: Few<Line>,
-    /// Whether it waits for its turn among the large puts of its quota.
-    pub awaits_large_turn: bool,
+    /// The line in which no younger put may pass it, and until when.
+    pub turn: Option<(Line, Time)>,
     /// The disks that could not join enough holes for it.
     pub unjoinable: Few<NamespaceNumber>,
     /// `None` once it has waited for half of its time. It then stops waiting for absent disks and for sweeps. It also goes to
@@ -104,7 +107,7 @@ impl Waiter {
             steps,
             has_plan: false,
             next_in,
-            awaits_large_turn: false,
+            turn: None,
             unjoinable,
             patient_until,
             lapses: now,
@@ -115,8 +118,8 @@ impl Waiter {
         self.patient_until.is_some()
     }
 
-    fn large_turn(&self, name: Name) -> Option<(Line, Ticket, Option<Name>)> {
-        self.in_quota.filter(|_| self.awaits_large_turn).map(|(line, _)| (line, self.ticket, Some(name)))
+    fn place_in_line(&self, name: Name) -> Option<(Line, Ticket, Option<Name>)> {
+        self.turn.map(|(line, _)| (line, self.ticket, Some(name)))
     }
 
     fn held(&self) -> impl Iterator<Item = (Line, u64)> {
@@ -138,7 +141,7 @@ pub(in crate::primary) struct Queue {
     /// The bytes that plans hold.
     planned: FxHashMap<Line, u64>,
     next: BTreeMap<Line, Next>,
-    large_turns: BTreeSet<(Line, Ticket, Option<Name>)>,
+    turns: BTreeSet<(Line, Ticket, Option<Name>)>,
     last_ticket: u64,
 }
 
@@ -148,7 +151,7 @@ impl Queue {
             waiters: KeyedHash::map(hash_seed),
             planned: FxHashMap::default(),
             next: BTreeMap::new(),
-            large_turns: BTreeSet::new(),
+            turns: BTreeSet::new(),
             last_ticket: 0,
         }
     }
@@ -170,10 +173,9 @@ impl Queue {
         self.next.get(&line).copied()
     }
 
-    /// Whether an older large put waits for its turn in this line, even if its client has yet to ask again.
+    /// Whether an older put waits for its turn in this line, even if its client has yet to ask again.
     pub fn is_behind(&self, line: Line, ticket: Ticket) -> bool {
-        !self.large_turns.is_empty()
-            && self.large_turns.range((line, Ticket::FIRST, None)..(line, ticket, None)).next().is_some()
+        !self.turns.is_empty() && self.turns.range((line, Ticket::FIRST, None)..(line, ticket, None)).next().is_some()
     }
 
     /// The bytes that a put with this ticket must leave to others.
@@ -198,8 +200,8 @@ impl Queue {
             return None;
         }
         let mut waiter = self.waiters.remove(&name)?;
-        if let Some(turn) = waiter.large_turn(name) {
-            self.large_turns.remove(&turn);
+        if let Some(turn) = waiter.place_in_line(name) {
+            self.turns.remove(&turn);
         }
         for (line, bytes) in waiter.held() {
             self.planned.entry(line).and_modify(|planned| *planned -= bytes);
@@ -220,7 +222,7 @@ impl Queue {
 
     fn insert(&mut self, name: Name, waiter: Waiter) {
         waiter.held().for_each(|(line, bytes)| *self.planned.entry(line).or_default() += bytes);
-        self.large_turns.extend(waiter.large_turn(name));
+        self.turns.extend(waiter.place_in_line(name));
         for &line in &waiter.next_in {
             let bytes = waiter.in_quota.filter(|&(it, _)| it == line).map_or(waiter.bytes, |(_, bytes)| bytes);
             let rank = |bytes, ticket| (Reverse(if matches!(line, Line::Holes(_)) { 0 } else { bytes }), ticket);
@@ -239,6 +241,8 @@ impl Queue {
     }
 
     pub fn review(&mut self, now: Time) {
+        self.turns
+            .retain(|(.., name)| name.and_then(|name| self.waiters[&name].turn).is_some_and(|(_, until)| now < until));
         let is_due = |waiter: &Waiter| waiter.lapses <= now || waiter.patient_until.is_some_and(|until| until <= now);
         let mut due =
             Vec::from_iter(self.waiters.iter().filter(|(_, it)| is_due(it)).map(|(&name, it)| (it.ticket, name)));
