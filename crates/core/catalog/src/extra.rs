@@ -72,6 +72,7 @@ impl Catalog {
         self.extra.by_tenant.count(record.tenant, amount(now), Amount::plus);
         self.extra.by_tenant.count(record.tenant, amount(before), Amount::less);
         self.extra.records = self.extra.records + now - before;
+        self.count_pinned_extra(record);
     }
 
     /// For a catalog that has just been read from a snapshot.

@@ -7,6 +7,7 @@
 //!
 //! A pin may also be [kept](keeps) until a fixed time, before which it ends only with its object.
 
+mod extra;
 mod forest;
 mod keeps;
 
@@ -19,7 +20,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{Few, KeyDigest, KeyedHash, KeyedMap, TenantId};
 
-use self::forest::Forest;
+use self::{extra::Extra, forest::Forest};
 use crate::{Catalog, Change, Name, Record, TenantNumber, table_records};
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -160,6 +161,7 @@ pub struct Pins {
     in_runs: KeyedMap<Name, (KeyDigest, u32)>,
     /// Joins each pin to the block that it follows, and each of `in_runs` to its run.
     forest: Forest,
+    extra: Extra,
     tenants: BTreeMap<TenantId, TenantPins>,
     all: Pinned,
     pub(crate) keep_time_s: u32,
@@ -180,7 +182,16 @@ impl Pins {
         let shards = Shards((0..=u8::MAX).map(|_| Arc::new(KeyedHash::map(hash_seed))).collect());
         let (followers, in_runs) = (KeyedHash::map(hash_seed), KeyedHash::map(hash_seed));
         let forest = Forest::new(hash_seed);
-        Self { shards, followers, in_runs, forest, tenants: BTreeMap::new(), all: Pinned::default(), keep_time_s: 0 }
+        Self {
+            shards,
+            followers,
+            in_runs,
+            forest,
+            extra: Extra::default(),
+            tenants: BTreeMap::new(),
+            all: Pinned::default(),
+            keep_time_s: 0,
+        }
     }
 
     pub fn get(&self, name: Name) -> Option<&Pin> {
@@ -331,6 +342,9 @@ impl Catalog {
             let (copy, home) = (Pinned::of(self.record(slot)), self.namespace_of(slot));
             let step = if is_pinned { u64::saturating_add } else { u64::saturating_sub };
             self.namespace_mut(home).usage.pinned.count(copy, step);
+            if self.has_extra_copies(self.record(slot)) {
+                self.count_pinned_extra(&{ *self.record(slot) });
+            }
         }
     }
 

@@ -272,6 +272,7 @@ impl Save {
             leading: leading[..leading.len().min(MAX_LEADING)].to_vec(),
             beside: self.chain.beside.map(Box::new),
             will_keep: self.keep.is_some(),
+            great_depths: indexes.iter().filter_map(|&index| self.chain.great_depth(index)).collect(),
         };
         let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
         let id = ask(&mut cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
@@ -337,13 +338,14 @@ impl Save {
         let Run { buffers, was_shed, obstacle, .. } = self.take_run(index);
         for (block, &state) in buffers.zip(states) {
             let state = if state == BlockState::Busy && self.outwaits_others() { BlockState::Later } else { state };
-            let follows =
-                |last: &&mut Loose| (last.buffers.end, last.state, last.is_awaited) == (block, state, is_awaited);
+            let follows = |last: &&mut Loose| {
+                (last.buffers.end, last.state, last.most, last.is_awaited) == (block, state, most, is_awaited)
+            };
             match (state, loose.last_mut().filter(follows)) {
                 (BlockState::Exists, _) => self.answers[block] = Some(Status::Exists.into()),
                 (BlockState::Busy, _) => self.answers[block] = Some(Status::Busy.into()),
                 _ if is_declined => self.answers[block] = Some(Status::Declined.into()),
-                (_, Some(last)) => (last.buffers.end, last.most) = (block + 1, last.most.min(most)),
+                (_, Some(last)) => last.buffers.end = block + 1,
                 (_, None) => {
                     loose.push(Loose { buffers: block..block + 1, state, most, is_awaited, was_shed, obstacle })
                 }

@@ -140,7 +140,7 @@ impl Master {
             master.role = admin::Role::Standby;
         }
         let (problems, mut key_spaces) = (self.problems(catalog), self.key_spaces.by_tenant());
-        let keep_limits = keep_limits(catalog, self.config.max_records);
+        let keep_limits = keep_limits(catalog, self.config.max_records, &departed);
         ClusterStatus {
             cluster: group.cluster,
             epoch: catalog.epoch(),

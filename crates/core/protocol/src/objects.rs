@@ -60,7 +60,9 @@ impl Request {
         let count_keys = |runs: &[Wanted]| runs.iter().map(|run| run.keys().len()).sum::<usize>();
         match self {
             Self::Lookup(lookup) => lookup.keys.len(),
-            Self::Reserve(reserve) => count_keys(&reserve.objects).max(reserve.given_up.len()),
+            Self::Reserve(reserve) => {
+                count_keys(&reserve.objects).max(reserve.given_up.len()).max(reserve.great_depths.len())
+            }
             Self::Commit(objects) => objects.len(),
             Self::Keep(keep) if keep.prefix => keep.keys.len().div_ceil(MAX_LEADING / MAX_BATCH),
             Self::Keep(keep) => keep.keys.len(),
@@ -210,6 +212,9 @@ pub struct Reserve {
     pub beside: Option<Box<Lead>>,
     /// A [`Keep`] will follow, so the objects should lie where they can be kept.
     pub will_keep: bool,
+    /// The depth of each run that is deeper than its [`Link`] can say, by its first key.
+    #[wire(added)]
+    pub great_depths: Vec<(KeyDigest, u32)>,
 }
 
 /// A block of another chain, which may not be stored yet, or ever.
@@ -223,6 +228,12 @@ impl Reserve {
     /// Of every block of every object, in order.
     pub fn keys(&self) -> impl Iterator<Item = KeyDigest> {
         self.objects.iter().flat_map(Wanted::keys).copied()
+    }
+
+    /// How many blocks come before this run of its.
+    pub fn depth(&self, run: &Wanted) -> u32 {
+        let great = self.great_depths.iter().find(|(key, _)| *key == run.identity.key);
+        great.map_or(run.link.map_or(0, |link| link.depth.into()), |&(_, depth)| depth)
     }
 
     /// A first try at one copy of each object, on any disk, with no time to live and no pin.
@@ -240,6 +251,7 @@ impl Reserve {
             leading: Vec::new(),
             beside: None,
             will_keep: false,
+            great_depths: Vec::new(),
         }
     }
 }
@@ -312,7 +324,7 @@ impl Written {
 pub struct Link {
     /// `None` for the head.
     pub parent: Option<KeyDigest>,
-    /// How many blocks come before the run.
+    /// How many blocks come before the run, or the most that this can say. See [`Reserve::depth`].
     pub depth: u16,
     /// The run ends its prefix.
     pub is_last: bool,

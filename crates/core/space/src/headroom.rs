@@ -73,9 +73,9 @@ impl Stalled {
     }
 }
 
-/// The most bytes that one chain may take of this room.
-pub fn longest_chain(room_bytes: u64) -> u64 {
-    room_bytes / 1000 * CHAIN_PERMILLE
+/// The most that one chain may take of so many bytes, slots or records.
+pub fn longest_chain(room: u64) -> u64 {
+    (u128::from(room) * u128::from(CHAIN_PERMILLE) / 1000) as u64
 }
 
 /// The bytes of objects that hosts with this much room each can hold, if they are enough for the copies. A host takes one copy of

@@ -57,6 +57,7 @@ impl Draw {
             leading: Vec::new(),
             beside: self.lead(),
             will_keep: self.0.random_bool(0.1),
+            great_depths: Vec::new(),
         }
     }
 

@@ -37,6 +37,12 @@ impl Chain {
         self.skipped.saturating_add(self.position(buffer))
     }
 
+    /// Its key and its depth, if a [`Link`] can't say that.
+    pub fn great_depth(&self, buffer: usize) -> Option<(KeyDigest, u32)> {
+        let depth = self.depth(buffer).try_into().unwrap_or(u32::MAX);
+        (depth > u16::MAX.into()).then(|| (self.key(buffer), depth))
+    }
+
     pub fn key(&self, buffer: usize) -> KeyDigest {
         self.keys[self.position(buffer)]
     }

@@ -125,3 +125,14 @@ fn a_wrong_buffer_inside_a_range_is_named_before_anything_is_read() {
     assert_eq!(stage.result(call), Some(&Err(CallError::BufferSize { index: 2, buffer: 5, object: BLOCK })));
     assert_eq!(moving(&stage), []);
 }
+
+/// B1406.
+#[test]
+fn a_limit_on_one_run_does_not_cut_its_neighbours() {
+    use BlockState::{Exists, Free};
+    let mut stage = Stage::new();
+    save(&mut stage, &[1000; 514]);
+    let answers = [([&[Exists; 2][..], &[Free; 254]].concat(), 256), (vec![Free; 256], 256), (vec![Free; 2], 1)];
+    stage.answer(Reply::Reserved(answers.map(|(blocks, most)| Reserved::Recut { blocks, most }).into()));
+    assert_eq!(runs(&stage.next().request), [(2, 256), (258, 254), (512, 1), (513, 1)]);
+}

@@ -9,16 +9,22 @@
 
 mod bounds;
 mod ending;
+mod expected;
 mod keeping;
 mod terms;
 mod upgrade;
 
-use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
-use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, Pin, PinCommand, Slot};
+use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, Pin, PinCommand, Removal, Slot};
 use kvkeep_eviction::Used;
 use kvkeep_protocol::{
-    KeyDigest, ObjectId, TenantId, Time,
+    KeyDigest, NamespaceId, ObjectId, TenantId, Time,
     objects::{BlockState, Reserve, Reserved, Wanted},
     probe::{self, Guard},
 };
@@ -28,6 +34,7 @@ pub(crate) use self::keeping::{copy_awaits_keeps, keep_limits};
 pub(super) use self::terms::{Inheritance, Prospects, Terms};
 use self::{
     bounds::{Bound, Bounds, Charges, Room},
+    expected::ExpectedKeeps,
     keeping::Keeps,
     upgrade::Upgrade,
 };
@@ -36,7 +43,7 @@ use super::{
     pin_lifetime::{LIFETIME_S, RENEWAL_S, new_end},
     room::reservations::{Reservation, Reservations},
 };
-use crate::context::Context;
+use crate::{context::Context, departures::departed};
 
 /// The ends of a chain that is read over and over are looked at once in this time.
 const READ_PERIOD_S: u32 = 10;
@@ -63,6 +70,10 @@ pub(super) struct Pins {
     next_period_unix_s: u32,
     upgrade: Upgrade,
     keeps: Keeps,
+    expected: ExpectedKeeps,
+    /// The disks that had departed in this second, if any node's disk was dormant.
+    departed: Arc<BTreeSet<NamespaceId>>,
+    departed_unix_s: u32,
 }
 
 struct Promise {
@@ -142,6 +153,18 @@ fn in_order(
 }
 
 impl Pins {
+    /// It looks at every disk, and most requests never need it.
+    fn bounds<'a>(&self, cx: &Context<'a>) -> LazyCell<Bounds<'a>, impl FnOnce() -> Bounds<'a> + use<'a>> {
+        let (catalog, max_records, departed) = (cx.catalog, cx.config.max_records, self.departed.clone());
+        LazyCell::new(move || Bounds::of(catalog, max_records, &departed))
+    }
+
+    pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) {
+        if removal.record.is_pinned() {
+            self.search.removed(catalog, removal);
+        }
+    }
+
     /// Call with each answer to a reserve. A save with `pin` is told that a key exists only once the log has the pins up to there.
     pub fn answer(
         &mut self,
@@ -155,7 +178,7 @@ impl Pins {
         if !request.pin && pins.held_by(tenant).records == 0 {
             return;
         }
-        let (bounds, own_disk) = (Bounds::lazy(cx), request.own_disk.and_then(|id| cx.catalog.namespace_number(id)));
+        let (bounds, own_disk) = (self.bounds(cx), request.own_disk.and_then(|id| cx.catalog.namespace_number(id)));
         let is_ahead =
             |key: &KeyDigest| request.pin && request.objects.first().is_some_and(|first| first.identity.key != *key);
         let leading = in_order(tenant, own_disk, request.leading.iter().copied().take_while(is_ahead));
@@ -211,7 +234,7 @@ impl Pins {
             && let Some(last) = chain[..=last].iter().rposition(|copy| pin(copy).is_some_and(Pin::is_renewed_by_use))
         {
             let keys = chain[..=last].chunk_by(|a, b| a.key == b.key).map(|copies| copies[0].key);
-            self.cover(cx, &Bounds::lazy(cx), reservations, in_order(tenant, None, keys));
+            self.cover(cx, &self.bounds(cx), reservations, in_order(tenant, None, keys));
         }
     }
 
@@ -261,7 +284,7 @@ impl Pins {
         }
         if let Some((record, pin)) = stored.zip(catalog.pins().get(name)).filter(|_| self.is_pinned(catalog, name)) {
             let is_linked = pin.follows.is_some() || follows.is_none_or(|key| !catalog.may_follow(name, key));
-            if is_linked && pin.end_unix_s >= cx.unix_s.saturating_add(LIFETIME_S + READ_PERIOD_S) {
+            if is_linked && pin.end_unix_s >= cx.time.latest_unix_s.saturating_add(LIFETIME_S + READ_PERIOD_S) {
                 return Outcome::Pinned;
             }
             self.log(
@@ -269,7 +292,7 @@ impl Pins {
                 name,
                 record.object,
                 Promise { follows, charges: Charges::default(), awaited_until: None },
-                new_end(cx.unix_s),
+                new_end(cx.time.latest_unix_s),
             );
             return Outcome::InLog;
         }
@@ -285,21 +308,34 @@ impl Pins {
             _ => return Outcome::Missing,
         };
         let charges = charges.with_own_disk(own_disk);
-        // A promise holds, since the blocks after it may have been pinned on the strength of it.
-        let total = |charges: &Charges| charges.0.get(&Bound::Records).copied().unwrap_or_default();
-        let keys = put.map_or(std::slice::from_ref(&name.key), |put| put.save.keys());
-        let promised = keys.iter().filter_map(|&key| self.release(Name { key, ..name })).map(|it| total(&it.charges));
-        let was_promised = promised.reduce(Room::plus).is_some_and(|room| total(&charges).less(room) == Room::NONE);
-        let was_promised = was_promised || put.is_some_and(|put| put.is_heir && put.save.terms.pinned);
-        let fits = |(&bound, &room): (&Bound, &Room)| self.has_room(bounds, bound, room);
-        if !was_promised && (is_cut || !charges.0.iter().all(fits)) && !probe::broken(Guard::PinsFit) {
+        // A promise holds, since the blocks after it may have been pinned on the strength of it. But only for the bounds that it charged.
+        let mut promised = Charges::default();
+        for &key in put.map_or(std::slice::from_ref(&name.key), |put| put.save.keys()) {
+            self.release(Name { key, ..name }).into_iter().for_each(|it| promised.add(&it.charges));
+        }
+        let is_promised = |bound| {
+            put.is_some_and(|put| put.save.terms.pinned)
+                || promised
+                    .0
+                    .get(bound)
+                    .zip(charges.0.get(bound))
+                    .is_some_and(|(&it, room)| room.less(it) == Room::NONE)
+        };
+        let fits = charges.0.iter().all(|(bound, &room)| is_promised(bound) || self.has_room(bounds, *bound, room));
+        if (is_cut && !is_promised(&Bound::Records) || !fits) && !probe::broken(Guard::PinsFit) {
             if !is_cut {
                 probe::reached("master: a pin did not fit its bound");
             }
             return Outcome::Unpinned;
         }
         if let Some(record) = stored {
-            self.log(cx, name, record.object, Promise { follows, charges, awaited_until: None }, new_end(cx.unix_s));
+            self.log(
+                cx,
+                name,
+                record.object,
+                Promise { follows, charges, awaited_until: None },
+                new_end(cx.time.latest_unix_s),
+            );
             return Outcome::InLog;
         }
         self.promise(name, Promise { follows, charges, awaited_until: Some(cx.now + PATIENCE) });
@@ -395,6 +431,11 @@ impl Pins {
             self.next_period_unix_s = cx.unix_s.saturating_add(READ_PERIOD_S);
             self.read.clear();
         }
+        if std::mem::replace(&mut self.departed_unix_s, cx.unix_s) != cx.unix_s {
+            let has_any = cx.catalog.namespaces().any(|(_, it)| it.mounted.is_dormant() && it.mounted.owner.is_none());
+            self.departed = Arc::new(if has_any { departed(cx.catalog, cx.unix_s) } else { BTreeSet::new() });
+        }
+        self.expected.review(cx.now);
         let awaited = self.promises.iter().filter_map(|(&name, promise)| Some((name, promise.awaited_until?)));
         for (name, until) in Vec::from_iter(awaited.filter(|&(name, _)| reservations.get(name).is_none())) {
             // Its save may have been in the log before it was promised a pin, or another's save may have come first.
@@ -404,7 +445,7 @@ impl Pins {
                     self.release(name);
                 }
                 let block = Block { name: run, follows, own_disk: None, waiting: None };
-                self.cover_one(cx, &Bounds::lazy(cx), reservations, block, false);
+                self.cover_one(cx, &self.bounds(cx), reservations, block, false);
             }
             if until <= cx.now && self.promises.get(&name).is_some_and(|it| it.awaited_until.is_some()) {
                 self.release(name);
@@ -412,7 +453,7 @@ impl Pins {
         }
         if self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
-            let mut names = ending::due(cx, &mut self.search, being_renewed);
+            let mut names = ending::due(cx, &self.departed, &mut self.search, being_renewed);
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
             for name in ending::kept_long_enough(cx, being_renewed) {
                 cx.out.propose(&Command::Pin(PinCommand::EndKeep(name)));

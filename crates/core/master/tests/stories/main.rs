@@ -1,12 +1,15 @@
 //! Known failures, each told as a story against the real master.
 
 mod absent_copies;
+mod chain_sizes;
 mod clocks;
 mod copies;
 mod crowd;
 mod eviction;
+mod fair_turns;
 mod keeps;
 mod lagging_policy;
+mod lasting_pins;
 mod mounts;
 mod odd_chains;
 mod operators;

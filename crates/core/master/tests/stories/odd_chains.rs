@@ -49,3 +49,18 @@ fn a_bound_ends_a_long_chain_from_its_tail_and_spares_one_that_lies_elsewhere() 
     stage.pass_ms(10_000);
     assert_eq!(u128::from(stage.pinned_bytes() / 4096), LENGTH + 32);
 }
+
+/// B1201. Workers that were restored from one checkpoint may draw the same id.
+#[test]
+fn a_commit_is_saved_only_if_its_own_run_was_stored() {
+    for (keys, hides) in [(2..4, false), (1..3, true)] {
+        let mut stage = Stage::with_nodes(3);
+        let (first, mut second) = (stage.prompt(0..2, 2, SMALL), stage.prompt(keys, 2, SMALL));
+        second.objects[0].identity.object = first.objects[0].identity.object;
+        stage.offer(&first);
+        let homes = stage.homes(0);
+        stage.set_beating(&homes, !hides);
+        let Reserved::Granted(grants) = stage.reserve(CLIENT, &second) else { panic!() };
+        assert_eq!((stage.commit(CLIENT, &second, &grants), stage.find(2)), (Some(Committed::Gone), Found::Miss));
+    }
+}

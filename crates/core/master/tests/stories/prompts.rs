@@ -17,13 +17,20 @@ impl Stage {
 
     /// These blocks in runs of `blocks`. A prompt's keys count up from a multiple of 1,000,000.
     pub fn prompt(&mut self, keys: Range<u128>, blocks: usize, block_size: u64) -> Reserve {
+        let mut great_depths = Vec::new();
         let run = |run: &[u128]| {
             let (object, depth) = (u128::from(self.fresh()).into(), run[0] % 1_000_000);
             let blocks = Blocks { object, block_size, first: 0, keys: run.iter().map(|&key| key.into()).collect() };
-            let link = Link { parent: (depth > 0).then(|| (run[0] - 1).into()), depth: depth as _, is_last: false };
+            let link = Link {
+                parent: (depth > 0).then(|| (run[0] - 1).into()),
+                depth: depth.try_into().unwrap_or(u16::MAX),
+                is_last: false,
+            };
+            great_depths.extend((depth > u16::MAX.into()).then_some((run[0].into(), depth as u32)));
             Wanted::new(&blocks, blocks.shape().footprint(), Some(link))
         };
-        Reserve::new(Vec::from_iter(keys).chunks(blocks).map(run).collect(), 30_000)
+        let objects = Vec::from_iter(keys).chunks(blocks).map(run).collect();
+        Reserve { great_depths, ..Reserve::new(objects, 30_000) }
     }
 
     pub fn reserve_all(&mut self, reserve: &Reserve) -> Vec<Reserved> {

@@ -25,7 +25,7 @@ fn protect(stage: &mut Stage, prompt: Reserve, is_kept: bool) {
 fn hide(stage: &mut Stage, key: u128) -> Vec<NamespaceId> {
     let homes = stage.homes(key);
     stage.set_beating(&homes, false);
-    assert_eq!(stage.find(key), Found::Hidden);
+    assert!(matches!(stage.find(key), Found::Hidden | Found::Unmounted(_)));
     homes
 }
 
@@ -213,5 +213,23 @@ fn a_pin_that_is_confirmed_while_another_put_has_its_key_outlasts_a_failover() {
         stage.set_beating(&[LENT.into()], false);
         stage.flood(1000);
         assert_eq!(stage.hits(0..1), 1);
+    }
+}
+
+/// B1507.
+#[test]
+fn a_keep_whose_disk_has_departed_holds_up_a_save_only_for_a_reboot() {
+    for is_lent in [true, false] {
+        let mut stage = Stage::with_nodes(3);
+        stage.lend();
+        let prompt = Reserve { own_disk: is_lent.then_some(LENT.into()), ..stage.prompt(0..1, 1, SMALL) };
+        stage.offer(&prompt);
+        assert_eq!(stage.keep(0..1), 1);
+        hide(&mut stage, 0);
+        for (ms, is_saved) in [(60_000, false), (300_000, is_lent)] {
+            stage.pass_ms(ms);
+            let brief = Reserve { ttl_s: 60, ..stage.prompt(0..1, 1, SMALL) };
+            assert_eq!((stage.offer(&brief) != [Reserved::Declined], stage.hits(0..1)), (is_saved, is_saved.into()));
+        }
     }
 }

@@ -95,6 +95,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         leading: Vec::new(),
         beside: None,
         will_keep: false,
+        great_depths: Vec::new(),
     };
     world.request(client, Request::Reserve(reserve));
 }
@@ -122,6 +123,7 @@ fn save_ring(world: &mut World, draw: &mut Draw) {
         let mut reserve =
             chain(world, leading.last().copied(), draw.of(&[leading.len(), 60_000]), keys, draw.of(&[1, 1, 3]));
         (reserve.pin, reserve.will_keep, reserve.leading) = (draw.0.random(), draw.0.random(), leading.into());
+        reserve.great_depths.extend(draw.0.random_ratio(1, 8).then(|| (keys[0], draw.number() as u32)));
         world.request(client, Request::Reserve(reserve));
         world.turn();
         let home = world.granted.last().map(|put| put.grants[0].namespace).filter(|_| remounts);

@@ -22,7 +22,7 @@ impl Oracle {
     pub fn kept(&mut self, name: Name, began: Moment, until: Duration) {
         let mut tenures = self.tenures.get(&name).into_iter().flatten();
         let may_have_ended = tenures.any(|it| it.until > Some(began) && !self.keeps.evicted.contains(&it.object));
-        if self.now < until && !may_have_ended && !self.has_lost_history() {
+        if self.now < until && !may_have_ended && !self.is_blind() && !self.overlaps_fork(began) {
             probe::reached("oracle: a block was kept");
             let is_stored = self.catalog.live_holder(name).is_some();
             self.require(is_stored, Promise::Kept, || format!("{name:?} was said to be kept, and is not stored"));
@@ -41,14 +41,19 @@ impl Oracle {
         for &key in gone.blocks() {
             self.keeps.evicted.insert(gone.record.object);
             let name = Name { key, ..self.runs[&gone.record.object][0].name };
-            let is_due = self.keeps.until.get(&name).is_none_or(|&until| until <= self.now) || self.has_lost_history();
+            let is_due = self.keeps.until.get(&name).is_none_or(|&until| until <= self.now) || self.is_blind();
             self.require(is_due, Promise::Kept, || format!("{name:?} was evicted while it was kept"));
         }
     }
 
+    /// The log has gone back in time, perhaps to before these were granted.
+    pub(super) fn forget_keeps(&mut self) {
+        self.keeps.until.clear();
+    }
+
     /// A command has been applied.
     pub(super) fn end_keeps(&mut self) {
-        let (catalog, now, is_owed) = (&self.catalog, self.now, !self.has_lost_history());
+        let (catalog, now, is_owed) = (&self.catalog, self.now, !self.is_blind());
         self.keeps.until.retain(|&name, until| is_owed && now < *until && catalog.live_holder(name).is_some());
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_catalog::{Catalog, Cause, Command, Name, Pin, PinCommand, Removal};
-use kvkeep_protocol::{KeyDigest, ObjectId, probe};
+use kvkeep_protocol::{KeyDigest, ObjectId, TenantId, mount::CopyId, probe};
 
 use super::{Oracle, Promise};
 
@@ -16,6 +16,11 @@ pub(super) struct Pins {
     asked: BTreeSet<Name>,
     /// The most that the disks have had room for. A pin may have been granted before one left.
     most_bytes: u64,
+    /// Whether pins have ever had over three quarters of the nodes in service.
+    have_crowded: bool,
+    /// The pinned copies on lent disks, and the tenants of which one has left while its object stayed.
+    lent: BTreeSet<(Name, CopyId)>,
+    movers: BTreeSet<TenantId>,
 }
 
 /// A quarter of the nodes' bytes, and three quarters of a lent disk's. What lies on a lent disk may be a spare of what lies on
@@ -23,6 +28,14 @@ pub(super) struct Pins {
 fn most_pinned_bytes(catalog: &Catalog) -> u64 {
     let disks = catalog.namespaces().map(|(_, it)| &it.mounted);
     disks.map(|it| it.disk.geometry.data.length / if it.owner.is_some() { 1 } else { 4 }).sum()
+}
+
+fn are_crowding(catalog: &Catalog) -> bool {
+    let nodes = catalog.namespaces().map(|(_, it)| it).filter(|it| it.mounted.owner.is_none());
+    let in_service = nodes.filter(|it| !it.mounted.is_dormant() && !it.mounted.draining);
+    let (pinned, all) = in_service
+        .fold((0, 0), |sum, it| (sum.0 + it.usage.pinned.bytes, sum.1 + it.mounted.disk.geometry.data.length));
+    4 * pinned > 3 * all
 }
 
 fn is_kept(catalog: &Catalog, name: Name) -> bool {
@@ -39,6 +52,7 @@ impl Pins {
 impl Oracle {
     /// Takes them from a catalog that the oracle did not see being built.
     pub(super) fn find_pins_again(&mut self) {
+        self.forget_keeps();
         let pin = |name| Some((name, (self.catalog.holder(name)?.object, self.catalog.pins().get(name)?.follows)));
         self.pins.held = self.values().filter_map(|(_, value)| pin(self.catalog.object_name(value.name))).collect();
         let (catalog, names) = (&self.catalog, self.pins.held.keys().copied());
@@ -50,8 +64,16 @@ impl Oracle {
     pub(super) fn check_pins(&mut self, command: &Command) {
         let (pins, catalog) = (&mut self.pins, &self.catalog);
         pins.most_bytes = pins.most_bytes.max(most_pinned_bytes(catalog));
+        pins.have_crowded |= are_crowding(catalog);
         pins.held.retain(|&name, (object, _)| catalog.holder(name).is_some_and(|record| record.object == *object));
         [&mut pins.kept, &mut pins.asked].into_iter().for_each(|it| it.retain(|name| pins.held.contains_key(name)));
+        let on_lent = |&name: &Name| {
+            let is_lent = |&slot: &_| catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some();
+            catalog.copies(name).filter(is_lent).map(move |slot| (name, catalog.record(slot).copy_id()))
+        };
+        let were_lent = std::mem::replace(&mut pins.lent, pins.held.keys().flat_map(on_lent).collect());
+        let moved = were_lent.difference(&pins.lent).filter(|(name, _)| pins.held.contains_key(name));
+        pins.movers.extend(moved.map(|(name, _)| name.tenant));
         let follows = if let Command::Pin(PinCommand::Pin { follows, .. }) = *command { follows } else { None };
         match *command {
             Command::Pin(PinCommand::Pin { name, object, .. } | PinCommand::Keep { name, object, .. })
@@ -89,7 +111,8 @@ impl Oracle {
                     pins.held.remove(&name);
                 }
                 // No run is as long as a pin's lifetime.
-                let has_cause = outlived_its_keep || self.may_end_pins();
+                let has_cause =
+                    outlived_its_keep || pins.have_crowded || pins.movers.contains(&name.tenant) || self.may_end_pins();
                 self.require(has_cause, Promise::Pinned, || format!("{name:?} was unpinned without cause"));
             }
             Command::Pin(PinCommand::Used { .. }) | Command::Term(_) => return,
@@ -104,7 +127,12 @@ impl Oracle {
         let copies = || held.keys().flat_map(|&name| catalog.copies(name)).map(|slot| catalog.record(slot));
         let on_disks = catalog.namespaces().map(|(_, it)| it.usage.pinned);
         let asked = held.keys().filter_map(|&name| catalog.holder(name)).map(|record| record.copies_asked() as u64);
+        let extra = held
+            .keys()
+            .filter_map(|&name| Some(catalog.copies(name).skip(catalog.holder(name)?.copies_asked()).count() as u64));
         copies().all(|record| record.is_pinned())
+            && catalog.namespaces().map(|(disk, _)| catalog.pinned_extra_on(disk).records).sum::<u64>()
+                == extra.sum::<u64>()
             && on_disks.fold((0, 0), |sum, it| (sum.0 + it.records, sum.1 + it.bytes))
                 == (copies().count() as u64, copies().map(|record| record.footprint()).sum())
             && catalog.pinned().records == asked.sum::<u64>()

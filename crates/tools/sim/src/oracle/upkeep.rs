@@ -94,12 +94,10 @@ impl Oracle {
             || self.disks.values().any(|disk| disk.damaged != Moment::default())
     }
 
-    /// Whether time may have jumped, or a bound on pins may have shrunk or been passed by copies that moved.
+    /// Whether time may have jumped, or an operator may have made a bound on pins shrink.
     pub(super) fn may_end_pins(&self) -> bool {
         let Upkeep { had_quota, had_drain, distrusts_clocks, ref unwanted, .. } = self.upkeep;
-        let is_unsteady =
-            self.catalog.namespaces().any(|(_, it)| it.mounted.is_dormant() || it.mounted.owner.is_some());
-        distrusts_clocks || had_quota || had_drain || !unwanted.is_empty() || is_unsteady || !self.is_calm()
+        distrusts_clocks || had_quota || had_drain || !unwanted.is_empty() || self.has_lost_history()
     }
 
     pub(super) fn before(&mut self, command: &Command) {

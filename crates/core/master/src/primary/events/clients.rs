@@ -14,10 +14,9 @@ use crate::{
     primary::{
         Primary,
         history::seating::Seating,
-        pinning::Prospects,
         reads::Read,
         room::{
-            grants::{self, Granting},
+            grants::{self, Granting, Sizing},
             parked::{Reserving, Wait},
             queue::Ticket,
             reservations::Reservation,
@@ -110,7 +109,7 @@ impl Primary {
         if request.pin && self.reservations.may_replace_any() {
             self.end_needless_puts(cx.catalog, tenant, request);
         }
-        let prospects = request.will_keep.then(|| Prospects::of(cx, &self.namespaces));
+        let prospects = request.will_keep.then(|| self.pins.prospects(cx, &self.namespaces));
         let seating = Seating { catalog: cx.catalog, namespaces: &self.namespaces };
         let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
             Err(Reserved::Refused(NoRoom::HistoryLost))
@@ -118,7 +117,7 @@ impl Primary {
             Err(answer)
         } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)
-        } else if prospects.as_ref().is_some_and(|prospects| self.pins.sends_to_nodes(prospects, request)) {
+        } else if prospects.as_ref().is_some_and(|prospects| self.pins.sends_to_nodes(prospects, request, &held)) {
             Ok(None)
         } else {
             self.own_disk(cx.catalog, tenant, request)
@@ -138,6 +137,7 @@ impl Primary {
             prospects,
             declined,
             admission,
+            sizing: Sizing::default(),
             ticket,
             wait: None,
             is_held_up: false,

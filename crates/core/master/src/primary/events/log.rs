@@ -75,6 +75,7 @@ impl Primary {
         if !freed_early {
             self.namespaces.free_record(removal);
         }
+        self.pins.removed(cx.catalog, removal);
         self.copies.removed(cx.catalog, &mut self.evictions, removal);
     }
 

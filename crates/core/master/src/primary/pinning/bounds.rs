@@ -1,11 +1,12 @@
 //! How much pins may hold. Small objects use up records and index slots long before bytes, so each bound is on both.
 
-use std::{cell::LazyCell, collections::BTreeMap, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 use kvkeep_catalog::{Catalog, NamespaceNumber, Pinned, Slot, table_records};
-use kvkeep_protocol::{Geometry, TenantId};
-
-use crate::context::Context;
+use kvkeep_protocol::{Geometry, NamespaceId, TenantId};
 
 /// Pins may have one part in this many of a disk or quota. They always leave such a part of anything to other puts.
 const PART: u64 = 4;
@@ -19,12 +20,14 @@ pub(super) enum Bound {
     TenantRecords(TenantId),
     /// A quarter of its bytes, for what its own worker writes there. This one never ends a pin.
     OwnDisk(NamespaceNumber),
-    /// Three quarters of its bytes and slots. Other workers' blocks and spares lie there by chance, and should cut no chain.
+    /// Three quarters of its bytes and slots. Other workers' blocks lie there by chance, and should cut no chain.
     LentDisk(NamespaceNumber),
+    /// Three quarters of its bytes and slots, for new keeps alone. They can't be ended, and it may be the last disk left.
+    NodeDisk(NamespaceNumber),
     /// A quarter of the nodes' disks together, since a chain lies on few of them. Dormant and draining disks count, so that
-    /// a reboot ends no pin.
+    /// a reboot ends no pin. Departed ones make no room for new pins.
     Nodes,
-    /// Three quarters of the bytes and slots of the others.
+    /// Three quarters of the bytes and slots of the others. While dormant disks may return, it ends pins only for a put.
     NodesInService,
     /// Three quarters of the record limit.
     Records,
@@ -64,6 +67,11 @@ fn most_of(whole: u64) -> u64 {
     whole - whole / PART
 }
 
+/// Less spares and stand-ins.
+fn held_on(catalog: &Catalog, disk: NamespaceNumber) -> Room {
+    Room::held(catalog.namespace(disk).usage.pinned).less(Room::held(catalog.pinned_extra_on(disk)))
+}
+
 /// What pinning one object counts against each bound.
 #[derive(Default)]
 pub(super) struct Charges(pub BTreeMap<Bound, Room>);
@@ -101,6 +109,12 @@ impl Charges {
         }
     }
 
+    /// For an object that is to be kept, with so many bytes more on each of these disks.
+    pub fn add_node_disks(&mut self, catalog: &Catalog, bytes: u64, homes: impl Iterator<Item = NamespaceNumber>) {
+        let on_nodes = homes.filter(|&home| catalog.namespace(home).mounted.owner.is_none());
+        self.0.extend(on_nodes.map(|home| (Bound::NodeDisk(home), Room { bytes, records: bytes.min(1) })));
+    }
+
     /// For a save whose worker lends this disk.
     pub fn with_own_disk(mut self, own: Option<NamespaceNumber>) -> Self {
         self.0.extend(own.and_then(|own| Some((Bound::OwnDisk(own), *self.0.get(&Bound::LentDisk(own))?))));
@@ -109,7 +123,7 @@ impl Charges {
 
     /// Of these copies of one object. One that is missing counts too, since it will be made again.
     pub fn of_stored(catalog: &Catalog, copies: impl Iterator<Item = Slot>) -> Self {
-        let mut copies = copies.peekable();
+        let mut copies = catalog.oldest_first(copies).into_iter().peekable();
         let Some(record) = copies.peek().map(|&slot| catalog.record(slot)) else { return Self::default() };
         let homes =
             copies.map(|slot| Some(catalog.namespace_of(slot))).chain(iter::repeat(None)).take(record.copies_asked());
@@ -124,38 +138,62 @@ pub(super) struct Bounds<'a> {
     /// A quota of this size stands for all of the record limit.
     whole_quota: u64,
     nodes: Room,
+    /// Those of them that have departed, and the pinned copies there that have no stand-in.
+    departed: Room,
+    held_on_departed: Room,
+    /// Those that are dormant, and would be in service if they returned.
+    awaited: Room,
     in_service: Room,
     held_in_service: Room,
     held_on_nodes: Room,
 }
 
 impl<'a> Bounds<'a> {
-    /// It looks at every disk, and most requests never need it.
-    pub fn lazy(cx: &Context<'a>) -> LazyCell<Self, impl FnOnce() -> Self + use<'a>> {
-        let (catalog, max_records) = (cx.catalog, cx.config.max_records);
-        LazyCell::new(move || Self::of(catalog, max_records))
-    }
-
-    pub fn of(catalog: &'a Catalog, max_records: u64) -> Self {
-        let [mut nodes, mut in_service, mut held_in_service, mut held_on_lent] = [Room::NONE; 4];
+    /// It looks at every disk.
+    pub fn of(catalog: &'a Catalog, max_records: u64, departed_disks: &BTreeSet<NamespaceId>) -> Self {
+        let [mut nodes, mut departed, mut awaited, mut in_service] = [Room::NONE; 4];
+        let [mut held_on_lent, mut held_on_departed, mut held_in_service, mut held_away, mut extra] = [Room::NONE; 5];
         let mut lent_bytes = 0;
-        for (_, disk) in catalog.namespaces().filter(|(_, it)| !it.mounted.is_witness_only()) {
-            let (size, held) = (Room::of_disk(disk.mounted.disk.geometry), Room::held(disk.usage.pinned));
-            if disk.mounted.owner.is_some() {
+        for (number, disk) in catalog.namespaces().map(|(number, it)| (number, &it.mounted)) {
+            let (size, held) = (Room::of_disk(disk.disk.geometry), held_on(catalog, number));
+            let is_away = disk.is_dormant() || disk.draining;
+            held_away = held_away.plus(if is_away { held } else { Room::NONE });
+            if disk.is_witness_only() {
+                continue;
+            } else if disk.owner.is_some() {
                 held_on_lent = held_on_lent.plus(held);
                 lent_bytes += size.bytes;
                 continue;
             }
             nodes = nodes.plus(size);
-            if !disk.mounted.is_dormant() && !disk.mounted.draining {
+            if !is_away {
                 (in_service, held_in_service) = (in_service.plus(size), held_in_service.plus(held));
+                extra = extra.plus(Room::held(catalog.pinned_extra_on(number)));
+            } else if disk.is_dormant() && departed_disks.contains(&disk.id) {
+                (departed, held_on_departed) = (departed.plus(size), held_on_departed.plus(held));
+            } else if !disk.draining {
+                awaited = awaited.plus(size);
             }
         }
-        // Not the sum over the nodes' disks, which would count spares and stand-ins.
+        // Extra copies count only as far as they may stand in for those that are away.
+        let held_in_service = held_in_service.plus(extra.less(extra.less(held_away)));
+        let held_on_departed = held_on_departed.less(extra);
+        // A copy that is missing will be made again on a node.
         let held_on_nodes = Room::held(catalog.pinned()).less(held_on_lent);
         let quotas = catalog.tenants().iter().take_while(|_| lent_bytes > 0).filter_map(|tenant| tenant.quota);
         let whole_quota = quotas.fold(0, u64::saturating_add).clamp(nodes.bytes, nodes.bytes + lent_bytes);
-        Self { catalog, max_records, whole_quota, nodes, in_service, held_in_service, held_on_nodes }
+        Self {
+            catalog,
+            max_records,
+            whole_quota,
+            nodes,
+            departed,
+            held_on_departed,
+            awaited,
+            in_service,
+            held_in_service,
+            held_on_nodes,
+        }
     }
 
     pub fn has_nodes(&self) -> bool {
@@ -165,7 +203,7 @@ impl<'a> Bounds<'a> {
     fn held(&self, bound: Bound) -> Room {
         match bound {
             Bound::Tenant(id) => Room::held(self.catalog.pins().held_by(id)),
-            Bound::OwnDisk(number) | Bound::LentDisk(number) => Room::held(self.catalog.namespace(number).usage.pinned),
+            Bound::OwnDisk(number) | Bound::LentDisk(number) | Bound::NodeDisk(number) => held_on(self.catalog, number),
             Bound::Nodes => self.held_on_nodes,
             Bound::NodesInService => self.held_in_service,
             Bound::TenantRecords(id) => Room::with_tables(self.catalog.pins().held_by(id)),
@@ -188,7 +226,7 @@ impl<'a> Bounds<'a> {
             Bound::OwnDisk(number) => {
                 (self.catalog.namespace(number).mounted.disk.geometry.data.length / PART, u64::MAX)
             }
-            Bound::LentDisk(number) => {
+            Bound::LentDisk(number) | Bound::NodeDisk(number) => {
                 let size = Room::of_disk(self.catalog.namespace(number).mounted.disk.geometry);
                 (most_of(size.bytes), size.records)
             }
@@ -203,7 +241,25 @@ impl<'a> Bounds<'a> {
     }
 
     pub fn has_room(&self, bound: Bound, more: Room) -> bool {
-        self.held(bound).plus(more).less(self.most(bound)) == Room::NONE
+        let held = self.held(bound).plus(more);
+        held.less(self.most(bound)) == Room::NONE
+            && (bound != Bound::Nodes
+                || !self.has_nodes()
+                || held.less(self.held_on_departed).bytes <= self.most_on_nodes_left())
+    }
+
+    fn most_on_nodes_left(&self) -> u64 {
+        self.nodes.less(self.departed).bytes / PART
+    }
+
+    /// Whether pins have more than their part of the nodes in service, and the rest of those could hold so many bytes.
+    pub fn are_owed(&self, bytes: u64) -> bool {
+        !self.has_room(Bound::NodesInService, Room::NONE) && bytes <= self.in_service.bytes / PART
+    }
+
+    /// As if the dormant disks that may return had done so.
+    pub fn awaiting_disks(self) -> Self {
+        Self { in_service: self.in_service.plus(self.awaited), ..self }
     }
 
     /// The most bytes that each tenant's pins could hold, if no other had any.
@@ -214,7 +270,7 @@ impl<'a> Bounds<'a> {
                 *lent.entry(owner).or_default() += self.most(Bound::LentDisk(number)).bytes;
             }
         }
-        move |id| self.most(Bound::Tenant(id)).bytes.min(self.nodes.bytes / PART + lent.get(&id).unwrap_or(&0))
+        move |id| self.most(Bound::Tenant(id)).bytes.min(self.most_on_nodes_left() + lent.get(&id).unwrap_or(&0))
     }
 
     /// The bounds that are passed, and by how much. That happens when one shrinks, or when copies move.

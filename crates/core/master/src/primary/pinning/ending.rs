@@ -4,10 +4,11 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, BinaryHeap},
+    time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Name};
-use kvkeep_protocol::{KeyDigest, TenantId};
+use kvkeep_catalog::{Catalog, Name, Removal};
+use kvkeep_protocol::{KeyDigest, NamespaceId, TenantId, Time};
 
 use super::bounds::{Bound, Bounds, Charges, Room};
 use crate::context::Context;
@@ -16,6 +17,10 @@ use crate::context::Context;
 const PINS_PER_ROUND: usize = 4096;
 /// Likewise, the pins that are looked at in search of those that count toward a bound.
 const STEPS_PER_ROUND: usize = 2 * PINS_PER_ROUND;
+/// Pins end for this long after a put has asked for their room, and puts wait meanwhile.
+const YIELD_FOR: Duration = Duration::from_secs(1);
+/// If that was in vain, as among keeps, puts are refused at once until this long after.
+const YIELD_PERIOD: Duration = Duration::from_secs(3);
 
 /// A pin's end, and its key.
 type Tail = (u32, KeyDigest);
@@ -28,6 +33,11 @@ pub(super) struct Search {
     /// Where it has run out of steps: at which tail, and at which of the pins that lead to that.
     paused: BTreeMap<(Bound, TenantId), (Tail, Name)>,
     steps_left: usize,
+    /// What each tenant's pins have brought to the nodes from lent disks, since those last had room for all.
+    moved: BTreeMap<TenantId, Room>,
+    /// When a put last found no room beside the pins, unless some have ended since.
+    asked: Option<Time>,
+    yields_until: Time,
 }
 
 enum Verdict {
@@ -37,7 +47,12 @@ enum Verdict {
 }
 
 /// The pins to end now, each before the block that it follows. Those that are `being_renewed` stay, with their chains.
-pub(super) fn due(cx: &Context, search: &mut Search, being_renewed: impl Fn(Name) -> bool) -> Vec<Name> {
+pub(super) fn due(
+    cx: &Context,
+    departed: &BTreeSet<NamespaceId>,
+    search: &mut Search,
+    being_renewed: impl Fn(Name) -> bool,
+) -> Vec<Name> {
     let (catalog, mut ended) = (cx.catalog, Vec::new());
     for (tenant, _) in catalog.pins().tenants() {
         walk(catalog, tenant, Tail::default(), &mut ended, |name, end_unix_s| match being_renewed(name) {
@@ -50,13 +65,18 @@ pub(super) fn due(cx: &Context, search: &mut Search, being_renewed: impl Fn(Name
         return ended;
     }
     // A bound that only kept objects pass has to wait for them, and must not hold up the others.
-    let bounds = Bounds::lazy(cx);
+    let bounds = Bounds::of(catalog, cx.config.max_records, departed);
+    let bounds = if cx.now < search.yields_until { bounds } else { bounds.awaiting_disks() };
+    if !search.moved.is_empty() && bounds.excesses().all(|(bound, _)| bound != Bound::Nodes) {
+        search.moved.clear();
+    }
     search.steps_left = STEPS_PER_ROUND;
     let each = bounds.excesses().map(|(bound, excess)| search.past_bound(catalog, bound, excess, &being_renewed));
     let ended = { each }.find(|ended| !ended.is_empty());
     if ended.is_some() || search.steps_left > 0 {
-        *search = Search::default();
+        (search.done, search.paused) = Default::default();
     }
+    search.asked.take_if(|_| ended.is_some());
     ended.unwrap_or_default()
 }
 
@@ -70,6 +90,26 @@ pub(super) fn kept_long_enough(cx: &Context, being_renewed: impl Fn(Name) -> boo
 }
 
 impl Search {
+    /// A put does not fit beside pins that have more than their part of the nodes in service. Says whether it should wait.
+    pub fn ask_for_room(&mut self, now: Time) -> bool {
+        if self.asked.is_none_or(|asked| asked + YIELD_PERIOD <= now) {
+            (self.asked, self.yields_until) = (Some(now), now + YIELD_FOR);
+        }
+        now < self.yields_until
+    }
+
+    /// A copy of a pinned object has gone.
+    pub fn removed(&mut self, catalog: &Catalog, Removal { namespace, record, heir, .. }: &Removal) {
+        let was_lent = catalog.get_namespace(*namespace).is_some_and(|it| it.mounted.owner.is_some());
+        let older = catalog
+            .copies_in(record.tenant, record.key)
+            .filter(|&it| catalog.record(it).generation < record.generation);
+        if was_lent && heir.is_some() && older.count() < record.copies_asked() {
+            let moved = self.moved.entry(catalog.tenant(record.tenant).id).or_default();
+            *moved = moved.plus(Room { bytes: record.footprint(), records: 1 });
+        }
+    }
+
     fn past_bound(
         &mut self,
         catalog: &Catalog,
@@ -81,30 +121,39 @@ impl Search {
         let tenants = match bound {
             Bound::Tenant(only) => vec![only],
             Bound::LentDisk(number) => Vec::from_iter(catalog.namespace(number).mounted.owner),
-            // Under a bound that they share, the tenant with the most goes first.
+            // Under a bound that they share, the tenant with the most goes first, after any whose pins have moved there.
             _ => {
                 let mut all = Vec::from_iter(pins.tenants());
-                all.sort_by_key(|(_, held)| Reverse(if excess.bytes > 0 { held.bytes } else { held.records }));
+                all.sort_by_key(|(id, held)| {
+                    let has_moved = bound == Bound::Nodes && self.moved.contains_key(id);
+                    Reverse((has_moved, if excess.bytes > 0 { held.bytes } else { held.records }))
+                });
                 all.into_iter().map(|(tenant, _)| tenant).collect()
             }
         };
         let frees = |name| Charges::of_stored(catalog, catalog.copies(name)).0.remove(&bound);
         for tenant in tenants {
+            // It answers for what it has moved, and no other tenant does, even if all of that is kept.
+            let moved = self.moved.get_mut(&tenant).filter(|_| bound == Bound::Nodes);
+            let of_others = moved.as_ref().map_or(Room::NONE, |moved| excess.less(**moved));
+            let mut own = excess.less(of_others);
+            excess = if moved.is_some() { of_others } else { excess };
             if self.steps_left == 0 || self.done.contains(&(bound, tenant)) {
                 continue;
             }
-            let paused = self.paused.remove(&(bound, tenant));
+            let (paused, mut freed) = (self.paused.remove(&(bound, tenant)), Room::NONE);
             // From a pin to one that leads to it. None before that one frees anything.
             let mut skips = BTreeMap::from_iter(paused.map(|((_, key), at)| (Name { tenant, key }, at)));
             walk(catalog, tenant, paused.map(|it| it.0).unwrap_or_default(), &mut ended, |name, end_unix_s| {
                 let mut at = skips.remove(&name).unwrap_or(name);
-                while excess != Room::NONE && self.steps_left > 0 {
+                while own != Room::NONE && self.steps_left > 0 {
                     self.steps_left -= 1;
                     if being_renewed(name) {
                         return Verdict::Spare;
                     } else if frees(at).is_some() {
                         skips.extend(pins.before(name).filter(|_| at != name).zip(Some(at)));
-                        excess = excess.less(frees(name).unwrap_or_default());
+                        let room = frees(name).unwrap_or_default();
+                        (own, freed) = (own.less(room), freed.plus(room));
                         return Verdict::End;
                     }
                     let Some(before) = pins.before(at) else { return Verdict::Spare };
@@ -114,7 +163,12 @@ impl Search {
                 Verdict::Stop
             });
             self.done.extend(Some((bound, tenant)).filter(|it| !self.paused.contains_key(it)));
+            match moved {
+                Some(moved) => *moved = moved.less(freed),
+                None => excess = own,
+            }
         }
+        self.moved.retain(|_, moved| moved.bytes > 0);
         ended
     }
 }

@@ -5,12 +5,16 @@
 //!
 //! Invariant: a block is said to be kept only if the applied log shows that, behind all that was proposed for its request.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use kvkeep_catalog::{Catalog, Command, Name, PinCommand, Record, Slot, Stretch};
 use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
-    ObjectId, TenantId,
+    NamespaceId, ObjectId, TenantId,
     limits::{MAX_KEEP, MAX_KEEP_LEAD},
     objects::{Found, Keep, Kept, NotKept, Reply},
     probe::{self, Guard},
@@ -66,8 +70,12 @@ impl Keeps {
 }
 
 /// The most bytes that each tenant can have kept or pinned.
-pub(crate) fn keep_limits(catalog: &Catalog, max_records: u64) -> BTreeMap<TenantId, u64> {
-    let bounds = Bounds::of(catalog, max_records);
+pub(crate) fn keep_limits(
+    catalog: &Catalog,
+    max_records: u64,
+    departed: &BTreeSet<NamespaceId>,
+) -> BTreeMap<TenantId, u64> {
+    let bounds = Bounds::of(catalog, max_records, departed);
     let most_for = bounds.most_for();
     catalog.known_tenants().map(|(_, tenant)| (tenant.id, most_for(tenant.id))).collect()
 }
@@ -93,7 +101,8 @@ fn is_kept(catalog: &Catalog, name: Name) -> bool {
 /// Whether a drain or repair of this object must wait for keeps to end, so that puts are left their part of the nodes' disks.
 /// It waits only once the bound is passed, when no keep is extended, and so not for ever.
 pub(crate) fn copy_awaits_keeps(cx: &Context, name: Name) -> bool {
-    is_kept(cx.catalog, name) && !Bounds::lazy(cx).has_room(Bound::NodesInService, Room::NONE)
+    is_kept(cx.catalog, name)
+        && !Bounds::of(cx.catalog, cx.config.max_records, &BTreeSet::new()).has_room(Bound::NodesInService, Room::NONE)
 }
 
 /// Answers for each of the request's keys. `judge` does so for the objects that can be read, and will live long enough.
@@ -149,9 +158,10 @@ impl Pins {
         if cx.out.is_backed_up() || self.keeps.waiting_keys > MAX_WAITING_KEYS {
             return cx.out.reply(caller, Reply::Overloaded);
         }
-        let (catalog, bounds, until_s) = (cx.catalog, Bounds::lazy(cx), end_after(cx.catalog, request.seconds));
+        let (catalog, bounds, until_s) = (cx.catalog, self.bounds(cx), end_after(cx.catalog, request.seconds));
         let (mut granted, mut charges, mut refused) = (Vec::new(), Charges::default(), BTreeMap::new());
         survey((catalog, cx.unix_s), directory, reservations, (tenant, &request), |name, record, copies| {
+            self.expected.remove((tenant, record.object));
             let in_log = self.keeps.granted.get(&name).filter(|it| it.0 == record.object).map(|it| it.1);
             if in_log.unwrap_or_else(|| kept_until(catalog, name)) >= until_s {
                 return Kept::Yes;
@@ -159,6 +169,11 @@ impl Pins {
             let mut needed = Charges::of_stored(catalog, copies.iter().copied());
             if in_log.is_some() || self.is_pinned(catalog, name) {
                 needed.0.values_mut().for_each(|room| *room = Room::NONE);
+            }
+            if in_log.is_none() && !is_kept(catalog, name) {
+                let asked = catalog.oldest_first(copies.iter().copied()).into_iter().take(record.copies_asked());
+                let bytes = if record.is_pinned() { 0 } else { record.footprint() };
+                needed.add_node_disks(catalog, bytes, asked.map(|slot| catalog.namespace_of(slot)));
             }
             if let Some(why) = self.lack_of_room(&bounds, &needed) {
                 refused.insert(name, why);
@@ -173,6 +188,10 @@ impl Pins {
             granted.push((name, record.object));
             Kept::Yes
         });
+        if request.prefix && !refused.is_empty() {
+            let rest = request.keys.iter().filter_map(|&key| catalog.holder(Name { tenant, key }));
+            rest.for_each(|record| self.expected.remove((tenant, record.object)));
+        }
         self.keeps.waiting_keys += request.keys.len() + 1;
         self.keeps.unproposed.push(Keeping { caller, tenant, request, until_s, granted, charges, refused });
     }

@@ -5,10 +5,10 @@
 //! Invariant: an heir has their keep, their pin and their number of copies, from the entry that saves it. It lies on a node if
 //! any of them did, and does not expire before they would have stopped being protected. A put that can't be all that is declined.
 
-use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Record, Slot, StorageOptions};
+use kvkeep_catalog::{Catalog, Held, Name, NamespaceNumber, Record, Slot, StorageOptions};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    TenantId,
+    TenantId, Time,
     limits::MAX_COPIES,
     objects::{Reserve, Wanted},
     probe::{self, Guard},
@@ -20,7 +20,8 @@ use crate::{
     primary::room::{placement::takes_puts_soon, reservations::Reservation},
 };
 
-/// A pin whose disks have been dormant for longer than a reboot no longer holds up a put that can't take it over.
+/// A pin whose disks have been dormant for longer than a reboot no longer holds up a put that can't take it over. Nor does
+/// a keep, once they have also [departed](crate::departures).
 const REBOOT_S: u32 = 5 * 60;
 const ON_NODES: [Bound; 2] = [Bound::Nodes, Bound::NodesInService];
 
@@ -39,24 +40,31 @@ pub(in crate::primary) struct Inheritance {
     pub is_binding: bool,
 }
 
-impl Inheritance {
+impl Pins {
     /// `None` if the run replaces nothing that is live, and kept or pinned.
-    pub fn of(cx: &Context, tenant: TenantId, run: &Wanted, options: StorageOptions) -> Option<Self> {
+    pub fn inheritance(
+        &self,
+        cx: &Context,
+        tenant: TenantId,
+        run: &Wanted,
+        options: StorageOptions,
+    ) -> Option<Inheritance> {
         let (catalog, mut inheritance) = (cx.catalog, None);
         let replaced = Vec::from_iter(run.keys().iter().filter_map(|&key| catalog.live_holder(Name { tenant, key })));
         for blocks in replaced.chunk_by(|a, b| a.object == b.object) {
             let (record, name): (&Record, _) = (blocks[0], Name { tenant, key: blocks[0].key });
             let Some(pin) = catalog.pins().get(name) else { continue };
-            let it = inheritance.get_or_insert(Self { copies: options.copies, ..Self::default() });
+            let it = inheritance.get_or_insert(Inheritance { copies: options.copies, ..Inheritance::default() });
             let (is_kept, disk) = (pin.kept_until_s > 0, |slot| &catalog.namespace(catalog.namespace_of(slot)).mounted);
             let may_return = |slot: Slot| {
-                catalog.absence(slot).is_none()
+                (is_kept || catalog.absence(slot).is_none())
                     && disk(slot).dormant_since_unix_s.is_none_or(|since| cx.unix_s.saturating_sub(since) < REBOOT_S)
             };
             let left_s = pin.kept_until_s.saturating_sub(catalog.pins().keep_time());
             let protected_until = if pin.is_renewed_by_use() { u32::MAX } else { cx.unix_s.saturating_add(left_s) };
             it.is_too_brief |= options.expired(protected_until) && !record.terms().expired(options.expires_unix_s);
-            it.is_binding |= is_kept || catalog.copies(name).any(may_return);
+            let is_awaited = |slot| is_kept && disk(slot).owner.is_none() && !self.departed.contains(&disk(slot).id);
+            it.is_binding |= catalog.copies(name).any(|slot| may_return(slot) || is_awaited(slot));
             it.kept_until_s = it.kept_until_s.max(pin.kept_until_s);
             it.is_pinned |= (pin.is_renewed_by_use() || !is_kept) && !probe::broken(Guard::HeirTakesPin);
             it.needs_node |= catalog.copies(name).any(|slot| disk(slot).owner.is_none());
@@ -74,6 +82,7 @@ impl Inheritance {
 /// Where the copies of one put may lie.
 pub(in crate::primary) struct Terms {
     inheritance: Option<Inheritance>,
+    will_keep: bool,
     /// Of one copy.
     room: Room,
     most_on_nodes: usize,
@@ -93,8 +102,8 @@ pub(in crate::primary) struct Prospects<'a> {
     open_hosts: usize,
 }
 
-impl<'a> Prospects<'a> {
-    pub fn of(cx: &Context<'a>, namespaces: &Namespaces) -> Self {
+impl Pins {
+    pub fn prospects<'a>(&self, cx: &Context<'a>, namespaces: &Namespaces) -> Prospects<'a> {
         let disks = namespaces.iter().map(|(number, it)| (it, &cx.catalog.namespace(number).mounted));
         let (mut has_nodes, mut hosts) = (false, Vec::new());
         for (namespace, disk) in disks.filter(|(_, disk)| disk.owner.is_none() && !disk.is_witness_only()) {
@@ -103,12 +112,15 @@ impl<'a> Prospects<'a> {
                 hosts.push(&disk.disk.host);
             }
         }
-        let bounds = Bounds::of(cx.catalog, cx.config.max_records);
-        Self { catalog: cx.catalog, bounds, has_nodes, open_hosts: hosts.len() }
+        let bounds = Bounds::of(cx.catalog, cx.config.max_records, &self.departed);
+        Prospects { catalog: cx.catalog, bounds, has_nodes, open_hosts: hosts.len() }
     }
-}
 
-impl Pins {
+    /// So many bytes do not fit beside the pins. Says whether some of those are about to end for them.
+    pub fn make_room(&mut self, now: Time, prospects: &Prospects, bytes: u64) -> bool {
+        prospects.bounds.are_owed(bytes) && self.search.ask_for_room(now)
+    }
+
     /// Whether a bound has room for so much more, or `freed` makes up for it.
     fn fits(&self, prospects: &Prospects, bound: Bound, room: Room, freed: &Charges) -> bool {
         freed.0.get(&bound).is_some_and(|&freed| room.less(freed) == Room::NONE)
@@ -122,9 +134,16 @@ impl Pins {
 
     /// Whether a save with `keep` should pass over its writer's disk, which leaves with it. That takes only the keeps that the
     /// nodes can't.
-    pub fn sends_to_nodes(&self, prospects: &Prospects, request: &Reserve) -> bool {
-        let bytes = request.objects.iter().map(|wanted| wanted.footprint).sum();
-        let room = Room { bytes, records: request.objects.len() as u64 };
+    pub fn sends_to_nodes(&self, prospects: &Prospects, request: &Reserve, held: &Held) -> bool {
+        let mut are_pinned =
+            (0..).map(|at| held.copies(at).iter().any(|&slot| prospects.catalog.record(slot).is_pinned()));
+        let room = request.objects.iter().fold(Room::NONE, |sum, run| {
+            let unpinned = are_pinned.by_ref().take(run.keys().len()).filter(|is_pinned| !is_pinned).count() as u64;
+            sum.plus(Room {
+                bytes: (run.footprint * unpinned).div_ceil(run.keys().len() as u64),
+                records: unpinned.min(1),
+            })
+        });
         prospects.has_nodes && self.fits_nodes(prospects, room, request.copies, &Charges::default())
     }
 
@@ -137,7 +156,14 @@ impl Pins {
         inheritance: Option<Inheritance>,
     ) -> Option<Terms> {
         let room = Room { bytes: run.footprint, records: 1 };
-        let mut terms = Terms { inheritance, room, most_on_nodes: MAX_COPIES, own_disk, copies: request.copies };
+        let mut terms = Terms {
+            inheritance,
+            will_keep: request.will_keep,
+            room,
+            most_on_nodes: MAX_COPIES,
+            own_disk,
+            copies: request.copies,
+        };
         let Some(Inheritance { kept_until_s, copies, needs_node, is_too_brief, ref freed, .. }) = terms.inheritance
         else {
             return Some(terms);
@@ -165,12 +191,18 @@ impl Pins {
         beside: &[NamespaceNumber],
         disk: NamespaceNumber,
     ) -> bool {
-        let Some(inheritance) = &terms.inheritance else { return true };
         let is_node = |disk| prospects.catalog.namespace(disk).mounted.owner.is_none();
+        let Some(inheritance) = &terms.inheritance else {
+            let has_room =
+                || self.has_room(&prospects.bounds, Bound::NodeDisk(disk), terms.room.plus(self.expected.on(disk)));
+            // If that leaves no disk, the put is placed with no regard to room for keeps, and so still tries the nodes first.
+            let may_be_lent = terms.own_disk == Some(disk) || !prospects.has_nodes;
+            return !terms.will_keep || if is_node(disk) { has_room() } else { may_be_lent };
+        };
         let on_nodes = beside.iter().filter(|&&disk| is_node(disk)).count();
         let fits = |bound| self.fits(prospects, bound, terms.room, &inheritance.freed);
         if is_node(disk) {
-            return on_nodes < terms.most_on_nodes;
+            return on_nodes < terms.most_on_nodes && (inheritance.kept_until_s == 0 || fits(Bound::NodeDisk(disk)));
         }
         (on_nodes > 0 || !inheritance.needs_node || probe::broken(Guard::HeirStaysOnNodes))
             && fits(Bound::LentDisk(disk))
@@ -179,6 +211,9 @@ impl Pins {
 
     /// Gives a put that has been granted on these terms what it inherits, and holds the room for that.
     pub fn hand_down(&mut self, catalog: &Catalog, terms: Terms, put: &mut Reservation) {
+        if terms.will_keep && terms.inheritance.as_ref().is_none_or(|it| it.kept_until_s == 0) {
+            self.expected.insert(catalog, put);
+        }
         let Some(Inheritance { kept_until_s, is_pinned, copies, .. }) = terms.inheritance else { return };
         probe::reached(if kept_until_s > 0 {
             "master: a put took over a keep"
@@ -187,10 +222,16 @@ impl Pins {
         });
         (put.is_heir, put.kept_until_s) = (true, kept_until_s);
         (put.save.terms.pinned, put.save.terms.copies) = (is_pinned, copies);
-        let charges = charges_of(catalog, put);
+        let mut charges = charges_of(catalog, put);
+        charges.add_node_disks(catalog, put.footprint(), put.homes(catalog).filter(|_| kept_until_s > 0));
         self.release_inherited(put.name());
         self.charge(&charges);
         self.inherited.insert(put.name(), charges);
+    }
+
+    pub fn cancelled(&mut self, put: &Reservation) {
+        self.expected.remove((put.save.tenant, put.save.identity.object));
+        self.release_inherited(put.name());
     }
 
     /// Call when a put has been saved, or never will be.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use kvkeep_catalog::{Command, Name, PinCommand};
 
-use super::{Bounds, Charges, Pins, Promise, RENEWAL_S, Reservations, in_order, new_end};
+use super::{Charges, Pins, Promise, RENEWAL_S, Reservations, in_order, new_end};
 use crate::context::Context;
 
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Pins {
     }
 
     fn link_old(&mut self, cx: &mut Context, reservations: &mut Reservations) {
-        let (catalog, bounds, mut seen) = (cx.catalog, Bounds::lazy(cx), BTreeSet::new());
+        let (catalog, bounds, mut seen) = (cx.catalog, self.bounds(cx), BTreeSet::new());
         cx.ranking.catch_up(cx.now);
         for (mut name, _) in catalog.old_pins() {
             let mut keys = vec![name.key];

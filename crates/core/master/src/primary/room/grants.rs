@@ -1,10 +1,12 @@
 //! Answering a reserve: which of its runs may be put, and the ranges that each is granted.
 
 mod admission;
+mod ancestors;
 mod capacity;
 mod chain;
 mod cuts;
 mod declined;
+mod growth;
 
 use std::{borrow::Cow, time::Duration};
 
@@ -19,10 +21,11 @@ use kvkeep_protocol::{
     probe,
 };
 
-pub(in crate::primary) use self::{admission::Admission, declined::Declined};
+pub(in crate::primary) use self::{admission::Admission, declined::Declined, growth::Sizing};
 use self::{
     chain::{Chain, depth, parent},
     cuts::{Stored, recut, recut_as_replaced},
+    growth::Growth,
 };
 use super::{
     eviction::{Charge, Evictions},
@@ -62,7 +65,8 @@ pub(in crate::primary) struct Granting<'a, 'cx> {
     /// Once a run that is to be kept or pinned has needed them.
     pub prospects: Option<Prospects<'cx>>,
     pub declined: &'a mut Declined,
-    pub admission: &'a Admission,
+    pub admission: &'a mut Admission,
+    pub sizing: Sizing,
     pub ticket: Ticket,
     /// What the blocks so far wait for.
     pub wait: Option<Wait>,
@@ -178,9 +182,13 @@ impl<'cx> Granting<'_, 'cx> {
         let place = admission::place_among_equals(head.identity.key);
         for (at, wanted) in blocks.iter().enumerate().skip(existing) {
             // A disk that is still mounting has room that does not count yet.
-            let fitting = chain.outgrows_with(wanted).filter(|_| self.own_disk != Err(Reserved::Later));
+            let fitting = chain.growth.as_mut().and_then(|growth| growth.outgrows_with(wanted));
+            let fitting = fitting.filter(|_| self.own_disk != Err(Reserved::Later));
+            if let Some(bytes) = chain.growth.as_ref().and_then(Growth::bytes_if_disks_lack_room).filter(|_| !is_cut) {
+                self.asks_pins_for_room(cx, bytes);
+            }
             is_cut |= fitting == Some(0);
-            let most = self.most_blocks(cx, wanted).min(fitting.unwrap_or(MAX_RUN_BLOCKS).max(1));
+            let most = self.most_blocks(cx, wanted).min(fitting.filter(|&blocks| blocks > 0).unwrap_or(MAX_RUN_BLOCKS));
             // A block is of no use without those before it.
             standing = standing.max(cx.ranking.view.standing(ranks[at]));
             let own_standing = cx.ranking.view.standing_among_equals(ranks[at], place);
@@ -214,6 +222,12 @@ impl<'cx> Granting<'_, 'cx> {
                         self.note(wait);
                         Reserved::Later
                     }
+                    Err(Unplaced::Answer(Reserved::Refused(NoRoom::Pinned)))
+                        if self.asks_pins_for_room(cx, wanted.footprint * u64::from(self.request.copies)) =>
+                    {
+                        is_blocked = true;
+                        Reserved::Later
+                    }
                     Err(Unplaced::Answer(Reserved::Refused(
                         NoRoom::LargerThanDisks | NoRoom::LargerThanQuota | NoRoom::Pinned,
                     ))) if states.len() > 1 => recut(&states, states.len() / 2),
@@ -233,6 +247,12 @@ impl<'cx> Granting<'_, 'cx> {
             }
             answers.push(answer);
         }
+    }
+
+    /// So many bytes do not fit beside the pins. Says whether some of those are about to end for them.
+    fn asks_pins_for_room(&mut self, cx: &Context<'cx>, bytes: u64) -> bool {
+        let prospects = self.prospects.get_or_insert_with(|| self.pins.prospects(cx, self.namespaces));
+        self.pins.make_room(cx.now, prospects, bytes)
     }
 
     fn has_plan(&self, wanted: &Wanted) -> bool {
@@ -290,8 +310,9 @@ impl<'cx> Granting<'_, 'cx> {
         let expires_unix_s =
             if request.ttl_s == 0 { 0 } else { cx.unix_s.saturating_add(request.ttl_s).saturating_add(1) };
         let options = StorageOptions { expires_unix_s, copies: request.copies, pinned: false };
-        let inheritance =
-            (!block.replaces.is_empty()).then(|| Inheritance::of(cx, name.tenant, block.wanted, options)).flatten();
+        let inheritance = (!block.replaces.is_empty())
+            .then(|| self.pins.inheritance(cx, name.tenant, block.wanted, options))
+            .flatten();
         let placed = self.place(cx, chain, block, own_disk, inheritance);
         let home = match &placed {
             Ok(placed) => Some(placed.homes[0].0),
@@ -307,6 +328,7 @@ impl<'cx> Granting<'_, 'cx> {
         for (home, debt) in homes {
             debts.push(debt);
             self.placement.spend(cx.now, home, bytes);
+            self.admission.granted(name.tenant, if Some(home) == own_disk { 0 } else { bytes });
             self.placement.reachability.granted(cx.now, self.writer, name.tenant, home);
             let priority = ((1.0 - block.standing) * f64::from(u8::MAX)) as u8;
             let (hold, grant) = allocate(self.namespaces, cx.catalog, home, name, &block.wanted.blocks(), bytes);
@@ -369,17 +391,16 @@ impl<'cx> Granting<'_, 'cx> {
         if inheritance.is_none() && !request.will_keep && !request.pin {
             return plan(cx, self.namespaces, request.copies, own_disk, None);
         }
-        let prospects = &*self.prospects.get_or_insert_with(|| Prospects::of(cx, self.namespaces));
+        let prospects = &*self.prospects.get_or_insert_with(|| self.pins.prospects(cx, self.namespaces));
         if let Some(terms) = self.pins.terms(prospects, (tenant, request, run), own_disk, inheritance) {
             let may_hold = |beside: &[_], disk| self.pins.may_hold(prospects, &terms, beside, disk);
             match plan(cx, self.namespaces, terms.copies, terms.own_disk, Some(&may_hold)) {
-                Err(Unplaced::Answer(Reserved::Refused(NoRoom::TooFewHosts | NoRoom::LargerThanDisks)))
-                    if is_binding.is_some() => {}
+                Err(Unplaced::Answer(Reserved::Refused(NoRoom::TooFewHosts | NoRoom::LargerThanDisks))) => {}
                 placed => return placed.map(|placed| Placed { terms: Some(terms), ..placed }),
             }
         }
-        if is_binding == Some(false) {
-            return self.place(cx, chain, block, own_disk, None);
+        if is_binding != Some(true) {
+            return plan(cx, self.namespaces, request.copies, own_disk, Some(&|_, _| true));
         }
         probe::reached("master: a put could not take over a keep or a pin");
         self.placement.queue.take(name);

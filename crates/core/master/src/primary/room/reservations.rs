@@ -13,7 +13,7 @@ use std::{
 use kvkeep_catalog::{Catalog, Command, Name, NamespaceNumber, PinCommand, Save, Verdict};
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
-    ConnectionId, Few, KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time,
+    ConnectionId, ExtentGeneration, Few, KeyDigest, KeyedHash, KeyedMap, NamespaceId, ObjectId, TenantId, Time,
     mount::CopyId,
     objects::{Committed, Written},
     prefetch_whole, probe,
@@ -117,7 +117,7 @@ impl Reservation {
 
     /// Gives back what it holds, since it will never be committed.
     pub fn cancel(self, namespaces: &mut Namespaces, evictions: &mut Evictions, pins: &mut Pins) {
-        pins.release_inherited(self.name());
+        pins.cancelled(&self);
         evictions.refund(self.charge);
         self.holds.into_iter().for_each(|hold| namespaces.cancel(hold));
     }
@@ -132,7 +132,8 @@ fn log_save(cx: &mut Context, save: &mut Save, kept_until_s: u32) {
         Command::Pin(PinCommand::Keep { name, object, until_s: kept_until_s }).append_to(entry);
     }
     if is_pinned {
-        let pin = PinCommand::Pin { name, object, follows: save.hint.parent, end_unix_s: new_end(cx.unix_s) };
+        let pin =
+            PinCommand::Pin { name, object, follows: save.hint.parent, end_unix_s: new_end(cx.time.latest_unix_s) };
         Command::Pin(pin).append_to(entry);
     }
 }
@@ -142,6 +143,9 @@ struct Commit {
     tenant: TenantId,
     objects: Vec<Written>,
 }
+
+/// The first grants of the saves that the log has refused, until their commits are answered. Another run may have the same id.
+type Refused = BTreeSet<(NamespaceId, ExtentGeneration)>;
 
 /// Whoever takes a reservation out must cancel or settle it.
 pub(crate) struct Reservations {
@@ -155,6 +159,7 @@ pub(crate) struct Reservations {
     spare: Vec<Box<Reservation>>,
     /// Commits that are in the log, oldest first.
     commits: VecDeque<Commit>,
+    refused: Refused,
     /// How many of those each barrier follows.
     barriers: Barriers<usize>,
     /// How many have no barrier behind them yet.
@@ -171,6 +176,7 @@ impl Reservations {
             replacing: 0,
             spare: Vec::new(),
             commits: VecDeque::new(),
+            refused: Refused::new(),
             barriers: Barriers::default(),
             unbarred: 0,
         }
@@ -264,6 +270,10 @@ impl Reservations {
         evictions: &mut Evictions,
         verdict: &Verdict,
     ) {
+        if !verdict.accepted {
+            let first = reservation.first_copy();
+            self.refused.insert((first.namespace(), first.copy_id().generation));
+        }
         evictions.refund(reservation.charge);
         reservation.proposed.drain(..).for_each(|proposed| namespaces.settle(proposed, verdict));
         if self.spare.len() < MAX_SPARE {
@@ -298,7 +308,7 @@ impl Reservations {
             self.commits.push_back(commit);
             self.unbarred += 1;
         } else {
-            commit.answer(cx, witnesses);
+            commit.answer(cx, witnesses, &mut Refused::new());
         }
     }
 
@@ -312,7 +322,7 @@ impl Reservations {
     pub fn passed(&mut self, cx: &mut Context, witnesses: &mut Witnesses, token: u64) {
         let Some(count) = self.barriers.passed(token) else { return };
         for commit in self.commits.drain(..count) {
-            commit.answer(cx, witnesses);
+            commit.answer(cx, witnesses, &mut self.refused);
         }
     }
 
@@ -352,13 +362,14 @@ impl Reservations {
 
 impl Commit {
     /// What is applied is committed, so even a deposed primary's "saved" is true.
-    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses) {
+    fn answer(self, cx: &mut Context, witnesses: &mut Witnesses, refused: &mut Refused) {
         let name = |&Written { key, object, .. }| cx.catalog.name_of_object(Name { tenant: self.tenant, key }, object);
         let (mut verdicts, mut withheld) = (Vec::with_capacity(self.objects.len()), Vec::new());
         for (at, written) in self.objects.iter().enumerate() {
             let name = name(written);
-            verdicts.push(match cx.catalog.holder(name) {
-                Some(record) if record.object == written.object => Committed::Saved,
+            let was_refused = refused.remove(&(written.namespace, written.generation));
+            verdicts.push(match cx.catalog.holder(Name { key: written.key, ..name }) {
+                Some(record) if record.object == written.object && !was_refused => Committed::Saved,
                 _ => Committed::Gone,
             });
             if cx.catalog.doubts().withholds(name) {

@@ -4,7 +4,7 @@
 //! objects, its other blocks have been written for nothing, and full links have held up the loads' own packets.
 //!
 //! Invariant: nothing is declined for a tenant until one of its saves has been given up, nor for long once the nodes have
-//! time. So writers that wait for their turn, however many, lose nothing.
+//! time. So writers that wait for their turn, however many, lose nothing. Nor does a tenant that writes far less than another.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +18,11 @@ const GAIN: f64 = 0.1;
 /// The best saves are always granted.
 const LEAST_CUTOFF: f64 = 0.05;
 
+/// A tenant is light while it is granted less than one part in this many of what another is. The load is then not its doing.
+const LIGHT_PART: u64 = 2;
+/// About so many heartbeats' grants count toward that.
+const RECENT_HEARTBEATS: u64 = 16;
+
 /// From 0 to 1, by a chain's first unsaved key. If chains that are equally likely shared one standing, a cutoff would grant all of
 /// them or none, and the drives would be flooded and idle by turns.
 pub(super) fn place_among_equals(key: KeyDigest) -> f64 {
@@ -28,6 +33,9 @@ pub(super) fn place_among_equals(key: KeyDigest) -> f64 {
 pub(in crate::primary) struct Admission {
     /// The worst standing that is granted, from 0 to 1. A tenant with no entry is granted everything.
     cutoffs: BTreeMap<TenantId, f64>,
+    /// The bytes that each tenant has lately been granted. They are counted only while there is a cutoff.
+    granted: BTreeMap<TenantId, u64>,
+    most_granted: u64,
     next_review: Time,
 }
 
@@ -37,8 +45,15 @@ impl Admission {
         self.cutoffs.entry(tenant).or_insert(1.0);
     }
 
+    pub fn granted(&mut self, tenant: TenantId, bytes: u64) {
+        if !self.cutoffs.is_empty() {
+            *self.granted.entry(tenant).or_default() += bytes;
+        }
+    }
+
     pub fn admits(&self, tenant: TenantId, standing: f64) -> bool {
         self.cutoffs.get(&tenant).is_none_or(|&cutoff| standing <= cutoff)
+            || self.granted.get(&tenant).copied().unwrap_or(0) < self.most_granted / LIGHT_PART
     }
 
     /// `writing` gives the mean load of writes on the nodes' disks.
@@ -52,5 +67,10 @@ impl Admission {
             *cutoff = (*cutoff + step).max(LEAST_CUTOFF);
             *cutoff < 1.0
         });
+        self.granted.retain(|_, bytes| {
+            *bytes -= bytes.div_ceil(RECENT_HEARTBEATS);
+            *bytes > 0 && !self.cutoffs.is_empty()
+        });
+        self.most_granted = self.granted.values().copied().max().unwrap_or(0);
     }
 }

@@ -1,83 +1,151 @@
-//! How large a chain may grow before it could only evict its own head. All sizes are those of one copy.
+//! How large a chain may grow before it could only evict its own head.
 //!
 //! Pinned room does not count, since no chain can have it. Disks count whether or not they are open, so that a failover declines nothing.
 
-use kvkeep_catalog::{Mounted, NamespaceNumber, table_records};
+use std::hash::Hash;
+
+use kvkeep_catalog::{FailureDomain, Mounted, NamespaceNumber, table_records};
 use kvkeep_protocol::{Few, TenantId, objects::Reserve};
 use kvkeep_space::{longest_chain, room_for_copies};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::context::Context;
+
+/// What some runs take of each thing that can run out.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Size {
+    /// Of one copy.
+    pub bytes: u64,
+    /// Each copy takes a slot of its disk's index for each.
+    pub runs: u64,
+    /// Toward the record limit, with all copies.
+    pub records: u64,
+}
+
+impl Size {
+    pub const ANY: Self = Self { bytes: u64::MAX, runs: u64::MAX, records: u64::MAX };
+
+    pub fn of_run(footprint: u64, blocks: u64, copies: u64) -> Self {
+        Self { bytes: footprint, runs: 1, records: copies + table_records(blocks) }
+    }
+
+    pub fn zip(self, other: Self, by: impl Fn(u64, u64) -> u64) -> Self {
+        Self {
+            bytes: by(self.bytes, other.bytes),
+            runs: by(self.runs, other.runs),
+            records: by(self.records, other.records),
+        }
+    }
+
+    pub fn map(self, by: impl Fn(u64) -> u64) -> Self {
+        self.zip(self, |it, _| by(it))
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        self.zip(other, u64::saturating_add)
+    }
+
+    pub fn least(self, other: Self) -> Self {
+        self.zip(other, u64::min)
+    }
+
+    pub fn exceeds(self, most: Self) -> bool {
+        self.least(most) != self
+    }
+}
 
 pub(super) struct Capacity<'a> {
     pub cx: &'a Context<'a>,
     pub tenant: TenantId,
     pub request: &'a Reserve,
-    /// Of a run, by which records and index slots are reckoned as bytes.
-    pub footprint: u64,
+    pub has_racks: bool,
 }
 
 type Disk<'a> = (NamespaceNumber, &'a Mounted);
 
-impl Capacity<'_> {
-    /// In the whole cache. Disks that plainly have `enough` set no limit.
-    pub fn in_cache(&self, enough: u64) -> u64 {
-        let copies = u64::from(self.request.copies);
-        let tenant = self.cx.catalog.tenant_number(self.tenant);
-        let pinned = self.cx.catalog.pins().held_by(self.tenant).bytes;
-        let quota = tenant.and_then(|number| self.cx.catalog.tenant(number).quota);
-        let in_quota = quota.map_or(u64::MAX, |quota| longest_chain(quota.saturating_sub(pinned) / copies));
-        let (pins, longest) = (self.cx.catalog.pinned(), self.request.objects.iter().map(|run| run.keys().len()).max());
-        let records = self.beside_pins(self.cx.config.max_records, pins.records + pins.tables);
-        let records_each = copies + table_records(longest.unwrap_or(1) as u64);
-        in_quota.min(longest_chain(records / records_each)).min(self.on_disks(enough))
+impl<'a> Capacity<'a> {
+    /// Within the quota and the record limit.
+    pub fn in_limits(&self) -> Size {
+        let (catalog, copies) = (self.cx.catalog, u64::from(self.request.copies));
+        let quota = catalog.tenant_number(self.tenant).and_then(|number| catalog.tenant(number).quota);
+        let unpinned = quota.map(|quota| quota.saturating_sub(catalog.pins().held_by(self.tenant).bytes));
+        let records = self.cx.config.max_records.saturating_sub(catalog.pinned().records + catalog.pinned().tables);
+        Size {
+            bytes: unpinned.map_or(u64::MAX, |it| longest_chain(it / copies)),
+            records: longest_chain(records),
+            ..Size::ANY
+        }
     }
 
     /// On the disk that the writer lends, if it does.
-    pub fn on_own_disk(&self) -> u64 {
+    pub fn on_own_disk(&self) -> Size {
         let number = self.request.own_disk.and_then(|id| self.cx.catalog.namespace_number(id));
-        number.map_or(u64::MAX, |number| longest_chain(self.room((number, &self.cx.catalog.namespace(number).mounted))))
+        number.map_or(Size::ANY, |number| {
+            self.room((number, &self.cx.catalog.namespace(number).mounted)).map(longest_chain)
+        })
     }
 
     /// The disks that count are the writer's own, the nodes', and where those are too few, the tenant's other lent ones.
-    fn on_disks(&self, enough: u64) -> u64 {
+    /// Those that plainly have `enough` set no limit.
+    pub fn on_disks(&self, enough: Size) -> Size {
         let disks = || {
             let all = self.cx.catalog.namespaces().map(|(number, it)| (number, &it.mounted));
             all.filter(|(_, disk)| !disk.is_dormant() && !disk.draining)
         };
         let nodes = || disks().filter(|(_, disk)| disk.owner.is_none());
+        let host = |disk: &'a Mounted| FailureDomain::Host(&disk.disk.host);
+        let rack = |disk: &'a Mounted| if self.has_racks { disk.failure_domain() } else { host(disk) };
         // On real disks this looks no further than the first few.
-        if self.has_host_for_each_copy(nodes().filter(|&disk| longest_chain(self.room(disk)) >= enough)) {
-            return u64::MAX;
+        if self.has_one_for_each_copy(nodes().filter(|&disk| !enough.exceeds(self.room(disk).map(longest_chain))), rack)
+        {
+            return Size::ANY;
         }
-        let are_nodes_enough = self.has_host_for_each_copy(nodes());
+        let are_nodes_enough = self.has_one_for_each_copy(nodes(), host);
         let is_usable = |disk: &Mounted| !are_nodes_enough || Some(disk.id) == self.request.own_disk;
-        let lent = disks().filter(|(_, disk)| disk.owner == Some(self.tenant) && is_usable(disk));
+        let usable = || nodes().chain(disks().filter(|(_, disk)| disk.owner == Some(self.tenant) && is_usable(disk)));
 
-        let mut hosts = FxHashMap::<_, u64>::default();
-        for disk in nodes().chain(lent) {
-            *hosts.entry(&disk.1.disk.host).or_default() += self.room(disk);
-        }
+        // Copies lie in as many racks as have nodes. Lent disks' racks count only where there are none.
+        let (copies, has_nodes) = (self.request.copies.into(), nodes().next().is_some());
+        let racks = usable().filter(|(_, disk)| disk.owner.is_none() || !has_nodes).map(|(_, disk)| rack(disk));
+        let racks = FxHashSet::from_iter(racks).len().clamp(1, copies);
         // With too few hosts the put is refused, or waits for them.
-        room_for_copies(hosts.into_values().collect(), self.request.copies.into()).map_or(u64::MAX, longest_chain)
+        let both = self.room_apart(usable(), host, copies).zip(self.room_apart(usable(), rack, racks));
+        both.map_or(Size::ANY, |(by_host, by_rack)| by_host.least(by_rack).map(longest_chain))
     }
 
-    fn has_host_for_each_copy<'a>(&self, mut disks: impl Iterator<Item = Disk<'a>>) -> bool {
-        let mut hosts = Few::new();
+    /// For so many copies, each in another place.
+    fn room_apart<P: Eq + Hash>(
+        &self,
+        disks: impl Iterator<Item = Disk<'a>>,
+        place: impl Fn(&'a Mounted) -> P,
+        copies: usize,
+    ) -> Option<Size> {
+        let mut places = FxHashMap::<_, Size>::default();
+        for disk in disks {
+            let room = places.entry(place(disk.1)).or_default();
+            *room = room.plus(self.room(disk));
+        }
+        let room = |part: fn(&Size) -> u64| room_for_copies(places.values().map(part).collect(), copies);
+        Some(Size { bytes: room(|it| it.bytes)?, runs: room(|it| it.runs)?, ..Size::ANY })
+    }
+
+    fn has_one_for_each_copy<P: Eq>(
+        &self,
+        mut disks: impl Iterator<Item = Disk<'a>>,
+        place: impl Fn(&'a Mounted) -> P,
+    ) -> bool {
+        let mut places = Few::new();
         disks.any(|(_, disk)| {
-            if !hosts.contains(&&disk.disk.host) {
-                hosts.push(&disk.disk.host);
+            if !places.contains(&place(disk)) {
+                places.push(place(disk));
             }
-            hosts.len() >= self.request.copies.into()
+            places.len() >= self.request.copies.into()
         })
     }
 
-    fn room(&self, (number, disk): Disk) -> u64 {
+    fn room(&self, (number, disk): Disk) -> Size {
         let (pinned, geometry) = (self.cx.catalog.namespace(number).usage.pinned, disk.disk.geometry);
-        geometry.data.length.saturating_sub(pinned.bytes).min(self.beside_pins(geometry.max_extents, pinned.extents))
-    }
-
-    fn beside_pins(&self, records: u64, pinned: u64) -> u64 {
-        records.saturating_sub(pinned).saturating_mul(self.footprint)
+        let runs = geometry.max_extents.saturating_sub(pinned.extents);
+        Size { bytes: geometry.data.length.saturating_sub(pinned.bytes), runs, ..Size::ANY }
     }
 }
