@@ -233,3 +233,36 @@ fn a_keep_whose_disk_has_departed_holds_up_a_save_only_for_a_reboot() {
         }
     }
 }
+
+/// B1572.
+#[test]
+fn blocks_that_are_saved_along_with_a_protected_one_inherit_nothing() {
+    use BlockState::{Free, Later};
+    for is_kept in [true, false] {
+        let mut stage = Stage::with_nodes(3);
+        let prompt = stage.prompt(0..2, 2, SMALL);
+        protect(&mut stage, prompt, is_kept);
+        let pinned = stage.pinned_bytes();
+        hide(&mut stage, 0);
+        let longer = stage.prompt(0..5, 5, SMALL);
+        assert_eq!(stage.offer(&longer), [Reserved::Recut { blocks: vec![Free, Free, Later, Later, Later], most: 5 }]);
+        [stage.prompt(0..2, 5, SMALL), stage.prompt(2..5, 5, SMALL)].iter().for_each(|part| _ = stage.offer(part));
+        assert_eq!((stage.hits(0..5), stage.pinned_bytes()), (5, pinned));
+    }
+}
+
+/// B1573.
+#[test]
+fn a_lender_keeps_on_its_own_disk_only_if_it_can_reach_none_of_the_nodes_that_are_up() {
+    for (unreachable, are_up) in [(3, true), (2, true), (3, false)] {
+        let mut stage = Stage::with_nodes(3);
+        stage.lend();
+        stage.set_beating(&[0, 1, 2].map(Into::into), are_up);
+        let disks = stage.nodes.iter().take(unreachable).map(|(&id, node)| (id, node.mount.disk.address.clone()));
+        stage.try_ask(CLIENT, Request::Unreachable(disks.collect()));
+        let put = Reserve { own_disk: Some(LENT.into()), will_keep: true, ..stage.wanted(0, SMALL) };
+        stage.offer(&put);
+        let home = NamespaceId::from(if unreachable == 3 { LENT } else { 2 });
+        assert_eq!((stage.homes(0), stage.keep(0..1)), (Vec::from_iter(are_up.then_some(home)), are_up.into()));
+    }
+}

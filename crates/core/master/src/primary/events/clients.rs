@@ -109,7 +109,8 @@ impl Primary {
         if request.pin && self.reservations.may_replace_any() {
             self.end_needless_puts(cx.catalog, tenant, request);
         }
-        let prospects = request.will_keep.then(|| self.pins.prospects(cx, &self.namespaces));
+        let prospects =
+            request.will_keep.then(|| self.pins.prospects(cx, &self.namespaces, &self.placement, caller.connection));
         let seating = Seating { catalog: cx.catalog, namespaces: &self.namespaces };
         let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
             Err(Reserved::Refused(NoRoom::HistoryLost))

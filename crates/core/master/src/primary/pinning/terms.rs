@@ -8,7 +8,7 @@
 use kvkeep_catalog::{Catalog, Held, Name, NamespaceNumber, Record, Slot, StorageOptions};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    TenantId, Time,
+    ConnectionId, TenantId, Time,
     limits::MAX_COPIES,
     objects::{Reserve, Wanted},
     probe::{self, Guard},
@@ -17,7 +17,10 @@ use kvkeep_protocol::{
 use super::{Bound, Bounds, Charges, Pins, Room};
 use crate::{
     context::Context,
-    primary::room::{placement::takes_puts_soon, reservations::Reservation},
+    primary::room::{
+        placement::{Placement, takes_puts_soon},
+        reservations::Reservation,
+    },
 };
 
 /// A pin whose disks have been dormant for longer than a reboot no longer holds up a put that can't take it over. Nor does
@@ -96,18 +99,26 @@ pub(in crate::primary) struct Terms {
 pub(in crate::primary) struct Prospects<'a> {
     catalog: &'a Catalog,
     bounds: Bounds<'a>,
-    /// Whether a node takes puts, or soon will.
+    /// Whether a node takes this writer's puts, or soon will.
     has_nodes: bool,
     /// How many hosts have a node that takes them now.
     open_hosts: usize,
 }
 
 impl Pins {
-    pub fn prospects<'a>(&self, cx: &Context<'a>, namespaces: &Namespaces) -> Prospects<'a> {
-        let disks = namespaces.iter().map(|(number, it)| (it, &cx.catalog.namespace(number).mounted));
+    pub fn prospects<'a>(
+        &self,
+        cx: &Context<'a>,
+        namespaces: &Namespaces,
+        placement: &Placement,
+        writer: ConnectionId,
+    ) -> Prospects<'a> {
+        let disks = namespaces.iter().map(|(number, it)| (number, it, &cx.catalog.namespace(number).mounted));
         let (mut has_nodes, mut hosts) = (false, Vec::new());
-        for (namespace, disk) in disks.filter(|(_, disk)| disk.owner.is_none() && !disk.is_witness_only()) {
-            has_nodes |= takes_puts_soon(namespace, disk);
+        for (number, namespace, disk) in disks.filter(|(.., disk)| disk.owner.is_none() && !disk.is_witness_only()) {
+            let is_cut_off =
+                || namespace.writable(disk).is_some() && placement.reachability.is_reported_by(writer, number);
+            has_nodes = has_nodes || takes_puts_soon(namespace, disk) && !is_cut_off();
             if hosts.len() < MAX_COPIES && namespace.writable(disk).is_some() && !hosts.contains(&&disk.disk.host) {
                 hosts.push(&disk.disk.host);
             }

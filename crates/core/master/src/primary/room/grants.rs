@@ -24,7 +24,7 @@ use kvkeep_protocol::{
 pub(in crate::primary) use self::{admission::Admission, declined::Declined, growth::Sizing};
 use self::{
     chain::{Chain, depth, parent},
-    cuts::{Stored, recut, recut_as_replaced},
+    cuts::{Stored, recut, recut_by},
     growth::Growth,
 };
 use super::{
@@ -251,7 +251,8 @@ impl<'cx> Granting<'_, 'cx> {
 
     /// So many bytes do not fit beside the pins. Says whether some of those are about to end for them.
     fn asks_pins_for_room(&mut self, cx: &Context<'cx>, bytes: u64) -> bool {
-        let prospects = self.prospects.get_or_insert_with(|| self.pins.prospects(cx, self.namespaces));
+        let prospects =
+            self.prospects.get_or_insert_with(|| self.pins.prospects(cx, self.namespaces, self.placement, self.writer));
         self.pins.make_room(cx.now, prospects, bytes)
     }
 
@@ -370,6 +371,20 @@ impl<'cx> Granting<'_, 'cx> {
     ) -> Result<Placed, Unplaced> {
         let (tenant, request, run) = (self.tenant, self.request, block.wanted);
         let (name, is_binding) = (Name { tenant, key: run.identity.key }, inheritance.as_ref().map(|it| it.is_binding));
+        let replaced = |key| cx.catalog.live_holder(Name { tenant, key });
+        // A run is kept or pinned whole, so all of its blocks must inherit the same.
+        let protection = |key| {
+            let pin = cx.catalog.pins().get(Name { tenant, key: replaced(key)?.key })?;
+            Some((pin.kept_until_s, pin.is_renewed_by_use(), pin.holds().records))
+        };
+        if let Some(answer) = inheritance.as_ref().and_then(|_| recut_by(run.keys(), protection)) {
+            return Err(answer.into());
+        }
+        let prospects = (inheritance.is_some() || request.will_keep || request.pin).then(|| {
+            &*self
+                .prospects
+                .get_or_insert_with(|| self.pins.prospects(cx, self.namespaces, self.placement, self.writer))
+        });
         let mut plan = |cx: &mut Context, namespaces: &Namespaces, copies: u8, own_disk, may_hold: Option<MayHold>| {
             let charge = Charge::of(cx.catalog, tenant, run.footprint, copies).with_table(run.keys().len());
             let need = Need {
@@ -388,10 +403,7 @@ impl<'cx> Granting<'_, 'cx> {
             let put = Put { need, copies: copies.into(), charge, ticket, time_left, position: block.position };
             self.placement.plan(cx, namespaces, self.evictions, &put).map(|homes| Placed { homes, charge, terms: None })
         };
-        if inheritance.is_none() && !request.will_keep && !request.pin {
-            return plan(cx, self.namespaces, request.copies, own_disk, None);
-        }
-        let prospects = &*self.prospects.get_or_insert_with(|| self.pins.prospects(cx, self.namespaces));
+        let Some(prospects) = prospects else { return plan(cx, self.namespaces, request.copies, own_disk, None) };
         if let Some(terms) = self.pins.terms(prospects, (tenant, request, run), own_disk, inheritance) {
             let may_hold = |beside: &[_], disk| self.pins.may_hold(prospects, &terms, beside, disk);
             match plan(cx, self.namespaces, terms.copies, terms.own_disk, Some(&may_hold)) {
@@ -404,7 +416,9 @@ impl<'cx> Granting<'_, 'cx> {
         }
         probe::reached("master: a put could not take over a keep or a pin");
         self.placement.queue.take(name);
-        Err(recut_as_replaced(cx.catalog, tenant, run.keys()).unwrap_or(Reserved::Declined).into())
+        // Cut as the old runs were, its parts would take only the room that those give up.
+        let object = |key| cx.catalog.live_holder(Name { tenant, key }).map(|record| record.object);
+        Err(recut_by(run.keys(), object).unwrap_or(Reserved::Declined).into())
     }
 }
 

@@ -8,7 +8,7 @@ use kvkeep_catalog::{Catalog, Held, Name, NamespaceNumber, Slot, has_repeats};
 use kvkeep_eviction::Used;
 use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
-    Few, KeyDigest, MAX_RUN_BLOCKS, ObjectId, TenantId,
+    Few, KeyDigest, MAX_RUN_BLOCKS, ObjectId,
     objects::{BlockState, Found, Reserved, Wanted},
     probe::{self, Guard},
 };
@@ -30,13 +30,12 @@ pub(super) fn recut(states: &[BlockState], most: usize) -> Reserved {
     Reserved::Recut { blocks: states.to_vec(), most: most as u16 }
 }
 
-/// For a run that can't take over the keeps or pins of the objects that it would replace. Cut as those were, its parts would take
-/// only the room that they give up.
-pub(super) fn recut_as_replaced(catalog: &Catalog, tenant: TenantId, keys: &[KeyDigest]) -> Option<Reserved> {
-    let object_of = |&key| catalog.live_holder(Name { tenant, key }).map(|record| record.object);
-    let mut states = vec![BlockState::Free; keys.iter().position(|key| object_of(key) != object_of(&keys[0]))?];
-    states.resize(keys.len(), BlockState::Later);
-    Some(recut(&states, keys.len()))
+/// Has the client cut a run of free blocks wherever their `kind` changes. `None` if they are all of one.
+pub(super) fn recut_by<K: PartialEq>(keys: &[KeyDigest], kind: impl Fn(KeyDigest) -> K) -> Option<Reserved> {
+    let kinds = Vec::from_iter(keys.iter().copied().map(kind));
+    let parts = kinds.chunk_by(K::eq).zip([BlockState::Free, BlockState::Later].into_iter().cycle());
+    let states = States::from_iter(parts.flat_map(|(part, state)| std::iter::repeat_n(state, part.len())));
+    states.contains(&BlockState::Later).then(|| recut(&states, keys.len()))
 }
 
 /// What the catalog has of a request's blocks, taken run by run.

@@ -74,8 +74,11 @@ impl Reachability {
         let Some(reported) = self.reported.get(&disk) else { return false };
         let trial =
             reported.tenants.get(&tenant).and_then(|doubt| doubt.trial).filter(|_| now >= reported.proven_until);
+        self.is_reported_by(client, disk) || trial.is_some_and(|(trier, until)| trier != client && now < until)
+    }
+
+    pub fn is_reported_by(&self, client: ConnectionId, disk: NamespaceNumber) -> bool {
         self.reports.get(&client).is_some_and(|(disks, _)| disks.binary_search(&disk).is_ok())
-            || trial.is_some_and(|(trier, until)| trier != client && now < until)
     }
 
     /// Whether the disk's free space may be of use to nobody.
