@@ -13,6 +13,8 @@ pub struct Config {
     pub release: Release,
     /// Past this many records, each put evicts. A server's default follows its memory.
     pub max_records: u64,
+    /// Whether a cache that is over that limit at a promotion comes down to it only as puts arrive. True unless an operator gave it.
+    pub spares_found_records: bool,
     /// Copies in one page of a report.
     pub report_page: u32,
     /// How long a namespace may go unheard before it is dormant.
@@ -36,6 +38,7 @@ impl Config {
             rack: None,
             release: Release::current(),
             max_records: 200_000_000,
+            spares_found_records: false,
             report_page: limits::REPORT_PAGE as u32,
             lease: limits::LEASE,
             retention: limits::RETENTION,

@@ -27,6 +27,7 @@ mod peers;
 mod primary;
 mod purge_notices;
 mod ranking;
+mod record_limit;
 mod recovery;
 mod reports;
 mod requests;
@@ -64,6 +65,7 @@ use crate::{briefing::Briefed, context::Outbox, ranking::Ranking, role::Role, se
 
 pub struct Master {
     config: Config,
+    record_limit: record_limit::RecordLimit,
     consensus: Consensus,
     /// Holds the catalog.
     lookups: Lookups,
@@ -132,6 +134,7 @@ impl Master {
             notified_purge: None,
             lookups: Lookups::new(catalog),
             ranking,
+            record_limit: record_limit::RecordLimit::of(&config),
             config,
             consensus,
             role: Role::Standby,
@@ -256,6 +259,7 @@ impl Master {
         if mem::replace(&mut self.time, time).unix_s != time.unix_s {
             self.review_tenants();
         }
+        self.record_limit.review(&mut self.config, &self.lookups.read(), self.out.totals.saved);
         self.news = true;
         self.consensus.tick(now);
         let connections = mem::take(&mut self.connections);

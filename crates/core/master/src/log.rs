@@ -128,6 +128,7 @@ impl Master {
                     let secret = derive(&self.seed, &format!("nonce {nonce}"));
                     catalog.upgrade().into_iter().for_each(|it| self.out.propose(&Command::Witness(it)));
                     self.take_over_clock(now, catalog);
+                    self.record_limit.promoted(&mut self.config, catalog);
                     self.succession.promoted(self.time.latest_unix_s);
                     self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret)));
                     self.news = true;

@@ -67,6 +67,7 @@ impl Args {
         config.rack = self.rack.clone().filter(|label| !label.is_empty());
         config.max_records =
             self.max_records.or(kvkeep_host::memory_limit_bytes().map(records_in)).unwrap_or(config.max_records);
+        config.spares_found_records = self.max_records.is_none();
         config.direct_connections = self.direct_connections.unwrap_or(config.direct_connections);
         config.lease = self.lease.unwrap_or(config.lease);
         config.retention = self.retention.unwrap_or(config.retention);
@@ -153,6 +154,7 @@ mod tests {
         assert_eq!([2, 32, 2048].map(|gib| records_in(gib << 30) / 1_000_000), [6, 100, 4000]);
         assert_eq!(config("").unwrap().max_records, records_in(kvkeep_host::memory_limit_bytes().unwrap()));
         assert_eq!(config("--max-records 7").unwrap().max_records, 7);
+        assert_eq!(["", "--max-records 7"].map(|flags| config(flags).unwrap().spares_found_records), [true, false]);
     }
 
     #[test]

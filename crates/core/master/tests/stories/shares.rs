@@ -1,5 +1,6 @@
 //! Nothing is evicted beside room that could be used, and a tenant with a quota pushes out nobody else.
 
+mod found_records;
 mod walls;
 
 use kvkeep_master::Config;
