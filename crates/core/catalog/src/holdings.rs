@@ -74,6 +74,10 @@ impl Catalog {
         self.holdings.everywhere.of(tenant)
     }
 
+    pub fn held_by_on(&self, tenant: TenantNumber, disk: NamespaceNumber) -> Amount {
+        self.holdings.by_disk.get(&disk).map_or(Amount::NONE, |it| it.of(tenant))
+    }
+
     /// In no particular order.
     pub fn held_on(&self, disk: NamespaceNumber) -> impl Iterator<Item = (TenantNumber, Amount)> {
         self.holdings.by_disk.get(&disk).into_iter().flat_map(|it| &it.0).map(|(&tenant, &amount)| (tenant, amount))

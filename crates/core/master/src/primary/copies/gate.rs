@@ -209,7 +209,7 @@ impl Gate {
             need,
             copies: 1,
             charge,
-            ticket: placement.queue.new_ticket(true),
+            ticket: placement.queue.new_ticket(false),
             time_left: None,
             position: Position::Alone,
         };

@@ -25,7 +25,7 @@ const MAX_WAITERS: usize = 1 << 18;
 /// The lowest goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::primary) struct Ticket {
-    /// Repairs and drains go after all puts, since those have deadlines.
+    /// A copy that may evict nothing, and waits for holes to be joined, goes after all puts.
     yields: bool,
     /// Its own number, or that of the ticket behind which it has joined the queue.
     place: u64,

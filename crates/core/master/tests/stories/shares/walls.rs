@@ -146,3 +146,71 @@ fn kept_runs_take_only_their_tenants_share_of_the_records() {
     // Each counts as 21 of the 300 records that its tenant may keep.
     assert_eq!((0..4000).step_by(100).filter(is_kept).count(), 14);
 }
+
+#[test]
+fn a_tenant_takes_no_other_tenants_room_on_the_small_host_that_each_of_its_puts_needs() {
+    let mut stage = one_disk(5000, 1 << 16, |_| {});
+    stage.add_disk(1.into(), 500 * 4096, 1 << 16);
+    set_quota(&mut stage, 500);
+    give_busy_a_quota(&mut stage, 4500);
+    for (client, keys) in [(CLIENT, 0..100), (BUSY, 1000..3000)] {
+        for key in keys {
+            let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+            save_patiently(&mut stage, client, &twice);
+        }
+    }
+    assert_eq!((stage.hits(0..100), hits_as(&mut stage, BUSY, 1000..3000)), (100, 400));
+}
+
+#[test]
+fn a_large_put_at_its_quota_clears_no_other_tenants_objects_from_a_full_disk() {
+    let mut stage = one_disk(4000, 1 << 16, |_| {});
+    set_quota(&mut stage, 2000);
+    give_busy_a_quota(&mut stage, 2000);
+    for key in 0..1920 {
+        [CLIENT, BUSY].into_iter().for_each(|client| put_as(&mut stage, client, key, 1));
+    }
+    stage.pass_ms(1000);
+    for key in 9000..9003 {
+        let large = stage.wanted(key, 300 * SMALL);
+        save_patiently(&mut stage, BUSY, &large);
+    }
+    assert_eq!(stage.hits(0..1920), 1920);
+}
+
+#[test]
+fn a_quota_that_counts_on_a_lent_disk_takes_no_other_tenants_room_on_the_nodes() {
+    let mut stage = four_nodes(5000, 400);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 4000 * 4096, 1 << 16);
+    (0..300).for_each(|key| put_as(&mut stage, BUSY, key, 1));
+    stage.pass_ms(1000);
+    (1000..7000).for_each(|key| _ = stage.put(key));
+    assert_eq!(hits_as(&mut stage, BUSY, 0..300), 300);
+    assert!(stage.hits(1000..7000) >= 1550);
+}
+
+#[test]
+fn saves_under_way_take_no_other_tenants_room_while_a_node_is_away() {
+    let mut stage = four_nodes(400, 1400);
+    (0..320).for_each(|key| _ = stage.put(key));
+    stage.node(0).beating = false;
+    stage.pass_ms(15_000);
+    // Each save is left waiting to write its last block again.
+    for head in (10_000..17_000u128).step_by(1000) {
+        for (depth, key) in (0..200u16).zip(head..) {
+            let mut block = Reserve { hold_ms: 60_000, ..stage.wanted(key, SMALL) };
+            block.objects[0].link = Some(Link { parent: (depth > 0).then(|| (key - 1).into()), depth, is_last: false });
+            if depth < 199 {
+                stage.save(BUSY, &block);
+            } else {
+                stage.reserve(BUSY, &block);
+                stage.try_ask(BUSY, Request::Abort(vec![(key.into(), block.objects[0].identity.object)]));
+            }
+        }
+    }
+    assert!(stage.master.status().totals.evicted > 0);
+    stage.node(0).beating = true;
+    stage.restart_node(0.into());
+    assert_eq!(stage.hits(0..320), 320);
+}

@@ -46,7 +46,7 @@ impl Evictions {
 
     /// Evicts about `bytes` from the disk, in ranges that one object can take. An object's other copies stay, since they are
     /// in nobody's way. Says whether pins must be moved first. Evicts nothing, and gives `None`, if too few windows are clear of
-    /// puts under way and of what it `spares`.
+    /// puts under way and of what it `spares`. What `stays` is treated as a pin.
     pub fn evict_windows(
         &mut self,
         cx: &mut Context,
@@ -54,6 +54,7 @@ impl Evictions {
         free: &FreeMap,
         bytes: u64,
         spares: impl Fn(&Record) -> bool,
+        stays: impl Fn(&Record) -> bool,
     ) -> Option<bool> {
         let logged = cx.catalog.namespace(home);
         let ranker = cx.ranking.at_hand(cx.now);
@@ -70,7 +71,7 @@ impl Evictions {
             Some(hits * (record(slot).footprint() + ranker.policy.bytes_behind(*slot, &mut walked)) as f64)
         };
         let candidate = |(range, mut victims): (Extent, Vec<Slot>)| {
-            let pins = victims.extract_if(.., |slot| record(slot).is_pinned());
+            let pins = victims.extract_if(.., |slot| stays(record(slot)));
             let pinned: u64 = pins.map(|slot| record(&slot).footprint()).sum();
             let room = range.length.checked_sub(pinned).filter(|&room| room > 0)?;
             let loss_per_byte = victims.iter().map(&mut loss).sum::<Option<f64>>()? / room as f64;

@@ -47,11 +47,13 @@ pub(super) enum Limit {
 
 #[derive(Default)]
 pub(super) struct Shares {
-    /// By [`Limit`], what a byte of quota stands for.
-    per_byte: [f64; 3],
+    /// By [`Limit`], what a byte of quota stands for. `None` until the first review.
+    per_byte: Option<[f64; 3]>,
     /// Whether the quotas fit the disks, and tenants with none hold next to nothing.
     do_quotas_divide: bool,
     node_bytes: u64,
+    /// Of the quotas that lent disks could hold, the part that they must, since the nodes have no room for it.
+    lent_part: f64,
     lent_bytes: FxHashMap<TenantId, u64>,
     /// The disks that are lent or take no puts. Neither their room nor their records count toward shares of the nodes.
     left_out: FxHashSet<NamespaceNumber>,
@@ -97,21 +99,24 @@ impl Shares {
             }
         }
 
-        let (mut quotas, mut without_quota, mut room) = (0.0, 0.0, in_service);
+        let (mut quotas, mut lendable, mut without_quota, mut room) = (0.0, 0.0, 0.0, in_service);
         for number in numbers(catalog) {
             match self.quota(catalog, number) {
                 Some(quota) => quotas += quota as f64,
                 None => without_quota += catalog.counted_bytes(number) as f64,
             }
+            lendable += self.lendable(catalog, number);
             room = room.less(self.on_nodes(catalog, number).less(self.counted_on_nodes(catalog, number)));
         }
         let (claimed, all_bytes) = (quotas + without_quota, self.node_bytes + self.lent_bytes.values().sum::<u64>());
         self.do_quotas_divide = quotas <= all_bytes as f64 && without_quota <= all_bytes as f64 / 100.0;
+        let past_nodes = if self.do_quotas_divide { quotas - self.node_bytes as f64 } else { 0.0 };
+        self.lent_part = (past_nodes / lendable.max(1.0)).clamp(0.0, 1.0);
         // The tenants share the loss of the disks that are away. If they claim more than all, the policy chooses among them.
         let of_nodes = claimed.clamp(in_service.bytes as f64, self.node_bytes as f64).max(1.0);
         let of_records = quotas.max(in_service.bytes as f64).max(1.0);
         self.per_byte =
-            [room.bytes as f64 / of_nodes, room.extents as f64 / of_nodes, record_line(cx) as f64 / of_records];
+            Some([room.bytes as f64 / of_nodes, room.extents as f64 / of_nodes, record_line(cx) as f64 / of_records]);
         self.saving = [FxHashSet::default(), mem::take(&mut self.saving[0])];
         self.suspects.iter_mut().for_each(|suspects| suspects.is_fresh = false);
     }
@@ -148,6 +153,16 @@ impl Shares {
         Some(tenant.quota?.min(self.node_bytes + self.lent_bytes.get(&tenant.id).unwrap_or(&0)))
     }
 
+    /// As much of its quota as the tenant's lent disks could hold.
+    fn lendable(&self, catalog: &Catalog, tenant: TenantNumber) -> f64 {
+        let tenant = catalog.tenant(tenant);
+        tenant.quota.min(self.lent_bytes.get(&tenant.id).copied()).unwrap_or(0) as f64
+    }
+
+    fn quota_on_nodes(&self, catalog: &Catalog, tenant: TenantNumber) -> Option<f64> {
+        Some(self.quota(catalog, tenant)? as f64 - self.lent_part * self.lendable(catalog, tenant))
+    }
+
     fn on_nodes(&self, catalog: &Catalog, tenant: TenantNumber) -> Amount {
         catalog.held_by(tenant).less(self.held_there.of(tenant))
     }
@@ -157,8 +172,20 @@ impl Shares {
         self.on_nodes(catalog, tenant).less(catalog.extra_of(tenant))
     }
 
+    /// Whether quotas divide the disks, and the tenant holds [`LEAST`] of its share of this one. A disk can be full long before
+    /// the others, as in a small rack that every second copy needs.
+    fn has_its_part_of(&self, catalog: &Catalog, tenant: TenantNumber, disk: NamespaceNumber) -> bool {
+        let of_disk = catalog.held_by_on(tenant, disk).bytes as f64 / catalog.namespace(disk).usage.bytes as f64;
+        let of_nodes = self.quota_on_nodes(catalog, tenant).unwrap_or(f64::MAX) / self.node_bytes as f64;
+        self.do_quotas_divide && of_disk > LEAST * of_nodes
+    }
+
     fn of(&self, catalog: &Catalog, tenant: TenantNumber, limit: Limit) -> Option<u64> {
-        Some((self.quota(catalog, tenant)? as f64 * self.per_byte[limit as usize]) as u64)
+        let quota = match limit {
+            Limit::Records => self.quota(catalog, tenant)? as f64,
+            Limit::Bytes | Limit::Slots => self.quota_on_nodes(catalog, tenant)?,
+        };
+        Some((quota * self.per_byte?[limit as usize]) as u64)
     }
 }
 
@@ -169,6 +196,8 @@ pub(in crate::primary) struct OverShare {
     pub scopes: Few<Scope>,
     /// Whether the writer's is the last of them. It then has no claim on anyone else's room.
     pub has_writer: bool,
+    /// Whether the writer is so far over that it must cut its own saves under way, as it would at its quota.
+    pub is_writer_at_its_wall: bool,
 }
 
 impl Evictions {
@@ -224,10 +253,47 @@ impl Evictions {
         let writer = writer.and_then(|id| catalog.tenant_number(id)).filter(|&it| catalog.tenant(it).quota.is_some());
         writer.into_iter().for_each(|writer| self.shares.saw_save(writer));
         let limit = if short.bytes > 0 { Limit::Bytes } else { Limit::Slots };
+        if let Some(writer) = writer
+            && self.past_share(catalog, writer, limit).is_none()
+            && self.shares.has_its_part_of(catalog, writer, disk)
+        {
+            return OverShare {
+                scopes: [Scope::TenantOn(disk, writer)].into(),
+                has_writer: true,
+                is_writer_at_its_wall: false,
+            };
+        }
         let over = self.furthest_over(catalog, limit);
         let writers_place = over.iter().position(|&tenant| Some(tenant) == writer);
         let ahead = over.iter().copied().take(writers_place.map_or(usize::MAX, |place| place + 1));
-        OverShare { scopes: ahead.map(|it| Scope::TenantOn(disk, it)).collect(), has_writer: writers_place.is_some() }
+        let scopes = ahead.map(|it| Scope::TenantOn(disk, it)).collect();
+        let is_at_its_wall = |it| {
+            let (pins, held) = (catalog.pinned_by(it), self.shares.on_nodes(catalog, it));
+            let is_mostly_pinned =
+                if limit == Limit::Bytes { 2 * pins.bytes > held.bytes } else { 2 * pins.extents > held.extents };
+            self.shares.do_quotas_divide
+                && !is_mostly_pinned
+                && matches!(self.past_share(catalog, it, limit), Some(Excess::Over(_)))
+        };
+        OverShare {
+            scopes,
+            has_writer: writers_place.is_some(),
+            is_writer_at_its_wall: writer.is_some_and(is_at_its_wall),
+        }
+    }
+
+    /// The disk's tenants whose objects a large put of `writer` must have moved out of its way, and not evicted.
+    pub fn walled_off(
+        &self,
+        catalog: &Catalog,
+        disk: NamespaceNumber,
+        writer: Option<TenantNumber>,
+    ) -> FxHashSet<TenantNumber> {
+        let is_over =
+            |it| Some(self.shares.counted_on_nodes(catalog, it).bytes) > self.shares.of(catalog, it, Limit::Bytes);
+        let others = catalog.held_on(disk).map(|(tenant, _)| tenant).filter(|&tenant| Some(tenant) != writer);
+        let has_quota = |tenant| self.shares.do_quotas_divide && catalog.tenant(tenant).quota.is_some();
+        others.filter(|&it| has_quota(it) && !is_over(it)).collect()
     }
 
     /// Whether the record limit may take this tenant's objects while another is over its share.

@@ -129,8 +129,9 @@ impl DiskRoom<'_> {
         let granted_extents = geometry.max_extents.saturating_sub(serving.index_room(logged) + logged.usage.extents);
         let planned_extents = held.div_ceil(bytes.max(mean_footprint(logged)));
 
-        let mut must_wait =
-            |line, capacity, under_way, more| self.stalls.must_wait(cx.now, line, capacity, under_way, more);
+        let mut must_wait = |line, capacity: u64, under_way, more| {
+            self.stalls.must_wait(cx.now, line, capacity * search.need.allowances(), under_way, more)
+        };
         if !(self.waiter.has_plan && earlier.is_some())
             && (must_wait(Line::Disk(home), geometry.data.length, being_written + held, bytes)
                 || must_wait(Line::Index(home), geometry.max_extents, granted_extents + planned_extents, extents))
@@ -173,6 +174,9 @@ impl DiskRoom<'_> {
             self.evictions.over_share(cx.catalog, home, wanted, search.need.writer.and(Some(search.need.name.tenant)));
         let (scopes, lack) = match whose {
             Whose::Only(tenant) => ([Scope::TenantOn(home, tenant)].into(), lack),
+            Whose::ByShares if over.is_writer_at_its_wall && (effort == Effort::Usual || is_changing) => {
+                (over.scopes, lack)
+            }
             Whose::ByShares if over.has_writer => (over.scopes, Lack::OwnVictims),
             Whose::ByShares | Whose::Anyones => (over.scopes.into_iter().chain([scope]).collect(), lack),
         };
@@ -189,16 +193,18 @@ impl DiskRoom<'_> {
         let (has_room, own) = (search.has_room_in_reach(home), catalog.tenant_number(search.need.name.tenant));
         let has_quota = |tenant| catalog.tenant(tenant).quota.is_some();
         let may_move = self.could_move_pins == Some(home);
+        let walled = self.evictions.walled_off(catalog, home, own);
+        let stays = |record: &Record| record.is_pinned() || walled.contains(&record.tenant);
         let spares = |record: &Record| {
-            if record.is_pinned() {
+            if stays(record) {
                 return !may_move;
             }
             has_room && Some(record.tenant) != own && (has_quota(record.tenant) || own.is_some_and(has_quota))
         };
         let free = search.open(home).expect("it was just checked").free_map();
-        let evicted = self.evictions.evict_windows(cx, home, free, search.need.bytes, spares);
+        let evicted = self.evictions.evict_windows(cx, home, free, search.need.bytes, spares, stays);
         let can_move = self.waiter.unjoinable.is_empty() && self.joining.may_move_pins(home, search.need.bytes);
-        if evicted.is_none() && can_move && catalog.namespace(home).usage.pinned.bytes > 0 {
+        if evicted.is_none() && can_move && (catalog.namespace(home).usage.pinned.bytes > 0 || !walled.is_empty()) {
             self.could_move_pins.get_or_insert(home);
         }
         Ok(evicted)

@@ -71,6 +71,12 @@ impl<'a> Need<'a> {
         if homes.is_empty() { self } else { Self { beside: homes, prefer: Prefer::Apart(&[]), ..self } }
     }
 
+    /// How many [allowances](kvkeep_space::allowance) may be under way with it. Puts that queue fill the first as soon as it has
+    /// room, so a copy between nodes, which asks only once a round, has a second.
+    pub(super) fn allowances(&self) -> u64 {
+        if self.writer.is_some() { 1 } else { 2 }
+    }
+
     pub(super) fn is_own(&self, disk: NamespaceNumber) -> bool {
         matches!(self.prefer, Prefer::OwnDisk(own) if own == disk)
     }

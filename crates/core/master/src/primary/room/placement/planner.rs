@@ -283,7 +283,7 @@ impl Placement {
         let (has_policy, may_scan) = (cx.ranking.is_at_hand(), evictions.may_scan(cx.now));
         if !evictions.fits_quota(cx.catalog, put.charge, self.quota_held(waiter)) {
             draft.waits = true;
-            let planned = self.plan_quota(cx, evictions, put.charge, waiter, has_policy);
+            let planned = self.plan_quota(cx, evictions, put, waiter, has_policy);
             draft.next_in = planned.is_err().then_some(waiter.in_quota).flatten().map(|(line, _)| line);
             planned?;
         }
@@ -346,7 +346,7 @@ impl Placement {
         &mut self,
         cx: &mut Context,
         evictions: &mut Evictions,
-        charge: Charge,
+        &Put { charge, ref need, .. }: &Put,
         waiter: &Waiter,
         has_policy: bool,
     ) -> Result<(), Unplaced> {
@@ -362,7 +362,9 @@ impl Placement {
         }
         let ahead = evictions.reserved_in(line) + self.queue.held(line, waiter.ticket);
         let turn = Wait::Turn(line).into();
-        if !waiter.has_plan && self.stalls.must_wait(cx.now, line, quota, ahead, bytes) {
+        if !waiter.has_plan
+            && self.stalls.must_wait(cx.now, line, quota.saturating_mul(need.allowances()), ahead, bytes)
+        {
             return Err(turn);
         }
         // Any excess from before this put, as when the quota was lowered, goes a flush at a time.
