@@ -49,14 +49,17 @@ impl Catalog {
         self.extra.by_key.contains_key(&(record.tenant, record.key))
     }
 
+    /// Whether the copy counts when another is dropped as surplus.
+    pub fn is_in_service(&self, slot: Slot) -> bool {
+        self.namespace(self.namespace_of(slot)).mounted.is_in_service() && self.absence(slot).is_none()
+    }
+
     /// Whether the object can do without this copy, given those others that `stay`. As many as were asked for must be in
     /// service. A lent disk leaves with its worker, so one of them must be on a node if this one is.
     pub fn is_surplus(&self, slot: Slot, stays: impl Fn(Slot) -> bool) -> bool {
         let record = self.record(slot);
         let disk = |slot| &self.namespace(self.namespace_of(slot)).mounted;
-        let is_survivor = |&other: &Slot| {
-            other != slot && disk(other).is_in_service() && self.absence(other).is_none() && stays(other)
-        };
+        let is_survivor = |&other: &Slot| other != slot && self.is_in_service(other) && stays(other);
         let survivors = || self.copies_in(record.tenant, record.key).filter(is_survivor);
         survivors().count() >= record.copies_asked()
             && (disk(slot).owner.is_some() || survivors().any(|other| disk(other).owner.is_none()))

@@ -113,7 +113,7 @@ impl Master {
         {
             self.ranking.told(catalog, tenant, chain);
         }
-        let mut changes = mem::take(&mut self.changes);
+        let (mut changes, last_nonce) = (mem::take(&mut self.changes), catalog.nonce());
         catalog.apply(position, command, &mut changes);
         for change in &changes {
             if let Change::Removed(removal) = change {
@@ -130,7 +130,8 @@ impl Master {
                     self.take_over_clock(now, catalog);
                     self.record_limit.promoted(&mut self.config, catalog);
                     self.succession.promoted(self.time.latest_unix_s);
-                    self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret)));
+                    let spares = self.briefed.as_ref().and_then(|it| it.take_spares(last_nonce)).unwrap_or_default();
+                    self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret, spares)));
                     self.news = true;
                 }
                 (&Change::Inserted { slot, .. }, Role::Primary(primary)) => primary.inserted(catalog, slot),

@@ -155,6 +155,8 @@ pub struct Oracle {
     runs: BTreeMap<ObjectId, Rc<[Rc<Value>]>>,
     written: BTreeMap<(NamespaceId, CopyId), Moment>,
     tenures: BTreeMap<Name, Vec<Tenure>>,
+    /// The disks that each object was put on, before any copy between nodes.
+    put_on: BTreeSet<(ObjectId, NamespaceId)>,
     /// Every copy that each object has had, and whether it still does.
     copies: BTreeMap<ObjectId, BTreeMap<(NamespaceId, CopyId), bool>>,
     disks: BTreeMap<NamespaceId, DiskAccount>,
@@ -185,6 +187,7 @@ impl Oracle {
             runs: BTreeMap::new(),
             written: BTreeMap::new(),
             tenures: BTreeMap::new(),
+            put_on: BTreeSet::new(),
             copies: BTreeMap::new(),
             disks: BTreeMap::new(),
             homes: BTreeMap::new(),
@@ -419,8 +422,10 @@ impl Oracle {
                 self.require(is_extra, Promise::NoLoss, || format!("{name:?} has only a copy that was just adopted"));
                 self.inserted(slot);
             }
-            (Change::Inserted { slot, .. }, _) => {
-                self.check_not_drained(self.catalog.namespace(self.catalog.namespace_of(slot)).mounted.id);
+            (Change::Inserted { slot, hint }, _) => {
+                let home = self.catalog.namespace(self.catalog.namespace_of(slot)).mounted.id;
+                self.put_on.extend(hint.map(|_| (self.catalog.record(slot).object, home)));
+                self.check_not_drained(home);
                 self.inserted(slot);
             }
             (Change::Removed(gone), _) => self.removed(&gone, command),
@@ -574,6 +579,12 @@ impl Oracle {
                 self.may_be_gone((namespace, copy))
                     || was_dead && self.written[&(namespace, copy)] < self.disks[&namespace].swapped
             }
+            // A spare may go for the copy that the put placed.
+            Cause::MovedTo(disk)
+                if self.put_on.contains(&(copy.object, disk)) && self.was_put_only_on_lent_disks(copy.object) =>
+            {
+                !last && (self.is_lent(namespace) || !gone.record.is_pinned())
+            }
             // A lent disk leaves with its worker, so it never stands in for a node.
             Cause::Surplus | Cause::MovedTo(_) => !last && (self.is_lent(namespace) || self.is_on_a_node(copy.object)),
             Cause::SurplusV1 | Cause::SurplusV3 => !last,
@@ -587,6 +598,10 @@ impl Oracle {
     fn is_lent(&self, namespace: NamespaceId) -> bool {
         let number = self.catalog.namespace_number(namespace);
         number.is_some_and(|number| self.catalog.namespace(number).mounted.owner.is_some())
+    }
+
+    fn was_put_only_on_lent_disks(&self, object: ObjectId) -> bool {
+        self.copies[&object].keys().all(|&(disk, _)| self.is_lent(disk) || !self.put_on.contains(&(object, disk)))
     }
 
     fn is_on_a_node(&self, object: ObjectId) -> bool {

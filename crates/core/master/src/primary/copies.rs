@@ -7,6 +7,7 @@
 //! a node if there is a host for it. A hidden copy and its stand-in count once toward a quota and the record limit.
 //! When the hidden one returns, the surplus is dropped before anything is evicted.
 
+mod displaced;
 mod found;
 mod gate;
 mod heads;
@@ -40,7 +41,7 @@ use self::{
     moves::Moves,
 };
 use super::room::{
-    eviction::{Charge, Evictions},
+    eviction::{Charge, Evictions, count_hosts},
     grants::allocate,
     loads::DiskLoad,
     reservations::{Reservation, Reservations},
@@ -196,7 +197,7 @@ impl Copies {
             let is_left_short = |heir| {
                 removal.cause == Cause::Evicted
                     && !evictions.is_victim(heir)
-                    && catalog.copies(name).count() < record.copies_asked()
+                    && catalog.copies(name).filter(|&slot| catalog.is_in_service(slot)).count() < record.copies_asked()
             };
             if heir.is_none() {
                 self.gate.forget(name);
@@ -259,6 +260,9 @@ impl Copies {
         if self.audit_due && self.is_idle() && now - self.last_audit >= AUDIT_GAP && begin() {
             (self.audit_due, self.last_audit) = (false, now);
         }
+        if self.is_idle() {
+            self.unchecked.extend(self.gate.displaced.next_to_try());
+        }
         self.postponed.drain(..).for_each(|name| self.unchecked.push_front(name));
     }
 
@@ -271,7 +275,7 @@ impl Copies {
             let Some(record) = cx.catalog.holder(name) else { continue };
             if !parts.evictions.has_spare(name) {
                 let found = Found::of(cx.catalog, parts.namespaces, name);
-                found.drop_surplus(cx, parts, record.copies_asked());
+                found.drop_surplus(cx, parts, name, record.copies_asked());
             }
         }
     }
@@ -296,7 +300,8 @@ impl Copies {
                 self.heads.forget(name);
             }
             match settled {
-                Ok(()) | Err(NotAdmitted::Displaced) => {}
+                Ok(()) => {}
+                Err(NotAdmitted::Displaced) => self.gate.displaced.insert(name),
                 Err(NotAdmitted::DisksAreAway)
                     if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP =>
                 {
@@ -322,6 +327,7 @@ impl Copies {
 
     pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         problems.extend(self.failure_problem().filter(|_| self.hostless.is_empty()));
+        problems.extend(self.gate.displaced.problem());
         if let Some(name) = self.lacks_rack
             && let Some(asked) = catalog.live_holder(name).map(|record| record.copies_asked())
             && let racks = Found::of(catalog, namespaces, name).racks(catalog)
@@ -365,8 +371,12 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        found.drop_surplus(cx, parts, record.copies_asked());
-        let mut is_whole = found.lasting.len() >= record.copies_asked();
+        found.drop_surplus(cx, parts, name, record.copies_asked());
+        let must_move = found.drains_second_rack(cx, parts, name);
+        if must_move && !parts.has_another_rack(cx, name, &found) {
+            return Err(NotAdmitted::DisksAreAway);
+        }
+        let mut is_whole = found.lasting.len() >= record.copies_asked() && !must_move;
         if is_whole && found.racks(catalog) < record.copies_asked() {
             is_whole = !parts.has_another_rack(cx, name, &found);
             if is_whole {
@@ -497,7 +507,7 @@ impl Copies {
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
         if let Some(slot) = replaced {
             propose_drop(cx, slot, Cause::MovedTo(cx.catalog.namespace(home).mounted.id));
-        } else if let Some(slot) = draining_copy(cx.catalog, name) {
+        } else if let Some(slot) = draining_copy(cx.catalog, name).filter(|_| has_its_hosts(cx.catalog, name, home)) {
             probe::reached("master: dropped a surplus copy");
             propose_drop(cx, slot, Cause::Surplus);
         }
@@ -561,6 +571,12 @@ fn awaits_witnesses(catalog: &Catalog, name: Name) -> bool {
 fn shares_a_rack(catalog: &Catalog, name: Name) -> bool {
     let labelled = || catalog.copies(name).map(|slot| disk_of(catalog, slot)).filter(|disk| disk.rack().is_some());
     count_racks(labelled()) < labelled().count()
+}
+
+/// Whether the object is in service on as many hosts as it asked for, once it has a copy on `new`. The log counts only copies.
+fn has_its_hosts(catalog: &Catalog, name: Name, new: NamespaceNumber) -> bool {
+    let homes = catalog.copies(name).filter(|&slot| catalog.is_in_service(slot)).map(|slot| catalog.namespace_of(slot));
+    catalog.holder(name).is_some_and(|record| count_hosts(catalog, homes.chain([new])) >= record.copies_asked())
 }
 
 fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {

@@ -45,7 +45,7 @@ use self::{
     sweeps::Sweeps,
 };
 use crate::{
-    briefing::{Briefer, Briefing},
+    briefing::{Briefer, Briefing, KnownSpares},
     context::Context,
     lookups::{Hits, Source},
     secrets::derive_word,
@@ -87,8 +87,10 @@ pub(crate) struct Primary {
 }
 
 impl Primary {
-    pub fn new(now: Time, catalog: &Catalog, secret: [u8; 32]) -> Self {
+    pub fn new(now: Time, catalog: &Catalog, secret: [u8; 32], spares: KnownSpares) -> Self {
         let hash_seed = derive_word(&secret, "maps");
+        let mut evictions = Evictions::new(hash_seed);
+        evictions.take_over_spares(catalog, spares);
         Self {
             reads: Reads::default(),
             namespaces: Namespaces::quarantine_all(now, catalog),
@@ -100,7 +102,7 @@ impl Primary {
             declined: Declined::new(hash_seed),
             admission: Admission::default(),
             reservations: Reservations::new(hash_seed),
-            evictions: Evictions::new(hash_seed),
+            evictions,
             pins: Pins::default(),
             copies: Copies::new(now),
             relief: Relief::default(),
@@ -138,7 +140,13 @@ impl Primary {
         if !is_tick && !self.briefer.has_news(&directory) {
             return None;
         }
-        self.briefer.next(now, catalog, directory, self.reservations.saving.take_changes())
+        self.briefer.next(
+            now,
+            catalog,
+            directory,
+            self.reservations.saving.take_changes(),
+            self.evictions.take_news_of_spares(catalog),
+        )
     }
 
     /// Tells the eviction policy what lookups have hit.

@@ -1,6 +1,8 @@
 //! Spares, repairs and drains cost no saved object without need.
 
 mod departed;
+mod surplus;
+mod under_load;
 
 use std::ops::Range;
 
@@ -70,6 +72,12 @@ fn problems(stage: &Stage) -> Vec<String> {
 /// How many of the keys can be read, from this many copies.
 fn with_copies(stage: &mut Stage, keys: Range<u128>, copies: usize) -> usize {
     keys.filter(|&key| matches!(stage.find(key), Found::Hit(stored) if stored.copies.len() == copies)).count()
+}
+
+#[track_caller]
+fn assert_reports_only_short_objects(stage: &mut Stage, all_keys: Range<u128>) {
+    let is_any_short = with_copies(stage, all_keys, 1) > 0;
+    assert_eq!(problems(stage), Vec::from_iter(is_any_short.then_some("copies_short")));
 }
 
 /// Stages on which 128 copies of one block are the most that a quota allows, or the record limit.
@@ -829,7 +837,7 @@ fn a_copy_that_a_lent_disk_evicts_is_repaired_into_free_room() {
 }
 
 #[test]
-fn on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_is_no_problem() {
+fn on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_reported() {
     for nodes in 0..4 {
         let mut stage = Stage::with_nodes(nodes);
         crate::witnesses::add_witness(&mut stage);
@@ -842,7 +850,8 @@ fn on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_is_no_problem(
         let totals = stage.master.status().totals;
         assert!(totals.copied <= 600 && (totals.copied > 0) == (nodes > 1), "{nodes}: {}", totals.copied);
         stage.pass_ms(20_000);
-        assert_eq!((evicted(&stage), problems(&stage)), (totals.evicted, vec![]), "{nodes}");
+        assert_eq!(evicted(&stage), totals.evicted, "{nodes}");
+        assert_reports_only_short_objects(&mut stage, 0..600);
         assert!(stage.hits(500..600) >= 50, "{nodes}");
     }
 }
@@ -871,7 +880,8 @@ fn a_full_cache_evicts_nothing_for_the_repair_of_an_evicted_copy() {
         stage.pass_ms(20_000);
         // Now and then one of these small disks has over 5% free.
         let (copied, most) = (stage.master.status().totals.copied - copied, if scene == 0 { 50 } else { 0 });
-        assert!(copied <= most && problems(&stage).is_empty(), "{scene}: {copied}");
+        assert!(copied <= most, "{scene}: {copied}");
+        assert_reports_only_short_objects(&mut stage, 0..2000);
         assert!(stage.hits(1000..2000) >= 300, "{scene}: {}", stage.hits(1000..2000));
     }
 }

@@ -198,7 +198,7 @@ fn a_drain_with_nowhere_to_go_is_a_problem() {
 
 /// Or the one copy left would be copied back, at the cost of another object.
 #[test]
-fn a_stand_in_is_evicted_alone_and_any_other_copy_takes_its_object() {
+fn a_live_copy_takes_its_object_with_it_whatever_hidden_ones_that_has() {
     let mut stage = Stage::with_nodes(3);
     let twice = Reserve { copies: 2, ..stage.wanted(0, SMALL) };
     let away = stage.save(CLIENT, &twice)[0].namespace;
@@ -210,7 +210,7 @@ fn a_stand_in_is_evicted_alone_and_any_other_copy_takes_its_object() {
     };
     let mut counts = Vec::from_iter((1..400).map(copies));
     counts.dedup();
-    assert_eq!((counts, stage.find(0)), (vec![3, 2, 0], Found::Miss));
+    assert_eq!((counts, stage.find(0)), (vec![3, 0], Found::Miss));
 }
 
 fn problems(stage: &Stage) -> Vec<String> {

@@ -1,5 +1,7 @@
 //! What a rack's loss costs, and what a cluster does whose racks are few, unequal or relabelled.
 
+mod drains;
+
 use std::{collections::BTreeSet, ops::Range};
 
 use kvkeep_protocol::{admin::*, control::ToMaster, mount::NodeMessage, objects::*, *};

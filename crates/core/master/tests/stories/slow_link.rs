@@ -1,5 +1,7 @@
 //! A primary with two standbys, one of them behind a link that is slower than the log.
 
+mod spares;
+
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use kvkeep_consensus::{LogStore, MemoryFolder};

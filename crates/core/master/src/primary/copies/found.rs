@@ -88,10 +88,33 @@ impl Found {
         count_racks(self.lasting.iter().map(|&disk| &catalog.namespace(disk).mounted))
     }
 
+    /// Whether a draining copy is all that gives a sole one its second rack, and a disk outside the first can take it, or soon may.
+    pub fn drains_second_rack(&self, cx: &Context, parts: &mut Parts, name: Name) -> bool {
+        let catalog = cx.catalog;
+        let (Some(&leaving), Some(&first)) = (self.draining.first(), self.lasting.first()) else { return false };
+        let is_elsewhere = |disk: &Mounted| disk.failure_domain() != catalog.namespace(first).mounted.failure_domain();
+        let adds_rack = |slot: &Slot| is_elsewhere(disk_of(catalog, *slot)) && !parts.evictions.is_victim(*slot);
+        let may_open = |(number, namespace): (_, &Namespace)| {
+            let disk = &catalog.namespace(number).mounted;
+            let takes_copies = disk.owner.is_none() && !disk.is_witness_only() && !disk.is_dormant() && !disk.draining;
+            takes_copies
+                && is_elsewhere(disk)
+                && (namespace.silent || namespace.health != Health::Good || namespace.serving().is_none())
+                && !matches!(namespace.health, Health::ReadOnly | Health::Failed)
+        };
+        catalog.record(leaving).copies_asked() == 1
+            && catalog.is_live(leaving)
+            && self.racks(catalog) == 1
+            && self.draining.iter().any(adds_rack)
+            && parts.has_racks(cx)
+            && (parts.has_another_rack(cx, name, self) || parts.namespaces.iter().any(may_open))
+    }
+
     /// If `required` readable copies are on different hosts, drops the other readable ones, and any that is draining or unreadable.
     /// Those that stay are in as many racks as can be, and a sole copy keeps one in a [second rack](super::heads).
     /// An adopted copy takes the place of no readable one, which may be all that is left once a restore is undone.
-    pub fn drop_surplus(&self, cx: &mut Context, parts: &mut Parts, required: usize) {
+    pub fn drop_surplus(&self, cx: &mut Context, parts: &mut Parts, name: Name, required: usize) {
+        let draining = if self.drains_second_rack(cx, parts, name) { &[][..] } else { &self.draining };
         let (catalog, has_racks) = (cx.catalog, parts.has_racks(cx));
         let (evictions, reach) = (&mut *parts.evictions, &parts.placement.reachability);
         let mut others = Vec::from_iter(self.readable.iter().copied().filter(|slot| !self.draining.contains(slot)));
@@ -121,7 +144,14 @@ impl Found {
         if kept.iter().any(|&slot| catalog.record(slot).is_adopted()) {
             surplus.clear();
         }
-        let surplus = [&self.draining[..], &self.unreadable, &surplus].concat();
+        // Each lent copy leaves with its own worker. Only the disk that took a spare can always tell, and it does once that is unread.
+        let is_lent = |slot| disk_of(catalog, slot).owner.is_some();
+        if required == 1 && kept.iter().all(|&slot| is_lent(slot)) {
+            surplus.retain(|&slot| {
+                catalog.record(slot).is_adopted() || evictions.is_spare(name, catalog.namespace_of(slot))
+            });
+        }
+        let surplus = [draining, &self.unreadable, &surplus].concat();
         surplus.into_iter().for_each(|slot| _ = evictions.drop_surplus(cx, slot, |other| kept.contains(&other)));
     }
 }

@@ -12,7 +12,7 @@ use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::objects::{NoRoom, Reserved};
 
-use super::{MAX_UNCHECKED, found::Found};
+use super::{MAX_UNCHECKED, displaced::Displaced, found::Found};
 use crate::{
     context::Context,
     primary::{
@@ -71,7 +71,7 @@ pub(super) enum NotAdmitted {
     /// It is on these draining disks, and no other host can take it.
     TooFewHosts(Vec<NamespaceNumber>),
     Stuck(String),
-    /// The missing copy was evicted, and there is no room for another. That is how a full cache is, and no problem.
+    /// The missing copy was evicted, and there is no room for another.
     Displaced,
 }
 
@@ -87,6 +87,7 @@ impl From<Reserved> for NotAdmitted {
 
 #[derive(Default)]
 pub(super) struct Gate {
+    pub displaced: Displaced,
     /// Keys whose repair waits for puts.
     starved: BTreeSet<Name>,
     /// Those that puts have paid for.
@@ -98,6 +99,7 @@ pub(super) struct Gate {
 impl Gate {
     /// The key needs no repair.
     pub fn forget(&mut self, name: Name) {
+        self.displaced.remove(name);
         self.paid.remove(&name);
         self.forget_starved(name);
     }
@@ -141,7 +143,7 @@ impl Gate {
         let is_for_head = is_for_rack && record.copies_asked() == 1;
         placement.refresh(cx, namespaces, evictions);
         // A sole copy stays in its rack, with the rest of its prefix.
-        let leaving = found.draining.first().filter(|_| found.lasting.is_empty());
+        let leaving = found.draining.first().filter(|_| found.lasting.is_empty() || is_for_head);
         let prefer =
             leaving.map_or(Prefer::Apart(&[]), |&slot| Prefer::near(placement.node_of(cx.catalog.namespace_of(slot))));
         let need = Need { needs_reach: is_move, prefer, ..need(name, bytes, found) };

@@ -34,6 +34,7 @@ pub(in crate::primary) use self::{
     contiguous::REST_PER_RECORD,
     growing::InChain,
     limits::{Charge, records_in_hand},
+    surplus::count_hosts,
     unswept::Unswept,
     windows::{Grid, TooFew},
 };
@@ -233,8 +234,8 @@ impl Evictions {
         missing == Amount::NONE
     }
 
-    /// A copy goes alone if it is on a lent disk, or is one more than was asked for. Any other takes its whole object, which
-    /// would only be copied back.
+    /// A copy goes alone if it is on a lent disk, or if as many as were asked for are left that are not hidden. Any other takes its
+    /// whole object, which would only be copied back.
     fn evict(&mut self, cx: &mut Context, slot: Slot) {
         let (catalog, record) = (cx.catalog, cx.catalog.record(slot));
         if self.victims.contains(&slot) {
@@ -242,7 +243,11 @@ impl Evictions {
         }
         let is_lent = catalog.namespace(catalog.namespace_of(slot)).mounted.owner.is_some();
         let copies = || catalog.copies_in(record.tenant, record.key);
-        let is_needed = || copies().filter(|copy| !self.victims.contains(copy)).count() <= record.copies_asked();
+        let is_hidden = |copy| {
+            catalog.namespace(catalog.namespace_of(copy)).mounted.is_dormant() || catalog.absence(copy).is_some()
+        };
+        let survives = |&copy: &Slot| copy != slot && !self.victims.contains(&copy) && !is_hidden(copy);
+        let is_needed = || copies().filter(survives).count() < record.copies_asked();
         if record.copies_asked() > 1 && !is_lent && is_needed() {
             copies().for_each(|copy| self.add_victim(catalog, copy));
         } else {

@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
+    ops::Bound,
 };
 
 use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot};
@@ -12,17 +13,26 @@ use kvkeep_protocol::{KeyDigest, TenantId, probe};
 use kvkeep_space::spare_share;
 
 use super::{Amount, Evictions};
-use crate::{context::Context, primary::barriers::Barriers, ranking::Scope};
+use crate::{
+    briefing::{KnownSpares, Spared},
+    context::Context,
+    primary::barriers::Barriers,
+    ranking::Scope,
+};
 
 const LEAST_KEY: KeyDigest = KeyDigest([0; 16]);
+const RETOLD_PER_BRIEFING: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Surplus {
-    /// The spares that this primary has made, in two orders.
+    /// The spares that this primary has made or taken over, in two orders.
     spares_by_name: BTreeSet<(Name, NamespaceNumber)>,
     /// With their footprints.
     spares_by_disk: BTreeMap<(NamespaceNumber, Name), u64>,
     spare_bytes: BTreeMap<NamespaceNumber, u64>,
+    /// The objects whose spares the standbys have yet to hear of.
+    changed: BTreeSet<Name>,
+    last_retold: Option<(Name, NamespaceNumber)>,
     unbarred: Vec<(NamespaceNumber, CopyName)>,
     in_log: Barriers<Vec<(NamespaceNumber, CopyName)>>,
 }
@@ -56,6 +66,7 @@ impl Surplus {
         self.spares_by_name.remove(&(name, home));
         if let Some(bytes) = self.spares_by_disk.remove(&(home, name)) {
             self.spare_bytes.entry(home).and_modify(|sum| *sum -= bytes);
+            self.changed.insert(name);
         }
     }
 
@@ -76,9 +87,42 @@ impl Surplus {
     }
 }
 
+pub(in crate::primary) fn count_hosts(catalog: &Catalog, disks: impl Iterator<Item = NamespaceNumber>) -> usize {
+    BTreeSet::from_iter(disks.map(|disk| &catalog.namespace(disk).mounted.disk.host)).len()
+}
+
 impl Evictions {
+    /// For the standbys: the objects whose spares have changed, and a few others in turn, for a standby that has missed some.
+    pub fn take_news_of_spares(&mut self, catalog: &Catalog) -> Vec<Spared> {
+        let surplus = &mut self.surplus;
+        let after = surplus.last_retold.map_or(Bound::Unbounded, Bound::Excluded);
+        let retold = surplus.spares_by_name.range((after, Bound::Unbounded)).take(RETOLD_PER_BRIEFING);
+        surplus.last_retold = retold.inspect(|(name, _)| _ = surplus.changed.insert(*name)).last().copied();
+        let spared = |name: Name| {
+            let homes = surplus.spares_from(name).take_while(|&(found, _)| found == name);
+            let disks = homes.filter_map(|(_, home)| Some(catalog.get_namespace(home)?.mounted.id)).collect();
+            Spared { tenant: name.tenant, key: name.key, disks }
+        };
+        let news = surplus.changed.iter().copied().map(spared).collect();
+        surplus.changed.clear();
+        news
+    }
+
+    /// For a new primary, with what the last one told it.
+    pub fn take_over_spares(&mut self, catalog: &Catalog, spares: KnownSpares) {
+        for (name, disks) in spares {
+            for slot in catalog.copies(name).filter(|&slot| catalog.has_extra_copies(catalog.record(slot))) {
+                let home = catalog.namespace_of(slot);
+                if disks.contains(&catalog.namespace(home).mounted.id) {
+                    self.made_spare(name, home, catalog.record(slot).footprint());
+                }
+            }
+        }
+    }
+
     pub fn made_spare(&mut self, name: Name, home: NamespaceNumber, bytes: u64) {
         self.surplus.unlist((name, home));
+        self.surplus.changed.insert(name);
         self.surplus.spares_by_name.insert((name, home));
         self.surplus.spares_by_disk.insert((home, name), bytes);
         *self.surplus.spare_bytes.entry(home).or_default() += bytes;
@@ -106,13 +150,30 @@ impl Evictions {
     /// Drops the copy if the others that `stay` are enough, and says whether it did.
     pub fn drop_surplus(&mut self, cx: &mut Context, slot: Slot, stays: impl Fn(Slot) -> bool) -> bool {
         let catalog = cx.catalog;
-        let is_surplus = catalog.is_surplus(slot, |other| stays(other) && !self.victims.contains(&other));
-        let Some((home, copy)) = is_surplus.then(|| self.mark_victim(catalog, slot)).flatten() else { return false };
+        let Some(cause) = self.why_surplus(catalog, slot, stays) else { return false };
+        let Some((home, copy)) = self.mark_victim(catalog, slot) else { return false };
         probe::reached("master: dropped a surplus copy");
         let namespace = catalog.namespace(home).mounted.id;
-        cx.out.propose(&Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Surplus, copies: vec![copy] }));
+        cx.out.propose(&Command::Object(ObjectCommand::Drop { namespace, cause, copies: vec![copy] }));
         self.surplus.unbarred.push((home, copy));
         true
+    }
+
+    /// A node's copy goes for lent ones only if it is their spare, and is not pinned.
+    fn why_surplus(&self, catalog: &Catalog, slot: Slot, stays: impl Fn(Slot) -> bool) -> Option<Cause> {
+        let (name, record) = (catalog.name_of(slot), catalog.record(slot));
+        let stays =
+            |other| other != slot && catalog.is_in_service(other) && stays(other) && !self.victims.contains(&other);
+        let homes = || catalog.copies(name).filter(|&other| stays(other)).map(|other| catalog.namespace_of(other));
+        if count_hosts(catalog, homes()) < record.copies_asked() {
+            return None;
+        }
+        if catalog.is_surplus(slot, stays) {
+            return Some(Cause::Surplus);
+        }
+        let original = homes().find(|&home| !self.is_spare(name, home))?;
+        let may_go = self.is_spare(name, catalog.namespace_of(slot)) && !record.is_pinned();
+        may_go.then(|| Cause::MovedTo(catalog.namespace(original).mounted.id))
     }
 
     /// Drops the scope's spares until they free this much. Gives what is still missing.
@@ -140,10 +201,10 @@ impl Evictions {
 
     /// Gives what that frees. A spare that its object has come to need stays, and is a spare no longer.
     fn drop_spare(&mut self, cx: &mut Context, (name, home): (Name, NamespaceNumber)) -> Amount {
-        self.surplus.unlist((name, home));
         let catalog = cx.catalog;
         let slot = catalog.copies(name).find(|&slot| catalog.namespace_of(slot) == home);
         let dropped = slot.filter(|&slot| self.drop_surplus(cx, slot, |_| true));
+        self.surplus.unlist((name, home));
         dropped.map_or(Amount::NONE, |slot| Amount::of(catalog.record(slot)))
     }
 

@@ -1,0 +1,94 @@
+//! A copy is dropped only for a better one, and an object that lacks one is reported.
+
+use super::*;
+
+fn stand_on(stage: &mut Stage, disk: u128, host: &str) {
+    (stage.node(disk).mount.disk.host, stage.node(disk).mount.path) = (host.into(), disk.to_string());
+    stage.restart_node(disk.into());
+}
+
+/// Disk 0 is lent, and its 20 objects have spares on disk 1.
+fn lender_with_spares(are_lent: bool) -> Stage {
+    let mut stage = Stage::with_nodes(0);
+    crate::witnesses::add_witness(&mut stage);
+    stage.lent.extend([0u128, 1].into_iter().take(1 + usize::from(are_lent)).map(NamespaceId::from));
+    stage.add_node(0.into());
+    stage.pass_ms(2000);
+    (0..20).for_each(|key| _ = stage.put(key));
+    stage.add_disk(1.into(), 100 * 4096, 1000);
+    read_hard(&mut stage, 0..20);
+    stage.pass_ms(10_000);
+    assert_eq!(with_copies(&mut stage, 0..20, 2), 20);
+    stage
+}
+
+fn go_unread(stage: &mut Stage, disk: u128) {
+    let (link, unread) = (stage.node(disk).link, (0..20).map(|key| (tenant(), key.into())).collect());
+    stage.send(link, ToMaster::Node(disk.into(), NodeMessage::Unread(unread)));
+}
+
+#[test]
+fn a_new_primary_leaves_a_lender_its_objects_and_drops_their_spares_on_another() {
+    let mut stage = lender_with_spares(true);
+    stage.restart();
+    stage.pass_ms(3000);
+    go_unread(&mut stage, 1);
+    assert_eq!([0, 1].map(|disk| stage.namespace(disk).objects), [20, 0]);
+}
+
+#[test]
+fn a_nodes_spares_of_lent_objects_go_when_they_are_unread_or_puts_need_their_room() {
+    for is_unread in [false, true] {
+        let mut stage = lender_with_spares(false);
+        if is_unread {
+            go_unread(&mut stage, 1);
+            assert_eq!(stage.namespace(1).objects, 0);
+        }
+        (100..190).for_each(|key| _ = stage.put(key));
+        assert_eq!((stage.hits(0..190), evicted(&stage)), (110, 0));
+    }
+}
+
+#[test]
+fn a_drain_drops_no_copy_for_two_that_share_a_host() {
+    let mut stage = Stage::with_nodes(2);
+    stand_on(&mut stage, 0, "a");
+    put_twice(&mut stage, 0..10);
+    stage.add_node(2.into());
+    stand_on(&mut stage, 2, "a");
+    drain(&mut stage, 1);
+    stage.end_slow_copies(2);
+    stop(&mut stage, 0);
+    stage.pass_ms(15_000);
+    start(&mut stage, 0);
+    stage.end_slow_copies(2);
+    stage.pass_ms(3000);
+    assert_eq!((stage.master.status().totals.copied, stage.namespace(1).objects), (10, 10));
+}
+
+#[test]
+fn objects_whose_lent_copy_was_evicted_are_reported_until_there_is_room_to_repair_them() {
+    let mut stage = Stage::with_nodes(4);
+    lend(&mut stage);
+    set_quota(&mut stage, 180);
+    for key in 0..300 {
+        let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    stage.pass_ms(1000);
+    assert!(with_copies(&mut stage, 0..300, 1) > 0);
+    assert_eq!(problems(&stage), ["copies_short"]);
+    stage.restart();
+    stage.pass_ms(3000);
+    assert_eq!(problems(&stage), ["copies_short"]);
+    for key in 0..300 {
+        if let Found::Hit(stored) = stage.find(key)
+            && stored.copies.len() == 2
+        {
+            stage.try_ask(CLIENT, Request::Remove { key: key.into(), object: Some(stored.object) });
+        }
+    }
+    stage.pass_ms(3000);
+    assert_eq!((with_copies(&mut stage, 0..300, 1), problems(&stage)), (0, Vec::new()));
+    assert!(with_copies(&mut stage, 0..300, 2) > 0);
+}
