@@ -6,8 +6,9 @@
 
 **Cause.** Every key covers the digest of the probe's note. That had one copy, the server's `ttl` and no pin, and a note that could not be read was taken for none and replaced.
 
-**Fix.** A note is put only after a miss. It is pinned, has no time to live, and has two copies where there are two hosts. Each keep covers it too, apart from the chain. A keep is not reported if its blocks were saved under a key space that the worker is about to leave.
+**Fix.** A note is put only after a miss. It is pinned, has no time to live, and has two copies where there are two hosts. Each keep covers it too, apart from the chain. A keep is not reported unless its note is kept.
+That alone left a model with no note once its disks had gone, which [B1560](b1560-a-note-on-a-departed-disk.md) mends.
 
 **Test.** `test_transformers_keeps.py`.
 
-**Cost.** A save with a keep makes two more calls. If all of the note's disks are lost for good, the model's blocks are still orphaned.
+**Cost.** A save with a keep makes three more calls. If all of the note's disks are lost while no worker runs, the model's blocks are still orphaned.

@@ -17,7 +17,7 @@ from transformers.models.llama import modeling_llama
 
 from kvkeep.adapter.readings import Readings
 from kvkeep.transformers import PrefixCache, PrefixMismatch
-from kvkeep.transformers.tracked import TrackedCache
+from kvkeep.transformers.tracked import _METHODS, TrackedCache
 
 LORA = {"target_modules": ["q_proj", "v_proj"], "lora_alpha": 64, "init_lora_weights": False}
 LONG = {"max_new_tokens": 130, "min_new_tokens": 130, "do_sample": False}
@@ -198,6 +198,13 @@ class Meddler:
 
 
 @contextlib.contextmanager
+def unseen_update(update):
+    """Lets a test act within a pass. The adapter would otherwise take that for a patch, and save nothing."""
+    with mock.patch.object(TrackedCache, "update", update), mock.patch.dict(_METHODS, update=update):
+        yield
+
+
+@contextlib.contextmanager
 def meddling(*steps):
     """Each step is (positions held, layer, function). The function runs in another thread as that layer begins."""
     meddlers, update = {step[:2]: Meddler(step[2]) for step in steps}, TrackedCache.update
@@ -206,7 +213,7 @@ def meddling(*steps):
         meddlers.get((self.get_seq_length(layer), layer), lambda: None)()
         return update(self, keys, values, layer, *args, **kwargs)
 
-    with mock.patch.object(TrackedCache, "update", stopping):
+    with unseen_update(stopping):
         yield
     assert all(meddler.has_run for meddler in meddlers.values())
 
@@ -398,7 +405,7 @@ def test_only_a_pass_beside_a_running_thread_is_computed_again(options, is_compi
                     has_run.wait()
                 return update(*args, **kwargs)
 
-            with mock.patch.object(TrackedCache, "update", waking):
+            with unseen_update(waking):
                 model.generate(ids, past_key_values=past, **GREEDY)
             thread.join(None if passes else 0)
             assert embedded(functools.partial(cache.save, ids, past)) == (128, passes)
@@ -450,7 +457,7 @@ def test_a_save_that_cannot_compute_the_generated_tokens_keeps_the_prompt(option
     model = tiny_model()
     with PrefixCache(model, **options) as cache:
         output = model.generate(IDS, past_key_values=(past := cache.load(IDS)), **LONG)
-        with mock.patch.object(TrackedCache, "update", side_effect=RuntimeError("can't allocate memory")):
+        with unseen_update(mock.Mock(side_effect=RuntimeError("can't allocate memory"))):
             assert cache.save(output, past) == 384
     assert "could not compute again (RuntimeError)" in caplog.text
 

@@ -54,27 +54,49 @@ def save(model, cache, ids=IDS, **terms):
 
 def test_a_note_that_is_away_is_not_replaced(tmp_path):
     with Cluster(tmp_path, nodes=4, disk_size="32MiB") as cluster, connected(cluster) as store:
-        first = worker(store, 1).keyspace()
+        [first] = worker(store, 1).keyspaces()
         nodes = list(map(cluster.node_of, cluster.extents()))
         with paused(cluster, nodes[:1]):
-            assert worker(store, 1.01).keyspace() == first
+            assert worker(store, 1.01).keyspaces() == [first]
         with paused(cluster, nodes):
-            assert (own := (late := worker(store, 1.02)).keyspace()) != first
-        wait_for(lambda: worker(store, 1.03).keyspace() == first, "the note to be read again", 30)
-        # What it has saved meanwhile is out of everyone's reach, and must not pass for kept.
-        assert (late.keep(own, 60), late.keep(first, 60)) == (False, True)
+            # Its disks may never return, so those who start meanwhile share and keep.
+            [second] = (late := worker(store, 1.02)).keyspaces()
+            assert worker(store, 1.03).keyspaces() == [second] != [first]
+            assert late.keep(second, 60)
+        wait_for(lambda: worker(store, 1.01).keyspaces() == [first, second], "both notes to be read", 30)
+
+
+def test_a_worker_puts_its_note_back(cluster, options):
+    with connected(cluster, **options) as store:
+        [first] = (old := worker(store, 1)).keyspaces()
+        store.remove(Keyspace().key("probe 0"))
+        assert (old.keep(first, 60), old.keep(Keyspace(), 60)) == (True, False)
+        assert worker(store, 1.01).keyspaces() == [first]
+
+
+def test_a_prompt_is_loaded_under_whichever_note_it_was_saved(options):
+    with PrefixCache(model := tiny_model(), **options) as cache:
+        [reference] = cache._references.values()
+        cache._store.put_note(reference._keys[1], (reference._ours * (1 + 1e-6)).numpy().tobytes())
+        assert save(model, cache) == 384
+        cache._store.remove(reference._keys[0])
+        with PrefixCache(model, **options) as late:
+            assert (late.load(IDS).get_seq_length(), save(model, late, IDS + 1, keep=600)) == (0, 384)
+        assert save(model, cache, keep=600) == 384
+    with PrefixCache(model, **options) as cache:
+        assert [cache.load(ids).get_seq_length() for ids in (IDS, IDS + 1, IDS + 2)] == [384, 384, 0]
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_note_outlasts_a_flood_and_the_servers_ttl(tmp_path, nodes):
     with Cluster(tmp_path, nodes=nodes, disk_size="32MiB") as cluster, connected(cluster, ttl=1) as store:
-        first, body = worker(store, 1).keyspace(), os.urandom(1 << 19)
+        first, body = worker(store, 1).keyspaces(), os.urandom(1 << 19)
         assert cluster.status()["tenants"][0]["pinned"]
         for number in range(400):
             store.client.put(str(number), body)
             store.client.get(str(number))
         time.sleep(3)
-        assert worker(store, 1.01).keyspace() == first
+        assert worker(store, 1.01).keyspaces() == first
 
 
 def test_blocks_that_another_worker_is_still_sending_do_not_count_as_cached(options):

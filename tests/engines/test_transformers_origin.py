@@ -276,11 +276,11 @@ def test_states_within_a_few_roundings_share_a_key_space_whatever_becomes_of_the
     with contextlib.closing(Store(Settings.parse(options))) as store:
 
         def keyspace(scale):
-            return Reference(store, base, list(state * scale), torch.finfo(torch.bfloat16).eps).keyspace()
+            return Reference(store, base, list(state * scale), torch.finfo(torch.bfloat16).eps).keyspaces()[0]
 
         first, apart = keyspace(1), keyspace(1.5)
         assert first == keyspace(1.01) != apart
-        store.remove(base.key("probe"))
+        store.remove(base.key("probe 0"))
         assert keyspace(1.5) == apart == keyspace(1.51)
         assert keyspace(1) == first
 

@@ -67,10 +67,31 @@ def test_a_named_patch_shares_only_with_its_like(named):
     assert run_once(tiny_model(), named)[0] == 0
 
 
+def subclassed(past):
+    past.__class__ = type("Rounding", (type(past),), {})
+    return contextlib.nullcontext()
+
+
+OWN_PATCHES = {
+    "a layer": lambda past: wrapped(past.layers[0], "update"),
+    "its class": lambda past: wrapped(type(past), "update"),
+    "a subclass": subclassed,
+}
+
+
+def test_a_hit_does_not_drop_a_patch_on_the_caches_layers(options):
+    run_once(model := tiny_model(), options)
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(IDS)
+        with OWN_PATCHES["a layer"](past), pytest.raises(PrefixMismatch, match="patched"):
+            model.generate(IDS, past_key_values=past, **GREEDY)
+
+
+@pytest.mark.parametrize("name", OWN_PATCHES)
 @torch.no_grad()
-def test_a_cache_with_a_patch_of_its_own_is_not_saved(options):
+def test_a_cache_with_a_patch_of_its_own_is_not_saved(options, name):
     with PrefixCache(model := tiny_model(), **options) as cache:
-        with wrapped((past := cache.load(IDS)).layers[0], "update"):
+        with OWN_PATCHES[name](past := cache.load(IDS)):
             model(IDS, past_key_values=past)
         assert cache.save(IDS, past) == 0
         model(IDS, past_key_values=(past := cache.load(IDS)))
@@ -96,7 +117,7 @@ def test_each_function_of_transformers_that_is_given_a_tensor_is_in_the_keys(mak
     assert {name for name in called if name not in facts} == set()
 
 
-@pytest.mark.parametrize("how", ["forward", "module", "wrapper", "later"])
+@pytest.mark.parametrize("how", ["forward", "module", "wrapper", "body", "later"])
 @torch.no_grad()
 def test_a_model_that_is_one_graph_hits_and_stays_compiled_for_other_calls(options, how):
     torch.compiler.reset()
@@ -107,6 +128,8 @@ def test_a_model_that_is_one_graph_hits_and_stays_compiled_for_other_calls(optio
         model.forward = torch.compile(model.forward, **whole)
     elif how == "module":
         model.compile(**whole)
+    elif how == "body":
+        model.model = torch.compile(model.model, **whole)
     elif how == "wrapper":
         model = torch.compile(model, **whole)
     with PrefixCache(model, **options) as cache, torch._dynamo.config.patch(recompile_limit=1):

@@ -250,17 +250,16 @@ class Store:
                 return note or (None if last_cause() else b"")
         return None
 
-    def first_note(self, key: bytes, note: bytes) -> bytes:
-        """The note that is stored, which is this one if there was none. Empty if it can't be read."""
-        # A put would replace one whose disks are only away.
-        if (first := self.read_note(key)) != b"":
-            return first or b""
+    def put_note(self, key: bytes, note: bytes) -> None:
+        """Stores one that must last."""
+        timeout = self.settings.lookup_timeout
         with self._surviving_refusal():
             for copies in sorted({max(2, self.settings.copies), self.settings.copies}, reverse=True):
-                status = self.client.put(key, note, timeout=self.settings.lookup_timeout, copies=copies, pin=True)
-                if status is not Status.UNAVAILABLE:
+                if (
+                    not self.available
+                    or self.client.put(key, note, timeout=timeout, copies=copies, pin=True) is not Status.UNAVAILABLE
+                ):
                     break
-        return self.read_note(key) or b""
 
     def remove(self, key: bytes) -> None:
         with self._surviving_refusal():

@@ -60,13 +60,13 @@ def restore_guards(entries: list[Any]) -> None:
         guard_class(type(module), "generate", _generate)
 
 
-def spare_whole_graphs(modules: list[Any]) -> None:
+def spare_whole_graphs(model: Any, entries: list[Any]) -> None:
     """The guards break a graph. So where the compiler allows no break, a call with a cache of ours runs without it."""
-    for module in modules:
+    for module in model.modules():
         for name in "forward", "_compiled_call_impl":
             method: Any = vars(module).get(name)
             guard, inner = (method.guard, method.method) if isinstance(method, Guarded) else (None, method)
-            if guard is not _eagerly and is_one_graph(inner):
+            if guard is not _eagerly and is_one_graph(inner) and any(part in entries for part in module.modules()):
                 setattr(module, name, Guarded(_eagerly, module, method))
 
 

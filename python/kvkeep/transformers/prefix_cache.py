@@ -42,13 +42,13 @@ class PrefixCache:
         self._movers: dict[int, Mover] = {}
         self._lock = threading.Lock()
         install_guards(self._state.entries)
-        spare_whole_graphs([model, *self._state.entries])
+        spare_whole_graphs(model, self._state.entries)
         self._check_model()
         trial = self._state.trial(thorough=True)
         self._store = Store(settings)
         try:
             self._store.reach()
-            keyspace = self._reference(trial).keyspace() if trial else Keyspace()
+            keyspace = self._reference(trial).keyspaces()[0] if trial else Keyspace()
             self._store.announce(f"transformers {transformers.__version__}", keyspace, model.name_or_path)
             if trial:
                 self._mover(trial)
@@ -61,7 +61,7 @@ class PrefixCache:
         _check_salt(salt)
         self._check_model()
         restore_guards(self._state.entries)
-        spare_whole_graphs([self._model, *self._state.entries])
+        spare_whole_graphs(self._model, self._state.entries)
         prompt = _tokens(input_ids)
         trial = self._state.trial()
         keys = self._match(trial, prompt, salt)
@@ -104,7 +104,7 @@ class PrefixCache:
             return 0
         tokens = _tokens(token_ids)
         agreed = common_length(known, tokens)
-        keyspace = self._keyspace(trial)
+        keyspace = self._keyspaces(trial)[0]
         keys = _chain(keyspace, tokens[: past.plain_length if 0 < agreed == len(known) else agreed], salt)
         cached, end = len(self._store.match(keys)), len(keys) * BLOCK_TOKENS
         if cached < len(keys) and agreed < end:
@@ -186,9 +186,10 @@ class PrefixCache:
         if (self._model.dtype, self._model.device) != self._first_form:
             raise Unsupported("the model's data type or device changed; make a new PrefixCache")
 
-    def _keyspace(self, trial: Trial) -> Keyspace:
-        self._store.show_keyspace(keyspace := self._reference(trial).keyspace())
-        return keyspace
+    def _keyspaces(self, trial: Trial) -> list[Keyspace]:
+        keyspaces = self._reference(trial).keyspaces()
+        self._store.show_keyspace(keyspaces[0])
+        return keyspaces
 
     def _reference(self, trial: Trial) -> Reference:
         with self._lock:
@@ -204,7 +205,8 @@ class PrefixCache:
             return self._movers[size]
 
     def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[bytes]:
-        keys = _chain(self._keyspace(trial), prompt[:-1], salt) if trial else []
+        chains = [_chain(keyspace, prompt[:-1], salt) for keyspace in self._keyspaces(trial)] if trial else [[]]
+        keys = max(chains, key=lambda chain: len(self._store.match(chain))) if len(chains) > 1 else chains[0]
         self._store.record(keys, BLOCK_TOKENS, trial.object_bytes if trial else 0)
         return keys[: self._store.worth_loading(keys, trial.object_bytes, BLOCK_TOKENS)] if trial else []
 

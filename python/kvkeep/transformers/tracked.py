@@ -11,6 +11,7 @@ from typing import Any
 import torch
 from transformers import DynamicCache, DynamicLayer
 
+from ..adapter.code import is_code
 from ..adapter.costs import Costs
 from ..adapter.identity import Keyspace
 from ..adapter.tensors import checksum_tensors
@@ -86,6 +87,8 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
 
     def set_aside(self) -> None:
         """Moves the loaded prefix to `reserve`."""
+        if self._has_patched_layers():
+            raise PrefixMismatch("layers that were replaced or patched after `load`")
         reserve = self.known_part()
         reserve.prompt = self.prompt
         self.reset()
@@ -100,8 +103,11 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
 
     def is_patched(self) -> bool:
         """Whether other code than transformers' own would fill it."""
-        held = (value for part in (self, *self.layers) for value in vars(part).values() if value is not self.autocast)
-        return any(type(layer) is not DynamicLayer for layer in self.layers) or any(map(callable, held))
+        has_own = any(callable(value) for value in vars(self).values() if value is not self.autocast)
+        return has_own or type(self) is not TrackedCache or _methods() != _METHODS or self._has_patched_layers()
+
+    def _has_patched_layers(self) -> bool:
+        return any(type(layer) is not DynamicLayer or any(map(callable, vars(layer).values())) for layer in self.layers)
 
     def verify(self) -> list[int]:
         """`known_tokens`, after reading their state. torch counts no write through `.data`, or in inference mode."""
@@ -175,6 +181,13 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
 
     def tensors(self) -> list[torch.Tensor]:
         return [tensor for layer in self.layers for tensor in (layer.keys, layer.values) if tensor is not None]
+
+
+def _methods() -> dict[str, object]:
+    return {name: value for name, value in vars(TrackedCache).items() if is_code(value)}
+
+
+_METHODS = _methods()
 
 
 def common_length(a: Sequence[int], b: Sequence[int]) -> int:
