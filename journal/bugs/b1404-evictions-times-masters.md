@@ -8,6 +8,6 @@
 
 **Fix.** Only the primary exports it, like the other figures of the whole cluster. Taking the maximum in the panel would show a standby's catching up as a burst of evictions.
 
-**Test.** `test_from_a_checkout_to_a_monitored_cluster` requires one such series in a real Prometheus. The tester's script insists on a series from each master, so it can no longer set its scene.
+**Test.** `test_from_a_checkout_to_a_monitored_cluster` requires the sum in a real Prometheus to equal the count in `status`. The tester's script insists on a series from each master, so it can no longer set its scene.
 
 **Cost, and what is left.** It costs nothing.

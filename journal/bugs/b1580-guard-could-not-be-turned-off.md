@@ -10,4 +10,4 @@
 
 **Test.** `test_the_guard_can_be_turned_off_and_on_again`.
 
-**Cost, and what is left.** Two objects that do nothing outlast an uninstall. Whoever deletes them, and installs again, may have to restart the API server.
+**Cost, and what is left.** Two objects that do nothing outlast an uninstall. **B1581 is open:** if they are deleted by hand and made again, the guard is blind or refuses everything, until the API server restarts.

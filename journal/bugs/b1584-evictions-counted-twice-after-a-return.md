@@ -8,6 +8,6 @@
 
 **Fix.** The panel merges the masters' series first, and then takes the rate.
 
-**Test.** The tester's script, with a real Prometheus. The systemd guide's test runs the new query, but makes no handover.
+**Test.** With the new query in the tester's script, a real Prometheus gave 628, since it extrapolates to the whole window. The systemd guide's test runs the new query, but makes no handover.
 
 **Cost, and what is left.** It costs nothing.

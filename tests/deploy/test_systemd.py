@@ -150,7 +150,12 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     for title in queries.keys() - {"Problems"}:
         wait_for(lambda title=title: all(map(query, queries[title])), f"figures in the panel {title}")
 
-    assert len(query('kvkeep_cluster_copies_dropped_total{cause="evicted"}')) == 1, "a sum counts each one once"
+    def counts_evictions_once():
+        status = run("dist/kvkeep", "status", "--json", "--credentials=credentials", "--masters", ",".join(masters))
+        evicted = json.loads(status)["totals"]["evicted"]
+        return evicted and query('sum(kvkeep_cluster_copies_dropped_total{cause="evicted"})') == [evicted]
+
+    wait_for(counts_evictions_once, "the masters' evictions to add up to the cluster's")
 
     servers["witness1"].kill()
     wait_for(lambda: query('ALERTS{alertname="KvkeepProblem",kind="witness_silent"}'), "an alert for the witness")

@@ -58,7 +58,8 @@ pub fn from_file(command: &Command, argv: &[OsString]) -> anyhow::Result<FileSet
     let settings: Vec<_> = server.get_arguments().filter(|flag| flag.get_env().is_some()).collect();
     check_environment(&settings)?;
     let Some(path) = given.get_one::<PathBuf>(CONFIG) else { return Ok(FileSettings::default()) };
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text = String::from_utf8(bytes).map_err(|_| anyhow!("{} is not UTF-8 text", path.display()))?;
     let flags = flags(&text, &settings, given).with_context(|| format!("in {}", path.display()))?;
     Ok(FileSettings { path: path.clone(), flags })
 }

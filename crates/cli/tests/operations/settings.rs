@@ -82,6 +82,9 @@ fn a_label_that_looks_like_a_number_stays_as_it_was_written() {
 #[test]
 fn a_file_that_cannot_be_read_is_no_mistake_in_the_settings() {
     kvkeep(["master", "--dir=data", "--config=/not-mounted/master.toml"]).fails(1, "cannot read");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, b"rack = '\xe9'").unwrap();
+    kvkeep(["master", "--dir=data", "--config", file.path().to_str().unwrap()]).fails(2, "not UTF-8");
 }
 
 #[test]
