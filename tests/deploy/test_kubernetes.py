@@ -320,8 +320,9 @@ def test_placement_labels_and_digests_reach_every_object(checkout):
 
 def test_memory_settings_fit_the_limits(checkout):
     text = render("master.memory=2.5Gi,node.memory=4096Mi,node.settings.bandwidth=5000000000").stdout
-    assert f"--max-records={1920 * 2**20 // 256}" in text and "--ram-cache=768MiB" in text
-    assert "--bandwidth=5000000000" in text
+    # A master reads its container's limit. Given as a flag, a lower number would evict at an upgrade.
+    assert "limits: {memory: 2.5Gi}" in text and "--max-records" not in text
+    assert "--ram-cache=768MiB" in text and "--bandwidth=5000000000" in text
 
 
 @pytest.mark.parametrize(

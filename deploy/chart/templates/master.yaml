@@ -1,9 +1,8 @@
 {{- $master := .Values.master }}
 {{- $self := list . "master" }}
 {{- $mebibytes := int64 (include "kvkeep.mebibytes" $master.memory) }}
-{{- $records := mul $mebibytes 3072 }}
 {{- if le $mebibytes 1024 }}{{ fail "master.memory must be over 1Gi." }}{{ end }}
-{{- $settings := dict "max-records" (min $records 4000000000) "log-format" "json" }}
+{{- $settings := dict "log-format" "json" }}
 {{- /* A master is ready only while it is in the group, and deleting several of those at once can stop the rest. */}}
 {{- range $index := untilStep (int $master.replicas) 5 1 }}
 {{- $pod := printf "%s-master-%d" $.Release.Name $index }}
