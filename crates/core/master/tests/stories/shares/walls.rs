@@ -214,3 +214,29 @@ fn saves_under_way_take_no_other_tenants_room_while_a_node_is_away() {
     stage.restart_node(0.into());
     assert_eq!(stage.hits(0..320), 320);
 }
+
+#[test]
+fn a_chain_that_outgrows_what_other_tenants_leave_it_is_declined_and_keeps_its_head() {
+    let mut with_a_node_away = four_nodes(600, 1400);
+    with_a_node_away.node(0).beating = false;
+    with_a_node_away.pass_ms(15_000);
+    let mut at_the_record_limit = one_disk(10_000, 1 << 16, |config| config.max_records = 1500);
+    set_quota(&mut at_the_record_limit, 5000);
+    give_busy_a_quota(&mut at_the_record_limit, 5000);
+    for mut stage in [with_a_node_away, at_the_record_limit] {
+        (0..350).for_each(|key| _ = stage.put(key));
+        stage.pass_ms(1000);
+        let is_saved = |&(depth, key): &(u16, u128)| {
+            let mut block = stage.wanted(key, SMALL);
+            block.objects[0].link = Some(Link { parent: (depth > 0).then(|| (key - 1).into()), depth, is_last: false });
+            match (0..10).map(|_| stage.reserve(BUSY, &block)).find(|answer| *answer != Reserved::Later) {
+                Some(Reserved::Granted(grants)) => stage.commit(BUSY, &block, &grants).is_some(),
+                _ => false,
+            }
+        };
+        let saved = (0..1250).zip(10_000..).take_while(is_saved).count();
+        // Nine tenths of the 1,150 that are left.
+        assert!((1025..=1035).contains(&saved), "{saved}");
+        assert_eq!((hits_as(&mut stage, BUSY, 10_000..12_000), stage.hits(0..350)), (saved, 350));
+    }
+}

@@ -58,6 +58,10 @@ pub(super) struct Shares {
     /// The disks that are lent or take no puts. Neither their room nor their records count toward shares of the nodes.
     left_out: FxHashSet<NamespaceNumber>,
     held_there: ByTenant,
+    /// The bytes and records that each tenant held within its shares at the last review, and their sum. No other can have those.
+    safe: (ByTenant, Amount),
+    /// With the disks that take no puts just now, but are not dormant.
+    awake_bytes: u64,
     /// The tenants that have saved in this round, and in the last.
     saving: [FxHashSet<TenantNumber>; 2],
     /// By [`Limit`].
@@ -81,7 +85,7 @@ fn numbers(catalog: &Catalog) -> impl Iterator<Item = TenantNumber> + use<> {
 impl Shares {
     pub(super) fn review(&mut self, cx: &Context, namespaces: &Namespaces) {
         let (catalog, mut in_service) = (cx.catalog, Amount::NONE);
-        self.node_bytes = 0;
+        (self.node_bytes, self.awake_bytes) = (0, 0);
         self.lent_bytes.clear();
         for (number, namespace) in namespaces.iter() {
             let mounted = &catalog.namespace(number).mounted;
@@ -94,6 +98,7 @@ impl Shares {
                 None if mounted.is_witness_only() => {}
                 None => {
                     self.node_bytes += size.bytes;
+                    self.awake_bytes += if mounted.is_dormant() || mounted.draining { 0 } else { size.bytes };
                     in_service = in_service.plus(if takes_puts { size } else { Amount::NONE });
                 }
             }
@@ -117,6 +122,17 @@ impl Shares {
         let of_records = quotas.max(in_service.bytes as f64).max(1.0);
         self.per_byte =
             Some([room.bytes as f64 / of_nodes, room.extents as f64 / of_nodes, record_line(cx) as f64 / of_records]);
+        self.safe = Default::default();
+        for number in numbers(catalog).filter(|&it| catalog.tenant(it).quota.is_some()) {
+            let share = |limit| self.of(catalog, number, limit).unwrap_or(0);
+            let bytes = if self.do_quotas_divide { share(Limit::Bytes) } else { 0 };
+            let safe = Amount {
+                bytes: bytes.min(self.counted_on_nodes(catalog, number).bytes),
+                extents: share(Limit::Records).min(catalog.counted_records_of(number)),
+            };
+            self.safe.0.count(number, safe, Amount::plus);
+            self.safe.1 = self.safe.1.plus(safe);
+        }
         self.saving = [FxHashSet::default(), mem::take(&mut self.saving[0])];
         self.suspects.iter_mut().for_each(|suspects| suspects.is_fresh = false);
     }
@@ -294,6 +310,15 @@ impl Evictions {
         let others = catalog.held_on(disk).map(|(tenant, _)| tenant).filter(|&tenant| Some(tenant) != writer);
         let has_quota = |tenant| self.shares.do_quotas_divide && catalog.tenant(tenant).quota.is_some();
         others.filter(|&it| has_quota(it) && !is_over(it)).collect()
+    }
+
+    /// The bytes and records that a tenant with a quota can come to hold, beside what the others hold within their shares.
+    pub fn left_by_others(&self, cx: &Context, tenant: TenantId) -> Option<(u64, u64)> {
+        let (shares, number) = (&self.shares, cx.catalog.tenant_number(tenant)?);
+        let of_others = cx.catalog.tenant(number).quota.map(|_| shares.safe.1.less(shares.safe.0.of(number)))?;
+        let disks = shares.awake_bytes + shares.lent_bytes.get(&tenant).unwrap_or(&0);
+        let bytes = if of_others.bytes > 0 { disks.saturating_sub(of_others.bytes) } else { u64::MAX };
+        Some((bytes, cx.config.max_records.saturating_sub(of_others.extents)))
     }
 
     /// Whether the record limit may take this tenant's objects while another is over its share.

@@ -77,6 +77,16 @@ impl<'a> Capacity<'a> {
         }
     }
 
+    /// Within what other tenants' shares leave.
+    pub fn beside_others(&self, (bytes, records): (u64, u64)) -> Size {
+        let pins = self.cx.catalog.pins().held_by(self.tenant);
+        Size {
+            bytes: longest_chain(bytes.saturating_sub(pins.bytes) / u64::from(self.request.copies)),
+            records: longest_chain(records.saturating_sub(pins.records + pins.tables)),
+            ..Size::ANY
+        }
+    }
+
     /// On the disk that the writer lends, if it does.
     pub fn on_own_disk(&self) -> Size {
         let number = self.request.own_disk.and_then(|id| self.cx.catalog.namespace_number(id));

@@ -50,8 +50,9 @@ impl Growth {
         let largest = sizes.clone().chain(earlier.peek().map(Ancestor::size)).reduce(|a, b| a.zip(b, u64::max))?;
         let at_most = largest.map(|it| it.saturating_mul(u64::from(request.depth(last)) + blocks(last)));
         let capacity = Capacity { cx, tenant, request, has_racks: placement.has_racks() };
+        let left = granting.evictions.left_by_others(cx, tenant).map_or(Size::ANY, |it| capacity.beside_others(it));
         let limits @ [in_limits, on_disks, most_on_own_disk] =
-            [capacity.in_limits(), capacity.on_disks(at_most), capacity.on_own_disk()];
+            [capacity.in_limits().least(left), capacity.on_disks(at_most), capacity.on_own_disk()];
         if !limits.into_iter().any(|most| at_most.exceeds(most)) {
             return None;
         }
