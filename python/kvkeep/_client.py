@@ -216,7 +216,7 @@ class Client:
     def locate_prefix(
         self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None
     ) -> Prefix:
-        """Begins a `load_prefix` whose buffers come a few at a time. It makes the only lookup that the load needs."""
+        """Begins a `load_prefix` whose buffers come a few at a time."""
         answers, prefix = self._native.locate_prefix(keys, timeout, recompute_rate)
         noted(to_results(answers))
         return prefix
@@ -267,11 +267,7 @@ class Client:
     def read_into(
         self, location: Location, buffer: Buffer, *, timeout: float | None = None, recompute_rate: float | None = None
     ) -> Result:
-        """Reads that very object, or gives `MISS` or `UNAVAILABLE`, however old the location is.
-
-        It asks the node, which may still have an object that was just removed. A client with a local cache looks the
-        key up first.
-        """
+        """Reads that very object if its key still holds it, and otherwise gives `MISS` or `UNAVAILABLE`."""
         return noted(to_results(self._native.read_into(location, buffer, timeout, recompute_rate)))[0]
 
     def remove(self, key: Key, *, timeout: float | None = None) -> Status:

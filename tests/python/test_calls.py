@@ -89,7 +89,7 @@ def test_a_location_reads_only_its_own_object(cache):
     cache.remove("key")
     cache.put("key", b"other")
     buffer = marked(5)
-    assert (cache.read_into(location, buffer).status, buffer) in [(Status.HIT, b"first"), (Status.MISS, marked(5))]
+    assert (cache.read_into(location, buffer).status, buffer) == (Status.MISS, marked(5))
 
 
 def test_tenants_are_apart(cluster, cache):

@@ -45,6 +45,8 @@ fn the_same_key_is_another_object_for_another_tenant() {
     assert_eq!(rival.remove("secret").unwrap().status, Status::Miss);
     let mut buffer = vec![0; SIZE];
     assert_eq!(rival.read_into(&location, &mut buffer).unwrap().status, Status::Miss);
+    let from_node = rival.run(kvkeep::Operation::finish_get(&location, &mut buffer)).unwrap();
+    assert_eq!(from_node.answers.unwrap()[0].status, Status::Miss);
     assert!(buffer.iter().all(|&byte| byte == 0));
     assert_eq!(rival.put("secret", body("poison")).unwrap().status, Status::Saved);
     assert!(holds(&acme, "secret"));
@@ -79,7 +81,7 @@ fn a_master_gives_nothing_away_for_anothers_digest_and_object_id() {
     assert!(holds(&acme, "secret"));
     assert_eq!(read(&RawTenant::new(&site, "acme"), &twin), Err(Refusal::Absent));
     let mut buffer = body("secret");
-    acme.read_into(&twin, &mut buffer).unwrap();
+    acme.run(kvkeep::Operation::finish_get(&twin, &mut buffer)).unwrap();
     assert!(buffer == body("secret"));
     rival.ask(Request::Remove { key, object: Some(object) });
     assert!(holds(&acme, "secret"));

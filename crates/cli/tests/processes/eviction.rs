@@ -250,7 +250,7 @@ fn a_large_put_among_small_holes_moves_objects_and_evicts_none() -> Result<()> {
     assert!(totals.evicted == 0 && totals.copied > 0, "{totals:?}");
     for (key, location) in kept.keys().iter().zip(&held) {
         let mut buffer = vec![0; location.size as usize];
-        assert!(rig.client.read_into(location, &mut buffer)?.is_hit(), "{key}");
+        assert!(rig.client.run(kvkeep::Operation::finish_get(location, &mut buffer))?.answers?[0].is_hit(), "{key}");
         assert!(kvkeep_cluster::Value::new(key.as_bytes(), 0).matches(&buffer));
     }
     rig.kill_all();

@@ -31,6 +31,11 @@ fn a_location_held_across_eviction_and_reuse_is_a_miss() -> Result<()> {
 
     let mut buffer = vec![7; 2 * MB];
     eventually("a miss", || Ok(rig.client.read_into(&location, &mut buffer)?.status == Status::Miss))?;
+    // This asks the node first.
+    eventually("the node's refusal", || {
+        let answers = rig.client.run(kvkeep::Operation::finish_get(&location, &mut buffer))?.answers?;
+        Ok(answers[0].cause == Some(kvkeep::Cause::Replaced))
+    })?;
     assert!(buffer.iter().all(|&byte| byte == 7));
     rig.all_hit(&first.version(1))?;
     rig.finish()

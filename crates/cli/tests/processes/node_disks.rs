@@ -349,17 +349,20 @@ fn a_copy_that_a_drain_has_moved_is_unavailable_and_no_miss_while_the_masters_pa
     let key = &rig.put("moved", 1, &[40 * KB])?.keys()[0];
     let (location, mut buffer) = (rig.locate(key)?, vec![0; 40 * KB]);
     let left = &location.copies[0];
+    let mut finish_get = |client: &kvkeep::Client| -> Result<Status> {
+        Ok(client.run(kvkeep::Operation::finish_get(&location, &mut buffer))?.answers?[0].status)
+    };
     rig.run(&["drain", &left.namespace.to_string()]).succeeds();
     eventually("the node to drop its copy", || {
-        assert_eq!(rig.client.read_into(&location, &mut buffer)?.status, Status::Hit);
+        assert_eq!(finish_get(&rig.client)?, Status::Hit);
         Ok(crate::common::get(&left.address, "/metrics").1.contains("reason=\"absent\""))
     })?;
 
     rig.masters.iter_mut().for_each(Process::freeze);
-    assert_eq!(rig.client.with_timeout(BRIEFLY).read_into(&location, &mut buffer)?.status, Status::Unavailable);
+    assert_eq!(finish_get(&rig.client.with_timeout(BRIEFLY))?, Status::Unavailable);
     rig.masters.iter_mut().for_each(Process::wake);
     rig.wait_ready()?;
-    assert_eq!(rig.client.read_into(&location, &mut buffer)?.status, Status::Hit);
+    assert_eq!(finish_get(&rig.client)?, Status::Hit);
     rig.finish()
 }
 

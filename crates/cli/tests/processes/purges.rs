@@ -150,7 +150,7 @@ fn a_prefix_that_was_located_before_a_purge_leaves_no_local_copy() -> Result<()>
         let hits = eventually("the client to hear of the purge", || Ok(!has_bytes_of(&data, "sign")?))
             .and_then(|()| Ok(client.read_prefix(&prefix, 0, [&mut buffer])?));
         board.release();
-        assert!(hits? == 1 && buffer == body("secret"));
+        assert!(hits? == 0 && buffer == vec![0; SIZE], "a purged value was read");
         purge.join().unwrap().succeeds();
         anyhow::Ok(())
     })?;

@@ -107,7 +107,7 @@ fn a_read_moves_on_from_a_frozen_node() -> Result<()> {
         // These locations still name the frozen node, and each gets one call.
         for (key, location) in objects.keys().iter().zip(&held).take(6) {
             let mut buffer = vec![0; location.size as usize];
-            assert!(patient.read_into(location, &mut buffer)?.is_hit());
+            assert!(patient.run(kvkeep::Operation::finish_get(location, &mut buffer))?.answers?[0].is_hit());
             assert!(kvkeep_cluster::Value::new(key.as_bytes(), 0).matches(&buffer));
         }
         rig.all_hit(&objects)?;

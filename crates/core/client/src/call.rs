@@ -30,7 +30,7 @@ pub enum Call {
     LocatePrefix {
         keys: Vec<KeyDigest>,
     },
-    /// Reads some blocks of a load that is under way. No master is asked unless a read fails.
+    /// Reads some blocks of a load that is under way, if their keys still hold them.
     ReadPrefix {
         locations: Vec<Location>,
         capacities: Vec<u64>,
@@ -159,9 +159,9 @@ impl Location {
         (self.object, self.size, self.place.checked_add(1)) == (next.object, next.size, Some(next.place))
     }
 
-    /// This block, and so many after it in its run.
-    pub(crate) fn with_next(self, more: usize) -> Stored {
-        let Self { object, size, place, is_packed, copies, .. } = self;
+    /// This block, and so many after it in its run, with no copy to read.
+    pub(crate) fn with_next(&self, more: usize) -> Stored {
+        let (&Self { object, size, place, is_packed, .. }, copies) = (self, Vec::new());
         Stored { object, size, first: place, count: 1 + more as u16, copies, has_hidden_copies: false, is_packed }
     }
 

@@ -13,6 +13,8 @@ use crate::{
     timing::Terms, transfers::Transfers,
 };
 
+pub(crate) type FillRandom = dyn FnMut(&mut [u8]) + Send;
+
 /// The parts of the machine that calls share.
 pub(crate) struct Context {
     pub now: Time,
@@ -27,13 +29,13 @@ pub(crate) struct Context {
     pub own_disk: Option<NamespaceId>,
     pub rack: RackId,
     pub has_local_cache: bool,
-    pub random: blake3::OutputReader,
+    pub fill_random: Box<FillRandom>,
 }
 
 impl Context {
     pub fn new_object(&mut self) -> ObjectId {
         let mut object = ObjectId::default();
-        self.random.fill(&mut object.0);
+        (self.fill_random)(&mut object.0);
         object
     }
 

@@ -3,6 +3,9 @@
 //! A buffer is bound to the first object that its key is found to hold. Later lookups may only add copies of that
 //! object, so a buffer never mixes two values of one key.
 //!
+//! A location that the caller has held is looked up again before it is read. Only the masters know that an object has been
+//! removed, has expired or was purged: nodes hear of that later, and local caches never do.
+//!
 //! Keys that follow each other in a run are one [slot](slots), which is read as one transfer.
 
 mod slots;
@@ -135,9 +138,9 @@ impl Load {
 
     pub fn at(cx: &Context, terms: Terms, location: Location, capacity: u64, ends_a_get: bool) -> Self {
         let mut load = Self::new(terms, Goal::Bytes, false, vec![location.key], &[capacity]);
-        // Nodes let go of a removed object, but not of one block of a run. The local cache lets go of neither.
-        let must_look_up = cx.has_local_cache || location.is_packed && !ends_a_get;
-        load.slots[0].stored = Some(location.with_next(0));
+        let must_look_up = cx.has_local_cache || !ends_a_get;
+        let copies = if must_look_up { Vec::new() } else { location.copies.clone() };
+        load.slots[0].stored = Some(Stored { copies, ..location.with_next(0) });
         load.unasked_from = 1;
         load.is_of_object = !ends_a_get;
         load.is_fresh = must_look_up || probe::broken(Guard::PeersNeedLookup);
@@ -145,7 +148,7 @@ impl Load {
         load
     }
 
-    /// Part of a prefix whose lookup belongs to the same load, so the local cache may be trusted with its objects.
+    /// Part of a prefix that has been located.
     pub fn of_located(terms: Terms, locations: Vec<Location>, capacities: &[u64]) -> Self {
         let keys = locations.iter().map(|location| location.key).collect();
         let mut load = Self::new(terms, Goal::Bytes, true, keys, capacities);
@@ -154,8 +157,8 @@ impl Load {
         let ranges = locations.chunk_by(Location::is_followed_by);
         for part in ranges.flat_map(|range| range.chunks(blocks_to_a_read(range[0].size))) {
             load.slots.split(index + part.len());
-            load.slots[index].stored = Some(part[0].clone().with_next(part.len() - 1));
-            load.to_read.insert(index);
+            load.slots[index].stored = Some(part[0].with_next(part.len() - 1));
+            load.to_look_up.insert(index);
             index += part.len();
         }
         load

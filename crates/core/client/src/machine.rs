@@ -61,11 +61,17 @@ struct Active {
 }
 
 impl Machine {
-    /// Object ids come from `seed`, so no two clients may share one.
+    /// For tests that must repeat. Object ids come from `seed`, so no two clients may share one.
     pub fn new(settings: Settings, seed: [u8; 32]) -> Self {
         let mut random = blake3::Hasher::new_keyed(&seed).finalize_xof();
+        Self::with_randomness(settings, move |bytes| random.fill(bytes))
+    }
+
+    /// Each object id is drawn from `fill_random` when it is needed. That must keep no state in the process, since workers that
+    /// are restored from one checkpoint would then give one id to different objects.
+    pub fn with_randomness(settings: Settings, mut fill_random: impl FnMut(&mut [u8]) + Send + 'static) -> Self {
         let mut salt = [0; 32];
-        random.fill(&mut salt);
+        fill_random(&mut salt);
         let cx = Context {
             peers: Default::default(),
             matches: Default::default(),
@@ -78,7 +84,7 @@ impl Machine {
             own_disk: None,
             rack: RackId::NONE,
             has_local_cache: false,
-            random,
+            fill_random: Box::new(fill_random),
         };
         Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None, is_disputed: false }
     }
@@ -130,7 +136,7 @@ impl Machine {
         self.last_call += 1;
         let id = CallId(self.last_call);
         let mut salt = [0; 8];
-        self.cx.random.fill(&mut salt);
+        (self.cx.fill_random)(&mut salt);
         let recompute =
             recompute.filter(|_| matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. }));
         let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };

@@ -1,7 +1,9 @@
 //! One namespace: its state, and what has been heard from its node.
 
 use kvkeep_catalog::Mounted;
-use kvkeep_protocol::{Address, ConnectionId, NamespaceId, Time, admin::NamespaceState, mount::Health};
+use kvkeep_protocol::{
+    Address, ConnectionId, ExtentGeneration, NamespaceId, Time, admin::NamespaceState, mount::Health,
+};
 
 use crate::{Serving, rebuild::Occupancy, releases::Releases};
 
@@ -18,6 +20,8 @@ pub struct Namespace {
     pub id: NamespaceId,
     /// The connection that the current instance last mounted on, while it stays open.
     pub link: Option<ConnectionId>,
+    /// The first and the last of the writes that its mount left for its report to prove.
+    pub unproven: Option<(ExtentGeneration, ExtentGeneration)>,
     pub heard: Time,
     /// Its link has closed, or its heartbeats have stopped.
     pub silent: bool,
@@ -42,6 +46,7 @@ impl Namespace {
         Self {
             id: mounted.id,
             link: None,
+            unproven: None,
             heard: now,
             silent: mounted.is_dormant(),
             health: Health::Good,

@@ -245,6 +245,14 @@ impl Namespaces {
         self.heard(now, number, if health.is_down() { Health::Good } else { health });
     }
 
+    /// The report may yet show that the file is behind, and the grants of its new id must then lie above all that it holds.
+    pub fn set_unproven(&mut self, number: NamespaceNumber, writes: Option<(ExtentGeneration, ExtentGeneration)>) {
+        self.at(number).unproven = writes;
+        if writes.is_some() {
+            self.divide_grants();
+        }
+    }
+
     pub fn unlink(&mut self, closed: &BTreeSet<ConnectionId>) {
         for namespace in self.all.iter_mut().flatten() {
             if namespace.link.take_if(|link| closed.contains(link)).is_some() {

@@ -28,15 +28,16 @@ pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
         recent.damaged_through = recent.damaged_through.max(recent.newest());
     }
     let mut later = recent::joined(flushed.into_iter().chain(recent.before_damage()));
-    let left_out = later.drain(..later.len().saturating_sub(REPORT_PAGE / 2)).next_back();
+    let left_out = Vec::from_iter(later.drain(..later.len().saturating_sub(REPORT_PAGE / 2)));
+    let mut unlisted = left_out.first().zip(left_out.last()).map(|(&[first, _], &[_, last])| (first, last));
     // Before version 5 there is no watermark, and evictions have left more gaps than a message holds.
-    if let (Some([_, last]), ExtentGeneration(0), false) = (left_out, whole_through, is_damaged) {
-        whole_through = last;
+    if let (Some((_, last)), ExtentGeneration(0), false) = (unlisted, whole_through, is_damaged) {
+        (whole_through, unlisted) = (last, None);
     }
     // This is stored only with a fence, once the file has been judged. Any entry may then be adopted.
     recent.unlisted_through = superblock.newest;
     recent.add(entries);
-    Newest { whole_through: Some(whole_through), later: Generations(later.concat()), mount: None }
+    Newest { whole_through: Some(whole_through), later: Generations(later.concat()), mount: None, unlisted }
 }
 
 /// A [`Describe`](kvkeep_protocol::mount::NodeOrder::Describe) whose copies must first be read through. That takes no pins, since

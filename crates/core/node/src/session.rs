@@ -33,7 +33,7 @@ pub(crate) struct Session {
     /// The index has entries that no report has listed, or is full of ones that no record names.
     owes_report: bool,
     is_displaced: bool,
-    /// As the file was opened, until it has served.
+    /// As the file was opened, until it has served or taken a new id.
     newest: Newest,
     next_heartbeat: Time,
     next_afresh: Time,
@@ -378,7 +378,8 @@ impl Node {
             (MountRefusal::Held { current }, Some(fence)) if current > fence.mount => self.stop(Stopped::Superseded),
             (MountRefusal::OlderCopy, _) => {
                 self.take_new_id();
-                self.session.replaces = None;
+                // The new id's only records will be of entries that this instance has described. So it takes no second one.
+                (self.session.replaces, self.session.newest) = (None, Newest::default());
                 self.mount(now);
             }
             // A later primary knows nothing of our mount if a recovery gave that up. Then we contend as a new instance does.

@@ -262,6 +262,9 @@ pub struct Newest {
     pub later: Generations,
     /// The last mount whose fence it stored, or zero. It may lack the copies that a later one adopted.
     pub mount: Option<MountGeneration>,
+    /// The first and the last of the writes that `later` had no room for. Only the file's report can show a gap among those.
+    #[wire(added)]
+    pub unlisted: Option<(ExtentGeneration, ExtentGeneration)>,
 }
 
 impl Newest {
@@ -269,7 +272,11 @@ impl Newest {
         self.whole_through.is_none_or(|through| generation <= through)
     }
 
-    /// A file is behind if this is false for a live record.
+    pub fn is_unlisted(&self, generation: ExtentGeneration) -> bool {
+        self.unlisted.is_some_and(|(first, last)| (first..=last).contains(&generation))
+    }
+
+    /// A file is behind if this is false for a live record that is not unlisted.
     pub fn includes(&self, generation: ExtentGeneration) -> bool {
         self.is_whole_through(generation) || self.later.0.binary_search(&generation).err().is_none_or(|at| at % 2 == 1)
     }

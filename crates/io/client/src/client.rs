@@ -172,7 +172,8 @@ impl Client {
         let began = Instant::now();
         let Some(location) = self.locate(key)? else { return Ok(None) };
         let mut body = vec![0; location.size as usize];
-        let answer = self.with_timeout(self.timeout.saturating_sub(began.elapsed())).read_into(&location, &mut body)?;
+        let rest = self.with_timeout(self.timeout.saturating_sub(began.elapsed()));
+        let answer = rest.run(Operation::finish_get(&location, &mut body))?.answers?[0];
         Ok(answer.is_hit().then_some(body))
     }
 
@@ -198,7 +199,7 @@ impl Client {
         self.count_hits(Operation::load_prefix(keys, buffers))
     }
 
-    /// Begins a [`Client::load_prefix`] whose buffers come a few at a time. It makes the only lookup that the load needs.
+    /// Begins a [`Client::load_prefix`] whose buffers come a few at a time.
     pub fn locate_prefix(&self, keys: &[impl AsRef<[u8]>]) -> Result<Prefix, Error> {
         let Completion { answers, prefix, .. } = self.run(Operation::locate_prefix(keys))?;
         answers.map(|_| prefix)
@@ -245,7 +246,7 @@ impl Client {
         answers.map(|_| location)
     }
 
-    /// Gives that very object, `Miss` or `Unavailable`, however old the location is.
+    /// Gives that very object if its key still holds it, and otherwise `Miss` or `Unavailable`.
     pub fn read_into<'a>(&self, location: &Location, buffer: impl Into<Sink<'a>>) -> Result<Answer, Error> {
         Ok(self.run(Operation::read_into(location, buffer))?.answers?[0])
     }

@@ -26,7 +26,6 @@ pub struct Completion {
 #[derive(Clone, Debug, Default)]
 pub struct Prefix {
     pub(crate) locations: Vec<Location>,
-    /// The local cache keeps an object that has been removed, so only a load's own lookup may lead to it.
     pub(crate) times: Option<Times>,
 }
 

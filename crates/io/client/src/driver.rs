@@ -27,10 +27,7 @@ use kvkeep_protocol::{
     data::{DataRequest, Read, Refusal, TransferId},
     key_spaces::{KeySpace, Matches},
 };
-use rustix::{
-    io::Errno,
-    rand::{GetRandomFlags, getrandom},
-};
+use rustix::io::Errno;
 use tokio::{runtime::Handle, task::yield_now};
 use tokio_util::sync::CancellationToken;
 
@@ -42,6 +39,7 @@ use crate::{
     local_cache::{Local, Part, Parts, Patience, Tried},
     operation::Prepared,
     planning::{Planning, Progress},
+    random,
     session::{Event, Session},
     sessions::Sessions,
     transfer::{Body, Transfer},
@@ -131,11 +129,7 @@ impl Driver {
         local: Option<Arc<Local>>,
         local_disks: Option<LocalDisks>,
     ) -> Result<(Arc<Self>, MasterLinks), Error> {
-        let (mut seed, mut session) = ([0; 32], [0; 16]);
-        for bytes in [&mut seed[..], &mut session] {
-            getrandom(bytes, GetRandomFlags::empty()).map_err(std::io::Error::from)?;
-        }
-        let mut machine = Machine::new(config.settings, seed);
+        let mut machine = Machine::with_randomness(config.settings, random::fill);
         machine.set_rack(config.rack.as_deref());
         if local.is_some() {
             machine.use_local_cache();
@@ -149,7 +143,7 @@ impl Driver {
                 calls: HashMap::new(),
                 unreported: HashMap::new(),
                 transfers: HashMap::new(),
-                sessions: Sessions::new(config.settings.streams_per_node, u128::from_le_bytes(session)),
+                sessions: Sessions::new(config.settings.streams_per_node),
                 alarm: None,
                 closed: false,
             }),

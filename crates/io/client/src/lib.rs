@@ -47,6 +47,7 @@ mod local_cache;
 mod operation;
 mod planning;
 mod queue;
+mod random;
 mod server;
 mod session;
 mod sessions;

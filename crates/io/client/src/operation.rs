@@ -127,7 +127,9 @@ impl<'a> Operation<'a> {
         Self::new(Kind::Read { location: location.clone(), ends_a_get: false }, &[] as &[&[u8]], sinks([buffer]))
     }
 
-    /// As `read_into`, but a key that has been replaced since its `locate` is no miss.
+    /// The second half of a get that began with the `locate`, for this project's own bindings. It asks the node at once, and a key
+    /// that has been replaced since is no miss. Use `read_into` for a location that has been held.
+    #[doc(hidden)]
     pub fn finish_get(location: &Location, buffer: impl Into<Sink<'a>>) -> Self {
         Self::new(Kind::Read { location: location.clone(), ends_a_get: true }, &[] as &[&[u8]], sinks([buffer]))
     }

@@ -284,7 +284,7 @@ mod tests {
 
     #[test]
     fn a_new_session_dials_further_lanes_only_as_its_transfers_earn_them() {
-        let (mut sessions, node) = (Sessions::new(8, 0), Address::from("node:1"));
+        let (mut sessions, node) = (Sessions::new(8), Address::from("node:1"));
         let dialled_for = |sessions: &mut Sessions, mebibytes: u64, is_write| {
             sessions.to(&node).state().add_bulk(mebibytes << 20, is_write);
             sessions.widen(&node, 4);

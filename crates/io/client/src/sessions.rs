@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use kvkeep_host::open_file_limit;
 use kvkeep_protocol::Address;
 
-use crate::session::Session;
+use crate::{random, session::Session};
 
 pub(crate) struct Sessions {
     /// With how many lanes each has dialled beside its first.
@@ -13,31 +13,29 @@ pub(crate) struct Sessions {
     lanes: usize,
     descriptors: usize,
     lanes_per_node: usize,
-    last_number: u128,
     /// Lanes for the driver to dial, with their numbers.
     pub to_dial: Vec<(Arc<Session>, u8)>,
 }
 
 impl Sessions {
-    pub fn new(lanes_per_node: usize, random: u128) -> Self {
+    pub fn new(lanes_per_node: usize) -> Self {
         let descriptors = open_file_limit();
-        Self { open: HashMap::new(), lanes: 0, descriptors, lanes_per_node, last_number: random, to_dial: Vec::new() }
+        Self { open: HashMap::new(), lanes: 0, descriptors, lanes_per_node, to_dial: Vec::new() }
     }
 
     pub fn get(&self, node: &Address) -> Option<&Arc<Session>> {
         self.open.get(node).map(|(session, _)| session)
     }
 
-    /// Opens a session if there is none. Past three quarters of the descriptors, an idle one makes room.
+    /// Opens a session if there is none. Past half of the descriptors, an idle one makes room.
     pub fn to(&mut self, node: &Address) -> Arc<Session> {
         if let Some((session, _)) = self.open.get(node) {
             return session.clone();
         }
-        if self.lanes >= self.descriptors / 4 * 3 {
+        if self.lanes >= self.descriptors / 2 {
             self.close_idle();
         }
-        self.last_number = self.last_number.wrapping_add(1);
-        let session = Arc::new(Session::new(node.clone(), self.last_number));
+        let session = Arc::new(Session::new(node.clone(), u128::from_le_bytes(random::bytes())));
         self.open.insert(node.clone(), (session.clone(), 0));
         self.lanes += 1;
         self.to_dial.push((session.clone(), 0));

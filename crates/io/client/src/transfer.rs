@@ -16,9 +16,8 @@ use kvkeep_protocol::{
     data::{ChunkHeader, Refusal, TransferId},
     limits::BULK_BYTES,
 };
-use rustix::rand::{GetRandomFlags, getrandom};
 
-use crate::{gate::Gate, local_cache::Filler};
+use crate::{gate::Gate, local_cache::Filler, random};
 
 pub(crate) struct Transfer {
     pub id: TransferId,
@@ -38,13 +37,6 @@ pub(crate) enum Body {
         encodings: Few<Arc<Encoding>>,
         is_compressed: bool,
     },
-}
-
-/// From the kernel each time. Workers that are restored from one checkpoint share every counter and seed, and so their object ids.
-fn random_nonce<const BYTES: usize>() -> [u8; BYTES] {
-    let mut nonce = [0; BYTES];
-    assert_eq!(getrandom(&mut nonce, GetRandomFlags::empty()), Ok(BYTES), "it gave this client its seed");
-    nonce
 }
 
 impl Transfer {
@@ -79,7 +71,7 @@ impl Transfer {
         let mut length =
             self.gate.read(place.clone(), |chunk| encoding.encode(place.index, *is_compressed, chunk, staging))?;
         if let Some(secret) = encoding.secret() {
-            length = secret.seal((run, &place), *is_compressed, random_nonce(), staging, length);
+            length = secret.seal((run, &place), *is_compressed, random::bytes(), staging, length);
         }
         let header = ChunkHeader::new(self.id, run, index, &staging[..length]);
         self.keep(&header, &staging[..length]);

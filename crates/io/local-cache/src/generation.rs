@@ -14,8 +14,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use twox_hash::XxHash3_64;
 
 use crate::{
+    MIN_BYTES,
     files::Folder,
     ledger::{Event, Ledger, Sharer},
+    log::pages_within,
 };
 
 /// A record never straddles a page of memory, so no reader sees a part of one.
@@ -126,7 +128,9 @@ impl Start {
     /// `ledger` is the one at which it starts.
     pub fn begin(self, ledger: &Ledger) -> Generation {
         let whole_records = |bytes: u64| bytes.next_multiple_of(RECORD_BYTES as u64);
-        let least_room = LARGE_BYTES.min(u64::from(ledger.pages()) * RECORD_BYTES_PER_PAGE);
+        // A ledger has no pages in the middle of an erasure, and the record that gives them back needs room.
+        let pages = ledger.pages().max(pages_within(MIN_BYTES));
+        let least_room = LARGE_BYTES.min(u64::from(pages) * RECORD_BYTES_PER_PAGE);
         let room = whole_records(ledger.least_snapshot_bytes()).max(least_room);
         let applied = RECORD_BYTES as u64 + whole_records(self.header.snapshot_bytes);
         Generation { digest: self.header.digest, start: self, applied, last: None, end: applied + room }

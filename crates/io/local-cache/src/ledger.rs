@@ -21,7 +21,7 @@ const GHOSTS_PER_OBJECT: usize = 2;
 /// Says whose blocks an object holds, and which.
 pub type Name = [u8; 16];
 
-/// One opening of the cache, drawn at random.
+/// One opening of the cache, for as long as it has claims. Drawn at random.
 pub type Sharer = u64;
 
 /// Tells one filling of a name from the next.

@@ -113,9 +113,7 @@ impl LocalCache {
         if bytes < MIN_BYTES {
             return Err(io::Error::new(ErrorKind::InvalidInput, format!("its size is {bytes} bytes, under 1 MiB")));
         }
-        let mut me = [0; 8];
-        getrandom(&mut me, GetRandomFlags::empty())?;
-        let log = Log::open(folder, log::pages_within(bytes), Sharer::from_le_bytes(me))?;
+        let log = Log::open(folder, log::pages_within(bytes), new_sharer()?)?;
         let state = State {
             log,
             filling: BTreeSet::new(),
@@ -186,6 +184,10 @@ impl LocalCache {
         let names = Names::new(self.tenant, blocks);
         let claim = self.shared.with(|state| {
             state.log.catch_up()?;
+            // Workers that are restored from one checkpoint would otherwise take each other's claims for their own.
+            if state.filling.is_empty() {
+                state.log.me = new_sharer()?;
+            }
             state.serial += 1;
             let ticket = Ticket { sharer: state.log.me, serial: state.serial };
             if let Some(name) = names.head(&state.log.ledger, blocks.places()).1.map(|part| part.name) {
@@ -298,6 +300,12 @@ impl LocalCache {
     pub fn erase(&self) {
         self.shared.with(|state| state.log.erase());
     }
+}
+
+fn new_sharer() -> io::Result<Sharer> {
+    let mut bytes = [0; 8];
+    getrandom(&mut bytes, GetRandomFlags::empty())?;
+    Ok(Sharer::from_le_bytes(bytes))
 }
 
 impl Drop for LocalCache {

@@ -102,7 +102,11 @@ impl Log {
     /// Drops every object, and the bytes of every page.
     pub fn erase(&mut self) -> io::Result<()> {
         self.catch_up()?;
-        let pages = self.ledger.pages();
+        let pages = match self.ledger.pages() {
+            // Another sharer is between the two steps below.
+            0 => self.folder.wanted_pages()?.unwrap_or(self.pages),
+            pages => pages,
+        };
         self.data.file.set_len(0)?;
         self.append(Event::Resize { pages: 0 })?;
         self.append(Event::Resize { pages })?;

@@ -479,3 +479,29 @@ fn prefetches_that_take_turns_evict_what_is_older_and_neither_head() {
     let heads = [0, 1].map(|sharer| (0..50).take_while(|index| sharers[0].holds(&block(sharer, *index))[0]).count());
     assert_eq!(heads, [15, 15]);
 }
+
+/// B1312.
+#[test]
+fn an_erasure_leaves_a_working_cache_wherever_the_log_turns() {
+    for uses in 0..70 {
+        let folder = tempdir().unwrap();
+        let (cache, wanted) = (open(folder.path(), MIB), object(0, 1000));
+        (0..uses).for_each(|_| _ = load(&cache, &wanted));
+        cache.erase();
+        assert_eq!([load(&cache, &wanted), load(&cache, &wanted)], [false, true], "after {uses} uses");
+        assert!(load(&open(folder.path(), MIB), &wanted));
+    }
+}
+
+/// B1312.
+#[test]
+fn sharers_that_erase_at_once_leave_the_cache_its_size() {
+    let folder = tempdir().unwrap();
+    let sharers = [(); 4].map(|()| open(folder.path(), 8 * MIB));
+    for round in 0..200 {
+        thread::scope(|scope| {
+            sharers.iter().for_each(|sharer| _ = scope.spawn(|| (0..5).for_each(|_| sharer.erase())))
+        });
+        assert_shared(&sharers, &object(round, 1000));
+    }
+}

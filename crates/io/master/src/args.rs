@@ -39,7 +39,7 @@ pub struct Args {
     /// more for every five blocks. [default: what fits in three quarters of this machine's or container's memory]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u64).range(1..=MOST_RECORDS))]
     pub max_records: Option<u64>,
-    /// Further clients and nodes are turned away. The limit on open files may lower this.
+    /// Further clients are turned away, and a node takes the place of the latest. The limit on open files may lower this.
     #[arg(long, value_name = "COUNT", default_value_t = 32_768, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_connections: u32,
     /// A primary with more connections than this spreads its clients over all masters. [default: 128]

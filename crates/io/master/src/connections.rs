@@ -81,8 +81,13 @@ impl Connections {
         self.open.read().get(&id).cloned()
     }
 
-    /// Runs until the connection ends.
-    pub async fn serve(self: Arc<Self>, id: ConnectionId, accepted: Accepted) -> io::Result<Infallible> {
+    /// Runs until the connection ends, or its place is `needed`.
+    pub async fn serve(
+        self: Arc<Self>,
+        id: ConnectionId,
+        accepted: Accepted,
+        needed: impl Future<Output = ()>,
+    ) -> io::Result<Infallible> {
         if let Role::Tenant(name) = accepted.role() {
             self.events.urgent(Event::TenantName(name.clone()));
         }
@@ -98,7 +103,10 @@ impl Connections {
         open.increment(1);
         self.open.write().insert(id, connection.clone());
         self.events.urgent(Event::Connected(id, connection.peer.clone()));
-        let ended = self.read(&connection, &mut reader).await;
+        let ended = tokio::select! {
+            ended = self.read(&connection, &mut reader) => ended,
+            () = needed => Err(io::Error::other("a node needs its place")),
+        };
         self.open.write().remove(&id);
         // Behind its last reserve, so that no reservation outlives it.
         self.events.push(Priority::BehindPuts(1), Event::Closed(id));

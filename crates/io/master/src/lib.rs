@@ -32,6 +32,7 @@ mod listener;
 mod lookups;
 mod memory;
 mod peers;
+mod places;
 mod pulse;
 mod relay;
 mod threads;
@@ -61,7 +62,7 @@ use signal_hook::{
 use tokio::{
     net::TcpListener,
     runtime::{Builder, Handle, Runtime},
-    sync::{Semaphore, mpsc::unbounded_channel, oneshot},
+    sync::{mpsc::unbounded_channel, oneshot},
     task::JoinSet,
 };
 
@@ -75,6 +76,7 @@ use crate::{
     listener::{Listener, SPARE_CONNECTIONS},
     lookups::LookupService,
     peers::Peers,
+    places::Places,
     pulse::Progress,
     relay::Relay,
     threads::Threads,
@@ -195,7 +197,7 @@ async fn serve(
         asked.urgent(Event::Status(asker));
         answer.recv_timeout(STATUS_TIMEOUT).ok()
     })?;
-    let (io_runtime, peer_runtime, places) = (io.clone(), peer.clone(), Semaphore::new(places));
+    let (io_runtime, peer_runtime, places) = (io.clone(), peer.clone(), Places::new(places));
     let peers =
         Arc::new(peers::Receiver { events, peers, lookups, connections: connections.clone(), io_runtime: io.clone() });
     let listener = Listener { endpoint, peers, connections, io_runtime, peer_runtime, places };

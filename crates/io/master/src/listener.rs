@@ -1,7 +1,7 @@
 //! Accepts connections, and after the handshake hands each to the threads that will serve it. So a storm of
 //! handshakes delays no request.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use kvkeep_net::Endpoint;
 use kvkeep_protocol::{ConnectionId, Principal};
@@ -12,7 +12,11 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{connections::Connections, peers};
+use crate::{
+    connections::Connections,
+    peers,
+    places::{Place, Places},
+};
 
 /// Connections beyond the limit that only masters and operators may keep, so that a full master stays in its group.
 pub const SPARE_CONNECTIONS: usize = 32;
@@ -24,12 +28,12 @@ pub struct Listener {
     pub io_runtime: Handle,
     /// Where other masters' connections are read.
     pub peer_runtime: Handle,
-    pub places: Semaphore,
+    pub places: Places,
 }
 
 impl Listener {
     pub async fn run(self, socket: TcpListener) -> Infallible {
-        let sockets = Arc::new(Semaphore::new(self.places.available_permits() + SPARE_CONNECTIONS));
+        let sockets = Arc::new(Semaphore::new(self.places.free() + SPARE_CONNECTIONS));
         let listener = Arc::new(self);
         // Relayed messages name connections, and one that outlived a restart must not name another client's.
         let mut connection = ConnectionId(rand::random::<u64>() >> 1);
@@ -55,26 +59,52 @@ impl Listener {
         _descriptor: OwnedSemaphorePermit,
     ) {
         let mut place = None;
-        let has_room = |peer: &Principal| match peer {
-            Principal::Master(_) | Principal::Operator => true,
-            Principal::Tenant(_) | Principal::Node => {
-                place = self.places.try_acquire().inspect_err(|_| turned_away()).ok();
-                place.is_some()
+        let has_room = |peer: &Principal| {
+            let has_room = match peer {
+                Principal::Master(_) | Principal::Operator => true,
+                Principal::Node => self.places.has_room_for_node(),
+                Principal::Tenant(_) => {
+                    place = self.places.for_client();
+                    place.is_some()
+                }
+            };
+            if !has_room {
+                turned_away();
             }
+            has_room
         };
         let accepted = match self.endpoint.accept_link_if(socket, has_room).await {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%error, "a handshake failed"),
         };
+        let is_node = *accepted.peer() == Principal::Node;
+        if is_node {
+            let Some(taken) = self.places.for_node().await else { return turned_away() };
+            place = Some(taken);
+        }
+        let needed = place.as_ref().map(Place::needed);
+        let needed = async move {
+            match needed {
+                Some(needed) => needed.await,
+                None => pending().await,
+            }
+            turned_away();
+        };
         if accepted.wants_tunnel() {
             // It takes a second descriptor.
-            let Ok(_second) = self.places.try_acquire() else { return turned_away() };
-            let Err(error) = accepted.tunnel(|master| self.peers.peers.knows(master)).await;
-            return tracing::debug!(%connection, %error, "a tunnel ended");
+            let second = if is_node { self.places.for_node().await } else { self.places.for_client() };
+            let Some(second) = second else { return turned_away() };
+            return tokio::select! {
+                Err(error) = accepted.tunnel(|master| self.peers.peers.knows(master)) => {
+                    tracing::debug!(%connection, %error, "a tunnel ended");
+                }
+                () = needed => {}
+                () = second.needed() => turned_away(),
+            };
         }
         let served = match accepted.peer().clone() {
             Principal::Master(from) => self.peer_runtime.spawn(self.peers.clone().serve(connection, from, accepted)),
-            _ => self.io_runtime.spawn(self.connections.clone().serve(connection, accepted)),
+            _ => self.io_runtime.spawn(self.connections.clone().serve(connection, accepted, needed)),
         };
         if let Ok(Err(error)) = served.await {
             tracing::debug!(%connection, %error, "a connection ended");

@@ -5,6 +5,7 @@ use std::{
     future::poll_fn,
     io,
     net::Shutdown,
+    os::fd::AsRawFd,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -13,8 +14,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_host::{ParentOnly, open_file_limit};
-use kvkeep_net::{Error, HANDSHAKE_TIMEOUT};
+use kvkeep_host::{ParentOnly, is_shortage, open_file_limit};
+use kvkeep_net::{Error, HANDSHAKE_TIMEOUT, Role};
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -36,32 +37,61 @@ const MAX_CONNECTIONS: usize = 65_536;
 const UNSORTED: usize = 16;
 /// Near the limit of connections, a session that has been idle this long makes room for others.
 const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(10);
+/// A worker's server has this part of the process's descriptors. Its client has half, and the rest are the worker's own.
+const WORKERS_PART: usize = 4;
+/// A worker's server closes a session that has been idle this long, however few it has. A reader does so only at its next referral.
+const IDLE_IN_WORKER: Duration = Duration::from_secs(20);
 
 pub(crate) struct Connections {
     pub shared: Arc<Shared>,
     pub turns: Arc<Turns>,
     limit: usize,
+    descriptors: usize,
+    /// It serves a lent disk or a local cache, in a process that is not kvkeep's.
+    is_in_worker: bool,
     count: AtomicUsize,
     sessions: Mutex<HashMap<SessionName, Arc<Session>>>,
 }
 
 impl Connections {
     pub fn new(shared: Arc<Shared>) -> Self {
-        // The rest are for master links, copies, and whatever else the process does.
-        let descriptors = open_file_limit();
-        let limit = MAX_CONNECTIONS.min(descriptors.saturating_sub((descriptors / 8).max(32)));
-        let turns = Arc::new(Turns::new(&shared));
-        Self { shared, turns, limit, count: AtomicUsize::new(0), sessions: Mutex::default() }
+        let (descriptors, is_in_worker) = (open_file_limit(), matches!(shared.endpoint.role(), Role::Tenant(_)));
+        // A node keeps the rest for its disks, master links and copies.
+        let share = if is_in_worker {
+            descriptors / WORKERS_PART
+        } else {
+            descriptors.saturating_sub((descriptors / 8).max(32))
+        };
+        let (turns, limit) = (Arc::new(Turns::new(&shared)), share.min(MAX_CONNECTIONS));
+        Self { shared, turns, limit, descriptors, is_in_worker, count: AtomicUsize::new(0), sessions: Mutex::default() }
     }
 
     pub fn count(&self) -> usize {
         self.count.load(Relaxed)
     }
 
+    /// Whether a worker's idle sessions must make way for this connection. They keep only half of the server's share, and none of
+    /// the process's last quarter. The kernel gives out the lowest free descriptor, so its number shows that those below are taken.
+    fn is_worker_crowded(&self, socket: &TcpStream) -> bool {
+        self.is_in_worker && (self.count() >= self.limit / 2 || socket.as_raw_fd() as usize >= self.descriptors / 4 * 3)
+    }
+
+    fn close_longest_idle(&self) {
+        let sessions = self.sessions.lock().unwrap();
+        let open = sessions.values().filter(|session| !session.closed.is_cancelled());
+        if let Some((_, session)) = open.filter_map(|session| Some((session.idle_since()?, session))).min() {
+            session.closed.cancel();
+        }
+    }
+
     pub async fn keep_accepting(self: Arc<Self>, listener: ParentOnly<TcpListener>, threads: Spawner) {
         let unsorted = Arc::new(Semaphore::new(UNSORTED));
         loop {
-            match accept(&listener).await {
+            let accepted = accept(&listener).await;
+            if accepted.as_ref().map_or_else(is_shortage, |socket| self.is_worker_crowded(socket)) {
+                self.close_longest_idle();
+            }
+            match accepted {
                 Ok(socket) if self.count() >= self.limit => match unsorted.clone().try_acquire_owned() {
                     Ok(place) => {
                         let (endpoint, (_, socket)) = (self.shared.endpoint.clone(), socket.into_parts());
@@ -98,7 +128,8 @@ impl Connections {
             self.turns.tick(&self.shared);
             let (now, is_crowded) = (Instant::now(), self.count() >= self.limit - self.limit / 16);
             for session in self.sessions.lock().unwrap().values() {
-                if session.tick(now) >= IDLE_WHEN_CROWDED && is_crowded {
+                let idle = session.tick(now);
+                if idle >= IDLE_WHEN_CROWDED && is_crowded || idle >= IDLE_IN_WORKER && self.is_in_worker {
                     session.closed.cancel();
                 }
             }

@@ -16,7 +16,7 @@ use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
     data::{Backlog, Begin, DataRequest, FromNode, HolderNews, Refusal, TransferId, Write, WriteReply},
-    limits::{BULK_BYTES, CHUNK_BYTES},
+    limits::{BULK_BYTES, CHUNK_BYTES, SILENT_AFTER},
 };
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -67,6 +67,7 @@ struct State {
     /// The lanes below this one may carry chunks.
     width: u8,
     last_busy: Instant,
+    has_been_used: bool,
     /// Of its reads that have not ended.
     unread_bytes: u64,
     /// How many transfers have started and not ended.
@@ -135,6 +136,7 @@ impl Session {
             pinged: BTreeSet::new(),
             width: 1,
             last_busy: Instant::now(),
+            has_been_used: false,
             unread_bytes: 0,
             running: 0,
             said_alive_last_tick: false,
@@ -344,6 +346,7 @@ impl Session {
         let mut state = self.state();
         let Transfer { line: line @ (drive, direction), began, read_bytes, stage } = state.transfers.remove(&id)?;
         state.unread_bytes -= read_bytes;
+        (state.last_busy, state.has_been_used) = (Instant::now(), true);
         state.running -= usize::from(matches!(stage, Stage::Read { .. } | Stage::Write(_)));
         let mut is_whole = false;
         if let Stage::Read { due, unsent } = stage {
@@ -437,6 +440,13 @@ impl Session {
             self.say(state, FromNode::Alive { has_heard });
         }
         Duration::ZERO
+    }
+
+    /// When its last transfer ended. `None` if it has one, or its first may still be on its way.
+    pub fn idle_since(&self) -> Option<Instant> {
+        let state = self.state();
+        let is_new = !state.has_been_used && state.last_busy.elapsed() < SILENT_AFTER;
+        (state.transfers.is_empty() && state.unsent.is_empty() && !is_new).then_some(state.last_busy)
     }
 
     /// Every lane calls this as it ends, so nothing that a lane begins can outlive it.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kvkeep::{Client, Config, Location, Status};
+use kvkeep::{Cause, Client, Config, Location, Operation, Status};
 use kvkeep_cluster::{Cluster, Driver, MARKER, Spec, catch_interrupts, interrupted, overlaps, side_by_side};
 use kvkeep_protocol::{admin::ClusterStatus, footprint};
 use kvkeep_units::parse_duration;
@@ -137,7 +137,9 @@ impl Race {
 
     fn read_held(&self, client: &Client, held: &mut Held) -> Result<()> {
         let mut buffer = [MARKER; OBJECT_BYTES + 64];
-        let status = client.read_into(&held.location, &mut buffer)?.status;
+        // `read_into` would ask a master first, and the race is at the node.
+        let answer = client.run(Operation::finish_get(&held.location, &mut buffer))?.answers?[0];
+        let status = if answer.cause == Some(Cause::Replaced) { Status::Miss } else { answer.status };
         let is_right = match body::inspect(&held.key, OBJECT_BYTES, body::PAGE, &buffer) {
             Contents::Whole(version) => version < held.issued && *held.version.get_or_insert(version) == version,
             Contents::Untouched => status != Status::Hit,

@@ -198,7 +198,10 @@ impl World {
             (7..=8, _) if self.plan.removes => Call::Remove { keys },
             (9, _) => Call::Exists { keys, prefix },
             (10..=11, _) => Call::Locate { key: keys[0] },
-            (12..=13, Some(location)) => Call::Read { capacity: location.size, location, ends_a_get: false },
+            (12..=13, Some(location)) => {
+                // A get may be paused for any time between its halves, and then asks the node with no new lookup.
+                Call::Read { capacity: location.size, ends_a_get: location.object.0[0] % 2 == 0, location }
+            }
             (14..=15, _) if self.plan.packs => Call::LocatePrefix { keys },
             _ => Call::Get { keys, capacities: sizes, prefix },
         }
@@ -436,7 +439,7 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         (Status::Hit, Call::Read { location, .. }) if whole != Some(location.object) => {
             oracle.violate(Promise::OwnBytes, format!("a location of {name:?} read as another object"));
         }
-        (Status::Hit, Call::Read { .. }) => {}
+        (Status::Hit, Call::Read { ends_a_get: true, .. }) => {}
         (Status::Hit | Status::Exists, _) => oracle.check_hit(name, began, whole),
         _ if oracle.has_crossed_split(began) => {}
         (Status::Miss, Call::Read { location, .. }) => oracle.check_stale_location(name, location),

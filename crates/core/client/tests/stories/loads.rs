@@ -38,8 +38,10 @@ fn read_a_replaced_object(ends_a_get: bool) -> Vec<Status> {
     stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
     let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!() };
     let call = stage.start(Call::Read { location, capacity: MIB, ends_a_get });
-    stage.end(0, Err(Failure::Refused(Refusal::Absent)));
-    stage.wait_ms(1);
+    if ends_a_get {
+        stage.end(0, Err(Failure::Refused(Refusal::Absent)));
+        stage.wait_ms(1);
+    }
     stage.answer(Reply::Found(vec![hit(2, MIB, &[2])]));
     stage.statuses(call)
 }
@@ -283,4 +285,25 @@ fn the_clients_own_disk_is_read_first_and_with_no_session() {
     stage.get(&[MIB], false);
     stage.answer(Reply::Found(vec![hit(1, MIB, &[1, 2, 3])]));
     assert_eq!((stage.running[0].node.clone(), stage.running[0].begin.request.namespace()), (None, Some(2.into())));
+}
+
+/// A node lets go of an object only when it hears from the primary, which no answer waits for.
+#[test]
+fn a_held_location_is_read_only_while_its_key_holds_that_object() {
+    for is_prefix in [false, true] {
+        for (now_holds, is_hit) in [(Found::Miss, false), (hit(2, MIB, &[1]), false), (hit(1, MIB, &[1]), true)] {
+            let mut stage = Stage::new();
+            let call = stage.start(Call::Locate { key: keys(1)[0] });
+            stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
+            let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!() };
+            let call = stage.start(match is_prefix {
+                true => Call::ReadPrefix { locations: vec![location], capacities: vec![MIB] },
+                false => Call::Read { location, capacity: MIB, ends_a_get: false },
+            });
+            assert!(stage.running.is_empty());
+            stage.answer(Reply::Found(vec![now_holds]));
+            stage.finish_all();
+            assert_eq!(stage.answers(call)[0].is_hit(), is_hit);
+        }
+    }
 }

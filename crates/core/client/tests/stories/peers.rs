@@ -192,12 +192,12 @@ fn one_peer_that_holds_a_whole_prefix_gets_only_a_share_of_it() {
 }
 
 #[test]
-fn a_held_location_and_a_call_with_little_time_are_not_referred() {
+fn a_read_with_no_new_lookup_and_a_call_with_little_time_are_not_referred() {
     let mut stage = Stage::new();
     let call = stage.start(Call::Locate { key: keys(1)[0] });
     stage.answer(Reply::Found(vec![hit(7, MIB, &[1])]));
     let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!("it was found") };
-    stage.start(Call::Read { location, capacity: MIB, ends_a_get: false });
+    stage.start(Call::Read { location, capacity: MIB, ends_a_get: true });
     assert_eq!(asked(&stage), node(1));
     stage.finish_all();
 

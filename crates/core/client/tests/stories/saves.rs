@@ -203,3 +203,17 @@ fn a_put_goes_elsewhere_if_the_lent_disk_is_anothers() {
     assert!(matches!(again, Request::Reserve(reserve) if reserve.avoid == [2.into()]));
     assert_eq!(stage.running.len(), 1);
 }
+
+/// B1201. Both machines have drawn the same bytes until the restore, as two copies of one process have.
+#[test]
+fn workers_that_are_restored_from_one_checkpoint_share_no_object_id() {
+    use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+    static KERNEL: AtomicU8 = AtomicU8::new(0);
+    let start = || Machine::with_randomness(Settings::default(), |bytes| bytes.fill(KERNEL.load(Relaxed)));
+    let [one, other] = [start(), start()].map(Stage::with_machine).map(|mut restored| {
+        KERNEL.fetch_add(1, Relaxed);
+        restored.put(&[10]);
+        reserve(&mut restored, vec![granted(1, &[1])]).objects[0].identity.object
+    });
+    assert_ne!(one, other);
+}

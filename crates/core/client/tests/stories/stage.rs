@@ -91,7 +91,10 @@ impl Stage {
     }
 
     pub fn with_seed(seed: u8) -> Self {
-        let mut machine = Machine::new(Settings::default(), [seed; 32]);
+        Self::with_machine(Machine::new(Settings::default(), [seed; 32]))
+    }
+
+    pub fn with_machine(mut machine: Machine) -> Self {
         machine.set_rack(Some(&NEAR.to_string()));
         let (now, sent, running, pinged, disconnected, told, sizes, done) = Default::default();
         let mut stage = Self {

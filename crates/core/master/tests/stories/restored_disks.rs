@@ -464,3 +464,23 @@ fn an_original_that_returns_with_a_bad_sector_in_its_index_loses_nothing() {
     original.1.has_unread_index = false;
     assert_eq!((start(&mut stage, original), stage.hits(0..3)), (0, 3));
 }
+
+/// B1304.
+#[test]
+fn the_report_decides_on_the_writes_that_a_mount_had_no_room_to_list() {
+    let mut stage = one_disk_and_witnesses(|_| {});
+    let [first, _slow, third, last] = [0, 1, 2, 3].map(|key| stage.put(key).generation);
+    let cut_short = |File(id, mut node): File| {
+        let (later, unlisted) = (Generations(vec![last, last]), Some((first, third)));
+        node.mount.newest = Newest { whole_through: Some(ExtentGeneration(1)), later, unlisted, ..node.mount.newest };
+        File(id, node)
+    };
+    let mut backup = cut_short(back_up(&mut stage, 0));
+    backup.1.copies.remove(1);
+    let current = cut_short(stop(&mut stage, 0));
+    assert_eq!((start(&mut stage, current), stage.hits(0..4)), (0, 4));
+
+    let (restored, original) = swap(&mut stage, 0, backup);
+    assert_eq!((restored != 0, stage.hits(0..4)), (true, 3));
+    assert_eq!((swap(&mut stage, restored, original).0, stage.hits(0..4)), (0, 4));
+}

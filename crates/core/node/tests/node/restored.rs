@@ -282,3 +282,28 @@ fn a_former_id_vouches_for_no_copy_after_a_restart() {
         assert!(*id != former && (described.former, described.copies.len()) == (named, 1));
     }
 }
+
+/// B1305. The primary adopts any entry, also one that the superblock does not list.
+#[test]
+fn a_file_is_not_behind_the_id_that_it_has_just_taken() {
+    let mut original = Rig::open(1 << 20);
+    let (first, mut backup) = (original.put(0, 100), original.disk.image());
+    let (writes, index) = ([first, original.put(1, 100)], INDEX as usize..INDEX as usize + 4096);
+    backup[index.clone()].copy_from_slice(&original.disk.image()[index]);
+    let mut rig = Rig::unmounted(MemoryDisk::from_image(backup));
+    rig.announce();
+    for asked in [NodeOrder::Refused(MountRefusal::OlderCopy), NodeOrder::Remount] {
+        let Some((_, NodeMessage::Mount(mount))) = order(&mut rig, asked).pop() else { panic!() };
+        assert!(writes.iter().all(|write| mount.newest.includes(write.grant.generation)));
+    }
+}
+
+/// B1304.
+#[test]
+fn a_mount_names_the_writes_that_it_has_no_room_to_list() {
+    let (original, [slow, first, last]) = behind_a_slow_put(17_000, 1);
+    let mut rig = Rig::unmounted(MemoryDisk::from_image(original.disk.image()));
+    rig.announce();
+    let [NodeMessage::Mount(mount)] = &rig.sent()[..] else { panic!() };
+    assert_eq!([slow, first, last].map(|it| mount.newest.is_unlisted(it.grant.generation)), [false, true, false]);
+}

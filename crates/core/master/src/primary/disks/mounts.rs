@@ -10,7 +10,8 @@ use std::{
 };
 
 use kvkeep_catalog::{
-    Absence, Catalog, Command, DiskCommand, MAX_NAMESPACES, Mounted, NamespaceNumber, Record, TenantCommand,
+    Absence, Catalog, Command, CopyName, DiskCommand, MAX_NAMESPACES, Mounted, NamespaceNumber, Record, Slot,
+    TenantCommand,
 };
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
@@ -264,6 +265,7 @@ impl Mounts {
             self.node_problems.insert(connection, request.mount.problems);
         }
         namespaces.link(cx.now, number, connection);
+        namespaces.set_unproven(number, request.mount.newest.unlisted);
         let fence = NodeOrder::Fence {
             mark: cx.catalog.mark(),
             mount: mounted.mount,
@@ -309,9 +311,25 @@ fn is_behind(catalog: &Catalog, number: NamespaceNumber, Mount { newest, .. }: &
         return false;
     }
     let first = newest.whole_through.filter(|_| !missed_adoptions).unwrap_or_default();
-    let counts = |slot| !catalog.is_dead(catalog.record(slot)) && catalog.absence(slot) != Some(Absence::Lacking);
-    let may_lack = |record: &Record| !newest.includes(record.generation) || missed_adoptions && record.is_adopted();
-    catalog.slots_from(number, first).any(|slot| may_lack(catalog.record(slot)) && counts(slot))
+    let is_gap = |write| !newest.includes(write) && !newest.is_unlisted(write);
+    let may_lack = |record: &Record| is_gap(record.generation) || missed_adoptions && record.is_adopted();
+    catalog.slots_from(number, first).any(|slot| may_lack(catalog.record(slot)) && must_be_held(catalog, slot))
+}
+
+/// The same for the writes that a mount had no room to list, given the records that its report lacks.
+pub(super) fn is_behind_by_report(
+    catalog: &Catalog,
+    namespaces: &Namespaces,
+    number: NamespaceNumber,
+    missing: &[CopyName],
+) -> bool {
+    let Some((first, last)) = namespaces[number].unproven else { return false };
+    let unproven = missing.iter().filter(|missing| (first..=last).contains(&missing.copy.generation));
+    unproven.filter_map(|&copy| catalog.find_copy(number, copy)).any(|slot| must_be_held(catalog, slot))
+}
+
+fn must_be_held(catalog: &Catalog, slot: Slot) -> bool {
+    !catalog.is_dead(catalog.record(slot)) && catalog.absence(slot) != Some(Absence::Lacking)
 }
 
 fn check_sender(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {

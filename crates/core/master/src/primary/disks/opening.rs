@@ -24,6 +24,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use self::adopting::Adopting;
+use super::mounts::is_behind_by_report;
 use crate::{
     context::Context,
     job::{JobId, Merge, Merged, Report, Work},
@@ -225,6 +226,13 @@ impl Openings {
             Merged::Differs(merge) => return self.list_page(cx, namespaces, number, merge),
             Merged::Done { missing, unknown } => (missing, unknown),
         };
+        if is_behind_by_report(cx.catalog, namespaces, number, &missing) {
+            let (id, link) = (namespaces[number].id, namespaces[number].link);
+            tracing::warn!(namespace = %id, "an older copy of this disk takes a new id");
+            // A node that has hung up reports again when it is back.
+            link.into_iter().for_each(|link| cx.out.order(link, id, NodeOrder::Refused(MountRefusal::OlderCopy)));
+            return self.abandon(number);
+        }
         if !missing.is_empty() {
             tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "the disk does not list some of its copies");
             probe::reached("master: a report lacked records");
