@@ -27,9 +27,11 @@ from sglang.srt.mem_cache.storage import StorageBackendFactory
 from sglang.srt.mem_cache.utils import get_storage_hash_str
 from sglang.srt.server_args import ServerArgs
 
+from kvkeep import Status
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.sglang import untested
 from kvkeep.sglang.identity import describe_arguments, describe_rank
+from kvkeep.sglang.resending import Resending
 
 KEYS = [f"{page:064x}" for page in range(4)]
 
@@ -85,6 +87,17 @@ def named(options):
 
 def fill(backend):
     assert backend.batch_set_v1(KEYS, slots(backend.mem_pool_host, range(4))) == [True] * 4
+
+
+@pytest.mark.parametrize("status", [Status.BUSY, Status.UNAVAILABLE])
+def test_pages_that_another_server_is_sending_are_no_gap(make, named, status):
+    backend = make(named | {"keep": 600})
+    backend._model.resending, pages = Resending(), slots(backend.mem_pool_host, range(2))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(backend._store.client, "save_prefix", lambda *args, **terms: [status] * 2)
+        backend.batch_set_v1(KEYS[:2], pages)
+    after = HiCacheStorageExtraInfo(prefix_keys=KEYS[:2])
+    assert backend.batch_set_v1(KEYS[2:], pages, after) == [status is Status.BUSY] * 2
 
 
 def test_no_option_makes_a_lookup_outlast_sglangs_patience(make, named, monkeypatch):

@@ -156,6 +156,14 @@ def test_only_the_new_tokens_are_refused_if_the_cache_is_off(options, mask):
         assert_same_output(model.generate(IDS, past_key_values=past, **GREEDY), model.generate(IDS, **GREEDY))
 
 
+@pytest.mark.parametrize("use_cache", [False, True])
+def test_only_the_new_tokens_are_refused_as_embeddings(options, use_cache):
+    run_once(model := tiny_model(), options)
+    tail = {"inputs_embeds": model.model.embed_tokens(IDS[:, 384:]), "attention_mask": torch.ones_like(IDS)}
+    with PrefixCache(model, **options) as cache, pytest.raises(PrefixMismatch):
+        model.generate(**tail, past_key_values=cache.load(IDS), use_cache=use_cache, **GREEDY)
+
+
 class IgnoresLogitsToKeep(transformers.LlamaForCausalLM):
     def forward(self, input_ids=None, **kwargs):
         return super().forward(input_ids, **kwargs | {"logits_to_keep": 0})

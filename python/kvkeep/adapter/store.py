@@ -106,6 +106,8 @@ class Store:
         self._outage_began: float | None = None
         self._next_warning = 0.0
         self._next_sample = 0.0
+        #: The keys that others were found to be saving, each with the time by which that must have ended.
+        self._busy: dict[bytes, float] = {}
         self._model = "unnamed"
         self._shown: Keyspace | None = None
 
@@ -322,9 +324,17 @@ class Store:
         count = next((i for i, status in enumerate(statuses) if not stored(status)), len(statuses))
         if count and self.settings.keep:
             first = len(chain) - len(buffers)
-            new = [key for key, status in zip(chain[first:], statuses, strict=False) if status is Status.SAVED]
-            self.keep_later(chain[: first + count], new, life)
+            by_key, now = dict(zip(chain[first:], statuses, strict=False)), time.monotonic()
+            self.keep_later(chain[: first + count], [key for key in by_key if by_key[key] is Status.SAVED], life)
+            with self._lock:
+                self._busy = {key: end for key, end in self._busy.items() if end > now}
+                self._busy |= {key: now + self.timeout for key in by_key if by_key[key] is Status.BUSY}
         return count
+
+    def has_gap(self, keys: Sequence[bytes]) -> bool:
+        """For a server with `keep`: whether one of these is neither stored nor on its way from another server."""
+        busy, now = self._busy, time.monotonic()
+        return not all(self.exists([key for key in keys if busy.get(key, 0) <= now])) and self.available
 
     def keep_later(self, chain: Sequence[bytes], new: list[bytes], life: Life) -> None:
         """Asks for the server's own `keep`, for a save that has added the `new` objects to `chain`."""

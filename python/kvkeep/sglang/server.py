@@ -229,7 +229,7 @@ class Server:
         if self.resending:
             # A backend that is being detached logs no metrics, and its ranks have not agreed.
             is_serving = outcome["log_metrics"] and not self._flushing
-            has_failed = is_serving and outcome["requested_tokens"] and not outcome["agreed_tokens"]
+            has_failed = is_serving and outcome["agreed_tokens"] < (outcome["requested_tokens"] or 0)
             self.resending.note_end(self._scheduler.tree_cache, operation, bool(has_failed))
         finish(operation, **outcome)
 

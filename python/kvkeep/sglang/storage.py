@@ -196,7 +196,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         skipped = 0 if self._store.settings.keep else max(0, len(earlier) - 1)
         chain, pages = pool.keys(keyspace, [*earlier[skipped:], *names]), pool.pages(len(names), transfer.host_indices)
         may_resend = transfer.name == _KV and self._model.resending and not self._model.resending.has(names)
-        if may_resend and self._store.available and not all(self._store.exists(chain[: -len(names)])):
+        if may_resend and self._store.has_gap(chain[: -len(names)]):
             return 0
         # No such key is stored. It is the same for every rank and pool that saves up to this page.
         options = SaveOptions(skipped, beside=[keyspace.key(names[-1])])

@@ -84,6 +84,8 @@ def _generate(module: Any, generate: Callable[..., Any], /, *args: Any, **kwargs
     given = _by_name(generate, args, kwargs)
     ids, mask = given.get("input_ids", given.get("inputs")), given.get("attention_mask")
     count, length = (value.shape[-1] if isinstance(value, torch.Tensor) else 0 for value in (ids, mask))
+    if isinstance(embeddings := given.get("inputs_embeds"), torch.Tensor):
+        count = embeddings.shape[-2]
     has_only_new_tokens = count and length == past.get_seq_length() + count
     if not _uses_cache(module, given.get("generation_config"), kwargs):
         if past.get_seq_length() and (has_only_new_tokens or _is_tail(past, ids, count)):
