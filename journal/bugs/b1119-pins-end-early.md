@@ -13,4 +13,4 @@ A promise holds bound by bound. A tenant answers for what it has moved to the no
 **Test.** The first three stories in `lasting_pins.rs`. The simulator no longer excuses an early end because some disk is lent or dormant, or a fault was recent.
 That showed a fifth cause, in `--upgrades --replay 154`. A new primary pinned a block before it had counted its outage, and the pin lapsed at once. Ends now go by the latest time that it may be.
 
-**Cost.** Only the primary remembers who moved what. If moved keeps hold the nodes past their bound, the next primary ends the pins of the tenant with the most.
+**Cost.** Keeps that a drain moves off a lent disk may hold the nodes past their quarter until they end. No new pin is granted there meanwhile.

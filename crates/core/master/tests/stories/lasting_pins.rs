@@ -32,6 +32,8 @@ fn what_moves_off_a_lent_disk_ends_no_other_tenants_pin() {
         assert!(!is_kept || stage.keep(0..10) == 10);
         stage.admin(AdminRequest::Drain { namespace: LENT.into(), on: true });
         stage.pass_ms(5000);
+        stage.restart();
+        stage.pass_ms(1000);
         assert_eq!((stage.namespace(0).objects, stage.master.catalog().pins().held_by(other).records), (26, 16));
         assert_eq!(stage.pinned_bytes() / 4096, if is_kept { 26 } else { 16 });
     }

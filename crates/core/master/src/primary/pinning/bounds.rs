@@ -273,13 +273,16 @@ impl<'a> Bounds<'a> {
         move |id| self.most(Bound::Tenant(id)).bytes.min(self.most_on_nodes_left() + lent.get(&id).unwrap_or(&0))
     }
 
+    pub fn excess(&self, bound: Bound) -> Room {
+        self.held(bound).less(self.most(bound))
+    }
+
     /// The bounds that are passed, and by how much. That happens when one shrinks, or when copies move.
     pub fn excesses(&self) -> impl Iterator<Item = (Bound, Room)> {
         let tenants = self.catalog.pins().tenants().map(|(id, _)| Bound::Tenant(id));
         let lent = self.catalog.namespaces().filter(|(_, it)| it.mounted.owner.is_some());
         let all = tenants.chain(lent.map(|(number, _)| Bound::LentDisk(number)));
-        all.chain([Bound::Nodes, Bound::NodesInService, Bound::Records]).filter_map(|bound| {
-            Some((bound, self.held(bound).less(self.most(bound)))).filter(|&(_, excess)| excess != Room::NONE)
-        })
+        all.chain([Bound::Nodes, Bound::NodesInService, Bound::Records])
+            .filter_map(|bound| Some((bound, self.excess(bound))).filter(|&(_, excess)| excess != Room::NONE))
     }
 }

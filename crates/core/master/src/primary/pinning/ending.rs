@@ -35,6 +35,8 @@ pub(super) struct Search {
     steps_left: usize,
     /// What each tenant's pins have brought to the nodes from lent disks, since those last had room for all.
     moved: BTreeMap<TenantId, Room>,
+    /// The bytes by which keeps held the nodes past their bound when this primary began. It can't tell who moved them there.
+    standing: Option<u64>,
     /// When a put last found no room beside the pins, unless some have ended since.
     asked: Option<Time>,
     yields_until: Time,
@@ -67,9 +69,7 @@ pub(super) fn due(
     // A bound that only kept objects pass has to wait for them, and must not hold up the others.
     let bounds = Bounds::of(catalog, cx.config.max_records, departed);
     let bounds = if cx.now < search.yields_until { bounds } else { bounds.awaiting_disks() };
-    if !search.moved.is_empty() && bounds.excesses().all(|(bound, _)| bound != Bound::Nodes) {
-        search.moved.clear();
-    }
+    search.review_moves(catalog, bounds.excess(Bound::Nodes));
     search.steps_left = STEPS_PER_ROUND;
     let each = bounds.excesses().map(|(bound, excess)| search.past_bound(catalog, bound, excess, &being_renewed));
     let ended = { each }.find(|ended| !ended.is_empty());
@@ -98,6 +98,15 @@ impl Search {
         now < self.yields_until
     }
 
+    fn review_moves(&mut self, catalog: &Catalog, excess: Room) {
+        if excess == Room::NONE {
+            (self.moved, self.standing) = (BTreeMap::new(), Some(0));
+        } else {
+            let kept = catalog.pins().tenants().map(|(tenant, _)| catalog.pins().kept_bytes(tenant)).sum();
+            self.standing = Some(self.standing.unwrap_or(u64::MAX).min(excess.bytes).min(kept));
+        }
+    }
+
     /// A copy of a pinned object has gone.
     pub fn removed(&mut self, catalog: &Catalog, Removal { namespace, record, heir, .. }: &Removal) {
         let was_lent = catalog.get_namespace(*namespace).is_some_and(|it| it.mounted.owner.is_some());
@@ -118,6 +127,7 @@ impl Search {
         being_renewed: impl Fn(Name) -> bool,
     ) -> Vec<Name> {
         let (pins, mut ended) = (catalog.pins(), Vec::new());
+        excess.bytes -= self.standing.filter(|_| bound == Bound::Nodes).unwrap_or(0);
         let tenants = match bound {
             Bound::Tenant(only) => vec![only],
             Bound::LentDisk(number) => Vec::from_iter(catalog.namespace(number).mounted.owner),
