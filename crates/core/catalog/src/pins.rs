@@ -342,9 +342,9 @@ impl Catalog {
             let (copy, home) = (Pinned::of(self.record(slot)), self.namespace_of(slot));
             let step = if is_pinned { u64::saturating_add } else { u64::saturating_sub };
             self.namespace_mut(home).usage.pinned.count(copy, step);
-            if self.has_extra_copies(self.record(slot)) {
-                self.count_pinned_extra(&{ *self.record(slot) });
-            }
+        }
+        if let Some(&record) = self.holder(name).filter(|record| self.has_extra_copies(record)) {
+            self.count_pinned_extra(&record);
         }
     }
 

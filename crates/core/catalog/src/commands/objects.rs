@@ -177,6 +177,7 @@ impl Catalog {
         if let Some(earlier) = earlier {
             self.remove(earlier, Cause::Surplus, Some(slot), changes);
         }
+        self.count_new_copy(slot);
         self.count_extra(&{ *self.record(slot) });
         Some(())
     }

@@ -1,4 +1,7 @@
-//! The copies of pinned objects beyond those that were asked for. The newest count as such.
+//! The copies of pinned objects beyond those that were asked for. The latest to come count as such.
+//!
+//! No record says which came first, so that is a guess for copies that were there before the pin or the snapshot. It may so differ
+//! between masters, and no command depends on it.
 
 use std::collections::BTreeMap;
 
@@ -10,8 +13,25 @@ use crate::{Catalog, NamespaceNumber, Record, Slot, TenantNumber};
 
 #[derive(Debug, Default)]
 pub(super) struct Extra {
-    by_object: BTreeMap<(TenantNumber, KeyDigest), Vec<(NamespaceNumber, Pinned)>>,
+    by_object: BTreeMap<(TenantNumber, KeyDigest), Vec<ExtraCopy>>,
     by_disk: FxHashMap<NamespaceNumber, Pinned>,
+    guessed: Pinned,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct ExtraCopy {
+    disk: NamespaceNumber,
+    holds: Pinned,
+    is_guess: bool,
+}
+
+impl Extra {
+    fn count(&mut self, copies: &[ExtraCopy], step: fn(u64, u64) -> u64) {
+        for copy in copies {
+            self.by_disk.entry(copy.disk).or_default().count(copy.holds, step);
+            self.guessed.count(if copy.is_guess { copy.holds } else { Pinned::default() }, step);
+        }
+    }
 }
 
 impl Catalog {
@@ -20,23 +40,46 @@ impl Catalog {
         self.pins.extra.by_disk.get(&disk).copied().unwrap_or_default()
     }
 
-    /// One object's copies, with any extra ones last.
-    pub fn oldest_first(&self, copies: impl Iterator<Item = Slot>) -> Few<Slot> {
-        let mut copies = Few::from_iter(copies);
-        copies.sort_unstable_by_key(|&slot| (self.record(slot).generation, self.namespace_of(slot)));
+    /// How much of that may be counted on the wrong disks, over all of them.
+    pub fn pinned_extra_by_guess(&self) -> Pinned {
+        self.pins.extra.guessed
+    }
+
+    fn as_extra(&self, slot: Slot) -> Option<ExtraCopy> {
+        let known = self.pins.extra.by_object.get(&(self.record(slot).tenant, self.record(slot).key))?;
+        known.iter().copied().find(|copy| copy.disk == self.namespace_of(slot))
+    }
+
+    /// One object's copies, with any extra ones last. Failing better knowledge, those are the lent ones.
+    pub fn asked_first(&self, copies: impl Iterator<Item = Slot>) -> Few<Slot> {
+        let (mut copies, is_lent) = (Few::from_iter(copies), |disk| self.namespace(disk).mounted.owner.is_some());
+        copies.sort_by_key(|&slot| (self.as_extra(slot).is_some(), is_lent(self.namespace_of(slot))));
         copies
     }
 
-    /// Call when the object of this record has gained or lost an extra copy, or its pin.
+    /// Call when the object of this record has lost a copy, or has gained or lost its pin.
     pub(crate) fn count_pinned_extra(&mut self, record: &Record) {
+        self.choose_extra(record, None);
+    }
+
+    /// Call first when an object has gained this copy.
+    pub(crate) fn count_new_copy(&mut self, slot: Slot) {
+        self.choose_extra(&{ *self.record(slot) }, Some(slot));
+    }
+
+    fn choose_extra(&mut self, record: &Record, new: Option<Slot>) {
         let pinned = self.copies_in(record.tenant, record.key).filter(|&slot| self.record(slot).is_pinned());
-        let new = self.oldest_first(pinned).into_iter().skip(record.copies_asked());
-        let new = Vec::from_iter(new.map(|slot| (self.namespace_of(slot), Pinned::of(self.record(slot)))));
-        let (Extra { by_object, by_disk }, object) = (&mut self.pins.extra, (record.tenant, record.key));
-        for (disk, copy) in by_object.remove(&object).unwrap_or_default() {
-            by_disk.entry(disk).or_default().count(copy, |sum, less| sum - less);
-        }
-        new.iter().for_each(|&(disk, copy)| by_disk.entry(disk).or_default().count(copy, |sum, more| sum + more));
-        by_object.extend((!new.is_empty()).then_some((object, new)));
+        let mut copies = self.asked_first(pinned);
+        copies.sort_by_key(|&slot| (self.as_extra(slot).is_some(), Some(slot) == new));
+        let chosen = Vec::from_iter(copies.into_iter().skip(record.copies_asked()).map(|slot| ExtraCopy {
+            disk: self.namespace_of(slot),
+            holds: Pinned::of(self.record(slot)),
+            is_guess: self.as_extra(slot).map_or(Some(slot) != new, |known| known.is_guess),
+        }));
+        let (extra, object) = (&mut self.pins.extra, (record.tenant, record.key));
+        let earlier = extra.by_object.remove(&object).unwrap_or_default();
+        extra.count(&earlier, |sum, less| sum - less);
+        extra.count(&chosen, |sum, more| sum + more);
+        extra.by_object.extend((!chosen.is_empty()).then_some((object, chosen)));
     }
 }

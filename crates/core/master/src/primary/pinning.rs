@@ -160,9 +160,7 @@ impl Pins {
     }
 
     pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) {
-        if removal.record.is_pinned() {
-            self.search.removed(catalog, removal);
-        }
+        self.search.removed(catalog, removal);
     }
 
     /// Call with each answer to a reserve. A save with `pin` is told that a key exists only once the log has the pins up to there.

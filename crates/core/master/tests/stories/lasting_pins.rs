@@ -48,12 +48,33 @@ fn spares_of_pinned_objects_end_no_pin_on_a_lent_disk() {
     stage.lend();
     pin(&mut stage, CLIENT, 200..210, Some(LENT.into()));
     stage.node(0).load.send = used(200);
-    for first in (0..100).step_by(4) {
+    for first in (0..25).rev().map(|at| 4 * at) {
         stage.node(0).most_read = (first..first + 4).map(|key| (key, 100)).collect();
-        stage.pass_ms(if first == 0 { 3000 } else { 400 });
+        stage.pass_ms(if first == 96 { 3000 } else { 400 });
     }
     assert!(stage.namespace(LENT).objects > 50, "{}", stage.namespace(LENT).objects);
     assert_eq!(stage.pinned_bytes(), 110 * 4096);
+    stage.master.snapshot_now();
+    stage.pass_ms(100);
+    stage.restart();
+    stage.pass_ms(1000);
+    assert_eq!(stage.pinned_bytes(), 110 * 4096);
+}
+
+/// B1119.
+#[test]
+fn spares_of_a_lenders_pinned_objects_end_no_pin_on_the_nodes() {
+    let mut stage = Stage::with_nodes(1);
+    pin(&mut stage, CLIENT, 0..16, None);
+    stage.lend();
+    for key in 100..200 {
+        let put = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &put);
+    }
+    pin(&mut stage, CLIENT, 200..204, Some(LENT.into()));
+    (stage.node(LENT).most_read, stage.node(LENT).load.send) = ((200..204).map(|key| (key, 100)).collect(), used(200));
+    stage.pass_ms(3000);
+    assert_eq!((stage.namespace(0).objects, stage.pinned_bytes()), (20, 20 * 4096));
 }
 
 /// B1119.

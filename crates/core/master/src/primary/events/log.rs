@@ -1,6 +1,6 @@
 //! What the log has changed, and the requests that waited until a majority confirmed that this master leads.
 
-use kvkeep_catalog::{Change, Move, NamespaceNumber, Removal, Verdict};
+use kvkeep_catalog::{Change, Move, Name, NamespaceNumber, Removal, Verdict};
 use kvkeep_consensus::ReadTicket;
 use kvkeep_protocol::{
     mount::NodeOrder,
@@ -71,11 +71,14 @@ impl Primary {
     }
 
     fn removed(&mut self, cx: &mut Context, removal: &Removal) {
+        let name = Name { tenant: cx.catalog.tenant(removal.record.tenant).id, key: removal.record.key };
+        if removal.record.is_pinned() && !self.evictions.is_spare(name, removal.namespace) {
+            self.pins.removed(cx.catalog, removal);
+        }
         let freed_early = self.evictions.removed(cx.catalog, removal) && probe::broken(Guard::FreeAfterCommit);
         if !freed_early {
             self.namespaces.free_record(removal);
         }
-        self.pins.removed(cx.catalog, removal);
         self.copies.removed(cx.catalog, &mut self.evictions, removal);
     }
 

@@ -123,7 +123,7 @@ impl Charges {
 
     /// Of these copies of one object. One that is missing counts too, since it will be made again.
     pub fn of_stored(catalog: &Catalog, copies: impl Iterator<Item = Slot>) -> Self {
-        let mut copies = catalog.oldest_first(copies).into_iter().peekable();
+        let mut copies = catalog.asked_first(copies).into_iter().peekable();
         let Some(record) = copies.peek().map(|&slot| catalog.record(slot)) else { return Self::default() };
         let homes =
             copies.map(|slot| Some(catalog.namespace_of(slot))).chain(iter::repeat(None)).take(record.copies_asked());
@@ -274,7 +274,11 @@ impl<'a> Bounds<'a> {
     }
 
     pub fn excess(&self, bound: Bound) -> Room {
-        self.held(bound).less(self.most(bound))
+        let may_be_elsewhere = match bound {
+            Bound::LentDisk(_) | Bound::Nodes => Room::held(self.catalog.pinned_extra_by_guess()),
+            _ => Room::NONE,
+        };
+        self.held(bound).less(self.most(bound)).less(may_be_elsewhere)
     }
 
     /// The bounds that are passed, and by how much. That happens when one shrinks, or when copies move.

@@ -107,13 +107,10 @@ impl Search {
         }
     }
 
-    /// A copy of a pinned object has gone.
+    /// A copy of a pinned object has gone, and was no spare.
     pub fn removed(&mut self, catalog: &Catalog, Removal { namespace, record, heir, .. }: &Removal) {
         let was_lent = catalog.get_namespace(*namespace).is_some_and(|it| it.mounted.owner.is_some());
-        let older = catalog
-            .copies_in(record.tenant, record.key)
-            .filter(|&it| catalog.record(it).generation < record.generation);
-        if was_lent && heir.is_some() && older.count() < record.copies_asked() {
+        if was_lent && heir.is_some() {
             let moved = self.moved.entry(catalog.tenant(record.tenant).id).or_default();
             *moved = moved.plus(Room { bytes: record.footprint(), records: 1 });
         }

@@ -171,7 +171,7 @@ impl Pins {
                 needed.0.values_mut().for_each(|room| *room = Room::NONE);
             }
             if in_log.is_none() && !is_kept(catalog, name) {
-                let asked = catalog.oldest_first(copies.iter().copied()).into_iter().take(record.copies_asked());
+                let asked = catalog.asked_first(copies.iter().copied()).into_iter().take(record.copies_asked());
                 let bytes = if record.is_pinned() { 0 } else { record.footprint() };
                 needed.add_node_disks(catalog, bytes, asked.map(|slot| catalog.namespace_of(slot)));
             }
