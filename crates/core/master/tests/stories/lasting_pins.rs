@@ -179,3 +179,18 @@ fn a_disk_that_has_been_replaced_makes_no_room_for_keeps_and_takes_none() {
     assert_eq!(u64::from(stage.keep(100..200)), 48 - 30 + lost);
     assert_eq!(stage.master.status().tenants[0].keep_limit, 48 * 4096);
 }
+
+/// B1604.
+#[test]
+fn a_keep_that_a_small_rack_has_no_room_for_is_declined_and_not_put_in_one_rack() {
+    let mut stage = Stage::with_nodes(10);
+    for node in 0..10 {
+        stage.node(node).mount.rack = Some((node / 9).to_string());
+        stage.restart_node(node.into());
+    }
+    for key in 0..70 {
+        let put = Reserve { copies: 2, will_keep: true, ..stage.wanted(key, SMALL) };
+        assert!(stage.save(CLIENT, &put).iter().any(|grant| grant.namespace == 9.into()), "{key}");
+        assert_eq!(stage.keep(key..key + 1) == 1, key < 48);
+    }
+}

@@ -108,12 +108,14 @@ impl<'a> Search<'a> {
 
     /// A patient put waits for one that is opening, as after a failover. Lent disks count only where there are no nodes.
     fn is_another_rack_open(&self) -> bool {
-        let search = Search { reachability: self.reachability.filter(|_| self.need.writer.is_some()), ..*self };
+        // A rack with no room for keeps is still open, or they would be confirmed with all copies in one.
+        let need = &Need { may_hold: None, ..*self.need };
+        let search = Search { need, reachability: self.reachability.filter(|_| self.need.writer.is_some()), ..*self };
         let is_awaited = |disk| {
             self.need.writer.is_some()
                 && self.is_patient
                 && matches!(self.namespaces[disk].visibility(), Visibility::Soon)
-                && self.allows(disk)
+                && search.allows(disk)
         };
         let suits = |disk| self.is_in_another_rack(self.mounted(disk)) && (search.is_welcome(disk) || is_awaited(disk));
         let is_taken = |mounted: &Mounted| mounted.rack().is_some() && !self.is_in_another_rack(mounted);
