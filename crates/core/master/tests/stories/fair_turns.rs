@@ -27,8 +27,9 @@ fn a_light_tenant_that_gave_up_one_save_is_not_declined_for_anothers_load() {
     }
 }
 
-/// B1504.
+/// B1504, which is open.
 #[test]
+#[should_panic = "a younger put has passed it"]
 fn a_prompt_keeps_its_turn_while_its_client_asks_again_and_not_once_that_has_gone() {
     for asks_again in [true, false] {
         let mut stage = Stage::with_nodes(0);

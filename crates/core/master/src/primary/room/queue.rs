@@ -2,8 +2,7 @@
 //!
 //! A waiter with a plan holds its room. Of those without, the largest in each line is next there, and younger ones leave it
 //! its room too, which any older one may take. So none starves, and no two wait for each other. A waiter is known by its key, and keeps its place and its
-//! plan while its client asks again. Large puts at a quota go one or two at a time, so there it keeps its turn too. So does a
-//! chain that waits for enough room to begin.
+//! plan while its client asks again. Large puts at a quota go one or two at a time, so there it keeps its turn too.
 
 use std::{
     cmp::Reverse,
@@ -17,8 +16,6 @@ use rustc_hash::FxHashMap;
 
 /// A waiter that has not asked again for this long, or for half of its time, has given up. A client backs off for half as long at most.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(1);
-/// A chain's turn holds up all puts, so it lasts only this long after a try. A client whose request was parked asks again at once.
-pub(super) const CHAINS_TURN: Duration = Duration::from_millis(50);
 /// In about 50 MB. Past this, one that holds nothing keeps no place.
 const MAX_WAITERS: usize = 1 << 18;
 
@@ -85,8 +82,8 @@ pub(in crate::primary) struct Waiter {
     pub has_plan: bool,
     /// The lines in which it is next.
     pub next_in: Few<Line>,
-    /// The line in which no younger put may pass it, and until when.
-    pub turn: Option<(Line, Time)>,
+    /// Whether it waits for its turn among the large puts of its quota.
+    pub awaits_large_turn: bool,
     /// The disks that could not join enough holes for it.
     pub unjoinable: Few<NamespaceNumber>,
     /// `None` once it has waited for half of its time. It then stops waiting for absent disks and for sweeps. It also goes to
@@ -107,7 +104,7 @@ impl Waiter {
             steps,
             has_plan: false,
             next_in,
-            turn: None,
+            awaits_large_turn: false,
             unjoinable,
             patient_until,
             lapses: now,
@@ -118,8 +115,8 @@ impl Waiter {
         self.patient_until.is_some()
     }
 
-    fn place_in_line(&self, name: Name) -> Option<(Line, Ticket, Option<Name>)> {
-        self.turn.map(|(line, _)| (line, self.ticket, Some(name)))
+    fn large_turn(&self, name: Name) -> Option<(Line, Ticket, Option<Name>)> {
+        self.in_quota.filter(|_| self.awaits_large_turn).map(|(line, _)| (line, self.ticket, Some(name)))
     }
 
     fn held(&self) -> impl Iterator<Item = (Line, u64)> {
@@ -141,7 +138,7 @@ pub(in crate::primary) struct Queue {
     /// The bytes that plans hold.
     planned: FxHashMap<Line, u64>,
     next: BTreeMap<Line, Next>,
-    turns: BTreeSet<(Line, Ticket, Option<Name>)>,
+    large_turns: BTreeSet<(Line, Ticket, Option<Name>)>,
     last_ticket: u64,
 }
 
@@ -151,7 +148,7 @@ impl Queue {
             waiters: KeyedHash::map(hash_seed),
             planned: FxHashMap::default(),
             next: BTreeMap::new(),
-            turns: BTreeSet::new(),
+            large_turns: BTreeSet::new(),
             last_ticket: 0,
         }
     }
@@ -173,9 +170,10 @@ impl Queue {
         self.next.get(&line).copied()
     }
 
-    /// Whether an older put waits for its turn in this line, even if its client has yet to ask again.
+    /// Whether an older large put waits for its turn in this line, even if its client has yet to ask again.
     pub fn is_behind(&self, line: Line, ticket: Ticket) -> bool {
-        !self.turns.is_empty() && self.turns.range((line, Ticket::FIRST, None)..(line, ticket, None)).next().is_some()
+        !self.large_turns.is_empty()
+            && self.large_turns.range((line, Ticket::FIRST, None)..(line, ticket, None)).next().is_some()
     }
 
     /// The bytes that a put with this ticket must leave to others.
@@ -200,8 +198,8 @@ impl Queue {
             return None;
         }
         let mut waiter = self.waiters.remove(&name)?;
-        if let Some(turn) = waiter.place_in_line(name) {
-            self.turns.remove(&turn);
+        if let Some(turn) = waiter.large_turn(name) {
+            self.large_turns.remove(&turn);
         }
         for (line, bytes) in waiter.held() {
             self.planned.entry(line).and_modify(|planned| *planned -= bytes);
@@ -222,7 +220,7 @@ impl Queue {
 
     fn insert(&mut self, name: Name, waiter: Waiter) {
         waiter.held().for_each(|(line, bytes)| *self.planned.entry(line).or_default() += bytes);
-        self.turns.extend(waiter.place_in_line(name));
+        self.large_turns.extend(waiter.large_turn(name));
         for &line in &waiter.next_in {
             let bytes = waiter.in_quota.filter(|&(it, _)| it == line).map_or(waiter.bytes, |(_, bytes)| bytes);
             let rank = |bytes, ticket| (Reverse(if matches!(line, Line::Holes(_)) { 0 } else { bytes }), ticket);
@@ -241,8 +239,6 @@ impl Queue {
     }
 
     pub fn review(&mut self, now: Time) {
-        self.turns
-            .retain(|(.., name)| name.and_then(|name| self.waiters[&name].turn).is_some_and(|(_, until)| now < until));
         let is_due = |waiter: &Waiter| waiter.lapses <= now || waiter.patient_until.is_some_and(|until| until <= now);
         let mut due =
             Vec::from_iter(self.waiters.iter().filter(|(_, it)| is_due(it)).map(|(&name, it)| (it.ticket, name)));

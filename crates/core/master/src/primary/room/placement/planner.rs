@@ -9,7 +9,7 @@ use std::time::Duration;
 use kvkeep_catalog::NamespaceNumber;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    Few, Time,
+    Few,
     objects::{NoRoom, Reserved},
     probe::{self, Guard},
 };
@@ -27,7 +27,7 @@ use crate::{
     primary::room::{
         eviction::{Amount, Charge, Effort, Evictions},
         parked::Wait,
-        queue::{CHAINS_TURN, Line, Step, Ticket, Waiter},
+        queue::{Line, Step, Ticket, Waiter},
     },
     ranking::Scope,
 };
@@ -84,18 +84,15 @@ impl Placement {
         waiter.in_quota = put.charge.in_quota();
         waiter.has_plan &= waiter.steps.len() == put.copies;
         let victims = evictions.begin_plan();
-        waiter.turn = None;
         let placed = self.place(cx, namespaces, evictions, put, &mut waiter, has_waited);
         if evictions.begin_plan() != victims && !matches!(placed, Ok(_) | Err(Unplaced::Waits(Wait::Room))) {
             probe::reached("master: a put with no plan evicted");
         }
-        if let Err(Unplaced::Waits(
-            Wait::Turn(line @ Line::LargeInQuota(_)) | Wait::Policy(line @ Line::LargeInQuota(_)),
-        )) = placed
-            && !waiter.has_plan
-        {
-            waiter.turn = Some((line, Time(Duration::MAX)));
-        }
+        waiter.awaits_large_turn = !waiter.has_plan
+            && matches!(
+                placed,
+                Err(Unplaced::Waits(Wait::Turn(Line::LargeInQuota(_)) | Wait::Policy(Line::LargeInQuota(_))))
+            );
         if matches!(placed, Err(Unplaced::Waits(_) | Unplaced::Answer(Reserved::Later))) {
             self.queue.keep(cx.now, name, waiter, put.time_left);
         }
@@ -125,10 +122,7 @@ impl Placement {
         }
         self.wait_for_turn(cx, evictions, put, waiter, homes[0])?;
         if has_waited && !waiter.has_plan && waiter.is_patient() {
-            self.admit_chain(cx, namespaces, evictions, put, homes[0]).map_err(|line| {
-                waiter.turn = Some((line, cx.now + CHAINS_TURN));
-                Wait::Turn(line)
-            })?;
+            self.admit_chain(cx, namespaces, evictions, put, homes[0])?;
         }
         let follows = put.position == Position::Follows;
         if is_free && !follows && evictions.fits_quota(cx.catalog, put.charge, self.quota_held(waiter)) {
@@ -205,7 +199,6 @@ impl Placement {
 
     /// Once puts have to wait, a chain begins only when the allowance has room for all of it, or is half free. If each took the
     /// little that had just come free, the cache would fill with half-saved chains, which can't be evicted.
-    /// Gives the line in which it must wait.
     fn admit_chain(
         &mut self,
         cx: &Context,
@@ -213,7 +206,7 @@ impl Placement {
         evictions: &Evictions,
         put: &Put,
         home: NamespaceNumber,
-    ) -> Result<(), Line> {
+    ) -> Result<(), Wait> {
         let Position::Leads(rest @ 1..) = put.position else { return Ok(()) };
         let bytes = (put.need.bytes + rest) * put.copies as u64;
         let admits = |allowed: u64, under_way: u64| under_way + bytes.min(allowed / 2) <= allowed;
@@ -224,7 +217,7 @@ impl Placement {
             let under_way =
                 self.stalls.counted(cx.now, line, quota, evictions.reserved_in(line) + self.queue.planned(line));
             if !admits(allowance(quota), under_way) {
-                return Err(line);
+                return Err(Wait::Turn(line));
             }
         }
         let pool = self.pools.beside(home);
@@ -239,7 +232,7 @@ impl Placement {
             allowed += allowance(capacity);
             under_way += self.stalls.counted(cx.now, line, capacity, held).min(allowance(capacity));
         }
-        if admits(allowed, under_way) { Ok(()) } else { Err(self.pools.line(home)) }
+        if admits(allowed, under_way) { Ok(()) } else { Err(Wait::Turn(self.pools.line(home))) }
     }
 
     /// The part of its quota that the put must leave to others. One with a plan has made its own room.
