@@ -6,7 +6,7 @@
 
 **Cause.** A worker's server took seven eighths of the process's descriptors, as a node's does.
 
-**Fix.** It takes at most a quarter, and its client half. When it is crowded, the longest idle session makes way, and any that is idle for 20 s is closed.
+**Fix.** Unless it [lends a disk](b1610-lender-turned-readers-away.md), it takes at most a quarter, and its client half. When it is crowded, the longest idle session makes way, and any that is idle for 20 s is closed.
 
 **Test.** `test_idle_readers_leave_a_worker_its_descriptors`, which failed before the fix.
 

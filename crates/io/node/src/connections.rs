@@ -37,7 +37,7 @@ const MAX_CONNECTIONS: usize = 65_536;
 const UNSORTED: usize = 16;
 /// Near the limit of connections, a session that has been idle this long makes room for others.
 const IDLE_WHEN_CROWDED: Duration = Duration::from_secs(10);
-/// A worker's server has this part of the process's descriptors. Its client has half, and the rest are the worker's own.
+/// A server of only a local cache has this part of its worker's descriptors. The client has half, and the rest are the worker's own.
 const WORKERS_PART: usize = 4;
 /// A worker's server closes a session that has been idle this long, however few it has. A reader does so only at its next referral.
 const IDLE_IN_WORKER: Duration = Duration::from_secs(20);
@@ -56,8 +56,8 @@ pub(crate) struct Connections {
 impl Connections {
     pub fn new(shared: Arc<Shared>) -> Self {
         let (descriptors, is_in_worker) = (open_file_limit(), matches!(shared.endpoint.role(), Role::Tenant(_)));
-        // A node keeps the rest for its disks, master links and copies.
-        let share = if is_in_worker {
+        // A peer's reader can fall back on the node. A disk's reader has nowhere else to go.
+        let share = if shared.volumes.places() == 0 {
             descriptors / WORKERS_PART
         } else {
             descriptors.saturating_sub((descriptors / 8).max(32))
@@ -70,10 +70,12 @@ impl Connections {
         self.count.load(Relaxed)
     }
 
-    /// Whether a worker's idle sessions must make way for this connection. They keep only half of the server's share, and none of
-    /// the process's last quarter. The kernel gives out the lowest free descriptor, so its number shows that those below are taken.
+    /// Whether a worker's idle sessions must make way for this connection. They keep only an eighth of the descriptors, and none of
+    /// the last quarter. The kernel gives out the lowest free descriptor, so its number shows that those below are taken.
     fn is_worker_crowded(&self, socket: &TcpStream) -> bool {
-        self.is_in_worker && (self.count() >= self.limit / 2 || socket.as_raw_fd() as usize >= self.descriptors / 4 * 3)
+        self.is_in_worker
+            && (self.count() >= self.descriptors / WORKERS_PART / 2
+                || socket.as_raw_fd() as usize >= self.descriptors / 4 * 3)
     }
 
     fn close_longest_idle(&self) {
