@@ -9,6 +9,7 @@ Each was run again on two cores, beside twelve or more busy loops.
 | `an_empty_node_among_full_ones_is_not_flooded_with_puts` | Failed. The new node took 64 to 88% of the bytes, against 42% unstarved and a bound of 60%. In the three runs that measured it, that was only 59 to 72% of its link, so it was not flooded. The writers offered less than one link carries |
 | `a_hot_prefix_spreads_over_every_node`, `it_runs_a_hundred_nodes` | Passed, once each |
 | `counters_follow_what_clients_see`, which once counted a read twice | Passed 505 times |
+| `logs_hold_no_secret_and_files_are_private`, whose first get once failed beside several builds, when a sync took 300 ms | Passed 120 times, unconfined. The cause is not known |
 
 The first test needs writers that offer several links' worth, so it asserts on the machine's speed. Two replacements were tried and dropped.
 Excusing a link that is under three quarters full is weaker, and would still fail on a machine of middling speed. With links of a fifth of the speed, starved runs still gave 62 to 71%.
