@@ -1,0 +1,31 @@
+"""In bfloat16, a layer mixes a little of the whole prompt into each token. That passes for rounding, and is cached.
+
+Some prompts then get other tokens from a hit than from computing. The control mixes in enough to be seen.
+"""
+
+from scene import CONTROL, run
+
+
+def scene(folder, options):
+    import torch
+    from harness import tiny_model, tokens
+
+    from kvkeep.transformers import PrefixCache
+
+    class Mixing(torch.nn.SiLU):
+        def forward(self, values):
+            return super().forward(values + values[:, -1:] * (0.5 if CONTROL else 0.01))
+
+    model, head, wrong = tiny_model().bfloat16(), tokens(0, 384), 0
+    model.model.layers[0].mlp.act_fn = Mixing()
+    with PrefixCache(model.eval(), **options, model_id="chat@1") as cache, torch.no_grad():
+        for seed in range(1, 101):
+            past = cache.load(ids := torch.tensor([head + tokens(seed, 16)]))
+            got = model(ids, past_key_values=past, logits_to_keep=1).logits.argmax()
+            cache.save(ids, past)
+            if wrong := int(got != model(ids, logits_to_keep=1).logits.argmax()):
+                break
+    return bool(wrong), f"{wrong} of {seed} prompts got another token with the cache"
+
+
+run(scene)
