@@ -10,4 +10,4 @@
 
 **Test.** `a_drain_moves_a_shared_heads_copy_unless_no_second_rack_is_left`.
 
-**Cost.** A spare that adds a rack is moved too.
+**Cost.** The drain copies those heads too.

@@ -88,12 +88,16 @@ impl Found {
         count_racks(self.lasting.iter().map(|&disk| &catalog.namespace(disk).mounted))
     }
 
-    /// Whether a draining copy is all that gives a sole one its second rack, and a disk outside the first can take it, or soon may.
+    /// Whether a draining copy, and no spare, is all that gives a sole one its second rack, and a disk outside the first can take it, or soon may.
     pub fn drains_second_rack(&self, cx: &Context, parts: &mut Parts, name: Name) -> bool {
         let catalog = cx.catalog;
         let (Some(&leaving), Some(&first)) = (self.draining.first(), self.lasting.first()) else { return false };
         let is_elsewhere = |disk: &Mounted| disk.failure_domain() != catalog.namespace(first).mounted.failure_domain();
-        let adds_rack = |slot: &Slot| is_elsewhere(disk_of(catalog, *slot)) && !parts.evictions.is_victim(*slot);
+        let adds_rack = |slot: &Slot| {
+            is_elsewhere(disk_of(catalog, *slot))
+                && !parts.evictions.is_victim(*slot)
+                && !parts.evictions.is_spare(name, catalog.namespace_of(*slot))
+        };
         let may_open = |(number, namespace): (_, &Namespace)| {
             let disk = &catalog.namespace(number).mounted;
             let takes_copies = disk.owner.is_none() && !disk.is_witness_only() && !disk.is_dormant() && !disk.draining;

@@ -308,7 +308,7 @@ impl Evictions {
             }));
         }
         self.unproposed.clear();
-        self.surplus.end_batch(cx);
+        self.surplus.end_batch(cx, namespaces);
     }
 
     pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces) {

@@ -92,3 +92,12 @@ fn objects_whose_lent_copy_was_evicted_are_reported_until_there_is_room_to_repai
     assert_eq!((with_copies(&mut stage, 0..300, 1), problems(&stage)), (0, Vec::new()));
     assert!(with_copies(&mut stage, 0..300, 2) > 0);
 }
+
+#[test]
+fn a_nodes_spare_is_not_dropped_for_a_lender_that_has_just_left() {
+    let mut stage = lender_with_spares(false);
+    stop(&mut stage, 0);
+    stage.pass_ms(1500);
+    (100..190).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.hits(0..190) as u64 + evicted(&stage), 110);
+}

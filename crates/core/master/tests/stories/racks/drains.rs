@@ -21,3 +21,19 @@ fn a_drain_moves_a_shared_heads_copy_unless_no_second_rack_is_left() {
         }
     }
 }
+
+#[test]
+fn a_drain_drops_a_spare_in_a_second_rack() {
+    let mut stage = fleet(&even(3, 3), ROOMY);
+    let put = Reserve { avoid: vec![1.into(), 2.into()], ..stage.wanted(0, SMALL) };
+    stage.save(CLIENT, &put);
+    (stage.node(0).most_read, stage.node(0).load.send) = (vec![(0, 100)], used(200));
+    while spread(&mut stage, 0) == (1, 1) {
+        stage.pass_ms(10);
+    }
+    stage.node(0).most_read.clear();
+    let spare = disks_of(&mut stage, 0).into_iter().find(|&disk| disk != 0.into()).unwrap();
+    stage.admin(AdminRequest::Drain { namespace: spare, on: true });
+    stage.pass_ms(3000);
+    assert_eq!(disks_of(&mut stage, 0), [0.into()]);
+}

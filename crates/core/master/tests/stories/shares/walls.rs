@@ -240,3 +240,30 @@ fn a_chain_that_outgrows_what_other_tenants_leave_it_is_declined_and_keeps_its_h
         assert_eq!((hits_as(&mut stage, BUSY, 10_000..12_000), stage.hits(0..350)), (saved, 350));
     }
 }
+
+#[test]
+fn a_drain_onto_a_full_small_host_evicts_the_tenant_that_fills_it() {
+    let mut stage = one_disk(5000, 1 << 16, |_| {});
+    (1..3u128).for_each(|disk| stage.add_disk(disk.into(), 500 * 4096, 1 << 16));
+    set_quota(&mut stage, 1500);
+    give_busy_a_quota(&mut stage, 4400);
+    for (client, keys) in [(CLIENT, 0..100), (BUSY, 1000..1800)] {
+        for key in keys {
+            let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+            save_patiently(&mut stage, client, &twice);
+        }
+    }
+    stage.admin(AdminRequest::Drain { namespace: 2.into(), on: true });
+    stage.pass_ms(20_000);
+    assert_eq!((stage.namespace(2).objects, stage.hits(0..100)), (0, 100));
+}
+
+#[test]
+fn large_objects_do_not_make_way_for_another_tenants_small_ones_in_a_full_index() {
+    let mut stage = one_disk(10_000, 500, |_| {});
+    set_quota(&mut stage, 5000);
+    give_busy_a_quota(&mut stage, 5000);
+    flood(&mut stage);
+    (0..200).for_each(|key| put_as(&mut stage, CLIENT, key, 10));
+    assert_eq!(stage.hits(0..200), 200);
+}

@@ -188,12 +188,19 @@ impl Shares {
         self.on_nodes(catalog, tenant).less(catalog.extra_of(tenant))
     }
 
-    /// Whether quotas divide the disks, and the tenant holds [`LEAST`] of its share of this one. A disk can be full long before
-    /// the others, as in a small rack that every second copy needs.
-    fn has_its_part_of(&self, catalog: &Catalog, tenant: TenantNumber, disk: NamespaceNumber) -> bool {
-        let of_disk = catalog.held_by_on(tenant, disk).bytes as f64 / catalog.namespace(disk).usage.bytes as f64;
-        let of_nodes = self.quota_on_nodes(catalog, tenant).unwrap_or(f64::MAX) / self.node_bytes as f64;
-        self.do_quotas_divide && of_disk > LEAST * of_nodes
+    /// What the tenant holds of this disk beyond such a `part` of its share there. A disk can be full
+    /// long before the others, as in a small rack that every second copy needs.
+    fn past_part_of(
+        &self,
+        catalog: &Catalog,
+        (disk, limit): (NamespaceNumber, Limit),
+        tenant: TenantNumber,
+        part: f64,
+    ) -> Option<u64> {
+        let of_nodes = self.quota_on_nodes(catalog, tenant)? / self.node_bytes as f64;
+        let (held, all) = (catalog.held_by_on(tenant, disk), catalog.namespace(disk).usage);
+        let (held, all) = if limit == Limit::Bytes { (held.bytes, all.bytes) } else { (held.extents, all.extents) };
+        held.checked_sub((all as f64 * of_nodes * part) as u64).filter(|&excess| excess > 0)
     }
 
     fn of(&self, catalog: &Catalog, tenant: TenantNumber, limit: Limit) -> Option<u64> {
@@ -269,19 +276,17 @@ impl Evictions {
         let writer = writer.and_then(|id| catalog.tenant_number(id)).filter(|&it| catalog.tenant(it).quota.is_some());
         writer.into_iter().for_each(|writer| self.shares.saw_save(writer));
         let limit = if short.bytes > 0 { Limit::Bytes } else { Limit::Slots };
-        if let Some(writer) = writer
-            && self.past_share(catalog, writer, limit).is_none()
-            && self.shares.has_its_part_of(catalog, writer, disk)
-        {
-            return OverShare {
-                scopes: [Scope::TenantOn(disk, writer)].into(),
-                has_writer: true,
-                is_writer_at_its_wall: false,
-            };
+        let mut over = self.furthest_over(catalog, limit).to_vec();
+        let is_any_over =
+            over.first().is_some_and(|&it| matches!(self.past_share(catalog, it, limit), Some(Excess::Over(_))));
+        if self.shares.do_quotas_divide && !is_any_over && writer.is_none_or(|it| !over.contains(&it)) {
+            let past = |tenant, part| self.shares.past_part_of(catalog, (disk, limit), tenant, part);
+            let furthest_here = || catalog.held_on(disk).filter_map(|(it, _)| Some((past(it, 1.0)?, it))).max();
+            let first = writer.filter(|&it| past(it, LEAST).is_some()).or_else(|| Some(furthest_here()?.1));
+            over.splice(..0, first);
         }
-        let over = self.furthest_over(catalog, limit);
         let writers_place = over.iter().position(|&tenant| Some(tenant) == writer);
-        let ahead = over.iter().copied().take(writers_place.map_or(usize::MAX, |place| place + 1));
+        let ahead = over.into_iter().take(writers_place.map_or(usize::MAX, |place| place + 1));
         let scopes = ahead.map(|it| Scope::TenantOn(disk, it)).collect();
         let is_at_its_wall = |it| {
             let (pins, held) = (catalog.pinned_by(it), self.shares.on_nodes(catalog, it));

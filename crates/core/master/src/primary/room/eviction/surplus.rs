@@ -9,6 +9,7 @@ use std::{
 };
 
 use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot};
+use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{KeyDigest, TenantId, probe};
 use kvkeep_space::spare_share;
 
@@ -33,6 +34,8 @@ pub(super) struct Surplus {
     /// The objects whose spares the standbys have yet to hear of.
     changed: BTreeSet<Name>,
     last_retold: Option<(Name, NamespaceNumber)>,
+    /// The disks that lookups leave out, as of this version of the namespaces. The log takes them for in service until their leases end.
+    hidden: (u64, BTreeSet<NamespaceNumber>),
     unbarred: Vec<(NamespaceNumber, CopyName)>,
     in_log: Barriers<Vec<(NamespaceNumber, CopyName)>>,
 }
@@ -80,7 +83,11 @@ impl Surplus {
         }
     }
 
-    pub(super) fn end_batch(&mut self, cx: &mut Context) {
+    pub(super) fn end_batch(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+        if self.hidden.0 != namespaces.version() {
+            let hidden = namespaces.iter().filter(|(_, it)| matches!(it.visibility(), Visibility::Hidden));
+            self.hidden = (namespaces.version(), hidden.map(|(number, _)| number).collect());
+        }
         if !self.unbarred.is_empty() {
             self.in_log.push(cx, mem::take(&mut self.unbarred));
         }
@@ -171,7 +178,7 @@ impl Evictions {
         if catalog.is_surplus(slot, stays) {
             return Some(Cause::Surplus);
         }
-        let original = homes().find(|&home| !self.is_spare(name, home))?;
+        let original = homes().find(|&home| !self.is_spare(name, home) && !self.surplus.hidden.1.contains(&home))?;
         let may_go = self.is_spare(name, catalog.namespace_of(slot)) && !record.is_pinned();
         may_go.then(|| Cause::MovedTo(catalog.namespace(original).mounted.id))
     }
