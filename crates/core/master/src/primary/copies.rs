@@ -507,7 +507,9 @@ impl Copies {
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
         if let Some(slot) = replaced {
             propose_drop(cx, slot, Cause::MovedTo(cx.catalog.namespace(home).mounted.id));
-        } else if let Some(slot) = draining_copy(cx.catalog, name).filter(|_| has_its_hosts(cx.catalog, name, home)) {
+        } else if let Some(slot) =
+            draining_copy(cx.catalog, name, home).filter(|_| has_its_hosts(cx.catalog, name, home))
+        {
             probe::reached("master: dropped a surplus copy");
             propose_drop(cx, slot, Cause::Surplus);
         }
@@ -527,7 +529,7 @@ impl Copies {
         let was_move = self.moved_keys.remove(&name);
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
-        if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name).is_none() {
+        if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name, room.home).is_none() {
             let bytes = cx.catalog.holder(name).map_or(0, |record| record.footprint());
             parts.evictions.made_spare(name, room.home, bytes);
         } else {
@@ -579,8 +581,10 @@ fn has_its_hosts(catalog: &Catalog, name: Name, new: NamespaceNumber) -> bool {
     catalog.holder(name).is_some_and(|record| count_hosts(catalog, homes.chain([new])) >= record.copies_asked())
 }
 
-fn draining_copy(catalog: &Catalog, name: Name) -> Option<Slot> {
-    catalog.copies(name).find(|&slot| disk_of(catalog, slot).draining)
+/// One in the rack of `near`, if there is one. Any other may still give the object a rack.
+fn draining_copy(catalog: &Catalog, name: Name, near: NamespaceNumber) -> Option<Slot> {
+    let draining = catalog.copies(name).filter(|&slot| disk_of(catalog, slot).draining);
+    draining.min_by_key(|&slot| disk_of(catalog, slot).rack() != catalog.namespace(near).mounted.rack())
 }
 
 fn propose_drop(cx: &mut Context, slot: Slot, cause: Cause) {

@@ -37,3 +37,23 @@ fn a_drain_drops_a_spare_in_a_second_rack() {
     stage.pass_ms(3000);
     assert_eq!(disks_of(&mut stage, 0), [0.into()]);
 }
+
+#[test]
+fn drains_of_both_copies_of_a_shared_head_leave_it_in_two_racks() {
+    for first in 0..2 {
+        let mut stage = fleet(&even(2, 4), ROOMY);
+        let key = converse(&mut stage, 0..10, 1, 1)[0].key(0);
+        let disks = disks_of(&mut stage, key);
+        (0..4).for_each(|node| stage.end_slow_copies(node));
+        for namespace in [disks[first], disks[1 - first]] {
+            stage.admin(AdminRequest::Drain { namespace, on: true });
+            stage.pass_ms(1000);
+        }
+        for node in (0..4).cycle().take(100) {
+            stage.end_slow_copies(node);
+            stage.pass_ms(100);
+        }
+        assert!(disks_of(&mut stage, key).iter().all(|disk| !disks.contains(disk)));
+        assert_eq!(spread(&mut stage, key), (2, 2));
+    }
+}
