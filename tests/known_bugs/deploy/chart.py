@@ -26,6 +26,7 @@ if os.getpid() != 1:
         ).returncode
     )
 os.environ.setdefault("KVKEEP_LOG", "off")
+from rig import main
 
 sys.path.insert(0, os.path.abspath("tests/deploy"))
 import conftest
