@@ -126,7 +126,7 @@ situations which call for different acts.
 
 ## Costs
 
-- A recovery that is stored and then never carried out stops the masters until the next `recover`, which empties the cache unless the same process still has the number.
+- A recovery that is stored and then never carried out stops the masters until the next `recover`, which [keeps the cache](bugs/b1004-repeated-order-empties-the-cache.md).
 - With one witness of two lost, and a master too, `recover` used to keep the objects hidden. It now refuses, or makes a new cluster.
 - If the witnesses changed in lost history and a master is absent, the only way on is a new cluster, even if that master is dead.
 - A cluster with no witnesses can go on from a minority only as a new cluster.

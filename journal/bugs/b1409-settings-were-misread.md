@@ -8,6 +8,6 @@
 
 **Fix.** A flag gets a number as it was written. Only if it refuses that text, as with `2e6` for a count, does it get the plain form. The node checks the conflict on the parsed values.
 
-**Test.** `a_label_that_looks_like_a_number_stays_as_it_was_written`, which failed before the fix.
+**Test.** `a_label_that_looks_like_a_number_stays_as_it_was_written`, which failed before the fix, and `a_switch_that_is_off_conflicts_with_nothing`.
 
 **Cost, and what is left.** A node with such a label changes its rack or host at the upgrade, to the one that was meant.

@@ -1,4 +1,4 @@
-# B815: an empty master takes the id of a cluster that was given up (open)
+# B815: an empty master takes the id of a cluster that was given up
 
 **Found by** the simulator, with plain 13105197 and `--packed --keeps --encrypt` 13302833, on the product's code of 30dff8f9.
 
@@ -9,8 +9,6 @@ If its leader has restarted too, there is no primary.
 it has no leader when it applies them, and takes the id in the log. That needs a log whose beginning no snapshot has replaced.
 It may also explain `--emptied` 641088, which was [put down to a late message](../seeds-after-the-five-rules.md#false-alarms).
 
-**What to do.** Empty that master's folder again.
+**Fix.** It takes the id as each message is handled. By reading, it could still take the old id from a snapshot that is installed just after its leader has gone.
 
-**A likely fix.** Take the id as each of the leader's messages is handled.
-
-**Script.** `tests/known_bugs/cluster/masters_story.py` runs `an_empty_master_whose_leader_dies_does_not_join_the_cluster_that_was_given_up`.
+**Test.** `an_empty_master_whose_leader_dies_does_not_join_the_cluster_that_was_given_up`.

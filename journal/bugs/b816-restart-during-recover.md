@@ -1,8 +1,15 @@
-# B816: a restart during `recover` calls for a second one
+# B816: a restart during `recover` called for a second one
 
-Open. The simulator [found it](../seeds-before-0.4.0.md) in one of 100,000 seeds with `--turn-back`.
+The simulator [found it](../seeds-before-0.4.0.md) in one of 100,000 seeds with `--turn-back`.
 
-The surviving masters restart between the forced election and its promotion. By reading, `note_order` keeps the marks that disks have shown only in memory until the promotion
-logs them. A disk that has stored the recovery then raises `history_lost`. Gets miss until a second `recover`, which drops what was saved since the first.
+**How it showed.** The surviving masters restarted between the forced election and its promotion. A disk that had stored the recovery then raised `history_lost`,
+and the second `recover` dropped what was saved since the first.
 
-No fix was tried. `tests/known_bugs/cluster/restart_during_recover.py` replays the seed, and should become a story, which other changes would not move.
+**Cause.** The marks that the disks had shown were only in memory until the promotion logged them.
+
+**Fix.** The order carries the entry that empties the cache, marks included, and the winner stores it with its membership. A primary's own recovery is stored in one write too.
+This also closes the case that [B750](b750-false-alarm-after-recover.md) left, in which the message with the marks was lost.
+
+**Test.** `a_recovery_forgives_what_a_disk_showed_to_the_master_that_lost_its_election_and_nothing_later` now also restarts both survivors at that moment.
+
+**Cost.** A disk that first speaks between the order and the promotion is no longer forgiven its lost mark.

@@ -8,8 +8,9 @@
 
 **Fix.** Both look their keys up again first, and read only if a key still holds the object that was located. The second half of a `get` still uses that call's own lookup.
 
-**Test.** `a_held_location_is_read_only_while_its_key_holds_that_object`. The simulator no longer excuses such a hit.
+**Test.** `a_held_location_is_read_only_while_its_key_holds_that_object`. The simulator no longer excuses such a hit from `read_into`.
 Tests of a node's own checks used `read_into` to pass the masters by. They now use the second half of a `get`, and so does `kvkeep chaos race`.
 `a_prefix_that_was_located_before_a_purge_leaves_no_local_copy` asserted that the purged value was read, and now asserts that it is not.
 
 **Cost, and what is left.** Each `read_into` and `read_prefix` takes one more round trip to a master, and is `UNAVAILABLE` while there is none.
+A review found that the simulator still excuses `read_prefix`, and the chaos checker `read_into`. The test of a purge above no longer covers a read that is under way as the purge arrives.

@@ -58,6 +58,10 @@ fn is_well(status: &ClusterStatus) -> bool {
 pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let mut status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
+    // A primary takes a moment to find that it has lost its standbys. It gives a ticket only once they have answered.
+    if is_well(&status) && operator.admin.request(AdminRequest::TakeTicket, operator.timeout / 4).is_err() {
+        status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
+    }
     if is_well(&status) {
         return Ok(output::line("there is a primary, and no disk is waiting: nothing to recover")?);
     }
@@ -91,7 +95,7 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
         status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
         if let Some(view) = before.take_if(|view| status.epoch.0.saturating_sub(view.epoch.0) >= EMPTYING_LEAP) {
             has_dropped = true;
-            output::line(format_args!("history was lost, so the cache was emptied: dropped {} objects", view.objects))?;
+            output::line(format_args!("emptied the cache: dropped {} objects", view.objects))?;
         }
         if is_well(&status) {
             resume_drains(&mut operator, &status, &drains);
@@ -149,32 +153,31 @@ fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatu
     let (nodes_lost, master) = (args.nodes_lost, status.primary.clone().map_or_else(|| best_informed(operator), Ok)?);
     // A node takes a few seconds to notice that its primary has gone silent.
     let patience = (operator.timeout / 2).max(if nodes_lost { LEAST_WAIT_FOR_LOST_NODES } else { Duration::ZERO });
-    let obstacle = match insist(operator, &master, &AdminRequest::CanRecover { nodes_lost }, patience)? {
+    let (order, consequence) = match insist(operator, &master, &AdminRequest::CanRecover { nodes_lost }, patience)? {
         AdminReply::PurgeInstead(tenants) => return purge(args, operator, &tenants).map(|()| Given::Purges),
-        AdminReply::Busy(why) => Some(why),
-        _ => None,
-    };
-    let (order, consequence) = match obstacle {
-        Some(why) if !nodes_lost => bail!(
+        AdminReply::WouldEmpty(why) => {
+            (AdminRequest::Recover { nodes_lost }, format!("{why}, so the cache would be emptied"))
+        }
+        AdminReply::Busy(why) if !nodes_lost => bail!(
             "{why}. The other masters may be running beyond a partition. Start the absent nodes. If they are gone for \
              good, make sure that the absent masters are stopped, and add --nodes-lost"
         ),
-        Some(why) => (
+        AdminReply::Busy(why) => (
             AdminRequest::StartNewCluster,
             format!("{why}, so the masters and disks within reach would become a new, empty cluster"),
         ),
-        None if status.primary.is_some() && ahead(status) == 0 => (
+        _ if status.primary.is_some() && ahead(status) == 0 => (
             AdminRequest::Recover { nodes_lost },
             "the masters within reach would finish the recovery that was interrupted".into(),
         ),
-        None if status.primary.is_some() => (
+        _ if status.primary.is_some() => (
             AdminRequest::Recover { nodes_lost },
             format!(
                 "{} disks or masters have seen history that the primary lacks, so the whole cache would be emptied",
                 ahead(status)
             ),
         ),
-        None => (
+        _ => (
             AdminRequest::Recover { nodes_lost },
             format!(
                 "the masters within reach would go on alone. Unless their log has all that the disks have seen, {}",
@@ -236,7 +239,8 @@ fn insist(
                 bail!(Failure::Unavailable(format!("{who} is still loading its log; run `kvkeep recover` again")))
             }
             Ok(AdminReply::Loading(_)) => deadline = Instant::now() + patience,
-            Ok(AdminReply::Busy(_)) | Err(AdminError::Refused(_)) if Instant::now() < deadline => {}
+            Ok(AdminReply::Busy(_) | AdminReply::WouldEmpty(_)) | Err(AdminError::Refused(_))
+                if Instant::now() < deadline => {}
             reply => return reply.map_err(explain),
         }
         thread::sleep(HEARTBEAT / 4);

@@ -205,3 +205,28 @@ fn nor_does_a_paused_one() -> Result<()> {
 fn a_cluster_that_lacks_a_master_notices_no_trial_without_disks() -> Result<()> {
     try_on_spares(Real::LackingAStandby, false)
 }
+
+#[test]
+fn a_backup_from_before_the_group_grew_makes_every_listed_master_a_voter() -> Result<()> {
+    let (mut site, objects) = backed_up(1)?;
+    for _ in 0..2 {
+        let new = site.cluster.plan_master()?;
+        fs::create_dir(&site.cluster.masters[new].data)?;
+    }
+    let (list, first) = (site.cluster.masters_flag(), site.cluster.masters[0].address.to_string());
+    for Process { argv, .. } in &mut site.cluster.masters {
+        let at = argv.iter().position(|word| word == "--masters").unwrap();
+        argv[at + 1] = list.clone().into();
+    }
+    restore(&mut site, 3)?;
+    eventually("the masters to meet", || {
+        site.cluster.masters[0].log_tail(100).matches("lifeline is open").count() >= 2
+    });
+    // The one master that the backup names takes the order.
+    let mut recover = command(["recover", "--accept-loss", "--timeout=20s", "--masters", &first]);
+    recover.env("KVKEEP_CREDENTIALS", site.credentials().unwrap());
+    Ran::to_the_end(recover).succeeds();
+    assert_eq!(site.cluster.status()?.masters.iter().filter(|master| master.voter).count(), 3);
+    assert_eq!(objects.hits(&site.client("acme"))?.len(), objects.len());
+    Ok(())
+}

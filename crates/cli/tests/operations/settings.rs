@@ -78,6 +78,16 @@ fn a_label_that_looks_like_a_number_stays_as_it_was_written() {
     }
 }
 
+#[test]
+fn a_switch_that_is_off_conflicts_with_nothing() {
+    for (witness, said) in [("true", "cannot be used with --witness"), ("false", "can't use the credentials")] {
+        let mut node =
+            command(["node", "--disk=d", "--masters=127.0.0.1:1", "--write-budget=3", "--credentials=/none"]);
+        node.env("KVKEEP_WITNESS", witness);
+        Ran::to_the_end(node).fails(1, said);
+    }
+}
+
 /// The units do not restart a server that exits with 2.
 #[test]
 fn a_file_that_cannot_be_read_is_no_mistake_in_the_settings() {

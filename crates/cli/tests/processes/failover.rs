@@ -107,6 +107,8 @@ fn hold_a_namespace_in_quarantine(spec: Spec) -> Result<()> {
         assert_eq!(count(&there.version(1).try_put(&impatient)?, Status::Unavailable), there.len());
         let mut buffer = vec![7; 100 * KB];
         assert_eq!(impatient.read_into(&location, &mut buffer)?.status, Status::Unavailable);
+        let from_node = impatient.run(kvkeep::Operation::finish_get(&location, &mut buffer))?.answers?;
+        assert_eq!(from_node[0].status, Status::Unavailable);
         assert_eq!(buffer, [7; 100 * KB]);
         let still = rig.wait_state(held.id, Quarantined)?;
         assert_eq!((still.objects, still.used), (held.objects, held.used));

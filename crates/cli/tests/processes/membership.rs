@@ -232,3 +232,21 @@ fn five_masters_go_on_when_one_dies_while_another_is_demoted() -> Result<()> {
     rig.put("after", 100, &[KB])?;
     rig.finish()
 }
+
+#[test]
+fn a_change_of_masters_that_a_failover_discards_is_made_again() -> Result<()> {
+    // The primary leads on for twice this long without its standbys.
+    let mut rig = Rig::with(Spec { master_args: vec!["--election-timeout=8s".into()], ..as_shipped(3, 1) })?;
+    let ([primary, standbys @ ..], masters) = (rig.roles()?, rig.masters_flag());
+    let new = rig.plan_master()?;
+    let address = rig.masters[new].address.to_string();
+    standbys.into_iter().for_each(|master| rig.masters[master].kill());
+    let command = thread::spawn(move || kvkeep(["masters", "add", &address, "--masters", &masters, "--timeout=90s"]));
+    eventually("the change to begin", || Ok(rig.masters[primary].log_tail(100).contains("changing masters")))?;
+    rig.masters[primary].kill();
+    rig.masters[primary].wipe()?;
+    rig.start_all()?;
+    command.join().unwrap().succeeds();
+    assert_eq!(rig.status()?.masters.len(), 4);
+    Ok(())
+}

@@ -441,3 +441,14 @@ fn a_recovery_that_empties_the_cache_says_so_and_ends_no_drain() -> Result<()> {
     assert!(rig.disk_of(0)?.draining);
     rig.finish()
 }
+
+#[test]
+fn a_primary_that_has_just_lost_its_standbys_is_recovered() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let objects = rig.put("object", 10, &[KB])?;
+    let [_, one, other] = rig.roles()?;
+    [one, other].into_iter().for_each(|master| rig.masters[master].kill());
+    let said = kvkeep(["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout", "20s"]).succeeds();
+    assert!(said.contains("kept the cache, with 10 objects"), "{said}");
+    rig.all_hit(&objects)
+}

@@ -32,6 +32,9 @@ use crate::{
 const MAX_RECOVERIES_AHEAD: u32 = 1 << 16;
 /// More failovers than a lost stretch of history is likely to hold.
 const PURGE_LEAP: u32 = 1024;
+const BEYOND_PURGE: &str = "a lent disk has seen lost history, and no majority of the witnesses is within reach";
+const BEYOND_PROOF: &str =
+    "most masters' folders are restored, empty or damaged, and no majority of the witnesses is within reach";
 
 fn entry(commands: impl IntoIterator<Item = Command>) -> Bytes {
     let mut bytes = Vec::new();
@@ -189,13 +192,33 @@ impl Master {
 
     /// The answer to `CanRecover`.
     pub(crate) fn judge_recovery(&self, nodes_lost: bool) -> AdminReply {
-        if let Some(lenders) = self.only_lenders_ahead() {
-            return AdminReply::PurgeInstead(lenders);
-        }
+        let why_empty = match self.only_lenders_ahead() {
+            Some(_) if self.lacks_most_witnesses() => Some(BEYOND_PURGE),
+            Some(lenders) => return AdminReply::PurgeInstead(lenders),
+            None => self.is_beyond_proof().then_some(BEYOND_PROOF),
+        };
         match self.consensus.check_that_none_serves() {
-            Ok(()) => self.can_recover(nodes_lost).map_or_else(AdminReply::Busy, |()| AdminReply::Done),
+            Ok(()) => match (self.can_recover(nodes_lost), why_empty) {
+                (Err(why), _) => AdminReply::Busy(why),
+                (Ok(()), None) => AdminReply::Done,
+                (Ok(()), Some(why)) if nodes_lost => AdminReply::WouldEmpty(why.into()),
+                (Ok(()), Some(why)) => AdminReply::Busy(why.into()),
+            },
             refusal => reply_to_begun(refusal),
         }
+    }
+
+    /// Whether neither the folders nor the witnesses could show that the log is whole. Nor could an operator then, whom the
+    /// roll call would ask.
+    fn is_beyond_proof(&self) -> bool {
+        !matches!(self.role, Role::Primary(_))
+            && !self.consensus.reaches_every_commit()
+            && self.lacks_most_witnesses()
+            && !probe::broken(Guard::RecoveryFences)
+    }
+
+    fn lacks_most_witnesses(&self) -> bool {
+        are_most_witnesses(&self.catalog(), |disk| self.near_disks.of_node(disk).is_some()) == Some(false)
     }
 
     /// Whether the absent masters can be kept from going on. If not, gives the reason.
@@ -340,12 +363,13 @@ impl Master {
             Role::Standby if self.consensus.is_forcing() => return AdminReply::Done,
             _ => {}
         }
-        match self.judge_recovery(nodes_lost) {
-            AdminReply::Done => {}
+        let can_be_proved = match self.judge_recovery(nodes_lost) {
+            AdminReply::Done => true,
+            AdminReply::WouldEmpty(_) => false,
             obstacle => return obstacle,
-        }
+        };
         // A roll call that names no witnesses would end on silence.
-        let has_witnesses = self.catalog().doubts().names_witnesses();
+        let has_witnesses = can_be_proved && self.catalog().doubts().names_witnesses();
         let recovery = match self.store_on_witnesses(lost.is_some() || !has_witnesses) {
             Ok(recovery) => recovery,
             Err(why) => return AdminReply::Busy(why),

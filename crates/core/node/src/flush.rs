@@ -10,7 +10,7 @@ use std::{io, time::Duration};
 use kvkeep_protocol::{
     Time,
     data::Refusal,
-    mount::Mark,
+    mount::{Mark, Recovery},
     probe::{self, Guard},
 };
 
@@ -59,7 +59,10 @@ impl Flush {
 pub(crate) struct Flusher {
     /// The superblock that the disk is known to hold.
     pub durable: Superblock,
-    /// The primary waits until this mark is durable.
+    /// The mark and the recovery of the superblock before that, which a start would read if the later one were damaged.
+    pub older_mark: Option<Mark>,
+    pub older_recovery: Recovery,
+    /// The primary waits until both superblocks hold this mark.
     pub awaited_mark: Option<Mark>,
     pub waiting: Vec<Access>,
     pub running_since: Option<Time>,
@@ -74,7 +77,18 @@ pub(crate) struct Flusher {
 impl Flusher {
     pub fn new(durable: Superblock) -> Self {
         let (awaited_mark, waiting, running_since, lazy_due) = Default::default();
-        Self { durable, awaited_mark, waiting, running_since, lazy_due, has_synced: false, is_deleted: false }
+        let (older_mark, older_recovery) = (None, durable.recovery);
+        Self {
+            durable,
+            older_mark,
+            older_recovery,
+            awaited_mark,
+            waiting,
+            running_since,
+            lazy_due,
+            has_synced: false,
+            is_deleted: false,
+        }
     }
 }
 
@@ -120,7 +134,7 @@ impl Node {
         }
         // A write's mark and generation must be durable when the write is. The index alone may lose them to damage.
         let covers_writes = !self.flusher.waiting.is_empty() && !probe::broken(Guard::MarkWithWrite);
-        let is_mark_due = self.superblock.mark != self.flusher.durable.mark && self.flusher.awaited_mark.is_some();
+        let is_mark_due = self.flusher.awaited_mark.is_some();
         // On a failing disk, this write is also the test of whether it has recovered.
         let superblock = (!self.fence_is_durable()
             || self.owes_recovery()
@@ -174,8 +188,11 @@ impl Node {
         if let Some(superblock) = flush.superblock {
             self.superblock.sequence = superblock.sequence;
             self.superblock.recent.synced_slots = superblock.written_slots;
-            self.flusher.durable = superblock;
-            self.answer_witness();
+            let older = std::mem::replace(&mut self.flusher.durable, superblock);
+            self.flusher.older_recovery = older.recovery;
+            if std::mem::replace(&mut self.flusher.older_mark, older.mark) != older.mark {
+                self.answer_witness();
+            }
             if self.is_report_due(now) {
                 self.report_afresh(now);
             }

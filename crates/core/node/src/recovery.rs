@@ -49,7 +49,7 @@ impl Node {
     pub(crate) fn tell_of_recovery(&mut self, master: ConnectionId) {
         let latest = self.superblock.recovery;
         if latest != Recovery::default() {
-            let is_durable = latest == self.flusher.durable.recovery;
+            let is_durable = latest == self.flusher.older_recovery;
             let message = NodeMessage::Recovered { latest, is_durable, seen: self.superblock.mark };
             self.effects.push(Effect::Send(master, ToMaster::Node(self.namespace(), message)));
         }
@@ -68,7 +68,7 @@ impl Node {
     /// Whether the superblock must be written for either order, even if the disk has no fence.
     pub(crate) fn owes_recovery(&self) -> bool {
         let (now, durable) = (&self.superblock, &self.flusher.durable);
-        (now.recovery, now.cluster) != (durable.recovery, durable.cluster)
+        (now.recovery, now.cluster) != (self.flusher.older_recovery, durable.cluster)
             && self.stopped.is_none()
             && !self.is_deleted()
     }

@@ -16,18 +16,19 @@ impl Node {
         is_current
     }
 
-    /// The primary waits for this mark to be durable.
+    /// The primary waits for this mark to be in both superblocks, since either may be all that a start can read.
     pub(crate) fn witness(&mut self, mark: Mark) {
         if self.raise_mark(mark) {
             self.flusher.awaited_mark = self.flusher.awaited_mark.max(Some(mark));
-            if self.flusher.durable.mark >= Some(mark) {
+            if self.flusher.older_mark >= Some(mark) {
                 self.answer_witness();
             }
         }
     }
 
     pub(crate) fn answer_witness(&mut self) {
-        let (Some(awaited), Some(durable)) = (self.flusher.awaited_mark, self.flusher.durable.mark) else { return };
+        let Some(awaited) = self.flusher.awaited_mark else { return };
+        let Some(durable) = self.flusher.older_mark.filter(|mark| mark.is_same_epoch(awaited)) else { return };
         if durable >= awaited {
             self.flusher.awaited_mark = None;
         }

@@ -118,6 +118,8 @@ pub enum AdminReply {
     Ticket(ExtentGeneration),
     /// Only these tenants' lent disks have seen lost history. So there is nothing to recover: purge them.
     PurgeInstead(Vec<TenantId>),
+    /// Unless more disks come within reach, that recovery would empty the cache, for this reason.
+    WouldEmpty(String),
 }
 
 /// One master's view. Only the primary's is current.

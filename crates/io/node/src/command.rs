@@ -30,7 +30,7 @@ pub struct Args {
     disk_size: Option<u64>,
     /// Take no objects, and only witness the masters' history. A cluster of lenders needs one, and so does one of two
     /// nodes. Keep its disk apart from the masters' folders and their backups [--disk-size by default: 1MiB]
-    #[arg(long, conflicts_with = "write_budget")]
+    #[arg(long)]
     witness: bool,
     /// The masters' addresses, after the cluster's name unless the credential has it.
     #[arg(long, value_name = "[NAME@]HOST:PORT,...", required = true)]
@@ -80,6 +80,7 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
 /// Serves until SIGINT or SIGTERM, or until every disk has stopped for good. `purge` has the allocator give back the
 /// scratch space of the indexes' load.
 pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
+    anyhow::ensure!(!args.witness || args.write_budget.is_none(), "--write-budget cannot be used with --witness");
     // A node that has lost a thread would look alive and serve badly. One that restarts loses nothing.
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |details| {

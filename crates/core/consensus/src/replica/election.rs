@@ -265,6 +265,12 @@ impl Consensus {
         self.log().membership()?.1.members().into_iter().find(|member| Some(raft_id(member)) == owner)
     }
 
+    /// Whether the folders of the masters within reach hold every commit, as far as those can tell.
+    pub fn reaches_every_commit(&self) -> bool {
+        let everyone = self.peers.keys().chain([&self.config.me]);
+        self.hold_every_commit(&everyone.filter_map(|who| Some((who.clone(), self.standing(who)?))).collect())
+    }
+
     /// Whether every quorum of the logged membership has one of these masters' folders, undamaged. Copies of one count once.
     fn hold_every_commit(&self, votes: &Votes) -> bool {
         let sound = votes.iter().filter(|(_, vote)| vote.disk == DiskState::Intact);

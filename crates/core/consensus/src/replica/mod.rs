@@ -234,6 +234,7 @@ impl Consensus {
             _ => self.on_follower_message(from, term, sender, body),
         }
         self.settle();
+        self.learn_cluster();
     }
 
     /// The link that this peer sends on has closed. If it was the primary, an election starts at once.
@@ -349,13 +350,18 @@ impl Consensus {
         *who == self.config.me || self.peers.get(who).is_some_and(|peer| !peer.closed && peer.heard.is_some_and(recent))
     }
 
+    /// A log may begin in an earlier cluster, which an operator has given up, so the leader's word comes first. This runs
+    /// after each message, since the leader may be gone by the time that its entries are applied.
+    fn learn_cluster(&mut self) {
+        if self.cluster.is_none() {
+            let leaders = self.election.leader.as_ref().and_then(|(leader, _)| self.peers.get(leader)?.cluster);
+            self.cluster = self.log().membership_at(self.committed()).map(|(_, it)| leaders.unwrap_or(it.cluster));
+        }
+    }
+
     fn apply(&mut self) {
         let committed = self.committed();
-        if self.cluster.is_none() {
-            // A log may begin in an earlier cluster, which an operator has given up.
-            let leaders = self.election.leader.as_ref().and_then(|(leader, _)| self.peers.get(leader)?.cluster);
-            self.cluster = self.log().membership_at(committed).map(|(_, it)| leaders.unwrap_or(it.cluster));
-        }
+        self.learn_cluster();
         if self.snapshots.is_loading() {
             self.me.loading = true;
             return;

@@ -788,7 +788,6 @@ fn an_operator_can_go_on_with_no_loss_when_a_learner_has_the_best_log() {
 }
 
 #[test]
-#[ignore = "B815 is open"]
 fn an_empty_master_whose_leader_dies_does_not_join_the_cluster_that_was_given_up() {
     for wait_ms in 0..60 {
         let mut world = World::new(3, 1);

@@ -334,3 +334,26 @@ fn no_recovery_is_judged_while_a_master_within_reach_is_loading() {
         }
     }
 }
+
+#[test]
+fn a_log_that_neither_folders_nor_witnesses_vouch_for_is_not_left_to_an_operators_word() {
+    for witness_returns in [true, false] {
+        let mut group = Group::new();
+        let [ahead, behind, absent] = group.restart_two();
+        for emptied in [ahead, absent] {
+            group.folders[emptied] = MemoryFolder::default();
+            group.start(emptied);
+        }
+        group.pass_ms(2000);
+        assert!(matches!(group.ask(behind, RECOVER), Some(AdminReply::Busy(why)) if why.contains("witnesses")));
+        if witness_returns {
+            group.order(behind);
+            group.pass_ms(2000);
+            group.assert_cache_was_kept();
+        } else {
+            assert_eq!(group.ask(behind, AdminRequest::Recover { nodes_lost: true }), Some(AdminReply::Done));
+            group.pass_ms(2000);
+            assert_eq!(group.master(group.primary()).status().namespaces, []);
+        }
+    }
+}

@@ -1,6 +1,6 @@
 //! What the witnesses cost when disks leave, hang or are forgotten.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_protocol::{admin::*, control::*, mount::*, objects::*, *};
@@ -861,7 +861,7 @@ fn with_a_lender_ahead() -> (Stage, ConnectionId) {
     [7, 8].into_iter().for_each(|disk| lend(&mut stage, disk));
     let lost = stage.master.catalog().sign(Mark { epoch: Epoch(7), position: 100, nonce: 7, signature: 0 });
     stage.node(7).mount.seen = Some(lost);
-    stage.restart_node(7.into());
+    stage.connect(7.into());
     assert!(problem(&stage, "history_lost").contains("lent"));
     (stage, other)
 }
@@ -880,5 +880,31 @@ fn a_primary_moves_its_lent_disks_to_a_new_cluster() {
     stage.nodes.clear();
     assert_eq!(stage.admin(AdminRequest::StartNewCluster), AdminReply::Done);
     let moved = stage.unobeyed.iter().filter(|(_, order)| matches!(order, NodeOrder::MoveTo(_)));
-    assert_eq!(Vec::from_iter(moved.map(|&(disk, _)| disk)), [0, 7, 8].map(NamespaceId::from));
+    assert_eq!(BTreeSet::from_iter(moved.map(|&(disk, _)| disk)), [0, 7, 8].map(NamespaceId::from).into());
+}
+
+#[test]
+fn a_dormant_lender_that_mounts_while_its_purge_is_in_the_log_opens() {
+    let (mut stage, _) = with_a_lender_ahead();
+    stage.restart();
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(stage.namespace(7).state, NamespaceState::Dormant);
+    stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Purge(tenant())));
+    stage.hold_log = true;
+    stage.pass_ms(10);
+    stage.connect(7.into());
+    stage.hold_log = false;
+    stage.pass_ms(1000);
+    assert_eq!(stage.namespace(7).state, NamespaceState::Open);
+}
+
+#[test]
+fn a_lender_that_is_ahead_does_not_stop_a_recovery_without_the_nodes() {
+    let (mut stage, _) = with_a_lender_ahead();
+    stage.node(0).beating = false;
+    stage.pass_ms(LEASE_MS);
+    assert!(matches!(stage.admin(AdminRequest::Recover { nodes_lost: false }), AdminReply::Busy(_)));
+    assert_eq!(stage.admin(AdminRequest::Recover { nodes_lost: true }), AdminReply::Done);
+    stage.pass_ms(1000);
+    assert!(stage.master.status().problems.iter().all(|problem| problem.kind != "history_lost"));
 }

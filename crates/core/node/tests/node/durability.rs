@@ -5,7 +5,7 @@ use kvkeep_protocol::{
     Generations,
     data::{Refusal, Write},
     limits::CHUNK_BYTES,
-    mount::{Health, Mark, NodeOrder},
+    mount::{Health, Mark, NodeMessage, NodeOrder, Recovery},
 };
 use proptest::prelude::*;
 
@@ -171,6 +171,32 @@ fn a_power_cut_after_a_kill_in_mid_flush_leaves_a_recent_superblock() {
         rig.disk.write_at(at as u64 + 100, b"torn").unwrap();
     }
     assert!(audit(&rig.disk).unwrap().epoch >= Some(durable));
+}
+
+#[test]
+fn either_superblock_alone_shows_what_a_witness_has_answered_for() {
+    for (damaged, is_recovery) in [(0, false), (4096, false), (0, true), (4096, true)] {
+        let mut rig = Rig::open(1 << 20);
+        let (mark, recovery) = (Mark { position: 99, ..rig.mark() }, Recovery { number: 1, id: 7 });
+        let is_answer = |it: &NodeMessage| {
+            *it == NodeMessage::Witnessed(mark) || matches!(it, NodeMessage::Recovered { is_durable: true, .. })
+        };
+        loop {
+            rig.order(if is_recovery { NodeOrder::Recover(recovery) } else { NodeOrder::Witness(mark) });
+            if rig.sent().iter().any(is_answer) {
+                break;
+            }
+            let flush = rig.node.begin_flush(rig.now).unwrap();
+            flush.run(&rig.disk).unwrap();
+            rig.node.finish_flush(rig.now, flush, true);
+        }
+        rig.disk.write_at(damaged, &[0; 512]).unwrap();
+        rig.node = Node::open(&rig.disk, config()).unwrap();
+        rig.announce();
+        let shows_mark =
+            rig.sent().iter().any(|it| matches!(it, NodeMessage::Mount(mount) if mount.seen == Some(mark)));
+        assert!(if is_recovery { rig.node.recovery() == recovery } else { shows_mark }, "{damaged} {is_recovery}");
+    }
 }
 
 proptest! {

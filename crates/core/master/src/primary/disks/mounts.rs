@@ -235,6 +235,10 @@ impl Mounts {
         if mounted.instance != request.mount.instance {
             return self.refuse(cx, &request, MountRefusal::Held { current: mounted.mount });
         }
+        // No mount was proposed if the disk's mark has only just been forgiven. Its next heartbeat draws a `Remount`.
+        if mounted.is_dormant() {
+            return;
+        }
         // A put may have committed since the mount was proposed.
         if !mounted.reported && is_behind(cx.catalog, number, &request.mount) {
             return self.turn_away(cx, namespaces, &request);
