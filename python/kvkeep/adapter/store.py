@@ -273,7 +273,7 @@ class Store:
 
     @never_raises(None)
     def locate(self, keys: Sequence[bytes], deadline: float, size: int) -> Prefix | None:
-        """The one lookup of a load of about `size` bytes, which is then `read` in parts."""
+        """The first lookup of a load of about `size` bytes, which is then `read` in parts."""
         prefix = None
         if (remaining := deadline - time.monotonic()) > 0:
             with self._surviving_refusal():

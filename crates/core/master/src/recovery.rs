@@ -464,7 +464,10 @@ impl Master {
     /// Whether the purge waits for a promotion, which this begins. A lent disk's mark from an epoch before its tenant's
     /// last purge proves nothing, and the tenant's disks that are away may have seen later epochs than those that are here.
     pub(crate) fn leaps_for_purge(&mut self, now: Time, caller: Caller, tenant: TenantId) -> bool {
-        let is_alarmed = self.catalog().doubts().lost.contains_key(&Some(tenant));
+        // A purge that was already in the log ends the logged alarm, and leaves the disk refused.
+        let Role::Primary(primary) = &self.role else { return false };
+        let is_alarmed = self.catalog().doubts().lost.contains_key(&Some(tenant))
+            || primary.disks_ahead().any(|(_, owner)| owner == Some(tenant));
         let Some(lost) = self.lost_epoch(now).filter(|_| is_alarmed) else { return false };
         self.promote(now, Epoch(lost.0.saturating_add(PURGE_LEAP)));
         self.purges_after_leap.push((caller, tenant));

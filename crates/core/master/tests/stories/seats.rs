@@ -895,7 +895,7 @@ fn a_dormant_lender_that_mounts_while_its_purge_is_in_the_log_opens() {
     stage.connect(7.into());
     stage.hold_log = false;
     stage.pass_ms(1000);
-    assert_eq!(stage.namespace(7).state, NamespaceState::Open);
+    assert_eq!(stage.namespace(7).state, NamespaceState::Open, "{:?}", stage.master.status().problems);
 }
 
 #[test]
@@ -907,4 +907,21 @@ fn a_lender_that_is_ahead_does_not_stop_a_recovery_without_the_nodes() {
     assert_eq!(stage.admin(AdminRequest::Recover { nodes_lost: true }), AdminReply::Done);
     stage.pass_ms(1000);
     assert!(stage.master.status().problems.iter().all(|problem| problem.kind != "history_lost"));
+}
+
+#[test]
+fn a_lender_whose_alarm_an_earlier_purge_overtook_opens_after_the_next() {
+    let mut stage = Stage::with_nodes(1);
+    lend(&mut stage, 7);
+    let lost = stage.master.catalog().sign(Mark { epoch: Epoch(7), position: 100, nonce: 7, signature: 0 });
+    stage.node(7).mount.seen = Some(lost);
+    stage.hold_log = true;
+    stage.connect(7.into());
+    for is_refused in [true, false] {
+        stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Purge(tenant())));
+        stage.hold_log = false;
+        stage.pass_ms(1000);
+        assert_eq!(stage.master.only_lenders_ahead().is_some(), is_refused);
+    }
+    assert_eq!(stage.namespace(7).state, NamespaceState::Open);
 }
