@@ -346,14 +346,14 @@ class Store:
 
     def keep(self, keys: Sequence[bytes], seconds: float) -> bool:
         """Whether none of these stored objects will be evicted for so long."""
-        if not (is_kept := self._ask_to_keep(keys, seconds, "kept")):
+        if not (is_kept := self._ask_to_keep(keys, seconds)):
             self._note_declined_keep()
         return is_kept
 
     def renew_keep(self, keys: Sequence[bytes]) -> None:
         """The server's own, for objects that it has used. It is no fault if one expires too soon for that."""
         if (seconds := self.settings.keep) and self.settings.ttl:
-            self._ask_to_keep(keys, seconds, "kept")
+            self._ask_to_keep(keys, seconds)
         elif seconds:
             self.keep(keys, seconds)
 
@@ -370,16 +370,20 @@ class Store:
         """With the blocks before them, unless those are gone or have too little time left."""
         is_late = time.monotonic() > asked_at + self.timeout
         seconds = min(filter(None, [self.settings.keep, life.ttl]))
-        if is_late or not any(self._ask_to_keep(keys, life.fit(seconds), "saved") for keys in (chain, new)):
+        if is_late or not any(self._ask_to_keep(keys, life.fit(seconds)) for keys in (chain, new)):
             self._note_declined_keep()
 
     @never_raises(False)
-    def _ask_to_keep(self, keys: Sequence[bytes], seconds: float, marker: str) -> bool:
-        """A prompt is saved in parts, by several ranks and threads. So one byte follows them all, and asks for this."""
+    def _ask_to_keep(self, keys: Sequence[bytes], seconds: float) -> bool:
+        """A prompt is saved in parts, by several ranks and threads. So one byte follows them all, and asks for this.
+
+        It always has the same key, since a block with many children passes for a shared one, whose next
+        turns may leave its rack.
+        """
         statuses: list[Status] = []
         if keys and self.takes_saves:
             with self._surviving_refusal():
-                statuses = self.client.save_prefix([*keys, Keyspace(keys[-1]).key(marker)], [b"\0"], keep=seconds)
+                statuses = self.client.save_prefix([*keys, Keyspace(keys[-1]).key("kept")], [b"\0"], keep=seconds)
         return not keys or statuses in ([Status.SAVED], [Status.EXISTS])
 
     def _note_declined_keep(self) -> None:
