@@ -32,7 +32,7 @@ class BugShows(Exception):
 def run(case, log):
     """Gives the script's exit code, or None if it took too long."""
     _, kind, script, *flags = case.split()
-    python = [ROOT / "scripts/test-engines", "--run"] if kind == "engines" else [sys.executable]
+    python = [ROOT / "scripts/test-engines", "--run"] if "engines" in kind else [sys.executable]
     env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
     with log.open("w") as out:
         command = [*OWN_NETWORK, *python, HERE / script, *flags]
@@ -56,7 +56,7 @@ def runs(request, tmp_path_factory):
 
 def expected_to_fail(case):
     bug, kind, *_ = case.split()
-    return pytest.param(case, marks=pytest.mark.xfail(reason=bug, raises=BugShows, strict=kind != "sometimes"))
+    return pytest.param(case, marks=pytest.mark.xfail(reason=bug, raises=BugShows, strict="sometimes" not in kind))
 
 
 def shows(case, runs):
@@ -64,7 +64,7 @@ def shows(case, runs):
     code, said = ended.result(), log.read_text(errors="replace").strip().splitlines()[-4:]
     # A traceback exits 1 too.
     had_scene = code in (0, 1) and not any(line.startswith('  File "') for line in said)
-    assert had_scene or case.split()[1] == "sometimes", f"no scene: {said}"
+    assert had_scene or "sometimes" in case.split()[1], f"no scene: {said}"
     if had_scene and code == 1:
         raise BugShows(said[-1])
 
