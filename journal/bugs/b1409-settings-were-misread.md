@@ -11,3 +11,4 @@
 **Test.** `a_label_that_looks_like_a_number_stays_as_it_was_written`, which failed before the fix, and `a_switch_that_is_off_conflicts_with_nothing`.
 
 **Cost, and what is left.** A node with such a label changes its rack or host at the upgrade, to the one that was meant.
+The first fix made the real conflict exit with 1, so a unit would have restarted for ever. An independent test found that (B1640), and it exits with 2 again.

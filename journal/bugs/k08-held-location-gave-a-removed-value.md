@@ -15,3 +15,6 @@ Tests of a node's own checks used `read_into` to pass the masters by. They now u
 **Cost, and what is left.** Each `read_into` and `read_prefix` takes one more round trip to a master, and is `UNAVAILABLE` while there is none.
 A review found that the simulator still excuses `read_prefix`, and the chaos checker `read_into`. The test of a purge above no longer covers a read that is under way as the purge arrives.
 An engine's load of 20 batches makes 21 lookups, where it made one. The test that counts them now expects that.
+
+`encrypted_runs_keep_every_promise` required a forged chunk in three of its 60 seeds, of which only a quarter have peers. After these fixes, blocks of 60 seeds gave 0 to 7.
+That requirement now lies in a second test, which gives the same seeds peers, and gets 12.

@@ -80,11 +80,13 @@ fn a_label_that_looks_like_a_number_stays_as_it_was_written() {
 
 #[test]
 fn a_switch_that_is_off_conflicts_with_nothing() {
-    for (witness, said) in [("true", "cannot be used with --witness"), ("false", "can't use the credentials")] {
+    for (witness, code, said) in
+        [("true", 2, "cannot be used with --witness"), ("false", 1, "can't use the credentials")]
+    {
         let mut node =
             command(["node", "--disk=d", "--masters=127.0.0.1:1", "--write-budget=3", "--credentials=/none"]);
         node.env("KVKEEP_WITNESS", witness);
-        Ran::to_the_end(node).fails(1, said);
+        Ran::to_the_end(node).fails(code, said);
     }
 }
 

@@ -86,7 +86,8 @@ impl Master {
         self.near_disks.note_order(order.recovery, marks.clone());
         // Only this process knows the marks, so they are logged with the election. A promotion may come after a restart.
         let (times, at_start) = (order.recovery.number, 0);
-        let on_loss = if self.consensus.reaches_every_member() {
+        // A new cluster takes only the disks that it has moved, and a late write may have raised their marks since.
+        let on_loss = if self.consensus.reaches_every_member() || matches!(order.keeps, Keeps::Nothing { .. }) {
             TermCommand::Forced { times, at_start, without_loss: false }
         } else {
             TermCommand::ForcedApart { times, at_start, shown: marks }

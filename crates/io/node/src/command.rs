@@ -80,7 +80,11 @@ fn parse_bandwidth(text: &str) -> Result<u64, String> {
 /// Serves until SIGINT or SIGTERM, or until every disk has stopped for good. `purge` has the allocator give back the
 /// scratch space of the indexes' load.
 pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
-    anyhow::ensure!(!args.witness || args.write_budget.is_none(), "--write-budget cannot be used with --witness");
+    // The parser's own check would count a variable that is set to false.
+    if args.witness && args.write_budget.is_some() {
+        clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, "--write-budget cannot be used with --witness\n")
+            .exit();
+    }
     // A node that has lost a thread would look alive and serve badly. One that restarts loses nothing.
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |details| {

@@ -19,11 +19,21 @@ fn encrypted_runs_keep_every_promise() {
         "oracle: several blocks were saved as a run",
         "sim: decoded a compressed chunk",
         "sim: loaded from the local cache",
-        "client: a chunk failed its tag",
         "answer: hit",
     ] {
         assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 2, "{path}");
     }
+}
+
+/// Only a peer forges chunks, and most seeds draw none.
+#[test]
+fn they_keep_them_beside_peers_that_forge() {
+    let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(Plan { peers: true, ..plan(seed) }, &[])).collect();
+    for (seed, report) in reports.iter().enumerate() {
+        assert_eq!(report.violation, None, "seed {seed}");
+    }
+    let forged = reports.iter().filter(|report| report.reached.contains_key("client: a chunk failed its tag")).count();
+    assert!(forged > 2, "{forged}");
 }
 
 #[test]
