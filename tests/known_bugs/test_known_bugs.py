@@ -18,6 +18,8 @@ import pytest
 
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
+#: What `scripts/test-upgrade --build` makes.
+RELEASED = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "kvkeep-releases/cce27b73/bin/kvkeep")
 LONGEST_S = 300
 AT_ONCE = max(1, os.cpu_count() // 4)
 OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
@@ -33,7 +35,7 @@ def run(case, log):
     """Gives the script's exit code, or None if it took too long."""
     _, kind, script, *flags = case.split()
     python = [ROOT / "scripts/test-engines", "--run"] if "engines" in kind else [sys.executable]
-    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
+    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "KVKEEP_RELEASED": str(RELEASED)}
     with log.open("w") as out:
         command = [*OWN_NETWORK, *python, HERE / script, *flags]
         child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, process_group=0)

@@ -230,8 +230,10 @@ fn a_recovery_forgives_what_a_disk_showed_to_the_master_that_lost_its_election_a
 
         group.mount.seen = Some(marks[1]);
         let status = group.mount();
-        assert_eq!(has(&status, "history_lost"), went_on > 0, "{order:?}: {status:?}");
-        assert_eq!(status.namespaces.iter().any(|it| it.state == NamespaceState::Open), went_on == 0);
+        // A new cluster has given up all of the old one's history.
+        let is_ahead = went_on > 0 && *order == RECOVER;
+        assert_eq!(has(&status, "history_lost"), is_ahead, "{order:?}: {status:?}");
+        assert_eq!(status.namespaces.iter().any(|it| it.state == NamespaceState::Open), !is_ahead);
     }
 }
 
