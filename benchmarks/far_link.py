@@ -70,6 +70,7 @@ def main() -> None:
             addresses = ["--listen", f"{NEAR}:{port}", "--advertise", f"{FAR}:{port}"]
             server = stack.enter_context(subprocess.Popen([args.kvkeep, *role, *addresses, *connect, "--log=warn"]))
             stack.callback(server.kill)
+        subprocess.run([args.kvkeep, "init", *connect, "--timeout=1m"], check=True, stdout=subprocess.DEVNULL)
         status = [args.kvkeep, "status", *connect]
         for _ in range(100):
             table = subprocess.run(status, capture_output=True, text=True, check=False).stdout

@@ -138,6 +138,7 @@ class Machine:
     def start(self) -> None:
         for server in self.masters + self.nodes:
             self.launch(server)
+        self.kvkeep("init --timeout 2m", "init", stdout=subprocess.DEVNULL).wait()
         deadline = time.time() + 120
         while sum(disk["state"] == "open" for disk in self.status().get("namespaces", [])) < self.options.nodes:
             if time.time() > deadline:

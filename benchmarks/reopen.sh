@@ -22,6 +22,7 @@ ip address add 192.0.2.1/24 dev near && ip link set near up
 "$kvkeep" credentials create --tenant fleet >/dev/null 2>&1
 export KVKEEP_CREDENTIALS=credentials KVKEEP_MASTERS=192.0.2.1:7100,192.0.2.1:7101,192.0.2.1:7102 KVKEEP_LOG=error
 for port in 7100 7101 7102; do "$kvkeep" master --dir $port --listen 192.0.2.1:$port & done
+"$kvkeep" init >/dev/null
 start_node() {
     # shellcheck disable=SC2046
     "${on_node[@]}" "$kvkeep" node --listen 192.0.2.2:7110 --disk-size $((objects * 5000)) $(seq -f '--disk=%g.disk' "$disks") &

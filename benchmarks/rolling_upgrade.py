@@ -30,6 +30,8 @@ class Cluster:
         subprocess.check_output([program, "credentials", "create", f"--dir={folder}/credentials", "--tenant=replay"])
         for port in self.ports:
             self.start(port, program)
+        # 0.4.0 has no such command, and needs none.
+        subprocess.run([program, "init", *self.flags], check=False, capture_output=True)
         for port in self.ports:
             self.wait_until_ready(port)
 

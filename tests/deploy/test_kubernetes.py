@@ -305,7 +305,7 @@ def test_placement_labels_and_digests_reach_every_object(checkout):
     for item in objects:
         if pod := item.get("spec", {}).get("template"):
             pods[pod["metadata"]["labels"]["app.kubernetes.io/component"]] = pod
-    assert sorted(pods) == ["console", "master", "node", "rollback", "vllm"], rendered.stderr
+    assert sorted(pods) == ["console", "init", "master", "node", "rollback", "vllm"], rendered.stderr
     for metadata in (item["metadata"] for item in [*objects, *pods.values()]):
         assert metadata["labels"]["team"] == metadata["annotations"]["example.com/owner"] == "inference"
     assert all("@sha256:000" in pods[name]["spec"]["containers"][0]["image"] for name in ("console", "master", "node"))

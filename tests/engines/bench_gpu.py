@@ -63,6 +63,7 @@ def source(name, parent):
             roles.append(["node", *disk, "--listen", f"127.0.0.1:{free_port()}"])
         for role in roles:
             stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *role, *flags])).kill)
+        subprocess.run([KVKEEP, "init", "--timeout=1m", *flags], check=True, capture_output=True)
         status = [KVKEEP, "status", "--json", *flags]
         wait_for(lambda: subprocess.run(status, capture_output=True).stdout.count(b'"open"') >= 4, "the nodes")
         yield options

@@ -128,6 +128,8 @@ def test_a_refused_credential_stops_the_start(connect, tmp_path, caplog):
     options = {"masters": address, "tenant": "acme"}
     with subprocess.Popen([KVKEEP, "master", *flags, "--credentials", tmp_path / "ours"]) as master:
         try:
+            init = [KVKEEP, "init", "--masters", address, "--credentials", tmp_path / "ours", "--timeout=1m"]
+            subprocess.run(init, check=True)
             good = connect(options | {"credentials": str(tmp_path / "ours")})
             wait_for(lambda: good.client.exists(["any"]) and last_cause() is None, "the master")
             store = connect(options | {"credentials": str(tmp_path / "theirs")})

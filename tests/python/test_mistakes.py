@@ -200,6 +200,7 @@ def test_credentials(stack, folder):
         ["node", "--disk", f"{folder}/disk", "--disk-size", "64MiB", "--listen", node],
     ):
         stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *command, *common])).kill)
+    subprocess.run([KVKEEP, "init", "--timeout=1m", *common], check=True)
 
     def disks():
         status = subprocess.run([KVKEEP, "status", "--json", *common], check=False, capture_output=True)

@@ -356,6 +356,7 @@ def test_a_broken_credential_is_logged_once(stack, folder):
     with log.open("w") as file:
         master = stack.enter_context(subprocess.Popen([KVKEEP, *words], stderr=file))
     stack.callback(master.kill)
+    subprocess.run([KVKEEP, "init", "--masters", address, "--credentials", folder, "--timeout=1m"], check=True)
     for number in range(10):
         with Client(address, "acme", PATIENCE, credentials=folder) as client:
             assert client.get_into("key", marked(1)).status is Status.MISS

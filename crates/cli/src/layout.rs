@@ -55,6 +55,9 @@ struct Layout {
     /// Its port, once the cluster has needed one.
     witness: Option<u16>,
     racks: Option<u16>,
+    /// The cluster has yet to be made. A first start that is cut short leaves folders, so those can't show this.
+    #[serde(default)]
+    is_new: bool,
 }
 
 /// What a resumed cluster is asked to grow to. It binds later starts only as far as it came about.
@@ -104,8 +107,9 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
         disk_size: layout.disk_size,
         ..Spec::default()
     };
-    let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
     let mut cluster = Cluster::plan_in(&args.dir, spec, masters, nodes)?;
+    cluster.is_new = layout.is_new;
+    let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
     witness.into_iter().for_each(|port| cluster.plan_witness(port));
     Ok((cluster, growth))
 }
@@ -115,6 +119,7 @@ impl Growth {
     pub fn record(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let sizes: Vec<_> = cluster.nodes.iter().map(|node| Some(fs::metadata(&node.data).ok()?.len())).collect();
         let mut layout = Layout { name: cluster.spec.name.map(|name| name.to_string()), ..self.asked.clone() };
+        layout.is_new = cluster.is_new;
         let made = sizes.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         layout.nodes.truncate(made.max(self.recorded.nodes.len()));
         if layout.disk_size > self.recorded.disk_size && sizes.iter().flatten().any(|size| *size < layout.disk_size) {
@@ -170,6 +175,7 @@ impl Layout {
             nodes: vec![0; args.nodes.unwrap_or(4).into()],
             witness: None,
             racks: args.racks,
+            is_new: !has_data(&args.dir),
         }
     }
 

@@ -6,6 +6,7 @@ mod check;
 mod credentials;
 mod disks;
 mod exit;
+mod init;
 mod layout;
 mod masters;
 mod objects;
@@ -46,6 +47,8 @@ enum Command {
     Master(kvkeep_master_server::Args),
     /// Run a storage node
     Node(kvkeep_node_server::Args),
+    /// Make a new cluster, once its masters are running for the first time
+    Init(init::Args),
     /// Store a file under a key
     Put(objects::PutArgs),
     /// Write a key's object to a file
@@ -131,6 +134,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Up(args) => up::run(args),
         Command::Master(args) => kvkeep_master_server::run(args),
         Command::Node(args) => kvkeep_node_server::run(args, allocator::purge),
+        Command::Init(args) => init::run(args),
         Command::Put(args) => objects::put(args),
         Command::Get(args) => objects::get(args),
         Command::Remove(args) => objects::remove(args),

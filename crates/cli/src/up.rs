@@ -82,6 +82,10 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
         cluster.check_alive()?;
         if Instant::now() > next_notice {
             output::note(format_args!("waiting for {awaited}"));
+            let problems = admin.status(Duration::ZERO).map(|status| status.problems).unwrap_or_default();
+            for problem in problems.iter().filter(|it| it.kind == "masters_stuck" && !cluster.is_new) {
+                output::note(format_args!("{}\n  export KVKEEP_MASTERS={}", problem.message, cluster.masters_flag()));
+            }
             next_notice += PATIENCE;
         }
         thread::sleep(Duration::from_millis(20));

@@ -162,3 +162,28 @@ readinessProbe:
 - name: credentials
   secret: {secretName: {{ (first .).Release.Name }}-{{ last . }}, defaultMode: 0440}
 {{- end }}
+
+{{/* The pod of a Job that runs one operator's command. It runs wherever the console does, under a label of its own.
+Takes (dict "root" $ "name" COMPONENT "args" WORDS). */}}
+{{- define "kvkeep.command" -}}
+{{- $pod := include "kvkeep.podMetadata" (list .root "console") | fromYaml }}
+{{- $_ := set $pod.labels "app.kubernetes.io/component" .name -}}
+metadata: {{ toJson $pod }}
+spec:
+  {{- include "kvkeep.placement" (dict "self" (list .root "console")) | nindent 2 }}
+  {{- include "kvkeep.pod" (dict "root" .root "values" .root.Values.master) | nindent 2 }}
+  restartPolicy: Never
+  containers:
+    - name: {{ .name }}
+      {{- include "kvkeep.container" .root | nindent 6 }}
+      args: {{ toJson .args }}
+      env:
+        - {name: KVKEEP_MASTERS, value: {{ include "kvkeep.masters" .root | quote }}}
+        - {name: KVKEEP_CREDENTIALS, value: /credentials}
+      resources:
+        requests: {cpu: 10m, memory: 128Mi}
+      volumeMounts:
+        - {name: credentials, mountPath: /credentials, readOnly: true}
+  volumes:
+    {{- include "kvkeep.credentials" (list .root "operator") | nindent 4 }}
+{{- end }}

@@ -49,7 +49,7 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-master
   replicas: {{ $master.replicas }}
-  # The cluster is created only once every master is up.
+  # `kvkeep init` needs every master to be up.
   podManagementPolicy: Parallel
   selector:
     matchLabels:

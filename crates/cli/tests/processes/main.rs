@@ -16,6 +16,7 @@ mod failing_disks;
 mod failover;
 mod false_marks;
 mod fences;
+mod founding;
 mod held_up;
 mod hot;
 mod lenders;

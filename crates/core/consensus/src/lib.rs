@@ -16,7 +16,7 @@
 //!    caught up. Only a committed entry makes a learner a voter.
 //! 7. No every-voter election is held if most voters report empty or damaged disks, unless none is damaged and the best
 //!    log shows that the cluster was never used. That is how a cluster is created: every listed master must answer, and
-//!    the winner chooses the cluster's id.
+//!    the winner chooses the cluster's id. Masters that have a name also need an operator's [order](Consensus::init).
 //! 8. Two bad disks can win an every-voter election, and one can win a forced one. So the winner skips a random number
 //!    of terms, and its first entry makes every master withhold the restored records until the witnesses have been
 //!    heard.

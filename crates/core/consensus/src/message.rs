@@ -65,6 +65,9 @@ pub(crate) enum Body {
     Poll {
         round: u64,
         last: Position,
+        /// The cluster that an operator has told the sender to make.
+        #[wire(added)]
+        founds: Option<ClusterId>,
     },
     PollGranted {
         round: u64,

@@ -176,9 +176,13 @@ impl Master {
         }
         if let AdminRequest::CanRecover { .. } | AdminRequest::Recover { .. } | AdminRequest::StartNewCluster = body
             && self.consensus.primary().is_none()
-            && let Some(loading) = self.consensus.loading_master()
         {
-            return self.out.answer(caller, AdminReply::Loading(loading.clone()));
+            if let Some(loading) = self.consensus.loading_master() {
+                return self.out.answer(caller, AdminReply::Loading(loading.clone()));
+            }
+            if let Some(why) = self.consensus.why_no_cluster() {
+                return self.out.answer(caller, AdminReply::Refused(why.into()));
+            }
         }
         let begun = match (body, &self.role) {
             (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),
@@ -188,6 +192,7 @@ impl Master {
                 self.review_tenants();
                 Ok(())
             }
+            (AdminRequest::Init { succeeds }, _) => self.consensus.init(succeeds),
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
             (AdminRequest::CanRecover { nodes_lost }, _) => {

@@ -29,7 +29,7 @@ pub enum Choice {
     DropHidden,
 }
 
-/// Any master answers `Status` and the requests about a recovery. The rest are for the primary.
+/// Any master answers `Status`, `Init` and the requests about a recovery. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, Wire)]
 #[wire(named)]
 pub enum AdminRequest {
@@ -87,6 +87,10 @@ pub enum AdminRequest {
     FinishUpgrade {
         /// Dormant disks may be behind. They are refused until they return with the later release.
         skip_dormant: bool,
+    },
+    /// Tells an empty master to make a cluster with the others. `Done` means that it has begun: repeat it until there is one.
+    Init {
+        succeeds: Option<ClusterId>,
     },
     #[cfg(feature = "next-release")]
     Note(u64),

@@ -43,6 +43,8 @@ pub enum Guard {
     StandbyQuarantine,
     /// Broken: a recovering master's votes and acknowledgements count.
     Recovering,
+    /// Broken: empty masters that have a name make a cluster with no order.
+    FoundingNeedsOrder,
     /// Broken: a master acknowledges entries without syncing its log.
     LogSync,
     /// Broken: a node acknowledges a write without syncing.

@@ -76,6 +76,8 @@ pub struct Cluster {
     pub witness: Option<Process>,
     pub spec: Spec,
     pub network: Option<Network>,
+    /// The cluster has yet to be made, so a wait for it to be ready does as `kvkeep init` does.
+    pub is_new: bool,
     /// The process that was running when each mount was first seen.
     pub(crate) mounters: HashMap<(Epoch, NamespaceId, MountGeneration), Option<u32>>,
     dir: PathBuf,
@@ -117,6 +119,7 @@ impl Cluster {
             witness: None,
             spec,
             network: None,
+            is_new: true,
             mounters: HashMap::new(),
             dir,
             _scratch: None,

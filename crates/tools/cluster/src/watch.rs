@@ -101,7 +101,13 @@ impl Cluster {
     /// What keeps the cluster from being ready. It is ready when, of the processes started and not frozen, each master
     /// in the group votes and each node's disks are open.
     pub fn awaited(&mut self, admin: &mut Admin) -> Option<String> {
-        let Ok(status) = admin.status(ONE_TRY) else { return Some("the masters to answer".into()) };
+        let wait = if self.is_new { POLL } else { ONE_TRY };
+        let Ok(status) = admin.status(wait) else { return Some("the masters to answer".into()) };
+        self.is_new &= status.cluster.is_none();
+        if self.is_new {
+            // It is refused until every master is up.
+            drop(admin.init(None));
+        }
         if status.primary.is_none() {
             let missing: String = status.waiting_for.iter().map(|master| format!(", which needs {master}")).collect();
             return Some(format!("a primary{missing}"));

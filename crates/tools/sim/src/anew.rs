@@ -13,6 +13,7 @@ use crate::{
 
 /// How long the used disks are left to meet the second cluster.
 const MEETING: Duration = Duration::from_secs(2);
+const INIT_AGAIN: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Clusters {
@@ -52,6 +53,16 @@ impl World {
 
     pub fn running_masters_are_empty(&self) -> bool {
         self.master_hosts().all(|host| self.cluster_of(host).is_none())
+    }
+
+    /// The operator runs `kvkeep init` for as long as a cluster is wanted and there is none.
+    pub fn init_if_wanted(&mut self) {
+        self.later(INIT_AGAIN, World::init_if_wanted);
+        if self.running_masters_are_empty() && (self.clusters.of_disks.is_empty() || self.clusters.is_first_given_up) {
+            for host in self.master_hosts() {
+                self.ask(host, AdminRequest::Init { succeeds: None });
+            }
+        }
     }
 
     pub fn start_new_cluster(&mut self, host: HostId) {

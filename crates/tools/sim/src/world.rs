@@ -181,6 +181,9 @@ impl World {
             None => Duration::from_millis(500),
         };
         self.start_all();
+        if self.cluster_name().is_some() {
+            self.init_if_wanted();
+        }
         self.later(calm, World::strike);
         if self.plan.upgrades {
             self.later(calm, World::roll_out);

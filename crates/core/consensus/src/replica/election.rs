@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_protocol::{Address, probe};
+use kvkeep_protocol::{Address, ClusterId, probe};
 use raft::{StateRole, eraftpb::Message, eraftpb::MessageType};
 use rand::Rng;
 
@@ -186,7 +186,8 @@ impl Consensus {
         let me = &self.config.me;
         let was_voter = self.log().membership_at(self.committed()).is_some_and(|(_, old)| old.is_voter(me));
         let may_lead = !self.is_superseded() || self.election.forced.is_some();
-        (self.members.is_voter(me) || was_voter) && !self.snapshots.is_loading() && may_lead
+        let lacks_an_order = self.needs_an_order() && self.ordered_cluster().is_none();
+        (self.members.is_voter(me) || was_voter) && !self.snapshots.is_loading() && may_lead && !lacks_an_order
     }
 
     pub(super) fn run_election(&mut self) {
@@ -220,7 +221,8 @@ impl Consensus {
             poll.ask_again = self.clock + self.config.timings.tick();
             let unheard = self.members.all_voters().filter(|who| !poll.granted.contains_key(who));
             for who in unheard.cloned().collect::<Vec<_>>() {
-                self.send(&who, Body::Poll { round: self.election.rounds, last: self.log().last() });
+                let founds = self.ordered_cluster();
+                self.send(&who, Body::Poll { round: self.election.rounds, last: self.log().last(), founds });
             }
         }
         self.election.poll = Some(poll);
@@ -310,7 +312,15 @@ impl Consensus {
         (lost(&self.members.voters) || lost(&self.members.outgoing)) && (damaged || !self.log().never_held_proposals())
     }
 
-    pub(super) fn on_poll(&mut self, from: &Address, term: u64, sender: Standing, round: u64, last: Position) {
+    pub(super) fn on_poll(
+        &mut self,
+        from: &Address,
+        term: u64,
+        sender: Standing,
+        round: u64,
+        last: Position,
+        founds: Option<ClusterId>,
+    ) {
         if term >= self.raft.term {
             // A leader polls only after stepping down.
             let has_led = self.election.leader.as_ref().is_some_and(|(leader, _)| leader == from);
@@ -324,8 +334,8 @@ impl Consensus {
         let timings = self.config.timings;
         let led =
             self.election.leader.as_ref().is_some_and(|(_, spoke)| self.clock - *spoke < timings.election * 3 / 4);
-        let would_create = self.config.join && last.index == 0;
-        if led || self.lead.is_some() || self.is_quiet() || last < self.log().last() || would_create {
+        let founds_unasked = last.index == 0 && !self.backs_an_empty_log(founds);
+        if led || self.lead.is_some() || self.is_quiet() || last < self.log().last() || founds_unasked {
             return;
         }
         self.send(from, Body::PollGranted { round });

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvkeep_protocol::{Address, ClusterId, mount::Recovery, probe};
-use rand::Rng;
+use kvkeep_protocol::{Address, mount::Recovery, probe};
 
 use super::Consensus;
 use crate::{MAX_MASTERS, Refused, entry::Payload, membership::Membership};
@@ -71,7 +70,7 @@ impl Consensus {
         let mut survivors = forced.iter().flat_map(|(survivors, _)| survivors);
         let known = self.cluster.or_else(|| survivors.find_map(|who| self.peers.get(who)?.cluster));
         let current = logged.unwrap_or_else(|| Membership {
-            cluster: known.unwrap_or_else(|| ClusterId::new(self.config.name, self.rng.random())),
+            cluster: known.unwrap_or_else(|| self.new_cluster()),
             voters: self.config.masters.iter().cloned().collect(),
             ..Membership::default()
         });

@@ -8,6 +8,7 @@ mod durable;
 mod election;
 mod following;
 mod forced;
+mod founding;
 mod leading;
 mod library;
 mod members;
@@ -37,6 +38,7 @@ use self::{
     durable::Durable,
     election::Election,
     following::{Backlog, Release},
+    founding::Founding,
     leading::Leading,
     snapshots::Snapshots,
     wall_clocks::{Heard, OwnClock},
@@ -86,6 +88,7 @@ pub struct Consensus {
     followed_in_term: u64,
     last_ticket: u64,
     election: Election,
+    founding: Option<Founding>,
     lead: Option<Leading>,
     durable: Durable,
     snapshots: Snapshots,
@@ -173,6 +176,7 @@ impl Consensus {
             followed_in_term: 0,
             last_ticket: 0,
             election: Election::default(),
+            founding: None,
             lead: None,
             durable: Durable::new(hard),
             snapshots: Snapshots::default(),
@@ -219,7 +223,7 @@ impl Consensus {
             }
             Body::Force { survivors, order, on_loss } if for_this_boot => self.on_force(survivors, order, on_loss),
             _ if gives_way && !self.members.is_member(from) => {}
-            Body::Poll { round, last } => self.on_poll(from, term, sender, round, last),
+            Body::Poll { round, last, founds } => self.on_poll(from, term, sender, round, last, founds),
             Body::Vote { last } => self.on_vote_request(from, term, last),
             Body::Heartbeat { .. }
             | Body::Append { .. }

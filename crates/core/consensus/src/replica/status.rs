@@ -238,6 +238,8 @@ impl Consensus {
             Some(
                 "most masters' folders are empty or damaged: put back the current ones, or see `kvkeep recover`".into(),
             )
+        } else if let Some(why) = self.why_no_cluster() {
+            Some(why.into())
         } else if !self.members.is_member(me) && self.primary().is_none() {
             Some(format!("{me} is not a master of any cluster that it knows, and waits to be added"))
         } else if self.is_log_full() {

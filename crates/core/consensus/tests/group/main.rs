@@ -1,5 +1,6 @@
 //! The real replica in a simulated group. Times here are simulated, so they don't depend on the machine.
 
+mod founding;
 mod lagging;
 mod overruling;
 mod parted;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use kvkeep_consensus::*;
-use kvkeep_protocol::{Address, Time, admin::Role, wire};
+use kvkeep_protocol::{Address, ClusterName, Time, admin::Role, wire};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
@@ -47,6 +47,7 @@ pub struct Master {
     pub process: Option<Process>,
     pub frozen: bool,
     pub joins: bool,
+    pub name: Option<ClusterName>,
     /// The story says when a snapshot has loaded.
     pub loads_slowly: bool,
     pub sync_ms: u64,
@@ -131,7 +132,7 @@ impl World {
         let Opened { log, snapshots, restored } = open(Arc::new(self.masters[master].folder.clone())).unwrap();
         let mut config = Config::new(address(master), self.listed.clone());
         (config.join, config.snapshot_after_bytes) = (self.masters[master].joins, self.snapshot_after_bytes);
-        config.timings = self.timings;
+        (config.timings, config.name) = (self.timings, self.masters[master].name);
         config.lossless = Some(|_| LOSSLESS.into());
         config.log_memory_bytes = self.snapshot_after_bytes / 4;
         self.masters[master].frozen = false;

@@ -1,0 +1,90 @@
+//! Nothing makes a named cluster, or moves to another, by itself.
+
+use std::fs;
+
+use kvkeep::Client;
+use kvkeep_cluster::{Cluster, Process};
+
+use crate::support::*;
+
+/// Running, with credentials, and with no cluster yet.
+fn first_start(masters: usize) -> Result<Cluster> {
+    let mut cluster = Cluster::plan(Spec { tenants: vec![TENANT.into()], ..as_shipped(masters, 1) })?;
+    cluster.is_new = false;
+    cluster.start_all()?;
+    Ok(cluster)
+}
+
+fn run(cluster: &Cluster, words: &str) -> Ran {
+    let mut command = command(words.split(' '));
+    command.env("KVKEEP_MASTERS", cluster.masters_flag());
+    command.envs(cluster.credentials().map(|folder| ("KVKEEP_CREDENTIALS", folder)));
+    Ran::to_the_end(command)
+}
+
+fn reboot(cluster: &mut Cluster, change: impl Fn(&Process) -> std::io::Result<()>) -> Result<()> {
+    cluster.kill_all();
+    cluster.processes().try_for_each(|process| change(process))?;
+    cluster.start_all()
+}
+
+fn unmount(process: &Process) -> std::io::Result<()> {
+    fs::rename(&process.data, process.data.with_extension("volume"))
+}
+
+fn mount(process: &Process) -> std::io::Result<()> {
+    process.wipe()?;
+    fs::rename(process.data.with_extension("volume"), &process.data)
+}
+
+#[track_caller]
+fn confirms_nothing(client: &Client, objects: &Objects) -> Result<()> {
+    let client = client.with_timeout(7 * BRIEFLY);
+    assert_eq!(client.remove(&objects.keys()[0])?.status, Status::Unavailable);
+    assert_eq!(count(&objects.version(2).try_put(&client)?, Status::Unavailable), objects.len());
+    assert_eq!(count(&objects.try_get(&client)?, Status::Unavailable), objects.len());
+    Ok(())
+}
+
+#[test]
+fn a_boot_without_the_volumes_confirms_nothing_and_all_is_as_it_was_once_they_are_back() -> Result<()> {
+    for masters in [1, 3] {
+        let mut cluster = first_start(masters)?;
+        let made = run(&cluster, "init --timeout=60s").succeeds();
+        cluster.wait_ready()?;
+        let id = cluster.status()?.cluster.unwrap();
+        assert_eq!(made.trim(), format!("made cluster {id}"));
+        let (client, objects) = (Client::new(cluster.client_config(TENANT))?, Objects::new("kept", 20, &[KB]));
+        objects.put(&client)?;
+        assert!(run(&cluster, "init --timeout=60s").succeeds().contains(&format!("{id} exists already")));
+        run(&cluster, &format!("init --timeout=60s --succeeds={id}")).fails(1, "already have");
+
+        reboot(&mut cluster, unmount)?;
+        eventually("the advice", || Ok(run(&cluster, "status").out.contains("`kvkeep init`")))?;
+        eventually("the node's new file", || Ok(cluster.nodes[0].data.exists()))?;
+        confirms_nothing(&client, &objects)?;
+        confirms_nothing(&Client::new(cluster.client_config(TENANT))?, &objects)?;
+        run(&cluster, "purge default --timeout=2s").fails(4, "");
+        run(&cluster, "recover --accept-loss --nodes-lost").fails(1, "`kvkeep init`");
+
+        reboot(&mut cluster, mount)?;
+        cluster.wait_ready()?;
+        assert_eq!(cluster.status()?.cluster, Some(id));
+        assert_eq!(objects.hits(&client)?.len(), objects.len());
+    }
+    Ok(())
+}
+
+#[test]
+fn init_makes_no_cluster_while_an_address_is_silent_or_leads_to_one() -> Result<()> {
+    let named = || Spec { name: Some("ours".parse().unwrap()), ..as_shipped(1, 0) };
+    let (mut ours, mut stray) = (Cluster::start(named())?, Cluster::plan(named())?);
+    stray.start_all()?;
+    assert_eq!(stray.status()?.cluster, None);
+    let both = format!("{},{}", stray.masters_flag(), ours.masters_flag());
+    assert!(kvkeep(["init", "--masters", &both, "--timeout=60s"]).succeeds().contains("exists already"));
+    ours.kill_all();
+    kvkeep(["init", "--masters", &both, "--timeout=3s"]).fails(4, ours.masters[0].address.as_str());
+    assert_eq!(stray.status()?.cluster, None);
+    Ok(())
+}
