@@ -88,3 +88,43 @@ fn init_makes_no_cluster_while_an_address_is_silent_or_leads_to_one() -> Result<
     assert_eq!(stray.status()?.cluster, None);
     Ok(())
 }
+
+#[test]
+fn a_running_client_stays_with_its_cluster_when_another_is_made_from_the_same_credentials() -> Result<()> {
+    let mut cluster = first_start(3)?;
+    run(&cluster, "init --timeout=60s").succeeds();
+    cluster.wait_ready()?;
+    let (client, objects) = (Client::new(cluster.client_config(TENANT))?, Objects::new("shared", 20, &[KB]));
+    objects.put(&client)?;
+
+    reboot(&mut cluster, unmount)?;
+    run(&cluster, "init --timeout=60s").succeeds();
+    cluster.wait_ready()?;
+    objects.version(7).put(&Client::new(cluster.client_config(TENANT))?)?;
+    confirms_nothing(&client, &objects)?;
+
+    reboot(&mut cluster, mount)?;
+    cluster.wait_ready()?;
+    eventually("hits", || Ok(count(&objects.try_get(&client)?, Status::Hit) == objects.len()))
+}
+
+#[test]
+fn a_running_client_moves_to_a_successor_and_never_back() -> Result<()> {
+    let mut cluster = first_start(3)?;
+    run(&cluster, "init --timeout=60s").succeeds();
+    cluster.wait_ready()?;
+    let (client, objects) = (Client::new(cluster.client_config(TENANT))?, Objects::new("shared", 20, &[KB]));
+    objects.put(&client)?;
+    let old = cluster.status()?.cluster.unwrap();
+
+    reboot(&mut cluster, unmount)?;
+    run(&cluster, &format!("init --timeout=60s --succeeds={old}")).succeeds();
+    cluster.wait_ready()?;
+    eventually("misses", || Ok(count(&objects.try_get(&client)?, Status::Miss) == objects.len()))?;
+    objects.version(7).put(&client)?;
+    assert_eq!(objects.version(7).hits(&client)?.len(), objects.len());
+
+    reboot(&mut cluster, mount)?;
+    cluster.wait_ready()?;
+    confirms_nothing(&client, &objects.version(7))
+}

@@ -1,5 +1,7 @@
 //! An address or a folder of one cluster turns up in another.
 
+use std::time::{Duration, Instant};
+
 use kvkeep::{Cause, Client, Config, Disk};
 use kvkeep_cluster::Cluster;
 use kvkeep_net::Admin;
@@ -221,11 +223,12 @@ fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
         ..ours.client_config(TENANT)
     };
     is_disputed(&objects, mixed(1))?;
-    // With most of the list, ours is believed until the other has answered. Each get checks that a hit has our bytes.
-    let client = Client::new(mixed(2))?;
+    // Ours has most of the list. Only a master that takes a whole second to answer is not waited for.
+    let (began, client) = (Instant::now(), Client::new(mixed(2))?);
     eventually("the dispute", || {
         let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
-        assert_eq!(count(&answers, Status::Miss), 0);
+        let excused = if began.elapsed() < Duration::from_secs(1) { 0 } else { count(&answers, Status::Hit) };
+        assert_eq!(count(&answers, Status::Unavailable) + excused, objects.len());
         Ok(answers.iter().all(|answer| answer.cause == Some(Cause::Disputed)))
     })?;
     assert_eq!(count(&objects.try_get(&client.with_timeout(BRIEFLY))?, Status::Unavailable), objects.len());
@@ -421,7 +424,7 @@ fn a_master_on_another_clusters_folder_takes_no_client_and_stops_no_node() -> Re
 }
 
 #[test]
-fn running_clients_follow_a_cluster_that_is_made_anew_and_read_nothing_of_the_old() -> Result<()> {
+fn running_clients_follow_a_successor_and_read_nothing_of_the_old() -> Result<()> {
     let mut rig = Rig::with(named("ours", spec(1)))?;
     let old = rig.put("old", 5, &[KB])?;
     let location = rig.locate(&old.keys()[0])?;
@@ -430,9 +433,12 @@ fn running_clients_follow_a_cluster_that_is_made_anew_and_read_nothing_of_the_ol
     rig.wait_for("the lent disk", |status| status.namespaces.iter().filter(|disk| disk.state == Open).count() == 2)?;
 
     // The old node runs on, and would still serve the location.
+    let lost = rig.status()?.cluster.unwrap().to_string();
     rig.masters.iter_mut().for_each(|master| master.kill());
     rig.masters.iter().try_for_each(|master| master.wipe())?;
     rig.masters.iter_mut().try_for_each(|master| master.start())?;
+    eventually("the node to name its cluster", || Ok(rig.nodes[0].log_tail(9).contains(&lost)))?;
+    rig.run(&["init", "--succeeds", &lost]).succeeds();
     let node = rig.plan_node()?;
     rig.nodes[node].start()?;
     rig.disk_of(node)?;

@@ -2,7 +2,8 @@
 //!
 //! An address may come to lead to another cluster, so neither the first master to answer nor the highest epoch decides.
 //!
-//! - A process believes the cluster that most of its addresses are masters of, and keeps to that one's name.
+//! - A process gives every address time to answer, and joins the cluster that most of them are masters of.
+//! - It leaves that only for a cluster that an operator has made to succeed it, and joins none whose successor it has met.
 //! - One that was given a name counts no master of another name. The name does not replace the vote, since two clusters
 //!   may have been given the same one.
 //! - Two clusters of one name are both refused, except by a node whose disks belong to one of them.
@@ -21,6 +22,7 @@ use crate::{
 };
 
 const MAX_MEMBERS: usize = 32;
+const MAX_CLUSTERS_MET: usize = 64;
 
 /// What has last come of dialling an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,10 @@ pub struct Binding {
     /// The masters that the one at each address counts as its cluster's.
     rosters: BTreeMap<Address, BTreeSet<Address>>,
     chosen: Option<ClusterId>,
+    /// The cluster that `chosen` succeeds, until `chosen` has had a primary. An interrupted `recover` leaves an id that never has.
+    left: Option<ClusterId>,
+    /// Those that have ever answered.
+    met: BTreeSet<ClusterId>,
     /// Most of the seeds, or a disk, have named `chosen`. Otherwise it was only the sole one to answer.
     is_firm: bool,
     /// Another cluster that this process could mean is answering.
@@ -154,7 +160,7 @@ impl Binding {
             *advertised = Some(announce.sender.clone());
         }
         if let Some(epoch) = announce.leads.filter(|&epoch| epoch >= self.members_epoch) {
-            self.members_epoch = epoch;
+            (self.members_epoch, self.left) = (epoch, None);
             self.members.clear();
             self.voters.clear();
         }
@@ -170,12 +176,18 @@ impl Binding {
         self.words.retain(|address, _| dialled.contains(address));
         self.rosters.retain(|address, _| dialled.contains(address));
         let (answering, most) = (self.answering(), self.at_most_of(self.seeds.keys()));
+        self.met.extend(answering.iter().take(MAX_CLUSTERS_MET - self.met.len()));
         let only_own = own.first().copied().filter(|own_id| own.len() == 1 && answering.contains(own_id));
-        let chosen = only_own.or_else(|| match self.chosen {
-            None => self.first_choice(own),
-            Some(ours) => self.successor(ours).or(Some(ours)),
-        });
+        let only_own = only_own.filter(|&own_id| self.may_join(own_id));
+        let chosen = match self.chosen {
+            // The slowest address may be the one that shows a rival.
+            None if dialled.iter().any(|address| self.word(address) == Word::Awaited) => None,
+            None => only_own.or_else(|| self.first_choice(own)),
+            Some(ours) => only_own.or_else(|| self.successor(ours)),
+        };
+        let chosen = chosen.filter(|&next| self.may_join(next)).or(self.chosen);
         if chosen != self.chosen {
+            self.left = self.chosen.into_iter().chain(self.left).find(|&old| chosen.is_some_and(|it| it.succeeds(old)));
             (self.chosen, self.members_epoch) = (chosen, Epoch::default());
         }
         let Some(ours) = chosen else { return };
@@ -198,17 +210,25 @@ impl Binding {
         let is_conflict = self.has_rival || self.answering().len() > 1;
         let silent = self.strangers().filter(|seed| !matches!(self.word(seed), Word::Names(_) | Word::OtherName(_)));
         parts.extend(silent.filter(|_| !is_conflict).map(|seed| format!("{seed} is silent or empty")));
-        parts.push(match self.name {
+        let replaced = self.answering().into_iter().find(|&it| !self.may_join(it));
+        parts.extend(replaced.map(|it| format!("an operator has replaced cluster {it}")));
+        parts.extend(self.chosen.map(|it| format!("this process keeps to cluster {it} until it is restarted")));
+        let rule = match self.name {
             Some(name) if is_conflict => format!("and more than one of these is named {name}"),
             Some(name) => format!("and most of these must be masters of the cluster named {name}"),
             None => "and no name was given, as in NAME@HOST:PORT".into(),
-        });
+        };
+        parts.extend((self.answering().len() > 1 || replaced.or(self.chosen).is_none()).then_some(rule));
         Some(Dispute { text: parts.join(", "), is_conflict })
+    }
+
+    fn may_join(&self, cluster: ClusterId) -> bool {
+        self.chosen == Some(cluster) || !self.met.iter().chain(&self.chosen).any(|other| other.succeeds(cluster))
     }
 
     fn first_choice(&self, own: &BTreeSet<ClusterId>) -> Option<ClusterId> {
         let most = self.at_most_of(self.seeds.keys());
-        // Any address may yet show a rival, or speak for a disk, which another cluster would stop.
+        // A late address may yet speak for a disk, which another cluster would stop.
         if !self.has_heard_all() {
             return most.filter(|most| own.is_empty() || own.contains(most));
         }
@@ -221,7 +241,7 @@ impl Binding {
         most.or(sole.filter(|sole| has_most_seeds && may_be_ours(sole)))
     }
 
-    /// Once none of our masters answers: the cluster that has been made anew in their place, or that corrects a guess.
+    /// Once none of our masters answers: the cluster that an operator has made in their place.
     fn successor(&self, ours: ClusterId) -> Option<ClusterId> {
         let dialled = self.to_dial();
         let ways = self.members.iter().flat_map(|member| self.aliases(member).chain([member]));
@@ -229,10 +249,10 @@ impl Binding {
         if ways.iter().any(|way| [Word::Awaited, Word::Late, Word::Names(ours)].contains(&self.word(way))) {
             return None;
         }
-        let recovered = self.answering().into_iter().find(|other| other.succeeds(ours));
-        let made_anew = self.at_most_of(self.voters.iter()).filter(|other| other.name() == ours.name());
-        let was_a_guess = !self.is_firm || self.voters.is_empty();
-        recovered.or(made_anew).or(self.at_most_of(self.seeds.keys()).filter(|_| was_a_guess))
+        let succeeds = |other: &ClusterId| [ours].into_iter().chain(self.left).any(|old| other.succeeds(old));
+        // A process that has listened to no member of any cluster has yet to join one.
+        let first = self.at_most_of(self.seeds.keys()).filter(|_| self.voters.is_empty());
+        self.answering().into_iter().find(succeeds).or(first)
     }
 
     /// A frozen master costs no long wait if those that have answered count it as theirs.

@@ -106,7 +106,7 @@ fn most_of_the_addresses_decide_and_not_the_first_or_the_highest_epoch() {
     let mut client = Process::given("abc");
     client.meets("c", THEIRS, "cxy").is_in(None).meets("a", OURS, "abd").is_in(None).dials("abc");
     client.meets("b", OURS, "abd").is_in(OURS).meets("c", THEIRS, "cxy").is_in(OURS).dials("abcd");
-    Process::given("abc").meets("ab", OURS, "abc").is_in(OURS);
+    Process::given("abc").meets("ab", OURS, "abc").is_in(None).hears("c", Word::Late).is_in(OURS);
     Process::given("a").meets("a", OURS, "abc").is_in(OURS).dials("abc");
 }
 
@@ -215,7 +215,7 @@ fn two_clusters_of_one_name_are_both_refused() {
     for start in [Process::named, Process::given] {
         start("abc").meets("c", NAMESAKE, "abc").is_in(None).meets("ab", OURS, "abc").is_in(None);
         let mut client = start("abc");
-        client.meets("ab", OURS, "abc").is_in(OURS).meets("c", NAMESAKE, "abc").is_in(None);
+        client.meets("abc", OURS, "abc").is_in(OURS).meets("c", NAMESAKE, "abc").is_in(None);
         assert!(client.binding.dispute().unwrap().is_conflict);
         client.hears("c", Word::Nothing).is_in(OURS).meets("c", NAMESAKE, "abc").is_in(None);
         client.hears("ab", Word::Nothing).is_in(None);
@@ -223,11 +223,13 @@ fn two_clusters_of_one_name_are_both_refused() {
 }
 
 #[test]
-fn a_namesake_is_followed_only_at_most_of_the_voters_addresses() {
+fn a_namesake_is_not_followed_even_at_every_address() {
     for start in [Process::named, Process::given] {
         let mut client = start("abcx");
         client.meets("abc", OURS, "abc").hears("abc", Word::Nothing).meets("x", NAMESAKE, "abcx").is_in(None);
-        client.meets("a", NAMESAKE, "abcx").is_in(None).meets("b", NAMESAKE, "abcx").is_in(NAMESAKE);
+        client.meets("a", NAMESAKE, "abcx").is_in(None).meets("bc", NAMESAKE, "abcx").is_in(None);
+        assert!(client.binding.dispute().unwrap().text.contains(&ClusterId::from(OURS).to_string()));
+        client.hears("x", Word::Nothing).meets("abc", OURS, "abc").is_in(OURS);
     }
 }
 
@@ -287,7 +289,7 @@ fn empty_masters_do_not_vouch_for_a_cluster_that_does_not_know_them() {
 fn a_choice_made_while_most_addresses_were_down_is_not_acted_on_against_them() {
     let mut client = Process::given("abc");
     client.hears("ab", Word::Nothing).meets("c", THEIRS, "abc").is_in(THEIRS);
-    client.meets("ab", OURS, "abc").is_in(None).hears("c", Word::Nothing).is_in(OURS);
+    client.meets("ab", OURS, "abc").is_in(None).hears("c", Word::Nothing).is_in(None);
 }
 
 #[test]
@@ -304,11 +306,47 @@ fn a_cluster_that_has_moved_is_kept_whoever_takes_its_old_addresses() {
 }
 
 #[test]
-fn a_cluster_made_anew_is_followed_once_no_old_member_answers_and_only_under_the_same_name() {
+fn a_process_never_goes_back_to_a_cluster_that_was_replaced() {
+    let (second, third) = (recovered(OURS), recovered(recovered(OURS)));
+    for start in [Process::named, Process::given, Process::with_disk] {
+        let mut process = start("abc");
+        process.hears("ab", Word::Nothing).meets("c", second, "abc").is_in(second);
+        process.meets("ab", OURS, "abc").is_in(None).hears("c", Word::Nothing).is_in(None);
+        process.hears("ab", Word::Nothing).meets("c", second, "abc").is_in(second);
+
+        let mut process = start("abc");
+        process.meets("abc", OURS, "abc").meets("abc", second, "abc").meets("abc", third, "abc").is_in(third);
+        process.meets("abc", OURS, "abc").is_in(None);
+    }
+}
+
+#[test]
+fn a_new_process_hears_the_slowest_address_and_then_never_joins_the_cluster_that_was_replaced() {
+    for start in [Process::named, Process::given, Process::with_disk] {
+        let mut process = start("abc");
+        process.meets("ab", OURS, "abc").is_in(None).meets("c", recovered(OURS), "abc").is_in(None);
+        let dispute = process.hears("c", Word::Nothing).is_in(None).binding.dispute().unwrap();
+        assert!(dispute.text.contains("replaced"), "{dispute:?}");
+    }
+}
+
+#[test]
+fn a_second_successor_is_followed_only_if_the_first_never_led() {
+    let again = u128::from_be_bytes(ClusterId::from(OURS).successor([9; 4]).0);
+    let mut client = Process::named("a");
+    client.meets("a", OURS, "a").hears("a", Word::Names(recovered(OURS).into())).is_in(recovered(OURS));
+    client.meets("a", again, "a").is_in(again).meets("a", recovered(OURS), "a").is_in(None);
+}
+
+#[test]
+fn a_successor_is_followed_once_no_old_member_answers_and_no_other_name_ever_is() {
     let mut client = Process::given("a");
-    client.meets("a", OURS, "abc").meets("bc", OURS, "abc").meets("ab", NAMESAKE, "abd").is_in(None);
-    client.hears("c", Word::Awaited).is_in(None).hears("c", Word::Nothing).is_in(NAMESAKE);
-    client.meets("a", NAMESAKE, "abd").dials("abd");
+    client.meets("a", OURS, "abc").meets("bc", OURS, "abc").meets("ab", recovered(OURS), "abd").is_in(None);
+    client.hears("c", Word::Awaited).is_in(None).hears("c", Word::Nothing).is_in(recovered(OURS));
+    client.meets("a", recovered(OURS), "abd").dials("abd");
+
+    let mut client = Process::given("ab");
+    client.hears("b", Word::Nothing).meets("a", OURS, "abc").is_in(OURS).meets("abc", THEIRS, "abc").is_in(None);
 
     Process::given("a").meets("a", OURS, "a").meets("a", THEIRS, "axy").is_in(OURS).dials("a");
     Process::given("abc").meets("abc", OURS, "abc").meets("abc", THEIRS, "abc").is_in(OURS);

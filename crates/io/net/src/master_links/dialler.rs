@@ -286,10 +286,14 @@ impl Dialler {
 
     fn received(self: &Rc<Self>, connection: ConnectionId, message: FromMaster) {
         let mut state = self.state.borrow_mut();
-        let State { binding, open, .. } = &mut *state;
+        let State { binding, open, cluster, .. } = &mut *state;
         let Some(link) = open.get_mut(&connection) else { return };
         if let FromMaster::Announce(announce) = &message {
             binding.announced(&link.address, announce);
+            // An operator may have no other way to learn the id that `kvkeep init --succeeds` takes.
+            if let (Some(ours), None, Word::Empty) = (cluster, &link.announce, binding.word(&link.address)) {
+                tracing::warn!(master = %link.address, "a master of cluster {ours} has started on an empty folder");
+            }
             let earlier = link.announce.replace(announce.clone());
             link.held.push(message);
             drop(state);
