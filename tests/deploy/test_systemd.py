@@ -102,6 +102,7 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
     monitor = machines.pop("monitor")
     bash(guide(PAGE, "Make credentials"))
     servers = {name: set_up(machine, name[:-1]) for name, machine in machines.items()}
+    assert "made cluster" in bash(guide(PAGE, "Make the cluster"))
     wait_for(lambda: (text := bash(guide(PAGE, "Check it"))).count(" open ") == 3 and "problem" not in text, "health")
     run(sys.executable, "-c", guide(PAGE, "Attach an engine", "python"))
 

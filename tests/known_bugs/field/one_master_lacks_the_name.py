@@ -14,6 +14,7 @@ def scenario():
                 server.flags["masters"] = bare
             c.name = ""
             [it.start() for it in c.all]
+            c.must("init")
             if not c.settle(5):
                 continue
             with kvkeep.Client(bare, timeout=2) as worker:

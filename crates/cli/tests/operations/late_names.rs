@@ -13,6 +13,7 @@ mount --bind hosts /etc/hosts
 $1 credentials create --tenant acme >&2
 export KVKEEP_CREDENTIALS=credentials
 $1 master --dir master --listen 192.0.2.1:7100 --advertise master.invalid:7100 >&2 &
+$1 init --masters 192.0.2.1:7100 --timeout 1m >&2
 $1 chaos load --masters master.invalid:7100 --tenants acme --threads 0 --out history --disk lent --disk-size 1MiB >&2 &
 until [ -s lent ]; do sleep 0.05; done
 sleep 0.5

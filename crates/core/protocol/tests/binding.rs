@@ -226,7 +226,8 @@ fn two_clusters_of_one_name_are_both_refused() {
 fn a_namesake_is_not_followed_even_at_every_address() {
     for start in [Process::named, Process::given] {
         let mut client = start("abcx");
-        client.meets("abc", OURS, "abc").hears("abc", Word::Nothing).meets("x", NAMESAKE, "abcx").is_in(None);
+        client.hears("x", Word::Nothing).meets("abc", OURS, "abc").is_in(OURS);
+        client.hears("abc", Word::Nothing).meets("x", NAMESAKE, "abcx").is_in(None);
         client.meets("a", NAMESAKE, "abcx").is_in(None).meets("bc", NAMESAKE, "abcx").is_in(None);
         assert!(client.binding.dispute().unwrap().text.contains(&ClusterId::from(OURS).to_string()));
         client.hears("x", Word::Nothing).meets("abc", OURS, "abc").is_in(OURS);

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    Address, ClusterId,
+    ClusterId,
     probe::{self, Guard},
 };
 use rand::Rng;
