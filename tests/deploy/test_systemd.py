@@ -174,6 +174,7 @@ def test_an_upgrade_one_machine_at_a_time(stack, checkout):
     publish_names({f"{name}.example": machine.address for name, machine in machines.items()})
     bash(guide(PAGE, "Make credentials"))
     servers = {name: set_up(machine, name[:-1]) for name, machine in machines.items()}
+    bash(guide(PAGE, "Make the cluster"))
     wait_for(lambda: bash(guide(PAGE, "Check it")).count(" open ") == 3, "every disk")
     masters = [f"master{number}.example:7100" for number in (1, 2, 3)]
     client = stack.enter_context(Client(masters, tenant="acme", credentials="credentials", timeout=60))
