@@ -72,10 +72,26 @@ def subclassed(past):
     return contextlib.nullcontext()
 
 
+@contextlib.contextmanager
+def with_a_mixin(past):
+    bases = type(past).__bases__
+    type(past).__bases__ = (type("Rounding", bases, {}),)
+    yield
+    type(past).__bases__ = bases
+
+
+class Descriptor:
+    def __get__(self, cache, kind):
+        return super(kind, cache).get_mask_sizes
+
+
 OWN_PATCHES = {
     "a layer": lambda past: wrapped(past.layers[0], "update"),
     "its class": lambda past: wrapped(type(past), "update"),
     "a subclass": subclassed,
+    "a mixin": with_a_mixin,
+    "a descriptor": lambda past: mock.patch.object(type(past), "get_mask_sizes", Descriptor()),
+    "its list": lambda past: mock.patch.object(past, "layers", type("Layers", (list,), {})(past.layers)),
 }
 
 
@@ -96,6 +112,19 @@ def test_a_cache_with_a_patch_of_its_own_is_not_saved(options, name):
         assert cache.save(IDS, past) == 0
         model(IDS, past_key_values=(past := cache.load(IDS)))
         assert cache.save(IDS, past) == 384
+
+
+@pytest.mark.parametrize(("change", "saved"), [(torch.clone, 256), (torch.round, 0), (torch.Tensor.round_, 0)])
+@torch.inference_mode()
+def test_a_patch_that_changes_the_state_as_it_is_cropped(options, change, saved):
+    def crop(layer, *_):
+        layer.keys, layer.values = change(layer.keys[:, :, :300]), layer.values[:, :, :300]
+
+    with PrefixCache(model := tiny_model(), **options) as cache:
+        model(IDS, past_key_values=(past := cache.load(IDS)))
+        with mock.patch.object(DynamicLayer, "crop", crop):
+            past.crop(-100)
+        assert cache.save(IDS, past) == saved
 
 
 @pytest.mark.parametrize("make", [tiny_model, experts_model])

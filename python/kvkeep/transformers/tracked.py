@@ -11,7 +11,6 @@ from typing import Any
 import torch
 from transformers import DynamicCache, DynamicLayer
 
-from ..adapter.code import is_code
 from ..adapter.costs import Costs
 from ..adapter.identity import Keyspace
 from ..adapter.tensors import checksum_tensors
@@ -21,14 +20,17 @@ from .trial import Trial
 
 
 def _keeping_track(name: str) -> Callable[..., None]:
-    """One of `Cache`'s methods that drop positions or rearrange rows, and change no value."""
+    """One of `Cache`'s methods that drop positions or rearrange rows. With a patch, it might also change values."""
 
     def method(self: TrackedCache, *args: Any, **kwargs: Any) -> None:
-        tokens = self.verify()
+        before = self.known_part()
         getattr(DynamicCache, name)(self, *args, **kwargs)
-        self._start_over(
-            tokens[: self.get_seq_length()], self.sure_length, min(self.plain_length, self.get_seq_length())
-        )
+        tokens = before.verify()[: self.get_seq_length()]
+        end, pairs = len(tokens), zip(self.tensors(), before.tensors(), strict=False)
+        if all((new[:, :, :end] == old[:, :, :end]).all() for new, old in pairs if end):
+            self._start_over(tokens, self.sure_length, min(self.plain_length, self.get_seq_length()))
+        else:
+            self._start_over(())
         self.prompt = self.prompt if self._tokens else None
 
     return method
@@ -103,11 +105,13 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
 
     def is_patched(self) -> bool:
         """Whether other code than transformers' own would fill it."""
-        has_own = any(callable(value) for value in vars(self).values() if value is not self.autocast)
+        has_own = any(_runs_code(value) for value in vars(self).values() if value is not self.autocast)
         return has_own or type(self) is not TrackedCache or _methods() != _METHODS or self._has_patched_layers()
 
     def _has_patched_layers(self) -> bool:
-        return any(type(layer) is not DynamicLayer or any(map(callable, vars(layer).values())) for layer in self.layers)
+        return type(self.layers) is not list or any(
+            type(layer) is not DynamicLayer or any(map(_runs_code, vars(layer).values())) for layer in self.layers
+        )
 
     def verify(self) -> list[int]:
         """`known_tokens`, after reading their state. torch counts no write through `.data`, or in inference mode."""
@@ -183,8 +187,13 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         return [tensor for layer in self.layers for tensor in (layer.keys, layer.values) if tensor is not None]
 
 
+def _runs_code(value: object) -> bool:
+    return callable(value) or (isinstance(value, torch.Tensor) and type(value) is not torch.Tensor)
+
+
 def _methods() -> dict[str, object]:
-    return {name: value for name, value in vars(TrackedCache).items() if is_code(value)}
+    """All that the class adds to `DynamicCache`, which the keys cover. `copy` leaves its own list there."""
+    return {**vars(TrackedCache), "__bases__": TrackedCache.__bases__, "__slotnames__": None}
 
 
 _METHODS = _methods()
