@@ -63,19 +63,17 @@ def test_only_the_common_prefix_is_loaded_and_never_the_last_token(options):
 
 def test_a_save_learns_that_its_keep_was_declined(cluster, options):
     model = tiny_model()
-    others = cluster.objects()
     with PrefixCache(model, **options, encrypt=False) as cache:
-        note = cluster.objects() - others
         model(torch.tensor([PROMPT]), past_key_values=(past := cache.load(PROMPT)))
         with pytest.raises(ValueError, match='"keep" must be'):
             cache.save(PROMPT, past, keep=-1)
         assert cache.save(PROMPT, past, salt="brief", ttl=300, keep=600) == cluster.kept_bytes(options["tenant"]) == 0
         before = cluster.objects()
         assert cache.save(PROMPT, past, keep=600) == 384
-        # No block is shared with the other salt's. Two more objects ask to keep the blocks and the probe's note.
+        # No block is shared with the other salt's. One more object asks to keep the blocks.
         new = cluster.objects() - before
-        assert (len(new), len(note)) == (5, 1)
-        size = sum(extent["length"] for extent in cluster.extents() if (extent["object"], 0) in new | note)
+        assert len(new) == 4
+        size = sum(extent["length"] for extent in cluster.extents() if (extent["object"], 0) in new)
         assert cluster.kept_bytes(options["tenant"]) == size
         assert run(model, cache)[0] == run(model, cache, salt="brief")[0] == 384
 

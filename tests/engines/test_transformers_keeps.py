@@ -1,8 +1,5 @@
-"""What is kept stays loadable, so the note that all of a model's keys depend on outlasts it."""
+"""What is kept stays loadable, since a block depends on no other object and on no worker's memory."""
 
-import contextlib
-import os
-import signal
 import subprocess
 import sys
 import time
@@ -15,35 +12,20 @@ from harness import PATIENT, Cluster, tiny_model, wait_for
 from test_transformers import IDS
 
 from kvkeep import Client, Status
-from kvkeep.adapter.identity import Keyspace
-from kvkeep.adapter.probe import Reference
-from kvkeep.adapter.settings import Settings
+from kvkeep.adapter.probe import Stamp
 from kvkeep.adapter.store import Store
-from kvkeep.transformers import PrefixCache
-
-STATE = torch.randn(4, 256, generator=torch.Generator().manual_seed(0))
-
-
-def connected(cluster, **options):
-    return contextlib.closing(Store(Settings.parse({"masters": cluster.masters, **PATIENT, **options})))
+from kvkeep.transformers import PrefixCache, trial
+from kvkeep.transformers.blocks import Chains
 
 
-def worker(store, scale):
-    """Its last bits differ with the scale."""
-    return Reference(store, Keyspace(), list(STATE * scale), torch.finfo(torch.bfloat16).eps)
+def worker(options, scale):
+    """Its state for the fixed prompt is so many times the model's. Up to 1.0001, that passes for rounding."""
+    with mock.patch.object(trial, "Stamp", lambda states, rounding: Stamp([it * scale for it in states], rounding)):
+        return PrefixCache(tiny_model(), **options)
 
 
-@contextlib.contextmanager
-def paused(cluster, nodes):
-    for node in nodes:
-        cluster.signal(node, signal.SIGSTOP)
-    try:
-        wait_for(lambda: sum(disk["silent"] for disk in cluster.status()["namespaces"]) >= len(nodes), "silence")
-        yield
-    finally:
-        for node in nodes:
-            cluster.signal(node, signal.SIGCONT)
-    cluster.wait_for_nodes()
+def loads(cache, ids=IDS):
+    return cache.load(ids).get_seq_length()
 
 
 @torch.no_grad()
@@ -52,51 +34,53 @@ def save(model, cache, ids=IDS, **terms):
     return cache.save(ids, past, **terms)
 
 
-def test_a_note_that_is_away_is_not_replaced(tmp_path):
-    with Cluster(tmp_path, nodes=4, disk_size="32MiB") as cluster, connected(cluster) as store:
-        [first] = worker(store, 1).keyspaces()
-        nodes = list(map(cluster.node_of, cluster.extents()))
-        with paused(cluster, nodes[:1]):
-            assert worker(store, 1.01).keyspaces() == [first]
-        with paused(cluster, nodes):
-            # Its disks may never return, so those who start meanwhile share and keep.
-            [second] = (late := worker(store, 1.02)).keyspaces()
-            assert worker(store, 1.03).keyspaces() == [second] != [first]
-            assert late.keep(second, 60)
-        wait_for(lambda: worker(store, 1.01).keyspaces() == [first, second], "both notes to be read", 30)
+def test_a_kept_prompt_needs_nothing_but_its_own_blocks(tmp_path):
+    with Cluster(tmp_path, disk_size="32MiB") as cluster:
+        options = {"masters": cluster.masters, **PATIENT}
+        with worker(options, 1), worker(options, 1.00001) as keeper:
+            assert cluster.extents() == []
+            assert save(keeper._model, keeper, keep=600) == 384
+        # One more asks for the keep.
+        assert len(cluster.objects()) == 3 + 1
+        for scale, loaded in (1.00002, 384), (1.00001, 384), (1.001, 0):
+            with worker(options, scale) as late:
+                assert loads(late) == loaded
 
 
-def test_a_worker_puts_its_note_back(cluster, options):
-    with connected(cluster, **options) as store:
-        [first] = (old := worker(store, 1)).keyspaces()
-        store.remove(Keyspace().key("probe 0"))
-        assert (old.keep(first, 60), old.keep(Keyspace(), 60)) == (True, False)
-        assert worker(store, 1.01).keyspaces() == [first]
+@pytest.mark.parametrize("has_read", [False, True])
+@torch.no_grad()
+def test_workers_with_equal_facts_and_other_state_each_keep_their_own(options, caplog, has_read):
+    with worker(options, 1) as plain, worker(options, 1.5) as other:
+        early = plain.load(IDS)
+        assert save(other._model, other, IDS[:, :300]) == 256
+        plain._model(IDS, past_key_values=(past := plain.load(IDS) if has_read else early))
+        assert past.get_seq_length() == 400
+        assert plain.save(IDS, past, keep=600) == 384
+        assert (loads(plain), loads(other)) == (384, 256)
+        assert (save(other._model, other), loads(plain), loads(other)) == (384, 384, 384)
+        plain._store.client.remove_many(Chains.of(past.trial, IDS[0].tolist(), "").shared)
+    assert caplog.text.count("computes other state") == 1
+    with worker(options, 1) as plain, worker(options, 1.5) as other:
+        assert (loads(plain), loads(other)) == (384, 0)
 
 
-def test_a_prompt_is_loaded_under_whichever_note_it_was_saved(options):
+def test_a_load_ends_at_the_first_foreign_block(options):
+    with worker(options, 1) as plain, worker(options, 1.5) as other:
+        assert save(other._model, other) == 384
+        plain._store.remove(Chains.of(plain._state.trial(), IDS[0].tolist(), "").shared[0])
+        assert save(plain._model, plain, IDS[:, :200]) == 128
+        assert (loads(plain), loads(other)) == (128, 0)
+        assert (save(plain._model, plain), loads(plain)) == (384, 384)
+
+
+def test_a_keep_covers_all_that_save_reports_though_its_pass_fails(cluster, options):
     with PrefixCache(model := tiny_model(), **options) as cache:
-        [reference] = cache._references.values()
-        cache._store.put_note(reference._keys[1], (reference._ours * (1 + 1e-6)).numpy().tobytes())
-        assert save(model, cache) == 384
-        cache._store.remove(reference._keys[0])
-        with PrefixCache(model, **options) as late:
-            assert (late.load(IDS).get_seq_length(), save(model, late, IDS + 1, keep=600)) == (0, 384)
-        assert save(model, cache, keep=600) == 384
-    with PrefixCache(model, **options) as cache:
-        assert [cache.load(ids).get_seq_length() for ids in (IDS, IDS + 1, IDS + 2)] == [384, 384, 0]
-
-
-@pytest.mark.parametrize("nodes", [1, 2])
-def test_a_note_outlasts_a_flood_and_the_servers_ttl(tmp_path, nodes):
-    with Cluster(tmp_path, nodes=nodes, disk_size="32MiB") as cluster, connected(cluster, ttl=1) as store:
-        first, body = worker(store, 1).keyspaces(), os.urandom(1 << 19)
-        assert cluster.status()["tenants"][0]["pinned"]
-        for number in range(400):
-            store.client.put(str(number), body)
-            store.client.get(str(number))
-        time.sleep(3)
-        assert worker(store, 1.01).keyspaces() == first
+        past = cache.load(IDS[:, :200])
+        output = model.generate(IDS[:, :200], past_key_values=past, max_new_tokens=200, min_new_tokens=200)
+        assert save(model, cache, output[:, :300]) == 256
+        with mock.patch("kvkeep.transformers.prefix_cache.feed", side_effect=MemoryError):
+            assert cache.save(output, past, keep=600) == 256
+    assert cluster.kept_bytes(options["tenant"]) > 2 * 300_000
 
 
 def test_blocks_that_another_worker_is_still_sending_do_not_count_as_cached(options):

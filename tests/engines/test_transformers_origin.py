@@ -1,6 +1,5 @@
 """Only state whose origin is on record is shared, and the guards leave the rest of the program as it was."""
 
-import contextlib
 import copy
 import functools
 import importlib
@@ -19,9 +18,6 @@ from transformers.models.llama import modeling_llama as llama
 
 from kvkeep.adapter.code import digest_package
 from kvkeep.adapter.identity import Keyspace
-from kvkeep.adapter.probe import Reference
-from kvkeep.adapter.settings import Settings
-from kvkeep.adapter.store import Store
 from kvkeep.transformers import PrefixCache
 
 SMALL = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 2, "num_attention_heads": 4}
@@ -269,20 +265,6 @@ def test_the_trials_state_keeps_apart_what_no_fact_does(options, monkeypatch):
     with mock.patch.multiple("transformers.integrations.sdpa_attention", **wrongly):
         assert [run_once(tiny_model(), options)[0] for _ in range(2)] == [0, 384]
     assert [run_once(tiny_model(), options)[0] for _ in range(2)] == [0, 384]
-
-
-def test_states_within_a_few_roundings_share_a_key_space_whatever_becomes_of_the_note(options):
-    state, base = torch.randn(4, 256), Keyspace()
-    with contextlib.closing(Store(Settings.parse(options))) as store:
-
-        def keyspace(scale):
-            return Reference(store, base, list(state * scale), torch.finfo(torch.bfloat16).eps).keyspaces()[0]
-
-        first, apart = keyspace(1), keyspace(1.5)
-        assert first == keyspace(1.01) != apart
-        store.remove(base.key("probe 0"))
-        assert keyspace(1.5) == apart == keyspace(1.51)
-        assert keyspace(1) == first
 
 
 def test_a_pad_token_drops_the_prefix_unless_generate_leaves_it_unmasked(options):

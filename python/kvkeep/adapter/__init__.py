@@ -1,7 +1,7 @@
 """What the engine adapters share.
 
 - `settings` reads the options, and `releases` says which engines an adapter may run in.
-- `identity`, `facts`, `code`, `weights`, `places`, `tensors` and `probe` decide which key a block gets.
+- `identity`, `facts`, `code`, `weights`, `places` and `tensors` decide which key a block gets, and `probe` its stamp.
 - `addons` and `sources` find what other code has done to an engine.
 - `causal` says which models have prefixes that can be shared.
 - `store` turns every fault in the cluster into a miss, and `errors` keeps our own bugs from ending the engine.

@@ -208,6 +208,9 @@ class Store:
     def exists(self, keys: Sequence[bytes]) -> list[bool]:
         return [origin is not None for origin in self.origins(keys)]
 
+    def start_exists(self, keys: Sequence[bytes]) -> Future[list[bool]]:
+        return self._threads.submit(self.exists, keys)
+
     def choose_load(
         self, loads: Mapping[int, Sizes], hits: Iterable[Hit], queued: Sizes | None = None, wait: float = 0
     ) -> int | None:
@@ -251,17 +254,6 @@ class Store:
                 note = self.client.get(key, timeout=self.settings.lookup_timeout)
                 return note or (None if last_cause() else b"")
         return None
-
-    def put_note(self, key: bytes, note: bytes) -> None:
-        """Stores one that must last."""
-        timeout = self.settings.lookup_timeout
-        with self._surviving_refusal():
-            for copies in sorted({max(2, self.settings.copies), self.settings.copies}, reverse=True):
-                if (
-                    not self.available
-                    or self.client.put(key, note, timeout=timeout, copies=copies, pin=True) is not Status.UNAVAILABLE
-                ):
-                    break
 
     def remove(self, key: bytes) -> None:
         with self._surviving_refusal():

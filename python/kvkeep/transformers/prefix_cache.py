@@ -3,22 +3,18 @@
 from __future__ import annotations
 
 import contextlib
-import threading
-import time
 from collections.abc import Iterator, Sequence
 from typing import Any
-from weakref import WeakKeyDictionary
 
 import torch
 import transformers
 from transformers import DynamicCache
 
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.pages import Pages
-from ..adapter.probe import Reference, tolerance
+from ..adapter.probe import tolerance
 from ..adapter.settings import Settings, mistaken_seconds
-from ..adapter.staging import Mover, mover_for
-from ..adapter.store import SaveOptions, Store
+from ..adapter.store import Store
+from .blocks import Blocks, Chains, shared_keyspace
 from .guards import install_guards, restore_guards, spare_whole_graphs
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
@@ -37,21 +33,18 @@ class PrefixCache:
         engine = "transformers", transformers.__version__
         base = Keyspace().narrow(engine=engine, model_id=settings.model_id, block=BLOCK_TOKENS)
         self._state = ModelState(model, base, named=bool(settings.model_id), harmless=settings.harmless)
-        self._references: WeakKeyDictionary[Trial, Reference] = WeakKeyDictionary()
-        #: By the size of an object, which autocast may change.
-        self._movers: dict[int, Mover] = {}
-        self._lock = threading.Lock()
         install_guards(self._state.entries)
         spare_whole_graphs(model, self._state.entries)
         self._check_model()
         trial = self._state.trial(thorough=True)
         self._store = Store(settings)
+        self._blocks = Blocks(self._store)
         try:
             self._store.reach()
-            keyspace = self._reference(trial).keyspaces()[0] if trial else Keyspace()
+            keyspace = shared_keyspace(trial) if trial else Keyspace()
             self._store.announce(f"transformers {transformers.__version__}", keyspace, model.name_or_path)
             if trial:
-                self._mover(trial)
+                self._blocks.mover(trial)
         except BaseException:
             self._store.close()
             raise
@@ -64,21 +57,16 @@ class PrefixCache:
         spare_whole_graphs(self._model, self._state.entries)
         prompt = _tokens(input_ids)
         trial = self._state.trial()
-        keys = self._match(trial, prompt, salt)
+        heads = self._match(trial, prompt, salt)
         # Only a hit needs every weight read before the first token.
-        if keys and trial is not (trial := self._state.trial(thorough=True)):
-            keys = self._match(trial, prompt, salt)
+        if heads and trial is not (trial := self._state.trial(thorough=True)):
+            heads = self._match(trial, prompt, salt)
         past = TrackedCache(self._state, self._store.costs)
-        if not trial or not keys:
-            return past
-        deadline = time.monotonic() + self._store.costs.load_timeout(len(keys) * BLOCK_TOKENS)
-        _, heads, _, head_size = trial.states[0].shape
-        shape = len(trial.states) // 2, 2, heads, len(keys) * BLOCK_TOKENS, head_size
-        state = torch.empty(shape, dtype=trial.stored_dtype, device=trial.states[0].device)
-        pages = Pages([_by_block(state)])
-        blocks = [[block] for block in range(len(keys))]
-        if loaded := self._mover(trial).load(keys, pages, blocks, pages.written(), deadline):
-            past.fill(state[..., : loaded * BLOCK_TOKENS, :], prompt, trial)
+        for keys in heads:
+            if trial and (length := len(keys) * BLOCK_TOKENS) > past.get_seq_length():
+                state = self._blocks.read(trial, keys, past.verdicts, self._store.costs.load_timeout(length))
+                if state.shape[-2] > past.get_seq_length():
+                    past.fill(state, prompt, trial)
         return past
 
     def save(
@@ -104,29 +92,24 @@ class PrefixCache:
             return 0
         tokens = _tokens(token_ids)
         agreed = common_length(known, tokens)
-        keyspace = self._keyspaces(trial)[0]
-        keys = _chain(keyspace, tokens[: past.plain_length if 0 < agreed == len(known) else agreed], salt)
-        cached, end = len(self._store.match(keys)), len(keys) * BLOCK_TOKENS
+        chains = Chains.of(trial, tokens[: past.plain_length if 0 < agreed == len(known) else agreed], salt)
+        verdicts, is_for_keep = past.verdicts, bool(keep or self._store.settings.keep)
+        keys, cached = self._blocks.place(trial, chains, verdicts, is_for_keep=is_for_keep)
+        end = len(keys) * BLOCK_TOKENS
         if cached < len(keys) and agreed < end:
             past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt) or past
-            keys = keys[: common_length(past.verify(), tokens) // BLOCK_TOKENS]
+            keys = keys[: max(cached, common_length(past.verify(), tokens) // BLOCK_TOKENS)]
         if cached < len(keys) and past.sure_length < (end := len(keys) * BLOCK_TOKENS):
             past, end = self._make_sure(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt)
-            keys = keys[: end // BLOCK_TOKENS]
+            keys = keys[: max(cached, end // BLOCK_TOKENS)]
         life = self._store.life(ttl) if cached < len(keys) else None
-        # The known tokens are those that every beam shares.
-        tensors = [tensor[:1] for tensor in past.tensors()]
-        if cached < len(keys) and list(map(_form, tensors)) == list(map(_form, trial.states)):
-            pages = Pages([_by_block(tensor.to(trial.stored_dtype).contiguous()) for tensor in tensors])
-            blocks = [[block] for block in range(cached, len(keys))]
-            deadline = time.monotonic() + self._store.timeout
-            cached += self._mover(trial).save(keys, pages, blocks, pages.written(), deadline, SaveOptions(ttl=ttl))
-            # That counts the blocks that another worker is still sending, and may fail to.
-            cached = [*self._store.exists(keys[:cached]), False].index(False)
-        if cached and (seconds := max(keep or 0, self._store.settings.keep or 0)):
+        if cached < len(keys):
+            # The known tokens are those that every beam shares.
+            found, cached = cached, self._blocks.write(trial, keys, cached, [it[:1] for it in past.tensors()], ttl)
+            verdicts |= dict.fromkeys(keys[found:cached], True)
+        if cached and is_for_keep:
             self._store.renew_keep(keys[:cached])
-            is_kept = not keep or self._store.keep(keys[:cached], life.fit(keep) if life else keep)
-            if not (is_kept and self._reference(trial).keep(keyspace, seconds)) and keep:
+            if keep and not self._store.keep(keys[:cached], life.fit(keep) if life else keep):
                 return 0
         return cached * BLOCK_TOKENS
 
@@ -170,8 +153,7 @@ class PrefixCache:
             self._state.warn(f"tokens that `save` could not compute again ({type(error).__name__})")
 
     def close(self) -> None:
-        for mover in self._movers.values():
-            mover.close()
+        self._blocks.close()
         self._store.close()
 
     def __enter__(self) -> PrefixCache:
@@ -186,50 +168,13 @@ class PrefixCache:
         if (self._model.dtype, self._model.device) != self._first_form:
             raise Unsupported("the model's data type or device changed; make a new PrefixCache")
 
-    def _keyspaces(self, trial: Trial) -> list[Keyspace]:
-        keyspaces = self._reference(trial).keyspaces()
-        self._store.show_keyspace(keyspaces[0])
-        return keyspaces
-
-    def _reference(self, trial: Trial) -> Reference:
-        with self._lock:
-            if trial not in self._references:
-                keyspace = trial.keyspace.narrow(dtypes=trial.dtypes)
-                self._references[trial] = Reference(self._store, keyspace, trial.states, trial.rounding)
-            return self._references[trial]
-
-    def _mover(self, trial: Trial) -> Mover:
-        with self._lock:
-            if (size := trial.object_bytes) not in self._movers:
-                self._movers[size] = mover_for(self._store, trial.states[0].device, size)
-            return self._movers[size]
-
-    def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[bytes]:
-        chains = [_chain(keyspace, prompt[:-1], salt) for keyspace in self._keyspaces(trial)] if trial else [[]]
-        keys = max(chains, key=lambda chain: len(self._store.match(chain))) if len(chains) > 1 else chains[0]
-        self._store.record(keys, BLOCK_TOKENS, trial.object_bytes if trial else 0)
-        return keys[: self._store.worth_loading(keys, trial.object_bytes, BLOCK_TOKENS)] if trial else []
-
-
-def _chain(keyspace: Keyspace, tokens: Sequence[int], salt: str) -> list[bytes]:
-    return keyspace.narrow(salt=salt).chain(tokens, BLOCK_TOKENS)
+    def _match(self, trial: Trial | None, prompt: Sequence[int], salt: str) -> list[list[bytes]]:
+        return self._blocks.worth_loading(trial, Chains.of(trial, prompt[:-1], salt)) if trial else []
 
 
 def _check_salt(salt: object) -> None:
     if not isinstance(salt, str):
         raise TypeError(f"`salt` must be a str, not {type(salt).__name__}")
-
-
-def _form(state: torch.Tensor) -> object:
-    """All but its number of tokens."""
-    return state.dtype, state.device, state.shape[:2], state.shape[3:]
-
-
-def _by_block(tensor: torch.Tensor) -> torch.Tensor:
-    """Views (…, tokens, head size) as (whole blocks, …, tokens of a block, head size)."""
-    blocks = tensor.shape[-2] // BLOCK_TOKENS
-    whole = tensor[..., : blocks * BLOCK_TOKENS, :]
-    return whole.unflatten(-2, (blocks, BLOCK_TOKENS)).movedim(-3, 0)
 
 
 def _tokens(ids: torch.Tensor | Sequence[int]) -> Sequence[int]:

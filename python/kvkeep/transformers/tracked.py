@@ -14,6 +14,7 @@ from transformers import DynamicCache, DynamicLayer
 from ..adapter.costs import Costs
 from ..adapter.identity import Keyspace
 from ..adapter.tensors import checksum_tensors
+from .blocks import Verdicts
 from .interface import PrefixMismatch
 from .model_state import ModelState, write_count
 from .trial import Trial
@@ -57,6 +58,7 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         #: While `generate` runs, the position at which it begins to decode.
         self.prompt_end: int | None = None
         self.in_forward = False
+        self.verdicts: Verdicts = {}
         #: Of the last checked pass: its thread's autocast, and the model as other threads found it meanwhile.
         self.autocast: Callable[[], AbstractContextManager[object]] = nullcontext
         self.seen_by_others: set[Keyspace | None] = set()
@@ -173,7 +175,7 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         twin = TrackedCache(self.model_state, self.costs)
         twin.layers, twin.trial, twin.prompt = copy.deepcopy(self.layers, memo), self.trial, self.prompt
         twin._start_over(self.verify(), self.sure_length, self.plain_length)
-        twin.autocast = self.autocast
+        twin.autocast, twin.verdicts = self.autocast, dict(self.verdicts)
         return twin
 
     def __reduce__(self) -> tuple[Any, ...]:

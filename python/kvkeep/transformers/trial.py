@@ -12,7 +12,7 @@ import torch
 from transformers import DynamicCache, DynamicLayer, PreTrainedModel
 
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.probe import distance, tolerance
+from ..adapter.probe import Stamp, distance, tolerance
 from .causality import known_obstacle, observed_obstacle, require_causal
 from .eager import eager_in_this_thread
 from .interface import BLOCK_TOKENS
@@ -38,9 +38,14 @@ class Trial:
     def stored_dtype(self) -> torch.dtype:
         return functools.reduce(torch.promote_types, self.dtypes)
 
+    @functools.cached_property
+    def stamp(self) -> Stamp:
+        return Stamp(self.states, self.rounding)
+
     @property
     def object_bytes(self) -> int:
-        return int(len(self.states) * BLOCK_TOKENS * self.states[0][..., 0, :].numel() * self.stored_dtype.itemsize)
+        values = len(self.states) * BLOCK_TOKENS * self.states[0][..., 0, :].numel()
+        return int(values * self.stored_dtype.itemsize + self.stamp.values.nbytes)
 
 
 class _Result(NamedTuple):
