@@ -21,7 +21,7 @@ def digest_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
     named = sorted(tensors, key=lambda pair: pair[0])
     for device in {tensor.device for _, tensor in named if tensor.is_cuda}:
         torch.cuda.synchronize(device)
-    with Threads(_THREADS) as pool:
+    with Threads(_THREADS, "kvkeep-digest") as pool:
         pieces = list(pool.map(_digest_piece, (piece for _, tensor in named for piece in _pieces(tensor.detach()))))
     shapes = [(name, str(tensor.dtype), tuple(tensor.shape)) for name, tensor in named]
     return hashlib.sha256(json.dumps([shapes, pieces]).encode()).hexdigest()

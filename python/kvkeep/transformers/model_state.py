@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 import transformers
@@ -14,9 +14,9 @@ from ..adapter.errors import log
 from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.readings import Readings
 from ..adapter.tensors import checksum_each, digest_tensors
 from . import shared_code
+from .hold import unheld
 from .interface import PrefixMismatch
 from .trial import Trial, matmul_precision, try_model
 from .wrappers import Guarded, unguarded
@@ -24,6 +24,8 @@ from .wrappers import Guarded, unguarded
 #: Enough for a model that switches between many adapters.
 _KEPT_TRIALS = 64
 _Packed = dict[int, tuple[object, str]]
+#: By its id, each tensor and its checksum.
+Snapshot = dict[int, tuple[torch.Tensor, str]]
 
 #: What is left out of the keys. Anything else that a model's modules hold keeps two models apart.
 HARMLESS = Harmless(
@@ -48,12 +50,6 @@ HARMLESS = Harmless(
     *HARMLESS_VARIABLES,
     "TRANSFORMERS_CACHE TRANSFORMERS_OFFLINE TRANSFORMERS_VERBOSITY TRANSFORMERS_NO_ADVISORY_WARNINGS",
 )
-
-
-class Snapshot(NamedTuple):
-    #: By its id, each tensor and its checksum.
-    checksums: dict[int, tuple[torch.Tensor, str]]
-    readings: Readings
 
 
 class ModelState:
@@ -90,7 +86,7 @@ class ModelState:
             return None
         tensors = facts.tensors
         marks = [(name, t.data_ptr(), t.shape, t.stride(), write_count(t)) for name, t in tensors.items()]
-        with self._lock:
+        with unheld(), self._lock:
             if thorough or marks != self._marks:
                 checksums = checksum_each(tensors.values())
                 if (marks, checksums) != (self._marks, self._checksums):
@@ -111,13 +107,13 @@ class ModelState:
 
     def snapshot(self, keyspace: Keyspace) -> Snapshot:
         """Of the model as `keyspace` names it."""
-        facts = self._survey(readings := Readings())
+        facts = self._survey()
         tensors = facts.tensors.values()
-        with self._lock:
+        with unheld(), self._lock:
             is_same = not facts.unknown and (self._weights, facts.values) == self._settings
             if not is_same or keyspace != self._keyspace or len(tensors) != len(self._checksums):
                 raise PrefixMismatch("a model that has changed")
-            return Snapshot({id(t): (t, total) for t, total in zip(tensors, self._checksums, strict=True)}, readings)
+            return {id(t): (t, total) for t, total in zip(tensors, self._checksums, strict=True)}
 
     def trial(self, *, thorough: bool = False) -> Trial | None:
         """That of the model as it is now. None if its state can't be shared."""
@@ -127,7 +123,7 @@ class ModelState:
         if keyspace is None:
             return None
         trial = self._trials.get(keyspace) or try_model(self.model, keyspace)
-        with self._lock:
+        with unheld(), self._lock:
             self._trials[keyspace] = trial
             if len(self._trials) > _KEPT_TRIALS:
                 del self._trials[next(iter(self._trials))]
@@ -142,9 +138,8 @@ class ModelState:
             self._warned.add(obstacle)
             log.warning("kvkeep: state is neither loaded nor saved for a call with %s", obstacle)
 
-    def _survey(self, readings: Readings | None = None) -> ModelFacts:
+    def _survey(self) -> ModelFacts:
         facts = ModelFacts(self.entries[0], self._packed, self._harmless, named=self._named)
-        facts.readings = readings
         facts.add_model("model", self.model)
         facts.add_kernels(compiled=False)
         self._packed = facts.packed
@@ -182,7 +177,7 @@ class ModelFacts(Facts):
             self.add(kind.__name__, kind)
 
     def add_entry(self, path: str, table: Mapping[str, object], key: str) -> None:
-        self.add(path, self._read(table, lambda name, _: name == key).get(key))
+        self.add(path, table.get(key))
 
     def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
         # `save_pretrained` writes the weights' type here, as text.

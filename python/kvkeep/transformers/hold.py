@@ -1,0 +1,91 @@
+"""Holds the program's other threads at their next instruction, so that none can change the model and restore it.
+
+A thread that is within a call to C finishes that call. It may so make one change, which the check after the pass sees,
+but it can't undo it. kvkeep's own threads, and its lookups and transfers, run on.
+
+A held thread may own a lock that the pass needs. So if the holder stops running, all go on, and the pass is void.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from types import CodeType
+from typing import Any
+
+from torch._dynamo.eval_frame import skip_code
+
+#: The holder counts as stuck if it had less CPU time than this within that many seconds.
+_LEAST_CPU_S, _STUCK_S = 0.02, 2.0
+#: The ids that `sys.monitoring` sets aside for no kind of tool.
+_TOOLS = (4, 3)
+#: Python 3.11 has none.
+_MONITORING: Any = getattr(sys, "monitoring", None)
+
+
+class _Hold:
+    def __init__(self) -> None:
+        self.holder = threading.get_ident()
+        self.clock = time.pthread_getcpuclockid(self.holder)
+        self.ended = threading.Event()
+        self.has_lasted = True
+
+
+_turn = threading.Lock()
+_hold: _Hold | None = None
+_unheld: list[int] = []
+
+
+@contextlib.contextmanager
+def holding_others() -> Iterator[Callable[[], bool] | None]:
+    """Gives a function that tells whether they were held throughout, or None if they can't be held."""
+    global _hold
+    with _turn:
+        tool = next((tool for tool in _TOOLS if _MONITORING and _MONITORING.get_tool(tool) is None), None)
+        if tool is None:
+            yield None
+            return
+        hold, event = _Hold(), _MONITORING.events.INSTRUCTION
+        _MONITORING.use_tool_id(tool, "kvkeep")
+        try:
+            _hold = hold
+            _MONITORING.register_callback(tool, event, _before_instruction)
+            _MONITORING.set_events(tool, event)
+            yield lambda: hold.has_lasted
+        finally:
+            _hold = None
+            _MONITORING.set_events(tool, 0)
+            _MONITORING.free_tool_id(tool)
+            hold.ended.set()
+
+
+@contextlib.contextmanager
+def unheld() -> Iterator[None]:
+    """For kvkeep's own code that runs against a deadline or has a lock, and changes no model."""
+    _unheld.append(thread := threading.get_ident())
+    try:
+        yield
+    finally:
+        _unheld.remove(thread)
+
+
+def _before_instruction(code: CodeType, offset: int) -> object:
+    # A thread must get through its start before it has a name.
+    if code.co_filename == threading.__file__:
+        return _MONITORING.DISABLE
+    while (hold := _hold) and (thread := threading.get_ident()) != hold.holder and hold.has_lasted:
+        if thread in _unheld or threading.current_thread().name.startswith("kvkeep-"):
+            break
+        # The clock ends with the holder's thread.
+        with contextlib.suppress(OSError):
+            before = time.clock_gettime(hold.clock)
+            if not hold.ended.wait(_STUCK_S) and time.clock_gettime(hold.clock) - before < _LEAST_CPU_S:
+                hold.has_lasted = False
+                hold.ended.set()
+    return None
+
+
+skip_code(_before_instruction.__code__)
