@@ -13,12 +13,13 @@ import torch
 import transformers
 from harness import tiny_model, tokens
 from test_transformers import GREEDY, IDS, assert_only_equals_share, assert_same_output, run, run_once
+from test_transformers_generate import experts_model
 from transformers.models.cohere import modeling_cohere as cohere
 from transformers.models.llama import modeling_llama as llama
 
 from kvkeep.adapter.code import digest_package
 from kvkeep.adapter.identity import Keyspace
-from kvkeep.transformers import PrefixCache
+from kvkeep.transformers import PrefixCache, trial
 
 SMALL = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 2, "num_attention_heads": 4}
 SMALL |= {"vocab_size": 1024, "initializer_range": 0.1}
@@ -97,6 +98,28 @@ def test_state_that_depends_on_later_tokens_is_not_cached(named, name, caplog):
     model = NOT_CAUSAL[name]()
     assert [run_once(model, named)[0] for _ in range(2)] == [0, 0]
     assert "neither loaded nor saved" in caplog.text
+
+
+class Mixing(torch.nn.Module):
+    def __init__(self, inner, share, is_hidden):
+        super().__init__()
+        self.inner, self.share, self.is_hidden = inner, share, is_hidden
+
+    def forward(self, values):
+        last = values[:, -1:].detach() if self.is_hidden else values[:, -1:]
+        return self.inner(values + self.share * last)
+
+
+@pytest.mark.parametrize(("share", "loaded"), [(0, 384), (0.002, 0)])
+@pytest.mark.parametrize("make", [tiny_model, experts_model])
+def test_a_dependence_on_later_tokens_that_is_smaller_than_rounding(named, make, share, loaded, caplog):
+    torch.manual_seed(0)
+    layer = (model := make().bfloat16()).model.layers[1]
+    layer.input_layernorm = Mixing(layer.input_layernorm, share, is_hidden=make is tiny_model)
+    with torch.inference_mode(), PrefixCache(model.eval(), **named) as cache:
+        assert [run(model, cache)[0] for _ in range(2)] == [0, loaded]
+        assert trial._has_gradient_from_later(model, IDS[:, :160]) == (make is experts_model and not loaded)
+    assert ("depends slightly" in caplog.text) == (not loaded)
 
 
 def counting_from_its_pad_token():

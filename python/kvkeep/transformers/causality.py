@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Sequence
 from typing import Any
 
@@ -38,6 +39,10 @@ def known_obstacle(model: Any) -> str | None:
         if type(module).__module__.startswith(_WHOLE_CALL_MODULES) and not is_exact:
             return f"a module whose output for one token depends on the others ({name})"
     return why_not_causal(model.config.get_text_config(decoder=True))
+
+
+def has_experts(model: Any) -> bool:
+    return any(re.search("expert|moe", f"{name} {type(part).__name__}", re.I) for name, part in model.named_modules())
 
 
 def observed_obstacle(alone: Sequence[torch.Tensor], pair: Sequence[torch.Tensor], tolerance: float) -> str | None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import inspect
 from collections.abc import Sequence
@@ -13,7 +14,7 @@ from transformers import DynamicCache, DynamicLayer, PreTrainedModel
 
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.probe import Stamp, distance, tolerance
-from .causality import known_obstacle, observed_obstacle, require_causal
+from .causality import has_experts, known_obstacle, observed_obstacle, require_causal
 from .eager import eager_in_this_thread
 from .interface import BLOCK_TOKENS
 
@@ -85,7 +86,33 @@ def try_model(model: Any, keyspace: Keyspace) -> Trial | str:
     rounding = _rounding(alone)
     pair, limit = _run(model, ids), tolerance(rounding)
     obstacle = observed_obstacle(alone, pair.states, limit) or _obstacle_to_resuming(model, ids[:1], pair, limit)
+    obstacle = obstacle or _slight_obstacle(model, ids)
     return obstacle or Trial(keyspace, [state[..., ::16, :].clone() for state in alone], rounding)
+
+
+def _slight_obstacle(model: Any, ids: torch.Tensor) -> str | None:
+    """A dependence on later tokens that is within the tolerance. Two calls of one shape round a prefix alike."""
+
+    def prefix(row: int) -> torch.Tensor:
+        return torch.stack([state[..., :BLOCK_TOKENS, :] for state in _run(model, ids[row : row + 1]).states])
+
+    if torch.equal(first := prefix(0), prefix(1)):
+        return None
+    # But each expert's tokens make a call of their own, and some kernels never round alike.
+    may_be_rounding = has_experts(model) or not torch.equal(first, prefix(0))
+    if may_be_rounding and not _has_gradient_from_later(model, ids[:1]):
+        return None
+    return "a model that is not causal: a prefix's state depends slightly on what follows it"
+
+
+def _has_gradient_from_later(model: Any, ids: torch.Tensor) -> bool:
+    """Rounding has no gradient. False for a model that can't compute one."""
+    with contextlib.suppress(Exception), eager_in_this_thread(), torch.inference_mode(False), torch.enable_grad():
+        inputs = model.get_input_embeddings()(ids.to(model.device, copy=True)).detach().requires_grad_()
+        model(inputs_embeds=inputs.clone(), past_key_values=(past := DynamicCache(config=model.config)), use_cache=True)
+        size = past.layers[-1].values[..., :BLOCK_TOKENS, :].float().square().sum()
+        return bool((torch.autograd.grad(size, inputs)[0][:, BLOCK_TOKENS:].abs() > 0).any())
+    return False
 
 
 def _obstacle_to_resuming(model: Any, ids: torch.Tensor, whole: _Result, limit: float) -> str | None:
