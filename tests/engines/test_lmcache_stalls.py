@@ -160,11 +160,12 @@ def test_a_load_that_starts_late_is_recomputed_and_writes_nothing(scene):
 
 
 @in_setups("full", "window")
-def test_a_load_that_ends_late_keeps_its_blocks_and_holds_up_no_other_request(scene):
+def test_a_load_that_ends_late_keeps_its_blocks_and_holds_up_no_request(scene):
     expected = scene.computed(prompt := scene.cached(tokens(next(SEEDS), LENGTH)))
     with scene.stalled("during", prompt) as answer:
+        assert_same(answer.result(120), expected)
+        scene.vllm.post("/reset_prefix_cache?reset_running_requests=true")
         others = scene.fill_blocks()
-    assert_same(answer.result(), expected)
     assert_blocks_are_unharmed(scene, others)
     scene.cached(prompt)
 

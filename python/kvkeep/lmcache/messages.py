@@ -21,8 +21,22 @@ class Step:
 
 
 @dataclass
+class Strandings:
+    """The requests whose loads were given up while the server wrote them, and those whose blocks it has left since."""
+
+    begun: list[str] = field(default_factory=list)
+    ended: list[str] = field(default_factory=list)
+
+
+@dataclass
 class WorkerReport(LMCacheMPWorkerMetadata):  # type: ignore[misc]
     kvkeep: Report = field(default_factory=Report)
+    strandings: Strandings = field(default_factory=Strandings)
 
     def aggregate(self, other: WorkerReport) -> WorkerReport:
-        return WorkerReport(**vars(super().aggregate(other)), kvkeep=self.kvkeep.aggregate(other.kvkeep))
+        ours, theirs = self.strandings, other.strandings
+        return WorkerReport(
+            **vars(super().aggregate(other)),
+            kvkeep=self.kvkeep.aggregate(other.kvkeep),
+            strandings=Strandings(ours.begun + theirs.begun, ours.ended + theirs.ended),
+        )

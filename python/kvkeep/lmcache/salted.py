@@ -37,9 +37,10 @@ from ..vllm.tracked import Tracked
 from ..vllm.tracker import Tracker
 from ..vllm.uncached import Uncached
 from .dropped import trim_store
-from .messages import Step, WorkerReport
+from .messages import Step, Strandings, WorkerReport
 from .prefill import PREFILL_HINT
 from .salts import KEYSPACE_HINT, MODEL_HINT, marked_name, salt_for
+from .stranded import Stranded
 from .worker_copies import WorkerAdapter, patience
 
 #: The names under which vLLM's worker has `_finish_copies`, and tells the model's name in LMCache.
@@ -131,6 +132,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             # LMCache takes kinds of KV cache whose needs only vLLM can count.
             known_groups = []
         self._room = Room(kv_cache_manager, known_groups, self._vllm_config.num_speculative_tokens)
+        self._stranded = Stranded(kv_cache_manager)
         intercept(kv_cache_manager, "reset_prefix_cache", self._reset_prefix_cache)
         for sibling in self._siblings:
             for method in "request_finished", "request_finished_all_groups":
@@ -203,6 +205,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         super().update_connector_output(connector_output)
         if report := connector_output.kv_connector_worker_meta:
             self._tracker.update(report.kvkeep)
+            self._stranded.update(report.strandings)
 
     def request_finished(self, request: Any, block_ids: Any) -> tuple[bool, Any]:
         self._clock.stop(request)
@@ -289,7 +292,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         with deferred_blocks_freed(scheduler := self._tracker.engines_scheduler):
             ours = [request.request_id for request in self._kept - self._kept_for_sibling]
             release_parked(self._tracker, ours if self._siblings else scheduler.requests)
-            return self._tracker.reset_prefix_cache(reset)
+            with self._stranded.freed_for_a_reset():
+                return self._tracker.reset_prefix_cache(reset)
 
     def _finish_in_sibling(self, finish: Callable[..., tuple[bool, Any]], request: Any, *args: Any) -> tuple[bool, Any]:
         if (result := finish(request, *args))[0]:
@@ -350,9 +354,12 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def build_connector_worker_meta(self) -> WorkerReport | None:
         theirs, ours = super().build_connector_worker_meta(), self._inspector.take_report()
-        if theirs is None and ours == Report():
+        strandings = self.worker_adapter.take_strandings()
+        if (theirs, ours, strandings) == (None, Report(), Strandings()):
             return None
-        return WorkerReport(**(vars(theirs) if theirs else {"completed_store_requests": {}}), kvkeep=ours)
+        return WorkerReport(
+            **(vars(theirs) if theirs else {"completed_store_requests": {}}), kvkeep=ours, strandings=strandings
+        )
 
     def _finish_copies(self, last_step: int | None = None) -> None:
         self.worker_adapter.finish_copies()

@@ -1,4 +1,5 @@
 """LMCache's adapter in vLLM's worker, with one rule: a copy that is reported as ended no longer uses its blocks.
+A load that the server is still writing is reported as stranded too, and the scheduler then sets its blocks aside.
 
 LMCache's own reports every copy as ended once a heartbeat fails, and otherwise waits for minutes or for good. Here a
 copy is given up when a heartbeat fails or its reply is overdue. If the server makes the copies, giving up withdraws a
@@ -25,6 +26,7 @@ from lmcache.v1.multiprocess.transfer_context.worker_transfer import (
 from ..adapter.errors import log
 from ..adapter.intercept import intercept
 from . import permits
+from .messages import Strandings
 
 _PATIENCE_HEARTBEATS = 3
 _COPY_POLL_S = 0.001
@@ -48,9 +50,13 @@ class _Copy:
     is_awaited: Callable[[], bool]
     on_refusal: Callable[[], None]
     succeeded: bool | None = None
+    is_stranded: bool = False
 
     def query(self) -> bool:
-        """Whether it has ended."""
+        """Whether its request need wait no longer."""
+        return self.is_stranded or self.has_left_its_blocks()
+
+    def has_left_its_blocks(self) -> bool:
         if self.succeeded is None:
             self.succeeded = self._outcome()
         return self.succeeded is not None and self.permit.withdraw()
@@ -99,6 +105,7 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
     def __init__(self, **options: Any) -> None:
         self._copies: list[_Copy] = []
         self._may_copy = True
+        self._strandings = Strandings()
         super().__init__(**options)
 
     @property
@@ -107,6 +114,10 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
         return self._may_copy and super().is_healthy
 
     def get_finished(self, finished_req_ids: set[str]) -> Any:
+        for copy in self._copies:
+            if not copy.query() and copy.succeeded is False:
+                copy.is_stranded = True
+                self._strandings.begun.append(copy.request_id)
         loading = {name: load for name, load in self.retrieve_futures.items() if not load[0].query()}
         for name in loading:
             del self.retrieve_futures[name]
@@ -116,8 +127,17 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
         for copy in self._copies:
             if copy.request_id in stored:
                 copy.give_up()
-        self._copies = [copy for copy in self._copies if not copy.query()]
+        copies, self._copies = self._copies, []
+        for copy in copies:
+            if not copy.has_left_its_blocks():
+                self._copies.append(copy)
+            elif copy.is_stranded:
+                self._strandings.ended.append(copy.request_id)
         return stored, loaded
+
+    def take_strandings(self) -> Strandings:
+        news, self._strandings = self._strandings, Strandings()
+        return news
 
     def handle_preemptions(self, need_flush_before_forward: bool) -> None:
         if need_flush_before_forward:
@@ -188,5 +208,5 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
 
 def _wait_for(copies: Iterable[_Copy]) -> None:
     for copy in copies:
-        while not copy.query():
+        while not copy.has_left_its_blocks():
             time.sleep(_COPY_POLL_S)

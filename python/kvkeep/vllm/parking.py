@@ -17,11 +17,18 @@ from .tracker import Tracker
 
 
 @contextlib.contextmanager
-def deferred_blocks_freed(scheduler: Any) -> Iterator[None]:
-    """With a connector, vLLM keeps blocks that a step under way may still write, lest a load be given them.
+def freed_meanwhile(pool: Any, blocks: list[Any]) -> Iterator[None]:
+    """Blocks that are set aside would make a reset fail. It allocates nothing, so they can be free for its length."""
+    pool.free_blocks(blocks)
+    try:
+        yield
+    finally:
+        pool.touch(blocks)
 
-    They would make a reset fail. It allocates nothing, so they can be free for its length.
-    """
+
+@contextlib.contextmanager
+def deferred_blocks_freed(scheduler: Any) -> Iterator[None]:
+    """With a connector, vLLM keeps blocks that a step under way may still write, lest a load be given them."""
     pool, deferred = scheduler.kv_cache_manager.block_pool, scheduler.deferred_frees
     # A connector beside this one must not free them again.
     scheduler.deferred_frees = deque()
@@ -31,11 +38,10 @@ def deferred_blocks_freed(scheduler: Any) -> Iterator[None]:
         for block in batch
         if not block.is_null and block.block_id < len(pool.blocks) and pool.blocks[block.block_id] is block
     ]
-    pool.free_blocks(blocks)
     try:
-        yield
+        with freed_meanwhile(pool, blocks):
+            yield
     finally:
-        pool.touch(blocks)
         scheduler.deferred_frees = deferred + scheduler.deferred_frees
 
 
