@@ -215,7 +215,8 @@ def test_a_kernel_that_clears_the_null_block_stops_no_save(engine):
     engine.add([5], max_tokens=8)
     wait_for(engine.step, "the first token")
     for tensor in engine.tensors():
-        tensor[0] = 0
+        # torch counts no write that a kernel makes.
+        tensor.data[0] = 0
     engine.ask([longer], max_tokens=1)
     engine.settle()
     (expected,) = engine.ask([longer])

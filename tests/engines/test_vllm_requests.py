@@ -65,9 +65,10 @@ def prompt_of(chunks):
     return tokens(next(SEEDS), chunks * CHUNK + 8)
 
 
-def clear(engine, blocks):
+def clear(engine, blocks, is_counted=False):
+    """torch counts no write that a kernel makes."""
     for layer in engine.scheduler.vllm_config.compilation_config.static_forward_context.values():
-        layer.kv_cache[blocks] = 0
+        (layer.kv_cache if is_counted else layer.kv_cache.data)[blocks] = 0
 
 
 def assert_saves_outlast_a_cleared_null_block(engine):
@@ -109,6 +110,20 @@ def test_the_canary_takes_no_block_that_the_longest_request_needs(tmp_path, opti
         assert engine.ask(longest) == (score.expected, 0)
     finally:
         engine.close()
+
+
+def test_nothing_is_saved_on_top_of_a_block_that_the_program_wrote_to(tmp_path, options):
+    small_steps = {"max_num_batched_tokens": 64, "max_num_seqs": 4}
+    with contextlib.closing(Engine(models.llama(tmp_path / "model"), options, **small_steps)) as engine:
+        for is_written in False, True, False:
+            score, _ = engine.ask(prompt := prompt_of(3), salt="computed")
+            name = engine.add(prompt)
+            engine.step_until(lambda: engine.scheduler.running, steps=1)
+            [blocks] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
+            if is_written:
+                clear(engine, blocks[0], is_counted=True)
+            assert (engine.finish(name)[0] != score.expected) == is_written
+            assert engine.ask(prompt) == (score.expected, 0 if is_written else 3)
 
 
 def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_covers_them(tmp_path):

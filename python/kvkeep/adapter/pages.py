@@ -90,9 +90,9 @@ class Pages:
 def _widest_views(tensors: Sequence[torch.Tensor]) -> list[torch.Tensor]:
     """The same bytes as integers: indexing lacks kernels for 8-bit floats, and wide is faster.
 
-    All get one type, since in staging an odd size would put the others out of line.
+    All get one type, since in staging an odd size would put the others out of line. torch counts no write through them.
     """
-    raws = [tensor.detach().view(torch.uint8) for tensor in tensors]
+    raws = [tensor.data.view(torch.uint8) for tensor in tensors]
     sizes = (size for raw in raws for size in (raw.shape[-1], raw.storage_offset(), *raw.stride()[:-1]))
     return [raw.view(torch.int64) for raw in raws] if all(size % 8 == 0 for size in sizes) else raws
 

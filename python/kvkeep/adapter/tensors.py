@@ -42,6 +42,10 @@ def checksum_each(tensors: Iterable[torch.Tensor]) -> list[str]:
     return [hashlib.sha256(row.cpu().numpy().data).hexdigest() for row in sums]
 
 
+def write_count(tensor: torch.Tensor) -> int:
+    return 0 if tensor.is_inference() else int(tensor._version)
+
+
 def unpacked(tensor: torch.Tensor) -> dict[str, torch.Tensor]:
     """The plain tensors that make up `tensor`, which may be one of torch's quantised ones."""
     if not tensor.is_quantized:

@@ -14,7 +14,7 @@ from ..adapter.errors import log
 from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.tensors import checksum_each, digest_tensors
+from ..adapter.tensors import checksum_each, digest_tensors, write_count
 from . import shared_code
 from .hold import unheld
 from .interface import PrefixMismatch
@@ -211,7 +211,3 @@ class ModelFacts(Facts):
         self.values[f"{path} state"] = digest
         if not self.unknown:
             self.packed[id(value)] = value, digest
-
-
-def write_count(tensor: torch.Tensor) -> int:
-    return 0 if tensor.is_inference() else int(tensor._version)

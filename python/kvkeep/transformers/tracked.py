@@ -13,10 +13,10 @@ from transformers import DynamicCache, DynamicLayer
 
 from ..adapter.costs import Costs
 from ..adapter.identity import Keyspace
-from ..adapter.tensors import checksum_tensors
+from ..adapter.tensors import checksum_tensors, write_count
 from .blocks import Verdicts
 from .interface import PrefixMismatch
-from .model_state import ModelState, write_count
+from .model_state import ModelState
 from .trial import Trial
 
 

@@ -80,3 +80,8 @@ def models_of(worker: Any) -> dict[str, Any]:
         return {}
     models = {"model": worker.get_model(), "draft": worker.get_draft_model()}
     return {name: model for name, model in models.items() if model is not None}
+
+
+def is_embedded() -> bool:
+    """Whether the user's program holds the engine in its own process. Ask while the engine is being built."""
+    return type(find_caller("EngineCore")).__name__ == "EngineCore"

@@ -19,7 +19,7 @@ from ..adapter.intercept import find_caller, intercept
 from .barrier import Barrier
 from .calls import CANARY_METHOD, DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
 from .cpu_lora import leaks_adapters
-from .engine import dies_of_loads
+from .engine import dies_of_loads, is_embedded
 from .identity import why_not_cached
 from .inputs import clean_transfer_params, unnamed_input
 from .lora import ServerAdapters
@@ -49,7 +49,7 @@ class Tracker:
         self._config = config
         self._on_forget = on_forget
         # A program that holds the engine itself can write to its memory between requests, with no call to see.
-        self._is_embedded = type(engine).__name__ == "EngineCore"
+        self._is_embedded = is_embedded()
         self._adapters = ServerAdapters()
         self._provenance = Provenance()
         self._admitted: list[Tracked] = []

@@ -13,12 +13,12 @@ import torch
 from ..adapter.errors import log, never_raises
 from ..adapter.facts import BuiltModelFacts
 from ..adapter.identity import Secret, Unsupported
-from ..adapter.intercept import find_caller, intercept
+from ..adapter.intercept import intercept
 from ..adapter.places import vllm_places
 from ..adapter.tensors import checksum_tensors, digest_tensors
 from ..adapter.weights import TouchedWeights
 from .checkpoints import Checkpoints, checkpoints, other_sources
-from .engine import models_of
+from .engine import is_embedded, models_of
 from .harmless import HARMLESS
 from .identity import describe_models
 from .messages import Weights
@@ -44,7 +44,7 @@ class WorkerWeights:
         self._worker = worker
         self._model_id = model_id
         #: The user's program holds the engine in its own process, so it can write to this worker and leave no trace.
-        self._is_embedded = type(find_caller("EngineCore")).__name__ == "EngineCore"
+        self._is_embedded = is_embedded()
         self._patches: tuple[int, dict[str, str]] | None = None
         watch_cuda_handles()
         self.tables = Tables(worker, kv_cache)
