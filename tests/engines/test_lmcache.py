@@ -118,12 +118,19 @@ def miss_then_hit(cluster, server, prompt, objects=2, **fields):
     return expected
 
 
-def test_vllm_hits_through_lmcaches_own_connector_if_the_operator_allows_it(cluster, options, tmp_path):
-    module = "lmcache.integration.vllm.lmcache_mp_connector"
+def test_nothing_is_stored_for_lmcaches_own_connector_even_if_the_operator_allows_it(cluster, options, tmp_path):
+    module, before = "lmcache.integration.vllm.lmcache_mp_connector", cluster.objects()
     with (
         serving(tmp_path, options | ANY) as (port, metrics),
         vllm(tmp_path, port, module=module, name="LMCacheMPConnector") as server,
     ):
+        server.ask(tokens(0, 600))
+        wait_for(lambda: count(metrics, "dropped_saves") or count(metrics, "saved_objects"), "the store to end")
+        assert cluster.objects() - before == set()
+
+
+def test_vllm_hits_through_our_connector_and_feeds_the_dashboard(cluster, options, tmp_path):
+    with serving(tmp_path, options | ANY) as (port, metrics), vllm(tmp_path, port) as server:
         expected = miss_then_hit(cluster, server, prompt := tokens(0, 600))
 
         def has_loaded():

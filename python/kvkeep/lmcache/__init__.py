@@ -52,7 +52,7 @@ class Connector:
     """Takes the options of every adapter.
 
     LMCache's keys hold the model's name, rank, group, chunk hash and salt. kvkeep's connector puts the rest into
-    those. Any other key is a miss and is not saved, unless `any_connector` is set. Then `model_id` must name the rest.
+    those. Any other key is a miss and is not saved, but in LMCache's own tools, if `any_connector` is set.
     """
 
     def __init__(self, masters: str | Sequence[str] = (), *, any_connector: bool = False, **options: Any) -> None:
@@ -71,18 +71,19 @@ class Connector:
         engine = f"LMCache {release.version}" if release else "no LMCache"
         self._keyspace = Keyspace().narrow(engine="lmcache", model_id=settings.model_id, encoding=_encoding())
         self._settings = settings
-        self._takes_any_key = any_connector
+        is_in_server = find_caller("MPCacheServerContext") is not None
+        self._takes_any_key = any_connector and not is_in_server
         self._has_warned = False
         self._store = Store(settings)
         try:
             if is_admitted:
-                self._store.announce(engine, self._keyspace, is_proxy=not any_connector)
+                self._store.announce(engine, self._keyspace, is_proxy=not self._takes_any_key)
             else:
                 self._store.turn_off()
         except BaseException:
             self._store.close()
             raise
-        if self._hosted and find_caller("MPCacheServerContext"):
+        if self._hosted and is_in_server:
             from .server_copies import guard_copies
 
             guard_copies()
@@ -206,7 +207,7 @@ class Connector:
             log.error(
                 "kvkeep: NOT CACHING for an engine that lacks kvkeep's connector, as LMCache's keys would give one "
                 "LoRA adapter, or set of weights, another's state. Connect vLLM through kvkeep.lmcache.vllm. "
-                'For LMCache\'s own checks, set "any_connector": true'
+                '"any_connector": true works only in tools such as `lmcache bench l2`'
             )
         return is_taken
 
