@@ -115,7 +115,8 @@ class BackgroundSaver:
         buffers = list(buffers)
         id, save = new_id(), _Save(sum(map(size_of, buffers)), len(buffers), on_done)
         keep = self._keep if keep is None else keep
-        request = Request(kind, keys, map(copy_of, buffers) if copy else buffers, *self._options, keep=keep)
+        # An iterator's buffers are copied as it is submitted.
+        request = Request(kind, keys, iter(buffers) if copy else buffers, *self._options, keep=keep)
         try:
             with self._lock:
                 if self._closed:

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from typing import Self
 
 from kvkeep import _native
+from kvkeep._arguments import gathered, ready
 from kvkeep._errors import ConfigError
 from kvkeep._native import Kind, Location, Prefix
 from kvkeep._queue import Queue
@@ -106,7 +107,7 @@ class Client:
         return self._timeout
 
     def _run(self, request: Request) -> list[Result]:
-        return noted(to_results(self._native.run(request)))
+        return noted(to_results(self._native.run(ready(request))))
 
     def put(
         self,
@@ -217,7 +218,7 @@ class Client:
         self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None
     ) -> Prefix:
         """Begins a `load_prefix` whose buffers come a few at a time."""
-        answers, prefix = self._native.locate_prefix(keys, timeout, recompute_rate)
+        answers, prefix = self._native.locate_prefix(gathered(keys), timeout, recompute_rate)
         noted(to_results(answers))
         return prefix
 
@@ -226,7 +227,7 @@ class Client:
 
         It returns where each came from, for the leading buffers that now hold their object.
         """
-        answers = self._native.read_prefix(prefix, first, buffers)
+        answers = self._native.read_prefix(prefix, first, gathered(buffers))
         noted(to_results(answers))
         return list(filter(None, to_origins(answers)))
 
@@ -242,7 +243,7 @@ class Client:
         In the cluster's hit rate, a miss counts once for each of the `readers` that would have loaded it.
         """
         kind = Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS
-        answers = self._native.run(Request(kind, keys, (), timeout, readers=readers))
+        answers = self._native.run(ready(Request(kind, keys, (), timeout, readers=readers)))
         noted(to_results(answers))
         return to_origins(answers)
 

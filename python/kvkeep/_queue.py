@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import Self
 
 from kvkeep import _native
+from kvkeep._arguments import ready
 from kvkeep._errors import ClosedError, Error
 from kvkeep._native import Kind
 from kvkeep._types import Buffer, Key, RawAnswer, Request, Status, leading_hits, statuses, to_origins, to_results
@@ -67,7 +68,7 @@ class Queue:
             raise ClosedError("the queue is closed")
         id = id or new_id()
         try:
-            self._native.submit(id, request)
+            self._native.submit(id, ready(request))
             return id
         except BaseException:
             self._native.forget(id)

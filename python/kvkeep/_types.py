@@ -97,7 +97,7 @@ class Request(NamedTuple):
     recompute_rate: float | None = None
     skipped: int = 0
     keep: float | None = None
-    beside: Sequence[Key] = ()
+    beside: Iterable[Key] = ()
 
 
 RawAnswer: TypeAlias = tuple[int, int, str | None, int]

@@ -1,5 +1,6 @@
 """Work that goes on behind the caller's back."""
 
+import functools
 import subprocess
 import sys
 
@@ -15,24 +16,40 @@ class Slow:
     def __del__(self, sleep=time.sleep):
         sleep(1)
 
+def slowly():
+    has_polled.set()
+    time.sleep(0.2)
+    yield b"x"
+
 def work():
     while True:
-        queue.poll(0.2)
+        CALL
         has_polled.set()
 
-queue, has_polled = kvkeep.Client(sys.argv[1:]).queue(), threading.Event()
+queue, has_polled = (client := kvkeep.Client(sys.argv[1:])).queue(), threading.Event()
 threading.Thread(target=work, daemon=True).start()
 has_polled.wait()
 sys.modules["slow"] = Slow()
 """
 
 
-def test_a_worker_exits_cleanly_while_a_daemon_thread_is_in_a_call(cluster):
-    assert subprocess.run([sys.executable, "-c", EXIT_DURING_A_CALL, *cluster.addresses]).returncode == 0
+@pytest.mark.parametrize(
+    "call",
+    [
+        "queue.poll(0.2)",
+        "client.put_many(['k'], slowly())",
+        "queue.submit_exists(slowly())",
+        "client.locate_prefix(slowly())",
+    ],
+)
+def test_a_worker_exits_cleanly_while_a_daemon_thread_is_in_a_call(cluster, call):
+    program = EXIT_DURING_A_CALL.replace("CALL", call)
+    assert subprocess.run([sys.executable, "-c", program, *cluster.addresses]).returncode == 0
 
 
 @pytest.mark.parametrize("call", ["save_prefix", "put_many"])
-def test_each_block_is_copied_before_the_next_is_made(cache, call):
+@pytest.mark.parametrize("in_background", [False, True])
+def test_each_block_is_copied_before_the_next_is_made(cache, call, in_background):
     def in_one_buffer():
         scratch = bytearray(4)
         for key in keys:
@@ -41,5 +58,6 @@ def test_each_block_is_copied_before_the_next_is_made(cache, call):
 
     keys = [b"a", b"b", b"c"]
     with BackgroundSaver(cache) as saver:
-        assert getattr(saver, call)(keys, in_one_buffer(), copy=True)
+        save = functools.partial(getattr(saver, call), copy=True) if in_background else getattr(cache, call)
+        assert save(keys, in_one_buffer())
     assert [cache.get(key) for key in keys] == [key * 4 for key in keys]
