@@ -79,9 +79,15 @@ impl Folder {
         &self.0
     }
 
+    pub fn make(&self) -> io::Result<()> {
+        let make = || DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
+        // It fails if the folder is there and is deleted just then.
+        make().or_else(|_| make())
+    }
+
     /// Makes the folder and the file if they are missing.
     pub fn open_data(&self) -> io::Result<Arc<Data>> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.0)?;
+        self.make()?;
         let file = open_own(&self.0.join(DATA_FILE), OFlags::CREATE)?;
         Ok(Arc::new(Data { huge_pages: HugePages::new(&file), file }))
     }

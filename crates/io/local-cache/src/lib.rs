@@ -113,7 +113,13 @@ impl LocalCache {
         if bytes < MIN_BYTES {
             return Err(io::Error::new(ErrorKind::InvalidInput, format!("its size is {bytes} bytes, under 1 MiB")));
         }
-        let log = Log::open(folder, log::pages_within(bytes), new_sharer()?)?;
+        let log = Log::open(folder, log::pages_within(bytes), new_sharer()?).map_err(|error| {
+            let is_path_right = || Folder::new(folder).and_then(|folder| folder.make()).is_ok();
+            match error.kind() {
+                ErrorKind::NotFound if is_path_right() => io::Error::other("its files were deleted as it opened"),
+                _ => error,
+            }
+        })?;
         let state = State {
             log,
             filling: BTreeSet::new(),

@@ -9,6 +9,7 @@ use std::{
     thread,
 };
 
+use kvkeep_host::ParentOnly;
 use kvkeep_node::Stopped;
 use kvkeep_protocol::{
     Address, NamespaceId, Principal, TenantId,
@@ -215,8 +216,8 @@ impl Drop for Node {
     }
 }
 
-fn bind(config: &Config, listen: String) -> Result<(TcpListener, Address), Error> {
-    let listener = config.endpoint.bind(&listen)?;
+fn bind(config: &Config, listen: String) -> Result<(ParentOnly<TcpListener>, Address), Error> {
+    let listener = ParentOnly::new(config.endpoint.bind(&listen)?)?;
     let bound = listener.local_addr()?;
     let address = match (&config.advertise, listen.rsplit_once(':')) {
         (Some(advertised), _) => advertised.clone(),
@@ -228,7 +229,7 @@ fn bind(config: &Config, listen: String) -> Result<(TcpListener, Address), Error
 
 fn serve(
     config: Config,
-    (listener, address): (TcpListener, Address),
+    (listener, address): (ParentOnly<TcpListener>, Address),
     stage: &Mutex<Stage>,
     served: &OnceLock<Served>,
 ) -> Result<(), Error> {

@@ -49,7 +49,7 @@ struct Heard {
 impl Server {
     pub fn start(
         mut config: Config,
-        listener: TcpListener,
+        listener: ParentOnly<TcpListener>,
         volumes: Volumes,
         copy_orders: CopyOrders,
     ) -> Result<Self, Error> {
@@ -62,7 +62,7 @@ impl Server {
         let threads = LaneThreads::start(if has_disks { MAX_THREADS } else { SERVING_THREADS })?;
         let inside = threads.handle().enter();
         listener.set_nonblocking(true)?;
-        let (listener, spawner) = (ParentOnly::new(listener.try_into()?)?, threads.spawner());
+        let (listener, spawner) = (listener.try_map(TryInto::try_into)?, threads.spawner());
         tokio::spawn(connections.clone().keep_accepting(listener, spawner.clone()));
         tokio::spawn(connections.clone().keep_ticking());
         tokio::spawn(copier::keep_copying(shared.clone(), copy_orders, spawner.clone()));
