@@ -5,7 +5,7 @@ use std::{
     fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::Context;
@@ -28,11 +28,9 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
     let replace = || -> io::Result<()> {
         let existing = fs::metadata(path).ok();
         // Replacing a pipe, a device or the file behind a descriptor would cut off whoever has it open.
-        let is_descriptor = ["/dev/fd", "/dev/stderr", "/proc"].iter().any(|prefix| path.starts_with(prefix));
-        if is_descriptor || existing.as_ref().is_some_and(|metadata| !metadata.is_file()) {
+        let Some(target) = follow_links(path)?.filter(|_| existing.as_ref().is_none_or(fs::Metadata::is_file)) else {
             return File::options().append(true).open(path)?.write_all(bytes);
-        }
-        let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        };
         let mode = existing.as_ref().map_or(0o666, |metadata| metadata.mode() & 0o777);
         let folder = target.parent().unwrap_or(&target);
         let mut builder = tempfile::Builder::new();
@@ -50,6 +48,21 @@ pub fn replace_file(path: &Path, bytes: &[u8]) -> anyhow::Result<()> {
         File::open(folder).map_or(Ok(()), |folder| folder.sync_all())
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// `None` for a descriptor, or a circle of links. The folders are left as they are named, since only the kernel can follow a link
+/// such as /proc/PID/root into a container.
+fn follow_links(path: &Path) -> io::Result<Option<PathBuf>> {
+    const MOST_LINKS: usize = 40;
+    let mut path = std::path::absolute(path)?;
+    for _ in 0..MOST_LINKS {
+        let (Ok(target), Some(folder)) = (fs::read_link(&path), path.parent()) else { return Ok(Some(path)) };
+        if folder.canonicalize().is_ok_and(|folder| folder.starts_with("/proc") && folder.ends_with("fd")) {
+            break;
+        }
+        path = folder.join(target);
+    }
+    Ok(None)
 }
 
 /// Such as `1.5 GiB`.
