@@ -1,13 +1,15 @@
-# B1582: a worker aborts at exit while a daemon thread passes a generator
+# B1582: a worker aborted at exit while a daemon thread was in a generator
 
-**Found by** an independent test of B1520's fix (model-run).
+**Found by** an independent test of the packaged wheel (model-run).
 
-**How it showed.** 14 of 40 workers ended with SIGABRT at a normal exit, while a daemon thread was in `put_many` with a generator of buffers. With a list, none did.
+**How it showed.** 14 of 40 normal exits ended with SIGABRT.
 
-**Cause.** The generator runs beneath Rust's frames. Before 3.14, Python ends the thread there by unwinding, which those frames do not allow.
+**Cause.** Before 3.14, Python ends a daemon thread by unwinding it. The native module was running the generator, and its frames can't be unwound there.
 
-**Fix.** **Open.** Listing the buffers in Python first would avoid it. But a tensor is copied as it is yielded, and a generator that reuses one would then save wrong bytes.
+**Fix.** Python gathers all keys and buffers before the native module sees them. A put copies each buffer that does not come in a list or a tuple, as it is yielded.
+Otherwise a generator that fills one tensor again and again would have begun to save its last block under every key. One that fills a `bytearray` already did (B1583), and no longer does.
 
-**Test.** `tests/known_bugs/open.txt` has its script.
+**Test.** `test_a_worker_exits_cleanly_while_a_daemon_thread_is_in_a_call` and `test_each_block_is_copied_before_the_next_is_made`.
 
-**Cost, and what is left.** The same test noted that `Client.put_many` saves the last block under every key if a generator refills one `bytearray` (B1583). That changes a buffer during its call, which the manual forbids. It can't be told from saving one buffer under several keys.
+**Cost, and what is left.** A put from a generator copies its buffers. The native module still calls a tensor's
+methods, so by reading the same abort is possible if one of those releases the GIL just then.

@@ -6,6 +6,7 @@ module was running, that would abort the process.
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterable
 from typing import TypeVar
 
@@ -20,9 +21,20 @@ def gathered(items: Iterable[T]) -> Iterable[T]:
     return items if isinstance(items, (list, tuple, str, bytes)) else list(items)
 
 
-def ready(request: Request) -> Request:
-    buffers = request.buffers
+def time_left(timeout: float | None, default: float, began: float) -> float:
+    """A mistaken timeout is left for the native module to refuse."""
+    timeout = default if timeout is None else timeout
+    return (
+        max(0.0, timeout - (time.monotonic() - began)) if isinstance(timeout, (int, float)) and timeout > 0 else timeout
+    )
+
+
+def ready(request: Request, default_timeout: float) -> Request:
+    began, buffers = time.monotonic(), request.buffers
+    if all(isinstance(items, (list, tuple)) for items in (request.keys, buffers, request.beside)):
+        return request
     if request.kind in (Kind.PUT, Kind.SAVE_PREFIX) and not isinstance(buffers, (list, tuple)):
         # It may yield each block in the same buffer.
         buffers = map(copy_of, buffers)
-    return request._replace(keys=gathered(request.keys), buffers=gathered(buffers), beside=gathered(request.beside))
+    request = request._replace(keys=gathered(request.keys), buffers=gathered(buffers), beside=gathered(request.beside))
+    return request._replace(timeout=time_left(request.timeout, default_timeout, began))

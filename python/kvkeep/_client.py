@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import os
+import time
 from collections.abc import Iterable, Sequence
 from typing import Self
 
 from kvkeep import _native
-from kvkeep._arguments import gathered, ready
+from kvkeep._arguments import gathered, ready, time_left
 from kvkeep._errors import ConfigError
 from kvkeep._native import Kind, Location, Prefix
 from kvkeep._queue import Queue
@@ -107,7 +108,7 @@ class Client:
         return self._timeout
 
     def _run(self, request: Request) -> list[Result]:
-        return noted(to_results(self._native.run(ready(request))))
+        return noted(to_results(self._native.run(ready(request, self._timeout))))
 
     def put(
         self,
@@ -218,7 +219,8 @@ class Client:
         self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None
     ) -> Prefix:
         """Begins a `load_prefix` whose buffers come a few at a time."""
-        answers, prefix = self._native.locate_prefix(gathered(keys), timeout, recompute_rate)
+        began, listed = time.monotonic(), gathered(keys)
+        answers, prefix = self._native.locate_prefix(listed, time_left(timeout, self._timeout, began), recompute_rate)
         noted(to_results(answers))
         return prefix
 
@@ -243,7 +245,7 @@ class Client:
         In the cluster's hit rate, a miss counts once for each of the `readers` that would have loaded it.
         """
         kind = Kind.PREFIX_ORIGINS if prefix else Kind.ORIGINS
-        answers = self._native.run(ready(Request(kind, keys, (), timeout, readers=readers)))
+        answers = self._native.run(ready(Request(kind, keys, (), timeout, readers=readers), self._timeout))
         noted(to_results(answers))
         return to_origins(answers)
 
@@ -289,7 +291,7 @@ class Client:
 
     def queue(self) -> Queue:
         """A new queue, for submitting calls and polling for their completions."""
-        return Queue(self._native)
+        return Queue(self._native, self._timeout)
 
     def close(self) -> None:
         """Cancels the calls under way, closes the connections, and releases a lent disk."""

@@ -59,7 +59,8 @@ class Queue:
     `submit_` call that raises leaves nothing running.
     """
 
-    def __init__(self, client: _native.Client) -> None:
+    def __init__(self, client: _native.Client, timeout: float) -> None:
+        self._timeout = timeout
         self._native = _native.Queue(client)
         self._closed = False
 
@@ -68,7 +69,7 @@ class Queue:
             raise ClosedError("the queue is closed")
         id = id or new_id()
         try:
-            self._native.submit(id, ready(request))
+            self._native.submit(id, ready(request, self._timeout))
             return id
         except BaseException:
             self._native.forget(id)
