@@ -8,4 +8,8 @@
 
 **Test.** `test_what_vllm_logs_of_a_failed_step_opens_no_object`.
 
-**What is left.** LMCache's metrics are labelled with the salt's digest, as the docs say. Its plan in the same log was [B824](b824-small-leads.md).
+**LMCache's metrics** were labelled with the salt's digest, which with a prompt's tokens makes its keys. The plug-in now cuts that label to 12 digits as each value is recorded.
+The test is `test_vllm_hits_through_our_connector_and_feeds_the_dashboard`. A label can no longer be pasted into LMCache's quotas. Its plan in vLLM's log was [B824](b824-small-leads.md).
+
+**What is left, and why.** KV events and LMCache's traces hold tokens and salts. Both are off by default. The engine publishes its own events with or without kvkeep, and a router can
+match a prompt only by those fields. So hiding them in kvkeep's events would break routing and hide nothing.

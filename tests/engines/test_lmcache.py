@@ -4,6 +4,7 @@ import contextlib
 import importlib.metadata
 import json
 import os
+import re
 import select
 import signal
 import subprocess
@@ -142,7 +143,9 @@ def test_vllm_hits_through_our_connector_and_feeds_the_dashboard(cluster, option
         # LMCache keeps a chunk in its memory until it has heard that the save ended.
         wait_for(has_loaded, "a load from the cluster")
         with urllib.request.urlopen(metrics) as reply:
-            assert_feeds_the_dashboard(reply.read().decode())
+            assert_feeds_the_dashboard(page := reply.read().decode())
+        # A whole salt would open the prompt's objects.
+        assert set(map(len, re.findall('cache_salt="([0-9a-f]+)-', page))) == {12}
 
 
 def test_the_models_path_is_in_no_key_that_our_connector_made(options):

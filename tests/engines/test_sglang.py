@@ -11,6 +11,7 @@ from harness import wait_for
 from settings_review import assert_reviewed, variables_left_out
 from sglang.srt.arg_groups.arg_utils import record_fields
 from sglang.srt.environ import EnvField, Envs
+from sglang.srt.managers.cache_controller import HiCacheController
 from sglang.srt.mem_cache.device_pool_info import MambaStateBufferInfo
 from sglang.srt.mem_cache.hicache_storage import (
     HiCacheStorageConfig,
@@ -224,6 +225,15 @@ def test_clear_hides_pages_from_this_server_only(make, named):
     fill(backend)
     backend.clear()
     assert (backend.batch_exists(KEYS), make(named).batch_exists(KEYS)) == (0, 4)
+
+
+def test_a_failed_load_logs_no_whole_hash(make, named, caplog):
+    controller = mock.Mock(storage_backend=(backend := make(named)))
+    assert (
+        HiCacheController._page_get_zero_copy(controller, mock.Mock(), KEYS, slots(backend.mem_pool_host, range(4)))
+        == 0
+    )
+    assert f"failed to retrieve page {KEYS[0][:12]}." in caplog.text
 
 
 def test_nothing_raises_into_the_engine(make, named, dead_options, internal_errors):

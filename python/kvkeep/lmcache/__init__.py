@@ -84,9 +84,11 @@ class Connector:
             self._store.close()
             raise
         if self._hosted and is_in_server:
+            from .labels import shorten_salts
             from .server_copies import guard_copies
 
             guard_copies()
+            shorten_salts()
         self._hints = PrefillHints(self._store.costs, self._hosted)
         self._salts = PrefetchSalts(self._store, self._keyspace, self._hosted)
         self._loading: dict[object, Sizes] = {}

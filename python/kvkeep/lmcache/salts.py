@@ -8,6 +8,7 @@ see a lookup.
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -52,6 +53,11 @@ def salt_for(
     """The defaults are those of a plain prompt, which is all that a prefetch can describe."""
     facts = keyspace.narrow(salt=cache_salt or None, adapter=adapter, media=media, embeddings=embeddings)
     return f"{facts.digest.hex()}-{keyspace}"
+
+
+def shown_salt(salt: str) -> str:
+    """Enough of one of ours to tell it from the others, and too little to make a key."""
+    return re.sub("^([0-9a-f]{12})[0-9a-f]{52}-", r"\1-", salt)
 
 
 class PrefetchSalts:

@@ -26,6 +26,7 @@ from ..adapter.settings import Settings
 from ..adapter.store import SaveOptions, Store
 from .backups import LONGEST_CALL_S
 from .events import can_publish, describe_pages, shard_of
+from .logs import shorten_hashes
 from .pools import Pool
 from .server import NamedModel, Server
 
@@ -48,6 +49,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             raise Unsupported("a KV cache that is sharded by page is not supported")
         # SGLang reads this after making the backend, and without it copies every page once more.
         options["interface_v1"] = 1
+        shorten_hashes()
         self._config = storage_config
         self._pools: dict[str, Pool] = {}
         self._first_pool: Pool | None = None
