@@ -25,6 +25,7 @@ from vllm import PoolingParams, SamplingParams
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, SupportsHMA
 from vllm.lora.request import LoRARequest
 
+from kvkeep.adapter.facts import unnamed_code
 from kvkeep.vllm.uncached import Uncached
 
 IS_OLDEST = vllm.__version__.startswith("0.32.")
@@ -69,6 +70,15 @@ def test_a_hit_leaves_a_token_of_a_prompt_that_another_connector_has_cut(tmp_pat
         assert loaded == [2, 3]
 
 
+def test_a_connector_of_ones_own_needs_a_name(tmp_path, options):
+    """The test above has one, and hits."""
+    with (
+        mock.patch("kvkeep.adapter.facts.warn_of_no_sharing") as warn,
+        started(models.llama(tmp_path / "model"), options, kv_transfer_config=before_hand_over(options)),
+    ):
+        warn.assert_any_call(unnamed_code(__name__))
+
+
 def test_the_base_models_state_is_saved_only_if_no_adapter_has_leaked_into_it(tmp_path, options):
     lora = LoRARequest("private", 1, str(models.adapter(tmp_path / "adapter", seed=1)))
     with started(models.llama(tmp_path / "model"), options, enable_lora=True, max_lora_rank=8) as engine:
@@ -107,9 +117,17 @@ def test_a_request_whose_endpoint_drops_its_limits_is_not_saved(tmp_path, option
     before = cluster.objects()
     byte_tokenizer().save_pretrained(model)
     with started(model, options, runner="pooling", convert="embed", skip_tokenizer_init=False) as engine:
-        name = submit(engine, prompt, PoolingParams(task="embed"))
-        engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
-    assert cluster.objects() <= before
+
+        def embed():
+            name = submit(engine, prompt, PoolingParams(task="embed"))
+            engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
+            assert engine.llm.reset_prefix_cache()
+            return engine.ended[name].num_cached_tokens
+
+        assert [embed(), embed(), cluster.objects() - before] == [0, 0, set()]
+        # Nothing but that rule keeps this engine from caching.
+        with mock.patch("kvkeep.vllm.limits._may_have_lost_limits", return_value=False):
+            assert [embed(), embed()] == [0, 2 * CHUNK]
 
 
 def test_a_servers_keep_covers_the_answer_and_later_turns_though_it_equals_the_ttl(tmp_path, options, cluster):

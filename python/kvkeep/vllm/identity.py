@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import copy
+import importlib
 import platform
+from collections.abc import Iterator
 from typing import Any
 
 import torch
@@ -16,6 +18,7 @@ from ..adapter.causal import scales_with_length, why_not_causal
 from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless, parse_harmless
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
 from .cpu_lora import leaks_adapters
 from .engine import has_draft, layer_specs, tp_replicas
@@ -111,9 +114,20 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
         facts.check_origin(config.scheduler_config.get_scheduler_cls())
     if isinstance(executor := config.parallel_config.distributed_executor_backend, type) or "." in str(executor):
         facts.check_origin(Executor.get_class(config))
+    if parent := find_caller("MultiConnector"):
+        # Each connector is given the KV cache, and is called within each layer.
+        for module in _connector_modules(vars(parent._kv_transfer_config)):
+            facts.check_origin(importlib.import_module(module))
     _add_process(facts, config)
     keyspace = Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
     return keyspace.narrow(revision=1) if config.model_config.uses_mrope or leaks_adapters(config) else keyspace
+
+
+def _connector_modules(transfer: dict[str, Any]) -> Iterator[str]:
+    if module := transfer.get("kv_connector_module_path"):
+        yield module
+    for child in (transfer.get("kv_connector_extra_config") or {}).get("connectors", ()):
+        yield from _connector_modules(child)
 
 
 def describe_models(
