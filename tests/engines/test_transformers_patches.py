@@ -186,9 +186,10 @@ def test_only_the_new_tokens_are_refused_if_the_cache_is_off(options, mask):
 
 
 @pytest.mark.parametrize("use_cache", [False, True])
-def test_only_the_new_tokens_are_refused_as_embeddings(options, use_cache):
+@pytest.mark.parametrize("mask", [{}, {"attention_mask": torch.ones_like(IDS)}])
+def test_only_the_new_tokens_are_refused_as_embeddings(options, use_cache, mask):
     run_once(model := tiny_model(), options)
-    tail = {"inputs_embeds": model.model.embed_tokens(IDS[:, 384:]), "attention_mask": torch.ones_like(IDS)}
+    tail = {"inputs_embeds": model.model.embed_tokens(IDS[:, 384:]), **mask}
     with PrefixCache(model, **options) as cache, pytest.raises(PrefixMismatch):
         model.generate(**tail, past_key_values=cache.load(IDS), use_cache=use_cache, **GREEDY)
 

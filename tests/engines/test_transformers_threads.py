@@ -1,6 +1,7 @@
 """Whatever other threads do to the model and undo, the state that is saved is the untouched model's."""
 
 import contextlib
+import itertools
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -21,7 +22,7 @@ from test_transformers_generate import (
 )
 from transformers.models.llama import modeling_llama
 
-from kvkeep.transformers import PrefixCache
+from kvkeep.transformers import PrefixCache, trial
 from kvkeep.transformers.eager import eager_in_this_thread
 from kvkeep.transformers.tracked import TrackedCache
 
@@ -200,6 +201,22 @@ def test_each_thread_of_a_busy_server_saves_and_keeps(options, is_compiled):
 
     with PrefixCache(model, **options) as cache, ThreadPoolExecutor(4) as pool:
         assert [serve(0), *pool.map(serve, range(1, 9))] == [(128, 128)] * 9
+
+
+def test_a_trial_that_another_thread_disturbs_is_not_remembered(options):
+    def run(*args):
+        flip = edit if next(runs) == 1 else int
+        pool.submit(flip).result()
+        result = plain_run(*args)
+        pool.submit(flip).result()
+        return result
+
+    edit, plain_run, runs = flips(model := tiny_model())["a setting"], trial._run, itertools.count()
+    with PrefixCache(model, **options) as cache, ThreadPoolExecutor() as pool, mock.patch.object(trial, "_run", run):
+        model.load_state_dict(tiny_model(1).state_dict())
+        model.generate(IDS, past_key_values=(past := cache.load(IDS)), **GREEDY)
+        assert cache.save(IDS, past) == 384
+    assert_loads(tiny_model(1), options, IDS, 384)
 
 
 def test_an_uncompiled_pass_leaves_other_threads_compiled():

@@ -249,6 +249,9 @@ def _is_tail(reserve: TrackedCache, ids: torch.Tensor | None, prompt_end: int | 
     """Whether a pass from position 0 is given the tokens that follow the loaded prefix, as if they were the prompt."""
     tokens, prompt = [] if ids is None else ids[0].tolist(), list(reserve.prompt or ())
     tail = prompt[reserve.get_seq_length() :]
+    if ids is None:
+        # Of embeddings, only the number is known.
+        return bool(tail) and prompt_end == len(tail)
     if not 0 < common_length(tokens, tail) == min(len(tokens), len(tail)):
         return False
     # In a prompt that repeats itself, only their number tells.

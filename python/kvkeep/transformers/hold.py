@@ -43,6 +43,9 @@ _unheld: list[int] = []
 def holding_others() -> Iterator[Callable[[], bool] | None]:
     """Gives a function that tells whether they were held throughout, or None if they can't be held."""
     global _hold
+    if (outer := _hold) and outer.holder == threading.get_ident():
+        yield lambda: outer.has_lasted
+        return
     with _turn:
         tool = next((tool for tool in _TOOLS if _MONITORING and _MONITORING.get_tool(tool) is None), None)
         if tool is None:

@@ -16,8 +16,9 @@ from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.tensors import checksum_each, digest_tensors, write_count
 from . import shared_code
-from .hold import unheld
+from .hold import holding_others, unheld
 from .interface import PrefixMismatch
+from .solitude import Solitude
 from .trial import Trial, matmul_precision, try_model
 from .wrappers import Guarded, unguarded
 
@@ -122,9 +123,10 @@ class ModelState:
             keyspace = self.keyspace(thorough=True)
         if keyspace is None:
             return None
-        trial = self._trials.get(keyspace) or try_model(self.model, keyspace)
+        if (trial := self._trials.get(keyspace) or self._try(keyspace)) is None:
+            return None
         with unheld(), self._lock:
-            self._trials[keyspace] = trial
+            trial = self._trials.setdefault(keyspace, trial)
             if len(self._trials) > _KEPT_TRIALS:
                 del self._trials[next(iter(self._trials))]
         if isinstance(trial, str):
@@ -137,6 +139,15 @@ class ModelState:
         if obstacle not in self._warned:
             self._warned.add(obstacle)
             log.warning("kvkeep: state is neither loaded nor saved for a call with %s", obstacle)
+
+    def _try(self, keyspace: Keyspace) -> Trial | str | None:
+        """Its result is kept, so no other thread may have had a part in it. None if the model has changed."""
+        solitude = Solitude()
+        trial = try_model(self.model, keyspace)
+        if self.look() == keyspace and solitude.has_lasted():
+            return trial
+        with holding_others():
+            return try_model(self.model, keyspace) if self.look(thorough=True) == keyspace else None
 
     def _survey(self) -> ModelFacts:
         facts = ModelFacts(self.entries[0], self._packed, self._harmless, named=self._named)

@@ -1,0 +1,13 @@
+# B1731: a trial that another thread disturbed was remembered (transformers)
+
+**Found by** an independent test of the transformers adapter (model-run), as a lead.
+
+**How it showed.** Another thread switched adapters during a trial. That adapter was not cached again until a restart.
+
+**Cause.** The trial's passes disagreed, and its verdict was kept.
+
+**Fix.** If another thread ran, the trial is made again while they are held.
+
+**Test.** `test_a_trial_that_another_thread_disturbs_is_not_remembered`.
+
+**Cost.** In a threaded program, new keys take two trials, and the other threads pause for the second.
