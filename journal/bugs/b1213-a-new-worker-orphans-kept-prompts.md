@@ -12,3 +12,5 @@ That alone left a model with no note once its disks had gone, which [B1560](b156
 **Test.** `test_transformers_keeps.py`.
 
 **Cost.** A save with a keep makes three more calls. If all of the note's disks are lost while no worker runs, the model's blocks are still orphaned.
+
+[B1630](b1630-a-worker-forgets-its-note.md) later did away with the note.

@@ -11,3 +11,5 @@
 **Test.** `test_a_note_that_is_away_is_not_replaced`, `test_a_worker_puts_its_note_back` and `test_a_prompt_is_loaded_under_whichever_note_it_was_saved`.
 
 **Cost.** While a model has several close notes, a load makes one more lookup for each. With 32 notes hidden at once, keeps are declined.
+
+[B1630](b1630-a-worker-forgets-its-note.md) later did away with the notes, and replaced these tests.
