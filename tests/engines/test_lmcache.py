@@ -163,6 +163,17 @@ def test_what_is_saved_is_kept_if_the_server_asks(cluster, options):
         assert finish(connector, connector.submit_batch_get(["key"], [memoryview(bytearray(10**5))]))[1] == [True]
 
 
+def test_what_a_lender_keeps_goes_to_the_nodes(tmp_path, request):
+    request.addfinalizer((cluster := Cluster(tmp_path, nodes=1, disk_size="16MiB")).stop)
+    options = {"masters": cluster.masters, **PATIENT}
+    nodes, lent = cluster.status()["namespaces"], {"disk": str(tmp_path / "lent"), "disk_size": "16MiB"}
+    with contextlib.closing(Connector(**options, model_id="m@1", keep=600, **lent, **ANY)) as connector:
+        wait_for(lambda: sum(it["state"] == "open" for it in cluster.status()["namespaces"]) > len(nodes), "its disk")
+        assert finish(connector, connector.submit_batch_set(["key"], [memoryview(b"chunk")]))[0]
+    with contextlib.closing(Connector(**options, model_id="m@1", **ANY)) as twin:
+        assert finish(twin, twin.submit_batch_get(["key"], [memoryview(bytearray(5))]))[1] == [True]
+
+
 def test_keys_that_our_connector_did_not_make_are_neither_served_nor_saved(options, caplog):
     """An engine's callers choose the salt, so a mark in that would not do."""
     own, forged, ours = "m@0@0@00", "m@0@0@00@#kvkeep-0", "m#kvkeep-0@0@0@00@salt"

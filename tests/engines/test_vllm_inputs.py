@@ -9,6 +9,7 @@ from pathlib import Path
 from unittest import mock
 
 import numpy as np
+import pytest
 from harness import byte_tokenizer, connector, tokens, vllm_environment, wait_for
 from inputs_review import assert_reviewed, vllm_inputs
 
@@ -38,7 +39,7 @@ class HandOver(KVConnectorBase_V1, SupportsHMA):
     vars().update({name: value for name, value in vars(Uncached).items() if not name.startswith("_")})
 
     def on_new_request(self, request):
-        if request.kv_transfer_params.get("do_remote_decode"):
+        if (request.kv_transfer_params or {}).get("do_remote_decode"):
             del request.prompt_token_ids[-1], request._all_token_ids[-1]
             request.num_prompt_tokens -= 1
 
@@ -77,6 +78,17 @@ def test_a_connector_of_ones_own_needs_a_name(tmp_path, options):
         started(models.llama(tmp_path / "model"), options, kv_transfer_config=before_hand_over(options)),
     ):
         warn.assert_any_call(unnamed_code(__name__))
+
+
+@pytest.mark.parametrize("is_handed_over", [False, True])
+def test_another_connectors_load_of_less_than_a_block_is_not_saved(tmp_path, named, cluster, is_handed_over):
+    """With this unit, vLLM's own hits also end within a block."""
+    more = {"kv_transfer_config": before_hand_over(named), "prefix_match_unit": 32, "dtype": "bfloat16"}
+    with started(models.qwen3_next(tmp_path / "model"), named, **more, block_size=None, max_num_seqs=4) as engine:
+        before, block = cluster.objects(), engine.scheduler.block_size
+        with mock.patch.object(HandOver, "get_num_new_matched_tokens", return_value=(32 * is_handed_over, False)):
+            engine.ask(tokens(0, block + 8))
+    assert bool(cluster.objects() - before) != is_handed_over
 
 
 def test_the_base_models_state_is_saved_only_if_no_adapter_has_leaked_into_it(tmp_path, options):

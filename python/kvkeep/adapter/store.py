@@ -6,6 +6,7 @@ answer. Saves wait out its first `timeout` seconds, and are then dropped.
 
 from __future__ import annotations
 
+import functools
 import logging
 import math
 import os
@@ -25,6 +26,7 @@ from .counters import counters
 from .errors import log, never_raises
 from .identity import Keyspace, Unsupported
 from .load_clock import LoadClock
+from .retries import Retries
 from .settings import Settings
 from .threads import Threads
 from .trace import Trace
@@ -42,7 +44,11 @@ _SAMPLE_SHARE = 0.1
 _MODEL_NAME_BYTES = 200
 #: The masters round a time to live down to whole seconds, and a keep up.
 _ROUNDING_S = 2.0
-_LEAST_KEEP_S = 0.001
+LEAST_KEEP_S = 0.001
+#: For how long a save's keep is asked for again, while its blocks or the masters are away.
+_KEEP_PATIENCE_S = 600.0
+#: In the masters' reasons for declining a keep, if asking again would only add to their load.
+_LASTING_CAUSES = ("limit", "time to live", "not stored")
 _REFUSALS = (CredentialError, RefusedError)
 
 
@@ -60,6 +66,8 @@ class SaveOptions(NamedTuple):
     skipped: int = 0
     ttl: float | None = None
     beside: Sequence[bytes] = ()
+    #: Whether its request will ask for a keep of its own.
+    is_for_keep: bool = False
 
 
 PLAIN_SAVE = SaveOptions()
@@ -75,7 +83,7 @@ class Life(NamedTuple):
         """What to ask for now. A keep within the time to live counts from the save, though it is asked for later."""
         if self.ttl is None or keep > self.ttl:
             return keep
-        return min(keep, max(self.began + self.ttl - time.monotonic() - _ROUNDING_S, _LEAST_KEEP_S))
+        return min(keep, max(self.began + self.ttl - time.monotonic() - _ROUNDING_S, LEAST_KEEP_S))
 
 
 def hits_of(keys: Sequence[bytes], object_bytes: int, origins: Sequence[Origin]) -> Iterator[Hit]:
@@ -100,6 +108,7 @@ class Store:
         self._threads = Threads(_LOOKUP_THREADS, "kvkeep-lookup")
         self._keep_threads = Threads(_LOOKUP_THREADS, "kvkeep-keep")
         self._closed = threading.Event()
+        self._keep_retries = Retries(self._closed)
         self._lock = threading.Lock()
         self._has_tried = False
         self._start_cause: str | None = None
@@ -300,14 +309,8 @@ class Store:
         self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float, options: SaveOptions = PLAIN_SAVE
     ) -> int:
         """Saves the last `len(buffers)` blocks of `chain`. The server's own `keep` follows, and nobody waits for it."""
-        statuses: list[Status] = []
         life = self.life(options.ttl)
-        if (remaining := deadline - time.monotonic()) > 0 and self.takes_saves:
-            terms = options._replace(ttl=life.ttl)._asdict()
-            with self._surviving_refusal():
-                statuses = self.client.save_prefix(
-                    chain, buffers, timeout=remaining, copies=self.settings.copies, **terms
-                )
+        statuses = self._put(chain, buffers, deadline, options._replace(ttl=life.ttl))
         if Status.UNAVAILABLE in statuses:
             self._warn("blocks are not being saved")
         kept = sum(map(stored, statuses))
@@ -357,13 +360,51 @@ class Store:
         if self._trace:
             self._trace.close()
 
+    def _put(
+        self, chain: Sequence[bytes], buffers: Sequence[Buffer], deadline: float, options: SaveOptions
+    ) -> list[Status]:
+        """A lender's blocks go to the nodes only if they come with a keep, so they ask for the briefest."""
+
+        def put(first: int, skipped: int, keep: float | None) -> list[Status]:
+            if (remaining := deadline - time.monotonic()) > 0 and self.takes_saves:
+                with self._surviving_refusal():
+                    return self.client.save_prefix(
+                        chain,
+                        buffers[first:],
+                        timeout=remaining,
+                        copies=self.settings.copies,
+                        ttl=options.ttl,
+                        keep=keep,
+                        skipped=skipped,
+                        beside=options.beside,
+                    )
+            return []
+
+        if not (buffers and self.settings.disk and (self.settings.keep or options.is_for_keep)):
+            return put(0, options.skipped, None)
+        if Status.DECLINED in (statuses := put(0, 0, LEAST_KEEP_S)):
+            # As a rule only the keep was declined, and it is this save that has stored them.
+            again = put(first := statuses.index(Status.DECLINED), options.skipped, None)
+            statuses[first:] = (Status.SAVED if status is Status.EXISTS else status for status in again)
+        return statuses
+
     @never_raises(None)
     def _keep_saved(self, chain: Sequence[bytes], new: list[bytes], life: Life, asked_at: float) -> None:
-        """With the blocks before them, unless those are gone or have too little time left."""
+        attempt = functools.partial(self._try_to_keep, chain, new, life)
         is_late = time.monotonic() > asked_at + self.timeout
-        seconds = min(filter(None, [self.settings.keep, life.ttl]))
-        if is_late or not any(self._ask_to_keep(keys, life.fit(seconds)) for keys in (chain, new)):
+        if (is_late or not attempt()) and not self._keep_retries.add(attempt):
             self._note_declined_keep()
+
+    @never_raises(True)
+    def _try_to_keep(self, chain: Sequence[bytes], new: list[bytes], life: Life) -> bool:
+        """With the blocks before them, unless those are gone or have too little time left. False if it may yet work."""
+        seconds = min(filter(None, [self.settings.keep, life.ttl]))
+        if any(self._ask_to_keep(keys, life.fit(seconds)) for keys in (chain, new)):
+            return True
+        is_final = any(cause in (last_cause() or "") for cause in _LASTING_CAUSES)
+        if has_ended := is_final or time.monotonic() - life.began > min(seconds, _KEEP_PATIENCE_S):
+            self._note_declined_keep()
+        return has_ended
 
     @never_raises(False)
     def _ask_to_keep(self, keys: Sequence[bytes], seconds: float) -> bool:

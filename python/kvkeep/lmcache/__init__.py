@@ -25,7 +25,7 @@ from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.releases import Release
 from ..adapter.settings import Settings
-from ..adapter.store import Hit, Store, stored
+from ..adapter.store import LEAST_KEEP_S, Hit, Store, stored
 from .borrowed import BorrowedChunks
 from .prefill import PrefillHints
 from .salts import PrefetchSalts, is_marked, without_path
@@ -35,6 +35,8 @@ __all__ = ["Connector"]
 
 #: More keys than are looked up and not yet loaded at any moment.
 _MOST_REMEMBERED_KEYS = 1 << 16
+#: A put whose keep is declined does not say whether it was stored. For so long after one, puts ask for none.
+_PLAIN_S = 60.0
 #: The server's settings that decide what an object holds, with their defaults.
 _CUTS = {"_separate_object_groups": False, "_full_sw_kv": False, "_null_block_id": 0}
 
@@ -74,6 +76,7 @@ class Connector:
         is_in_server = find_caller("MPCacheServerContext") is not None
         self._takes_any_key = any_connector and not is_in_server
         self._has_warned = False
+        self._plain_until = 0.0
         self._store = Store(settings)
         try:
             if is_admitted:
@@ -138,13 +141,18 @@ class Connector:
             done = [stored(result.status) for result in results]
             sent = sum(size for r, size in zip(results, sizes, strict=False) if r.status is Status.SAVED)
             counters.add(saved_objects=sum(done), saved_bytes=sent, dropped_saves=len(keys) - sum(done))
+            if any(result.status is Status.DECLINED for result in results):
+                self._plain_until = time.monotonic() + _PLAIN_S
             if self._settings.keep:
                 new = [self._key(key) for key, r in zip(keys, results, strict=False) if r.status is Status.SAVED]
                 self._store.keep_later([self._key(key) for key in itertools.compress(keys, done)], new, life)
             return all(done), done
 
         def submit(ours: list[bytes]) -> int:
-            return self._queue.submit_put(ours, buffers, copies=self._settings.copies, ttl=self._settings.ttl)
+            # As in `Store._put`.
+            settings = self._settings
+            keep = LEAST_KEEP_S if settings.disk and settings.keep and time.monotonic() >= self._plain_until else None
+            return self._queue.submit_put(ours, buffers, copies=settings.copies, ttl=settings.ttl, keep=keep)
 
         return self._submit(keys, submit if self._takes(keys) and self._store.takes_saves else None, judge)
 

@@ -27,7 +27,7 @@ from ..adapter.tensors import digest_tensors
 from ..vllm.calls import OWN_PREFIX
 from ..vllm.engine import fewest_computed_tokens, has_draft, layer_specs, recompute_failed_loads, wants_every_token
 from ..vllm.groups import describe_groups
-from ..vllm.identity import require_causal, require_sound_scheduler
+from ..vllm.identity import hashes_parts_of_blocks, require_causal, require_sound_scheduler
 from ..vllm.inspector import Inspector
 from ..vllm.messages import Report
 from ..vllm.parking import deferred_blocks_freed, release_parked
@@ -315,6 +315,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         )
         if _drops_blocks(cache):
             layout = layout.narrow(revision=1)
+        if hashes_parts_of_blocks(config, cache):
+            layout = layout.narrow(revision=2)
         # Stages hold different layers, and all need one name.
         name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(marked_name(model_name, layout)))
         setattr(find_caller("WorkerBase"), _NAME_METHOD, lambda: name)

@@ -93,7 +93,7 @@ class Blocks:
 
     @unheld()
     def write(
-        self, trial: Trial, keys: list[bytes], cached: int, tensors: list[torch.Tensor], ttl: float | None
+        self, trial: Trial, keys: list[bytes], cached: int, tensors: list[torch.Tensor], options: SaveOptions
     ) -> int:
         """Saves the blocks after the first `cached`, and returns how many are cached then."""
         if list(map(_form, tensors)) != list(map(_form, trial.states)):
@@ -102,7 +102,7 @@ class Blocks:
         pages = Pages([*states, trial.stamp.values.repeat(len(keys), 1, 1)])
         blocks = [[block] for block in range(cached, len(keys))]
         deadline = time.monotonic() + self._store.timeout
-        cached += self.mover(trial).save(keys, pages, blocks, pages.written(), deadline, SaveOptions(ttl=ttl))
+        cached += self.mover(trial).save(keys, pages, blocks, pages.written(), deadline, options)
         # That counts the blocks that another worker is still sending, and may fail to.
         return self._count(keys[:cached])
 

@@ -12,7 +12,7 @@ from transformers import DynamicCache
 
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.settings import Settings, mistaken_seconds
-from ..adapter.store import Store
+from ..adapter.store import SaveOptions, Store
 from .blocks import Blocks, Chains, shared_keyspace
 from .guards import install_guards, restore_guards, spare_whole_graphs
 from .hold import holding_others
@@ -106,7 +106,8 @@ class PrefixCache:
         life = self._store.life(ttl) if cached < len(keys) else None
         if cached < len(keys):
             # The known tokens are those that every beam shares.
-            found, cached = cached, self._blocks.write(trial, keys, cached, [it[:1] for it in past.tensors()], ttl)
+            tensors, options = [it[:1] for it in past.tensors()], SaveOptions(ttl=ttl, is_for_keep=is_for_keep)
+            found, cached = cached, self._blocks.write(trial, keys, cached, tensors, options)
             verdicts |= dict.fromkeys(keys[found:cached], True)
         if cached and is_for_keep:
             self._store.renew_keep(keys[:cached])

@@ -21,7 +21,7 @@ from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
 from .cpu_lora import leaks_adapters
-from .engine import has_draft, layer_specs, tp_replicas
+from .engine import context_shards, has_draft, layer_specs, tp_replicas
 from .harmless import HARMLESS
 
 #: vLLM's variables, and those that single models read.
@@ -151,6 +151,11 @@ def _add_process(facts: Facts, config: Any) -> None:
     facts.add("longest sequence", [model.max_model_len for model in models if scales_with_length(model.hf_config)])
 
 
+def hashes_parts_of_blocks(config: Any, cache: Any) -> bool:
+    sizes = {group.kv_cache_spec.block_size * context_shards(config, group) for group in cache.kv_cache_groups}
+    return len(sizes | {config.cache_config.prefix_match_unit or min(sizes)}) > 1
+
+
 def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], rank: int) -> list[Keyspace]:
     """Which part of each KV cache group this worker holds, and in what order its kernels keep the bytes."""
     layers = config.compilation_config.static_forward_context
@@ -178,4 +183,6 @@ def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], r
     if parallel.decode_context_parallel_size > 1:
         # Beside NIXL, each worker chooses which tokens it holds, and vLLM 0.32's scheduler is not told.
         whole = whole.narrow(interleave=parallel.cp_kv_cache_interleave_size)
+    if hashes_parts_of_blocks(config, cache):
+        whole = whole.narrow(revision=2)
     return [whole.narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]

@@ -82,7 +82,8 @@ class Provenance:
         own_tokens = tracked.local_tokens + tracked.loaded_tokens
         # Where vLLM hashes less than a block at a time, its own hit can run on into a block that it does not mention.
         rest = request.num_computed_tokens - own_tokens
-        if rest > self._block_tokens - hash_tokens or rest % hash_tokens:
+        is_foreign = tracked.external_tokens > tracked.loaded_tokens
+        if is_foreign or rest > self._block_tokens - hash_tokens or rest % hash_tokens:
             self._disown(tracked, own_tokens)
         elif local_tokens := tracked.local_tokens + rest:
             if any(map(self._prefix_cache.is_ambiguous, ("model", label))):

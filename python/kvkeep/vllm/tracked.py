@@ -34,6 +34,8 @@ class Tracked:
     #: What the request began with: tokens from vLLM's own cache, and then tokens from kvkeep.
     local_tokens: int = 0
     loaded_tokens: int = 0
+    #: What all the connectors together load for it.
+    external_tokens: int = 0
     #: The position of the first block whose state is not what its tokens name, until vLLM has a hash for it.
     foreign_block: int | None = None
 
@@ -108,7 +110,8 @@ class Tracked:
             if (run := runs.pop((group, chunk), None)) is None:
                 # The cluster keeps a chain's head for as long as its tail, which only full attention needs.
                 parent = [self.names.of(chunk - 1)] if chunk and group in full else []
-                run = Transfer(group, parent, [], SaveOptions(chunk - 1 if parent else 0, self.ttl, beside))
+                options = SaveOptions(chunk - 1 if parent else 0, self.ttl, beside, bool(self.keep))
+                run = Transfer(group, parent, [], options)
                 transfers.append(run)
             run.names.append(self.names.of(chunk))
             run.blocks.append(blocks)

@@ -75,6 +75,7 @@ class Tracker:
             SpareBlock(self.engines_scheduler, manager, lambda *args: executor.collective_rpc(CANARY_METHOD, args=args))
         evict_uncomputed_at_preemption(self.engines_scheduler, manager)
         watch_for_hopeless_loads(manager, self._forgo_load)
+        intercept(manager, "allocate_slots", self._allocate)
         intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
 
     def arrive(self, request: Any) -> None:
@@ -186,6 +187,12 @@ class Tracker:
         if is_reset := reset():
             self._provenance.prefix_cache_cleared()
         return is_reset
+
+    def _allocate(self, allocate: Callable[..., Any], request: Any, *args: Any, **kwargs: Any) -> Any:
+        """vLLM tells each connector only of its own load."""
+        if (tracked := self.requests.get(request.request_id)) and not tracked.is_admitted:
+            tracked.external_tokens = kwargs.get("num_external_computed_tokens", 0)
+        return allocate(request, *args, **kwargs)
 
     def _forgo_load(self, request: Any) -> None:
         if tracked := self.requests.get(request.request_id):
