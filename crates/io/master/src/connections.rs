@@ -105,7 +105,7 @@ impl Connections {
         self.events.urgent(Event::Connected(id, connection.peer.clone()));
         let ended = tokio::select! {
             ended = self.read(&connection, &mut reader) => ended,
-            () = needed => Err(io::Error::other("a node needs its place")),
+            () = needed => Err(io::Error::other("a node or a lender needs its place")),
         };
         self.open.write().remove(&id);
         // Behind its last reserve, so that no reservation outlives it.

@@ -15,7 +15,7 @@ use tokio::{
 use crate::{
     connections::Connections,
     peers,
-    places::{Place, Places},
+    places::{Place, Places, Server},
 };
 
 /// Connections beyond the limit that only masters and operators may keep, so that a full master stays in its group.
@@ -58,13 +58,14 @@ impl Listener {
         socket: TcpStream,
         _descriptor: OwnedSemaphorePermit,
     ) {
-        let mut place = None;
-        let has_room = |peer: &Principal| {
-            let has_room = match peer {
+        let (mut place, mut server) = (None, None);
+        let has_room = |peer: &Principal, lends| {
+            let has_room = match *peer {
                 Principal::Master(_) | Principal::Operator => true,
-                Principal::Node => self.places.has_room_for_node(),
-                Principal::Tenant(_) => {
-                    place = self.places.for_client();
+                Principal::Node => self.places.has_room_for(*server.insert(Server::Node)),
+                Principal::Tenant(tenant) if lends => self.places.has_room_for(*server.insert(Server::Lender(tenant))),
+                Principal::Tenant(tenant) => {
+                    place = self.places.for_client(Some(tenant));
                     place.is_some()
                 }
             };
@@ -77,9 +78,8 @@ impl Listener {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%error, "a handshake failed"),
         };
-        let is_node = *accepted.peer() == Principal::Node;
-        if is_node {
-            let Some(taken) = self.places.for_node().await else { return turned_away() };
+        if let Some(server) = server {
+            let Some(taken) = self.places.for_server(server).await else { return turned_away() };
             place = Some(taken);
         }
         let needed = place.as_ref().map(Place::needed);
@@ -92,7 +92,10 @@ impl Listener {
         };
         if accepted.wants_tunnel() {
             // It takes a second descriptor.
-            let second = if is_node { self.places.for_node().await } else { self.places.for_client() };
+            let second = match server {
+                Some(server) => self.places.for_server(server).await,
+                None => self.places.for_client(None),
+            };
             let Some(second) = second else { return turned_away() };
             return tokio::select! {
                 Err(error) = accepted.tunnel(|master| self.peers.peers.knows(master)) => {

@@ -1,10 +1,14 @@
 //! The places for the connections of clients and nodes.
 //!
 //! A node that finds none takes that of the client which came last. One client is of less use than a node, whose objects all
-//! the others need.
+//! the others need. A lender goes only after all other clients, and may itself take the place of one of its own tenant's.
 
-use std::{collections::BTreeMap, future::pending};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::pending,
+};
 
+use kvkeep_protocol::TenantId;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
@@ -13,17 +17,50 @@ pub struct Places {
     clients: Mutex<Clients>,
 }
 
+/// A peer that has disks.
+#[derive(Clone, Copy)]
+pub enum Server {
+    Node,
+    Lender(TenantId),
+}
+
+/// Of two clients, the greater goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Lender(u64),
+    Other(u64),
+}
+
 #[derive(Default)]
 struct Clients {
-    /// In the order of their coming. Dropping one tells its client to go.
-    admitted: BTreeMap<u64, watch::Sender<()>>,
+    /// Each with its tenant. Dropping one tells its client to go.
+    admitted: BTreeMap<Rank, (Option<TenantId>, watch::Sender<()>)>,
+    by_tenant: BTreeSet<(Option<TenantId>, Rank)>,
     last_number: u64,
+}
+
+impl Clients {
+    fn next_to_go_for(&self, server: Server) -> Option<Rank> {
+        let Server::Lender(tenant) = server else { return self.admitted.keys().next_back().copied() };
+        let [first, last] = [0, u64::MAX].map(|number| (Some(tenant), Rank::Other(number)));
+        self.by_tenant.range(first..=last).next_back().map(|&(_, rank)| rank)
+    }
+
+    fn remove(&mut self, rank: Rank) {
+        if let Some((tenant, _)) = self.admitted.remove(&rank) {
+            self.by_tenant.remove(&(tenant, rank));
+        }
+    }
+
+    fn send_one_away_for(&mut self, server: Server) -> bool {
+        self.next_to_go_for(server).map(|rank| self.remove(rank)).is_some()
+    }
 }
 
 pub struct Place<'a> {
     places: &'a Places,
     _permit: SemaphorePermit<'a>,
-    client: Option<(u64, watch::Receiver<()>)>,
+    client: Option<(Rank, watch::Receiver<()>)>,
 }
 
 impl Places {
@@ -35,37 +72,50 @@ impl Places {
         self.free.available_permits()
     }
 
-    pub fn for_client(&self) -> Option<Place<'_>> {
+    pub fn for_client(&self, tenant: Option<TenantId>) -> Option<Place<'_>> {
         let mut clients = self.clients.lock();
-        let (_permit, (stay, told)) = (self.free.try_acquire().ok()?, watch::channel(()));
+        Some(self.admit(&mut clients, self.free.try_acquire().ok()?, tenant, Rank::Other))
+    }
+
+    fn admit<'a>(
+        &'a self,
+        clients: &mut Clients,
+        _permit: SemaphorePermit<'a>,
+        tenant: Option<TenantId>,
+        rank: fn(u64) -> Rank,
+    ) -> Place<'a> {
         clients.last_number += 1;
-        let number = clients.last_number;
-        clients.admitted.insert(number, stay);
-        Some(Place { places: self, _permit, client: Some((number, told)) })
+        let (rank, (stay, told)) = (rank(clients.last_number), watch::channel(()));
+        clients.admitted.insert(rank, (tenant, stay));
+        clients.by_tenant.insert((tenant, rank));
+        Place { places: self, _permit, client: Some((rank, told)) }
     }
 
-    /// False only if nodes have every place.
-    pub fn has_room_for_node(&self) -> bool {
-        self.free() > 0 || !self.clients.lock().admitted.is_empty()
+    pub fn has_room_for(&self, server: Server) -> bool {
+        self.free() > 0 || self.clients.lock().next_to_go_for(server).is_some()
     }
 
-    pub async fn for_node(&self) -> Option<Place<'_>> {
+    pub async fn for_server(&self, server: Server) -> Option<Place<'_>> {
         let has_no_client = async {
-            if self.clients.lock().admitted.pop_last().is_some() {
+            if self.clients.lock().send_one_away_for(server) {
                 pending().await
             }
         };
-        // The node is in line before a client is told to go, so no other client can get that place.
-        tokio::select! {
+        // It is in line before a client is told to go, so no other client can get that place.
+        let _permit = tokio::select! {
             biased;
-            permit = self.free.acquire() => Some(Place { places: self, _permit: permit.ok()?, client: None }),
-            () = has_no_client => None,
-        }
+            permit = self.free.acquire() => permit.ok()?,
+            () = has_no_client => return None,
+        };
+        Some(match server {
+            Server::Node => Place { places: self, _permit, client: None },
+            Server::Lender(tenant) => self.admit(&mut self.clients.lock(), _permit, Some(tenant), Rank::Lender),
+        })
     }
 }
 
 impl Place<'_> {
-    /// Ends when a node needs this place, which must then be dropped.
+    /// Ends when a server needs this place, which must then be dropped.
     pub fn needed(&self) -> impl Future<Output = ()> + use<> {
         let client = self.client.clone();
         async move {
@@ -89,21 +139,34 @@ impl Drop for Place<'_> {
 mod tests {
     use super::*;
 
+    /// B1611.
+    #[tokio::test]
+    async fn a_lender_takes_the_place_only_of_its_own_tenants_client_and_goes_last() {
+        let (places, [own, other]) = (Places::new(2), ["own", "other"].map(TenantId::of));
+        let [ours, theirs] = [own, other].map(|tenant| places.for_client(Some(tenant)).unwrap());
+        let leave = async |place: Place<'_>| place.needed().await;
+        let _lender = tokio::join!(places.for_server(Server::Lender(own)), leave(ours)).0.unwrap();
+        assert!(!places.has_room_for(Server::Lender(own)) && places.for_server(Server::Lender(own)).await.is_none());
+        assert!(places.clients.lock().next_to_go_for(Server::Node) == theirs.client.as_ref().map(|it| it.0));
+        let _node = tokio::join!(places.for_server(Server::Node), leave(theirs)).0.unwrap();
+        assert!(places.has_room_for(Server::Node));
+    }
+
     #[tokio::test]
     async fn a_node_takes_the_place_of_the_last_client_and_never_of_a_node() {
         let places = Places::new(3);
-        let mut clients = vec![places.for_client().unwrap(), places.for_client().unwrap()];
-        let mut nodes = vec![places.for_node().await.unwrap()];
+        let mut clients = vec![places.for_client(None).unwrap(), places.for_client(None).unwrap()];
+        let mut nodes = vec![places.for_server(Server::Node).await.unwrap()];
         while let Some(last) = clients.pop() {
-            assert!(places.has_room_for_node());
+            assert!(places.has_room_for(Server::Node));
             let leave = async {
                 last.needed().await;
                 drop(last);
-                assert!(places.for_client().is_none(), "a client that dials again does not pass the node");
+                assert!(places.for_client(None).is_none(), "a client that dials again does not pass the node");
             };
-            nodes.push(tokio::join!(places.for_node(), leave).0.unwrap());
+            nodes.push(tokio::join!(places.for_server(Server::Node), leave).0.unwrap());
             assert_eq!(places.clients.lock().admitted.len(), clients.len());
         }
-        assert!(!places.has_room_for_node() && places.for_node().await.is_none());
+        assert!(!places.has_room_for(Server::Node) && places.for_server(Server::Node).await.is_none());
     }
 }

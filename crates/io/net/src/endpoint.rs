@@ -61,6 +61,7 @@ pub struct Endpoint {
     pub(crate) role: Role,
     pub(crate) keyring: Option<Arc<Keyring>>,
     pub(crate) plaintext_bodies: bool,
+    pub(crate) lends: bool,
     pub(crate) budgets: Arc<Budgets>,
     pub(crate) web: Arc<OnceLock<WebServer>>,
     given_name: Option<ClusterName>,
@@ -78,10 +79,16 @@ impl Endpoint {
             given_name: security.cluster_name.or_else(|| keyring.as_ref()?.current().cluster_name),
             keyring: keyring.map(Arc::new),
             plaintext_bodies,
+            lends: false,
             budgets: Arc::default(),
             web: Arc::default(),
             cluster: Arc::default(),
         })
+    }
+
+    /// Tells the masters whether this client lends a disk, which puts it ahead of its tenant's other clients.
+    pub fn lending(self, lends: bool) -> Self {
+        Self { lends, ..self }
     }
 
     pub fn role(&self) -> &Role {

@@ -67,6 +67,8 @@ struct Hello {
     /// Only masters are told.
     #[wire(added)]
     release: Option<Release>,
+    #[wire(added)]
+    lends: bool,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     process: u32,
@@ -118,6 +120,7 @@ pub(crate) async fn dial<S: Socket>(own: &Endpoint, mut socket: S, target: Targe
         cluster: own.cluster(),
         name: own.cluster_name(),
         release,
+        lends: own.lends,
         #[cfg(feature = "next-release")]
         process: std::process::id(),
     };
@@ -166,7 +169,7 @@ pub(crate) async fn accept<S: Socket>(
     own: &Endpoint,
     socket: S,
     service: Service,
-    has_room: impl FnOnce(&Principal) -> bool,
+    has_room: impl FnOnce(&Principal, bool) -> bool,
 ) -> Result<Established<S>, Error> {
     let result = answer(own, socket, service, has_room).await;
     if let Err(Error::Rejected(rejection)) = &result {
@@ -183,7 +186,7 @@ async fn answer<S: Socket>(
     own: &Endpoint,
     mut socket: S,
     service: Service,
-    has_room: impl FnOnce(&Principal) -> bool,
+    has_room: impl FnOnce(&Principal, bool) -> bool,
 ) -> Result<Established<S>, Error> {
     exchange_preambles(own, &mut socket, &[]).await?;
     let configs = own.keyring.as_ref().map(|keyring| keyring.current());
@@ -205,7 +208,7 @@ async fn answer<S: Socket>(
     let verdict = authenticate(own, configs, &transport, &hello.role)
         .and_then(|trust| admit(own, service, &hello).map(|()| trust));
     let peer = hello.role.principal();
-    let verdict = verdict.and_then(|trust| if has_room(&peer) { Ok(trust) } else { Err(Rejection::Full) });
+    let verdict = verdict.and_then(|trust| if has_room(&peer, hello.lends) { Ok(trust) } else { Err(Rejection::Full) });
     let plaintext_bodies = own.plaintext_bodies && service == Service::Data;
     let release = (peer == Principal::Operator).then(Release::current);
     let welcome = verdict
@@ -337,12 +340,12 @@ mod tests {
 
             let (near, far) = tokio::io::duplex(1 << 16);
             let (_, accepted) =
-                tokio::join!(dial(&liar, near, Target::Master), accept(&honest, far, Service::Master, |_| true));
+                tokio::join!(dial(&liar, near, Target::Master), accept(&honest, far, Service::Master, |_, _| true));
             assert!(matches!(accepted, Err(Error::Rejected(Rejection::Credential(_)))));
 
             let (near, far) = tokio::io::duplex(1 << 16);
             let (dialled, _) =
-                tokio::join!(dial(&honest, near, Target::Master), accept(&liar, far, Service::Master, |_| true));
+                tokio::join!(dial(&honest, near, Target::Master), accept(&liar, far, Service::Master, |_, _| true));
             assert!(matches!(dialled, Err(Error::Rejected(Rejection::Credential(_)))));
         }
     }

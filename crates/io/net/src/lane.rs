@@ -80,7 +80,7 @@ impl Endpoint {
 
     /// The same, for a socket that forked children already close.
     pub async fn accept_marked_data(&self, socket: ParentOnly<TcpStream>) -> Result<Lane, Error> {
-        Ok(Lane::new(self.accept(Stream(socket), Service::Data, |_| true).await?)?)
+        Ok(Lane::new(self.accept(Stream(socket), Service::Data, |_, _| true).await?)?)
     }
 
     /// Tells a peer that has just been accepted that there is no room for it.

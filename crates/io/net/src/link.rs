@@ -106,14 +106,14 @@ impl Endpoint {
 
     /// A master's side of the handshake, which takes at most [`HANDSHAKE_TIMEOUT`](crate::HANDSHAKE_TIMEOUT).
     pub async fn accept_link(&self, socket: TcpStream) -> Result<Link, Error> {
-        Ok(self.accept_link_if(socket, |_| true).await?.into_link()?)
+        Ok(self.accept_link_if(socket, |_, _| true).await?.into_link()?)
     }
 
     /// Asks `has_room` once the peer is known, and if there is none tells the peer so.
     pub async fn accept_link_if(
         &self,
         socket: TcpStream,
-        has_room: impl FnOnce(&Principal) -> bool,
+        has_room: impl FnOnce(&Principal, bool) -> bool,
     ) -> Result<Accepted, Error> {
         let established = self.accept(Stream::new(socket)?, Service::Master, has_room).await?;
         Ok(Accepted { established, budgets: self.budgets.clone() })

@@ -39,7 +39,7 @@ impl Endpoint {
         &self,
         socket: Stream,
         service: Service,
-        has_room: impl FnOnce(&Principal) -> bool,
+        has_room: impl FnOnce(&Principal, bool) -> bool,
     ) -> Result<Established<Stream>, Error> {
         make_prompt(&socket)?;
         in_time(async {

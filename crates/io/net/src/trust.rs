@@ -148,8 +148,10 @@ mod tests {
         let endpoint = Endpoint::new(&Security::new(Some(ours.path())), master.clone()).unwrap();
         let session = async || {
             let (near, far) = tokio::io::duplex(1 << 16);
-            let ends =
-                tokio::join!(dial(&endpoint, near, Target::Master), accept(&endpoint, far, Service::Master, |_| true));
+            let ends = tokio::join!(
+                dial(&endpoint, near, Target::Master),
+                accept(&endpoint, far, Service::Master, |_, _| true)
+            );
             (ends.0.unwrap().trust.unwrap(), ends.1.unwrap().trust.unwrap())
         };
         let ((mut dialler, listener), (elsewhere, _)) = (session().await, session().await);
