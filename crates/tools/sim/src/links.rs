@@ -115,6 +115,7 @@ impl World {
         if let Some(id) = next_door(id) {
             return self.send_next_door(id, message);
         }
+        self.oracle.note_avoided(&message);
         if let Some(wait) = self.queue(id, 0, &message) {
             let master = self.link(id).master.host;
             let busy_until = self.links.shared_busy_until.entry(master).or_default();

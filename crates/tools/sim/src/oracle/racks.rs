@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kvkeep_catalog::{Mounted, Name, Namespace, Save};
-use kvkeep_protocol::{NamespaceId, data::Grant, probe};
+use kvkeep_protocol::{NamespaceId, control::ToMaster, data::Grant, objects::Request, probe, relay::Relay};
 
 use super::{Oracle, Promise};
 
@@ -71,9 +71,20 @@ impl Oracle {
         }
     }
 
+    /// A writer asks to keep off the disks that have just refused it. Repair parts such copies later.
+    pub fn note_avoided(&mut self, message: &ToMaster) {
+        let (ToMaster::Request(_, request) | ToMaster::Relay(Relay { request, .. })) = message else { return };
+        if let Request::Reserve(reserve) = request {
+            for wanted in &reserve.objects {
+                self.upkeep.avoided.extend(reserve.avoid.iter().map(|&disk| (wanted.identity.object, disk)));
+            }
+        }
+    }
+
     /// With no fault about, a put's copies go to different racks at once, of those that the log named when it was granted.
     pub(super) fn check_racks_of(&mut self, save: &Save) {
         let nodes = self.catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+        let nodes = nodes.filter(|it| !self.upkeep.avoided.contains(&(save.identity.object, it.id)));
         let available = BTreeSet::from_iter(nodes.filter(|it| it.is_in_service()).filter_map(Mounted::rack)).len();
         let at_grant = save.places.iter().map(|place| self.racks_at_grant[&(place.namespace, place.generation)]);
         let available = at_grant.fold(available, usize::min);

@@ -23,6 +23,8 @@ const EVICTION_LAG: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
+    /// The disks that each object's writer asked to avoid.
+    pub avoided: BTreeSet<(ObjectId, NamespaceId)>,
     /// Until then a fault may explain a takeover or an eviction.
     upset_until: Duration,
     had_quota: bool,
