@@ -104,10 +104,7 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
     let watched = started.clone();
     let _web = kvkeep_telemetry::serve_node(&endpoint, move || {
         let node = watched.get().and_then(Weak::upgrade);
-        node.is_some_and(|node| {
-            !node.is_opening()
-                && node.disks().iter().all(|disk| matches!(disk.state, DiskState::Open | DiskState::Stopped(_)))
-        })
+        node.is_some_and(|node| !node.is_opening() && is_ready(&Vec::from_iter(node.disks().iter().map(|it| it.state))))
     })?;
     let size = args.disk_size.or(args.witness.then_some(WITNESS_DISK_BYTES));
     let node = Arc::new(Node::start(Config {
@@ -121,6 +118,7 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
         rack: args.rack.filter(|label| !label.is_empty()),
         write_budget: if args.witness { Some(0.0) } else { args.write_budget },
         cache_bytes: args.ram_cache,
+        unsent_bytes: Config::UNSENT_BYTES,
         bandwidth: args.bandwidth,
     })?);
     started.get_or_init(|| Arc::downgrade(&node));
@@ -139,7 +137,20 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A disk that has stopped for good holds up no rollout, as long as another serves.
+fn is_ready(disks: &[DiskState]) -> bool {
+    disks.contains(&DiskState::Open) && disks.iter().all(|disk| matches!(disk, DiskState::Open | DiskState::Stopped(_)))
+}
+
 fn why_stopped(disk: DiskStatus) -> Option<crate::Error> {
     let DiskState::Stopped(why) = disk.state else { return None };
     Some(DiskProblem::Stopped(why).at(disk.path))
+}
+
+/// B1401.
+#[test]
+fn a_node_whose_disks_have_all_stopped_is_not_ready() {
+    let stopped = DiskState::Stopped(kvkeep_node::Stopped::Superseded);
+    assert!(is_ready(&[stopped, DiskState::Open]));
+    assert!(!is_ready(&[stopped]) && !is_ready(&[DiskState::Open, DiskState::Mounting]));
 }

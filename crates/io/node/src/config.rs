@@ -31,6 +31,8 @@ pub struct Config {
     pub write_budget: Option<f64>,
     /// RAM for chunks that are read often. None of it is taken until it is needed.
     pub cache_bytes: u64,
+    /// The most RAM for chunks that wait to be sent. It must hold the largest I/O, which is 2 MiB.
+    pub unsent_bytes: usize,
     /// Bytes of bodies a second, each way.
     pub bandwidth: Option<u64>,
 }
@@ -43,6 +45,9 @@ pub struct DiskConfig {
 }
 
 impl Config {
+    /// Two chunks for each of 1,500 slow readers.
+    pub const UNSENT_BYTES: usize = 768 << 20;
+
     pub fn new(endpoint: Endpoint, masters: Vec<Address>, disks: Vec<DiskConfig>) -> Self {
         Self {
             endpoint,
@@ -55,6 +60,7 @@ impl Config {
             rack: None,
             write_budget: None,
             cache_bytes: DEFAULT_CACHE_BYTES,
+            unsent_bytes: Self::UNSENT_BYTES,
             bandwidth: None,
         }
     }

@@ -24,6 +24,7 @@ use tokio::{
 };
 
 use crate::{
+    handshake_turns,
     lane::{self, malformed},
     lane_threads::Spawner,
     session::{Session, SessionName},
@@ -129,7 +130,9 @@ impl Connections {
             sleep(TRANSFER_TICK).await;
             self.turns.tick(&self.shared);
             let (now, is_crowded) = (Instant::now(), self.count() >= self.limit - self.limit / 16);
-            for session in self.sessions.lock().unwrap().values() {
+            let sessions = self.sessions.lock().unwrap();
+            self.shared.send_budget.make_room(now, sessions.values());
+            for session in sessions.values() {
                 let idle = session.tick(now);
                 if idle >= IDLE_WHEN_CROWDED && is_crowded || idle >= IDLE_IN_WORKER && self.is_in_worker {
                     session.closed.cancel();
@@ -177,6 +180,7 @@ async fn accept(listener: &TcpListener) -> io::Result<ParentOnly<TcpStream>> {
 
 async fn serve(Admitted(connections, joined): &mut Admitted, socket: ParentOnly<TcpStream>) -> Result<(), Error> {
     let Connections { shared, turns, sessions, .. } = &**connections;
+    timeout(HANDSHAKE_TIMEOUT, handshake_turns::wait(&socket)).await.map_err(io::Error::from)??;
     let mut lane = Box::pin(shared.endpoint.accept_marked_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;
     let ToNode::Join { session: number, lane: index } = first else {

@@ -12,7 +12,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::OptionFuture};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     data::{ChunkHeader, FromNode, Incoming, PING_PADDING, ToNode},
@@ -136,31 +136,47 @@ impl<F: Future> ReadAhead<F> {
 async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, number: u8) -> io::Result<Infallible> {
     let work = session.join(number);
     let mut ahead = ReadAhead { by_drive: BTreeMap::new(), last_drive: 0 };
+    let fetch = |ahead: &mut ReadAhead<_>, Claim { drive, transfer, source, span, bytes_each, .. }, room| {
+        // The chunks share one buffer.
+        let room = Arc::new(room);
+        for (index, chunk) in span.clone().zip(source.fetch(span)) {
+            let room = Arc::clone(&room);
+            ahead.push(drive, bytes_each, async move {
+                let chunk = chunk.await;
+                shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
+                (transfer, index, chunk, room)
+            });
+        }
+    };
+    let mut without_room = None;
     loop {
         // On the first lane, a pong keeps its place among the other messages.
         if number > 0 && session.take_ping(number) {
-            lane.send_with(&FromNode::Pong, PING_PADDING).await?;
+            session.waiting_for_peer(number, lane.send_with(&FromNode::Pong, PING_PADDING)).await?;
         }
         for message in if number == 0 { session.take_unsent() } else { Vec::new() } {
-            lane.send_with(&message, if message == FromNode::Pong { PING_PADDING } else { &[] }).await?;
+            let padding = if message == FromNode::Pong { PING_PADDING } else { &[] };
+            session.waiting_for_peer(number, lane.send_with(&message, padding)).await?;
         }
-        while let Some(Claim { drive, transfer, source, span, bytes_each }) =
-            session.claim(number, |drive| ahead.bytes(drive))
+        while without_room.is_none()
+            && let Some(claim) = session.claim(number, |drive| ahead.bytes(drive))
         {
-            for (index, chunk) in span.clone().zip(source.fetch(span)) {
-                ahead.push(drive, bytes_each, async move {
-                    let chunk = chunk.await;
-                    shared.sending.pass(chunk.as_ref().map_or(0, |chunk| chunk.len())).await;
-                    (transfer, index, chunk)
-                });
+            match shared.send_budget.try_take(claim.bytes) {
+                Some(room) => fetch(&mut ahead, claim, room),
+                None => without_room = Some(Box::pin(shared.send_budget.take(claim.bytes).map(|room| (claim, room)))),
             }
         }
-        let (transfer, index, chunk) = match ahead.next().now_or_never() {
+        let (transfer, index, chunk, _room) = match ahead.next().now_or_never() {
             Some(ready) => ready,
             None => {
-                lane.flush().await?;
+                session.waiting_for_peer(number, lane.flush()).await?;
                 tokio::select! {
                     ready = ahead.next() => ready,
+                    Some((claim, room)) = OptionFuture::from(without_room.as_mut()) => {
+                        without_room = None;
+                        fetch(&mut ahead, claim, room);
+                        continue;
+                    }
                     () = work.notified() => continue,
                 }
             }
@@ -168,7 +184,7 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
         match chunk {
             Ok(chunk) if session.send_chunk(transfer) => {
                 let header = ChunkHeader { transfer, index, length: chunk.len() as u32, checksum: chunk.checksum() };
-                lane.send_with(&FromNode::Chunk(header), &chunk).await?;
+                session.waiting_for_peer(number, lane.send_with(&FromNode::Chunk(header), &chunk)).await?;
             }
             Ok(_) => {}
             Err(refusal) => session.end(transfer, Some(Err(refusal))),

@@ -5,6 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     io, mem,
     ops::Range,
+    pin::pin,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -12,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::future::poll_immediate;
 use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
@@ -62,6 +64,8 @@ struct State {
     unsent: Vec<FromNode>,
     /// Each lane's signal that there may be something for it to send.
     lanes: BTreeMap<u8, Arc<Notify>>,
+    /// The lanes that wait for the peer to take what they are sending, and since when.
+    blocked: BTreeMap<u8, Instant>,
     /// The further lanes that owe a pong.
     pinged: BTreeSet<u8>,
     /// The lanes below this one may carry chunks.
@@ -104,6 +108,8 @@ pub(crate) struct Claim {
     pub span: Range<u32>,
     /// What each counts for in the lane's read-ahead. An I/O counts as whole chunks, however short it is.
     pub bytes_each: usize,
+    /// What all count for in the node's budget.
+    pub bytes: u32,
 }
 
 struct Transfer {
@@ -133,6 +139,7 @@ impl Session {
             sending: BTreeMap::new(),
             unsent: Vec::new(),
             lanes: BTreeMap::new(),
+            blocked: BTreeMap::new(),
             pinged: BTreeSet::new(),
             width: 1,
             last_busy: Instant::now(),
@@ -188,6 +195,22 @@ impl Session {
         let outcome = work.await;
         self.held_up.fetch_sub(1, Relaxed);
         outcome
+    }
+
+    /// For each write to a lane's socket. A lane that drops it ends the session.
+    pub async fn waiting_for_peer<T>(&self, lane: u8, write: impl Future<Output = T>) -> T {
+        let mut write = pin!(write);
+        if let Some(outcome) = poll_immediate(&mut write).await {
+            return outcome;
+        }
+        self.state().blocked.insert(lane, Instant::now());
+        let outcome = write.await;
+        self.state().blocked.remove(&lane);
+        outcome
+    }
+
+    pub fn blocked_since(&self) -> Option<Instant> {
+        self.state().blocked.values().min().copied()
     }
 
     pub fn set_width(&self, width: u8) {
@@ -420,7 +443,7 @@ impl Session {
         if span.end == shape.chunks() {
             first.remove();
         }
-        Some(Claim { drive, transfer, source, span, bytes_each })
+        Some(Claim { drive, transfer, source, span, bytes_each, bytes: bytes as u32 })
     }
 
     /// Tells a peer with transfers that the node is alive. Gives how long the session has had none.

@@ -14,8 +14,8 @@ use kvkeep_protocol::{NamespaceId, data::Refusal};
 use metrics::{Histogram, counter, histogram};
 
 use crate::{
-    Config, buffer::Buffers, pacer::Pacer, peer_cache::PeerCache, ram_cache::RamCache, system::random_id,
-    volume::Volume, volumes::Volumes,
+    Config, buffer::Buffers, pacer::Pacer, peer_cache::PeerCache, ram_cache::RamCache, send_budget::SendBudget,
+    system::random_id, volume::Volume, volumes::Volumes,
 };
 
 pub(crate) struct Shared {
@@ -24,6 +24,7 @@ pub(crate) struct Shared {
     pub peer_cache: Option<PeerCache>,
     pub holders: Mutex<Holders>,
     pub buffers: Arc<Buffers>,
+    pub send_budget: SendBudget,
     pub cache: Arc<RamCache>,
     pub read_seconds: Histogram,
     pub write_seconds: Histogram,
@@ -40,6 +41,7 @@ impl Shared {
             peer_cache: config.local_cache.clone().map(PeerCache::start).transpose()?,
             holders: Holders::new(random_id::<u128>()? as u64).into(),
             buffers: Arc::new(Buffers::new()),
+            send_budget: SendBudget::new(config.unsent_bytes),
             cache: Arc::new(RamCache::new(config.cache_bytes, random_id::<u128>()? as u64)),
             read_seconds: histogram!("kvkeep_node_read_seconds"),
             write_seconds: histogram!("kvkeep_node_write_seconds"),

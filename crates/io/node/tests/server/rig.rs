@@ -88,16 +88,21 @@ pub struct Rig {
 
 impl Rig {
     pub fn open(path: &Path) -> Self {
-        Self::open_beside(path, None)
+        Self::open_with(path, |_| {})
     }
 
     /// The node's other disk is never mounted.
     pub fn open_beside(path: &Path, other: Option<&Path>) -> Self {
+        let other = other.map(|path| DiskConfig { path: path.into(), size: Some(1 << 20) });
+        Self::open_with(path, |config| config.disks.extend(other))
+    }
+
+    pub fn open_with(path: &Path, configure: impl FnOnce(&mut Config)) -> Self {
         let primary = endpoint(Role::Master("127.0.0.1:1".into()));
         let listener = primary.bind("127.0.0.1:0").unwrap();
         let address = Address::from(listener.local_addr().unwrap().to_string().as_str());
         let mut config = config(path, vec![address.clone()]);
-        config.disks.extend(other.map(|path| DiskConfig { path: path.into(), size: Some(1 << 20) }));
+        configure(&mut config);
         let node = Node::start(config).unwrap();
         let own = node.namespaces()[0];
         let ((to_test, messages), (give_sender, sender)) = (mpsc::channel(), mpsc::channel());
@@ -125,6 +130,7 @@ impl Rig {
             ticket: None,
             voters: Vec::new(),
             abstains: false,
+            purged: None,
         };
         orders.send(&FromMaster::Announce(announce));
 

@@ -1,0 +1,14 @@
+# B1308: redials kept a busy node down
+
+**Found by** an independent stress test (model-run).
+
+**How it showed.** A node with 0.12 of a core served 2,400 clients. A minute after its restart, it served only half of their gets.
+
+**Cause.** It ran all handshakes side by side, also those of clients that had given up. Most were half done when they timed out, and were dialled again.
+
+**Fix.** Each thread begins eight handshakes, the newest first, and then does all its other work. One that had to wait is skipped if its client has hung up.
+A limit on the handshakes under way was not built, since paused clients could have held every place.
+
+**Test.** `the_newest_handshakes_end_before_most_begin_and_none_begins_for_a_client_that_has_left`.
+
+**Cost.** One more pass through the thread's scheduler for each new connection.
