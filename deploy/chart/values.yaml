@@ -87,7 +87,7 @@ node:
 
 # Nodes that take no objects, and only witness the masters' history. They use the nodes' secret.
 witness:
-  # `auto` runs three if there is no node, and one beside two nodes on volumes. With host paths on two machines, set 1.
+  # `auto` makes up three with the nodes on volumes. With host paths, set 2 for one machine, or 1 for two.
   replicas: auto
   # Empty means the cluster's default class. Never restore these volumes together with the masters'.
   storageClass: ""

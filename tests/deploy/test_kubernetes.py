@@ -285,6 +285,7 @@ def render(values, *flags):
         ("witness.replicas=auto", []),
         ("witness.replicas=1", [1]),
         ("node.enabled=false", [3]),
+        ("node.hostPaths=null,node.volumes.storageClass=a,node.volumes.replicas=1", [2]),
         ("node.hostPaths=null,node.volumes.storageClass=a,node.volumes.replicas=2", [1]),
         ("node.hostPaths=null,node.volumes.storageClass=a,node.volumes.replicas=3", []),
     ],

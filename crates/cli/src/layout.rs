@@ -28,7 +28,7 @@ pub struct Args {
     /// How many masters [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=9))]
     pub masters: Option<u16>,
-    /// How many storage nodes. With 0 or 2, a witness runs too. A resumed cluster may grow [default: 4]
+    /// How many storage nodes. With fewer than 3, witnesses run too. A resumed cluster may grow [default: 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=4096))]
     pub nodes: Option<u16>,
     /// Deals the masters and nodes out to this many racks, rack-0 and so on. A resumed cluster may change it [default: no labels]
@@ -54,6 +54,7 @@ struct Layout {
     nodes: Vec<u16>,
     /// Its port, once the cluster has needed one.
     witness: Option<u16>,
+    second_witness: Option<u16>,
     racks: Option<u16>,
     /// The cluster has yet to be made. A first start that is cut short leaves folders, so those can't show this.
     #[serde(default)]
@@ -90,10 +91,12 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     };
     layout.masters = masters.iter().map(Port::number).collect();
     layout.nodes = nodes.iter().map(Port::number).collect();
-    // Lenders are no witnesses, and either of two nodes could not vouch for the masters without the other.
-    let has_witness = layout.witness.is_some() || matches!(nodes.len(), 0 | 2);
-    let witness = has_witness.then(|| layout.claim_witness()).transpose()?;
-    layout.witness = witness.as_ref().map(Port::number);
+    // Lenders are no witnesses, and most witnesses must be left when a node is away or its disk is restored.
+    let has_witness = layout.witness.is_some() || nodes.len() < 3;
+    let witness = has_witness.then(|| layout.claim_witness(layout.witness)).transpose()?;
+    let has_second = layout.second_witness.is_some() || nodes.len() == 1;
+    let second = has_second.then(|| layout.claim_witness(layout.second_witness)).transpose()?;
+    [layout.witness, layout.second_witness] = [&witness, &second].map(|port| port.as_ref().map(Port::number));
     if earlier.is_none() {
         layout.write(&path)?;
     }
@@ -110,7 +113,7 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     let mut cluster = Cluster::plan_in(&args.dir, spec, masters, nodes)?;
     cluster.is_new = layout.is_new;
     let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
-    witness.into_iter().for_each(|port| cluster.plan_witness(port));
+    witness.into_iter().chain(second).for_each(|port| cluster.plan_witness(port));
     Ok((cluster, growth))
 }
 
@@ -174,6 +177,7 @@ impl Layout {
             masters: vec![0; args.masters.unwrap_or(3).into()],
             nodes: vec![0; args.nodes.unwrap_or(4).into()],
             witness: None,
+            second_witness: None,
             racks: args.racks,
             is_new: !has_data(&args.dir),
         }
@@ -201,9 +205,9 @@ impl Layout {
     }
 
     /// Only the masters talk to it, so any port will do if its own has been taken.
-    fn claim_witness(&self) -> anyhow::Result<Port> {
+    fn claim_witness(&self, own: Option<u16>) -> anyhow::Result<Port> {
         let below_the_nodes = self.base_port.checked_add(FIRST_NODE_OFFSET as u16 - 1).filter(|_| self.base_port != 0);
-        self.witness.or(below_the_nodes).and_then(|port| Port::claim(port).ok()).map_or_else(Port::free, Ok)
+        own.or(below_the_nodes).and_then(|port| Port::claim(port).ok()).map_or_else(Port::free, Ok)
     }
 
     fn claim(&self) -> anyhow::Result<(Vec<Port>, Vec<Port>)> {

@@ -130,7 +130,7 @@ fn describe(cluster: &Cluster) -> anyhow::Result<Vec<u8>> {
     };
     let masters = cluster.masters.iter().map(|process| entry("master", process));
     let processes: Vec<_> = masters.chain(cluster.nodes.iter().map(|process| entry("node", process))).collect();
-    let witnesses = Vec::from_iter(cluster.witness.iter().map(|process| entry("witness", process)));
+    let witnesses = Vec::from_iter(cluster.witnesses.iter().map(|process| entry("witness", process)));
     let name = cluster.spec.name.map(|name| name.to_string());
     Ok(serde_json::to_vec_pretty(
         &json!({"name": name, "masters": cluster.addresses(), "processes": processes, "witnesses": witnesses}),

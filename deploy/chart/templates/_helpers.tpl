@@ -79,7 +79,7 @@ topologySpreadConstraints: {{ toJson $spread }}
 {{- $node := .Values.node -}}
 {{- if not (kindIs "string" .Values.witness.replicas) }}{{ .Values.witness.replicas }}
 {{- else if $node.enabled | toString | eq "false" }}3
-{{- else if $node.volumes.storageClass }}{{ get (dict "0" 3 "2" 1) (toString $node.volumes.replicas) | default 0 }}
+{{- else if $node.volumes.storageClass }}{{ get (dict "0" 3 "1" 2 "2" 1) (toString $node.volumes.replicas) | default 0 }}
 {{- else }}0
 {{- end }}
 {{- end }}

@@ -107,7 +107,7 @@ fn a_backup_from_0_3_0_serves_and_takes_nothing() {
     drop(b);
 
     // Only a lender and a witness that have seen none of that are up.
-    let witness = site.cluster.witness.as_mut().unwrap();
+    let witness = &mut site.cluster.witnesses[0];
     witness.kill();
     let (disk, aside) = (witness.data.clone(), witness.data.with_extension("aside"));
     fs::rename(&disk, &aside).unwrap();

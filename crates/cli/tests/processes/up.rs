@@ -110,6 +110,31 @@ fn it_resumes_the_same_cluster_and_stops_frozen_children() -> Result<()> {
     Ok(())
 }
 
+/// K15.
+#[test]
+fn a_sole_nodes_disk_may_be_restored_and_put_back_with_no_command() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let [file, backup, original] = ["node-0.disk", "backup", "original"].map(|name| dir.path().join(name));
+    let up = Up::start(dir.path(), &["--nodes", "1", "--disk-size", "8MiB", "--base-port", "0"])?;
+    let objects = Objects::new("key", 5, &[KB]);
+    objects.put(&up.client()?)?;
+    let masters = up.description["masters"][0].as_str().unwrap().to_owned();
+    eventually("three witnesses to sit", || {
+        let status = kvkeep(["status", "--json", "--masters", &masters]).json();
+        Ok(status["witnesses"].as_array().unwrap().iter().all(|disk| disk["seated"] == true))
+    })?;
+    up.end(Signal::TERM)?;
+    fs::copy(&file, &backup)?;
+    fs::rename(&file, &original)?;
+    for next in [backup, original] {
+        fs::rename(next, &file)?;
+        let up = Up::start(dir.path(), &[])?;
+        assert_eq!(objects.hits(&up.client()?)?, objects);
+        up.end(Signal::TERM)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn it_outlives_a_child_whose_argv_then_restarts_it() -> Result<()> {
     let dir = tempfile::tempdir()?;

@@ -73,7 +73,7 @@ pub struct Cluster {
     pub masters: Vec<Process>,
     pub nodes: Vec<Process>,
     /// A node that takes no objects.
-    pub witness: Option<Process>,
+    pub witnesses: Vec<Process>,
     pub spec: Spec,
     pub network: Option<Network>,
     /// The cluster has yet to be made, so a wait for it to be ready does as `kvkeep init` does.
@@ -116,7 +116,7 @@ impl Cluster {
         let mut cluster = Self {
             masters: Vec::new(),
             nodes: Vec::new(),
-            witness: None,
+            witnesses: Vec::new(),
             spec,
             network: None,
             is_new: true,
@@ -157,13 +157,15 @@ impl Cluster {
         Ok(self.nodes.len() - 1)
     }
 
-    /// Lays out the witness. Does not start it.
+    /// Lays out a witness. Does not start it.
     pub fn plan_witness(&mut self, port: Port) {
-        let data = self.dir.join("witness.disk");
+        let name =
+            if self.witnesses.is_empty() { "witness".into() } else { format!("witness-{}", self.witnesses.len()) };
+        let data = self.dir.join(format!("{name}.disk"));
         let mut argv = command_line("node", &port, &self.masters_flag());
-        argv.extend(["--witness".into(), "--host".into(), "witness".into(), "--disk".into(), data.clone().into()]);
+        argv.extend(["--witness".into(), "--host".into(), name.clone().into(), "--disk".into(), data.clone().into()]);
         argv.extend(self.credentials().into_iter().flat_map(|folder| ["--credentials".into(), folder.into()]));
-        self.witness = Some(Process::new("witness".into(), port, data, argv));
+        self.witnesses.push(Process::new(name, port, data, argv));
     }
 
     fn push_master(&mut self, port: Port, masters: &[Address]) {
@@ -219,7 +221,7 @@ impl Cluster {
     }
 
     pub fn processes(&mut self) -> impl Iterator<Item = &mut Process> {
-        self.masters.iter_mut().chain(&mut self.nodes).chain(&mut self.witness)
+        self.masters.iter_mut().chain(&mut self.nodes).chain(&mut self.witnesses)
     }
 
     /// Starts every process that is not running.

@@ -117,7 +117,7 @@ impl Cluster {
             return Some(format!("{} to join", master.name));
         }
         let nodes = self.nodes.iter().map(|node| (node, self.spec.disks_per_node));
-        for (node, disks) in nodes.chain(self.witness.iter().map(|it| (it, 1))).filter(|(node, _)| expected(node)) {
+        for (node, disks) in nodes.chain(self.witnesses.iter().map(|it| (it, 1))).filter(|(node, _)| expected(node)) {
             let mut open = 0;
             for disk in status.namespaces.iter().chain(&status.witnesses).filter(|disk| disk.address == node.address) {
                 // Just after a restart, the primary still shows the mount that the earlier process made.

@@ -70,7 +70,7 @@ pub fn run(args: Args) -> Result<()> {
     let (masters, disk_size, scratch) = (args.masters.into(), args.disk_size, args.dir.clone());
     let mut cluster = Cluster::plan(Spec { masters, nodes: 1, disk_size, scratch, ..Spec::default() })?;
     cluster.plan_witness(Port::free()?);
-    cluster.masters.iter_mut().chain(&mut cluster.witness).try_for_each(|process| process.start())?;
+    cluster.masters.iter_mut().chain(&mut cluster.witnesses).try_for_each(|process| process.start())?;
     let mut filler = Filler::fill(&cluster, &args)?;
     cluster.start_all()?;
     cluster.wait_ready()?;
