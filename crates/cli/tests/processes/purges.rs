@@ -108,6 +108,22 @@ fn local_copies_go_at_once_or_when_a_client_next_starts_and_only_once() -> Resul
     rig.finish()
 }
 
+/// B1017.
+#[test]
+fn a_client_that_only_opens_and_closes_erases_its_local_cache() -> Result<()> {
+    let rig = Rig::with(small_site())?;
+    let local_cache = Some(LocalCache::new(rig.path("near"), 16 << 20));
+    let config = Config { local_cache, timeout: kvkeep_cluster::PATIENCE, ..Config::new(rig.addresses(), "acme") };
+    let (worker, data) = (Client::new(config.clone())?, rig.path("near").join("data-v1"));
+    assert_eq!(worker.put("secret", body("secret"))?.status, Status::Saved);
+    eventually("a local copy", || has_bytes_of(&data, "secret"))?;
+    drop(worker);
+    rig.run(&["purge", "acme"]).succeeds();
+    Client::new(config)?.close();
+    assert!(!has_bytes_of(&data, "secret")?);
+    rig.finish()
+}
+
 #[test]
 fn loads_that_are_under_way_at_a_purge_leave_no_local_copy() -> Result<()> {
     let rig = Rig::with(small_site())?;

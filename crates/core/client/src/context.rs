@@ -27,6 +27,7 @@ pub(crate) struct Context {
     pub tally: Tally,
     pub effects: Vec<Effect>,
     pub own_disk: Option<NamespaceId>,
+    pub former_disk: Option<NamespaceId>,
     pub rack: RackId,
     pub has_local_cache: bool,
     pub fill_random: Box<FillRandom>,

@@ -312,7 +312,9 @@ impl Load {
                 Found::Miss => self.settle(cx, index, Status::Miss.into()),
                 Found::Later => self.wait_for(cx, index, Some(Cause::NotReady.into())),
                 // A lender that has just started wants its own disk, and knows that the mount is under way.
-                Found::Unmounted(disk) if Some(*disk) == cx.own_disk => self.wait_for(cx, index, None),
+                Found::Unmounted(disk) if [cx.own_disk, cx.former_disk].contains(&Some(*disk)) => {
+                    self.wait_for(cx, index, None)
+                }
                 Found::Hidden | Found::Unmounted(_) => self.settle(cx, index, Cause::Offline.into()),
             }
         }

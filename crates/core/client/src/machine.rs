@@ -82,6 +82,7 @@ impl Machine {
             transfers: Transfers::new(settings.streams),
             effects: Vec::new(),
             own_disk: None,
+            former_disk: None,
             rack: RackId::NONE,
             has_local_cache: false,
             fill_random: Box::new(fill_random),
@@ -92,6 +93,16 @@ impl Machine {
     /// Names the disk that this client lends, which then takes its puts.
     pub fn set_own_disk(&mut self, namespace: Option<NamespaceId>) {
         self.cx.own_disk = namespace;
+    }
+
+    /// Names the id that the lent disk had before it was restored, until it has opened under its new one.
+    pub fn set_former_disk(&mut self, namespace: Option<NamespaceId>) {
+        self.cx.former_disk = namespace;
+    }
+
+    /// Whether a primary has announced itself, and so named its tenant's last purge.
+    pub fn has_primary(&self) -> bool {
+        self.cx.masters.has_primary()
     }
 
     /// Tells operators which keys this client makes. It must have passed [`KeySpace::check`].
@@ -229,6 +240,7 @@ impl Machine {
                     self.cx.cluster = announce.cluster;
                     Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|call| self.end_if_foreign(call));
                 }
+                self.cx.effects.extend(announce.purged.map(Effect::PurgeLocalCache));
                 self.cx.masters.announced(now, connection, announce, &mut self.cx.effects)
             }
             FromMaster::Reply(_, Reply::Away(disks)) => self.cx.transfers.nodes.stop_trying(&disks),

@@ -17,13 +17,15 @@ impl Master {
     }
 
     pub(crate) fn notify_of_purge(&mut self, connection: ConnectionId) {
-        let (Role::Primary(_), Some(&Principal::Tenant(tenant))) = (&self.role, self.connections.get(&connection))
-        else {
-            return;
-        };
-        let purge = self.lookups.read().purged_below(tenant);
-        if purge > ExtentGeneration(0) {
+        if let Some(purge) = self.last_purge_for(connection) {
             self.out.send(connection, FromMaster::Purged(purge));
         }
+    }
+
+    pub(crate) fn last_purge_for(&self, connection: ConnectionId) -> Option<ExtentGeneration> {
+        let (Role::Primary(_), &Principal::Tenant(tenant)) = (&self.role, self.connections.get(&connection)?) else {
+            return None;
+        };
+        Some(self.lookups.read().purged_below(tenant)).filter(|&purge| purge > ExtentGeneration(0))
     }
 }

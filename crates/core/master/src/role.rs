@@ -47,6 +47,7 @@ pub(crate) fn introduction(config: &Config, consensus: &Consensus) -> Announce {
         masters: status.masters.into_iter().map(|master| master.address).collect(),
         ticket: None,
         abstains: true,
+        purged: None,
     }
 }
 
@@ -129,6 +130,7 @@ impl Master {
     }
 
     pub(crate) fn announcement_for(&self, connection: ConnectionId) -> FromMaster {
-        FromMaster::Announce(Announce { ticket: self.is_crowded.then_some(connection), ..self.announced.clone() })
+        let (ticket, purged) = (self.is_crowded.then_some(connection), self.last_purge_for(connection));
+        FromMaster::Announce(Announce { ticket, purged, ..self.announced.clone() })
     }
 }

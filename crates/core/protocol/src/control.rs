@@ -12,6 +12,7 @@ use crate::{
 
 #[derive(Clone, Debug, PartialEq, Wire)]
 #[wire(ignore_unknown)]
+#[allow(clippy::large_enum_variant, reason = "nodes send few messages")]
 pub enum ToMaster {
     Request(RequestId, Request),
     Node(NamespaceId, NodeMessage),
@@ -55,6 +56,9 @@ pub struct Announce {
     pub ticket: Option<ConnectionId>,
     /// The sender would only hold lookups: it has yet to catch up, has no vote, or is cut off from the other masters.
     pub abstains: bool,
+    /// From the primary: what [`FromMaster::Purged`] is about to say. So a client knows when there is nothing to wait for.
+    #[wire(added)]
+    pub purged: Option<ExtentGeneration>,
 }
 
 /// Follows announcements to tell which connection leads to the primary.

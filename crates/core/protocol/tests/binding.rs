@@ -62,6 +62,7 @@ impl Process {
                 left_behind: self.left_behind.clone(),
                 ticket: None,
                 abstains: false,
+                purged: None,
             };
             self.binding.announced(&announce.sender, &announce);
             self.binding.review(&self.disks);

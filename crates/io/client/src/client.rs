@@ -83,7 +83,7 @@ impl Client {
             return Err(Error::Config("a client needs at least one stream".into()));
         }
         let security = Security::new(config.credentials.as_deref()).with_cluster_name(config.cluster_name);
-        let endpoint = Endpoint::new(&security, Role::Tenant(config.tenant.clone()))?;
+        let endpoint = Endpoint::new(&security, Role::Tenant(config.tenant.clone()))?.lending(config.disk.is_some());
         let threads = Threads::start("kvkeep-lane", config.settings.streams)?;
         let open = |cache| Local::open(cache, &config, threads.handle().clone());
         let local = config.local_cache.as_ref().map(open).transpose()?;
@@ -95,7 +95,7 @@ impl Client {
         if config.disk.is_some() {
             let services = Arc::downgrade(&services);
             driver.follow_own_disk(Box::new(move || match &*services.upgrade()?.lock().unwrap() {
-                Some((_, Some(node), _)) if !node.has_failed() => Some(node.namespaces()[0]),
+                Some((_, Some(node), _)) if !node.has_failed() => node.disks().pop(),
                 _ => None,
             }));
         }

@@ -20,9 +20,9 @@ use kvkeep_client_core::{
 };
 use kvkeep_local_cache::Purge;
 use kvkeep_net::{Endpoint, LinkEvent, LinkSender, MasterLinks, Rejection};
-use kvkeep_node_server::LocalDisks;
+use kvkeep_node_server::{DiskStatus, LocalDisks};
 use kvkeep_protocol::{
-    ConnectionId, NamespaceId, TenantId, Time,
+    ConnectionId, TenantId, Time,
     control::ToMaster,
     data::{DataRequest, Read, Refusal, TransferId},
     key_spaces::{KeySpace, Matches},
@@ -47,11 +47,14 @@ use crate::{
 
 pub(crate) type OnDone = Box<dyn FnOnce(Completion) + Send>;
 /// Gives the lent disk, unless it has failed.
-pub(crate) type OwnDisk = Box<dyn Fn() -> Option<NamespaceId> + Send>;
+pub(crate) type OwnDisk = Box<dyn Fn() -> Option<DiskStatus> + Send>;
 
 pub(crate) struct Driver {
     state: Mutex<State>,
     alarm_moved: Condvar,
+    greeted: Condvar,
+    /// A client with a local cache does not close before it is this old, unless it has heard from the primary.
+    greeted_within: Duration,
     origin: Instant,
     endpoint: Endpoint,
     tenant: TenantId,
@@ -66,6 +69,8 @@ struct State {
     machine: Machine,
     own_disk: Option<OwnDisk>,
     local: Option<Arc<Local>>,
+    /// Only the primary can say whether the local cache holds purged bytes, and none has yet.
+    awaits_greeting: bool,
     links: LinkSender,
     calls: HashMap<CallId, Pending>,
     /// With a local cache, the calls that have not been reported. One may wait for the cache after the machine is done.
@@ -138,6 +143,7 @@ impl Driver {
             state: Mutex::new(State {
                 machine,
                 own_disk: None,
+                awaits_greeting: local.is_some(),
                 local,
                 links: LinkSender::default(),
                 calls: HashMap::new(),
@@ -148,6 +154,8 @@ impl Driver {
                 closed: false,
             }),
             alarm_moved: Condvar::new(),
+            greeted: Condvar::new(),
+            greeted_within: config.timeout / 2,
             origin: Instant::now(),
             endpoint: endpoint.clone(),
             tenant: TenantId::of(&config.tenant),
@@ -252,8 +260,14 @@ impl Driver {
         state.note_progress(self.now());
         state.machine.cancel_all(self.now());
         self.alarm_moved.notify_one();
-        let local = state.local.take();
         self.carry_out(state);
+        let patience = self.greeted_within.saturating_sub(self.origin.elapsed());
+        let (mut state, _) = self.greeted.wait_timeout_while(self.lock(), patience, |it| it.awaits_greeting).unwrap();
+        if mem::take(&mut state.awaits_greeting) {
+            tracing::warn!("no primary was reached, so the local cache was not checked for purged objects");
+        }
+        let local = state.local.take();
+        drop(state);
         local.inspect(|local| local.close());
     }
 
@@ -272,6 +286,10 @@ impl Driver {
                     .machine
                     .turned_away(now, if is_credential { CallError::Credential(why) } else { CallError::Refused(why) });
             }
+        }
+        if state.awaits_greeting && state.machine.has_primary() {
+            state.awaits_greeting = false;
+            self.greeted.notify_all();
         }
         self.carry_out(state);
     }
@@ -311,7 +329,7 @@ impl Driver {
         }
         // A link that is down is reported as such, and the machine then resends.
         state.links.send_all(&deferred.to_send);
-        let local = state.local.clone().filter(|_| !deferred.done.is_empty());
+        let local = state.local.clone().filter(|_| !deferred.done.is_empty() && !state.closed);
         let (wake_at, to_dial) = (state.machine.wake_at(), mem::take(&mut state.sessions.to_dial));
         if wake_at.is_some_and(|at| state.alarm.is_none_or(|alarm| at < alarm)) {
             state.alarm = wake_at;
@@ -495,7 +513,9 @@ impl State {
     /// Calls wait for their client's own mount, and the masters can't know of a disk that failed before it mounted.
     fn check_own_disk(&mut self) {
         if let Some(own_disk) = &self.own_disk {
-            self.machine.set_own_disk(own_disk());
+            let disk = own_disk();
+            self.machine.set_own_disk(disk.as_ref().map(|disk| disk.namespace));
+            self.machine.set_former_disk(disk.and_then(|disk| disk.former));
         }
     }
 

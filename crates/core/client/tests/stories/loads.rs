@@ -307,3 +307,19 @@ fn a_held_location_is_read_only_while_its_key_holds_that_object() {
         }
     }
 }
+
+/// B1407.
+#[test]
+fn a_restored_lender_waits_for_what_its_former_id_holds_until_it_has_opened() {
+    let mut stage = Stage::new();
+    stage.machine.set_own_disk(Some(2.into()));
+    stage.machine.set_former_disk(Some(1.into()));
+    let call = stage.get(&[MIB; 2], false);
+    stage.answer(Reply::Found(vec![Found::Unmounted(1.into()); 2]));
+    assert!(stage.result(call).is_none());
+    stage.machine.set_former_disk(None);
+    stage.wait_ms(50);
+    stage.answer(Reply::Found(vec![hit(1, MIB, &[2]), Found::Unmounted(1.into())]));
+    stage.finish_all();
+    assert_eq!(stage.statuses(call), [Hit, Unavailable]);
+}

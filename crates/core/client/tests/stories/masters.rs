@@ -32,6 +32,7 @@ fn group_with_seed(crowded: bool, seed: u8) -> Stage {
 fn announcement(master: u64, crowded: bool) -> Announce {
     let address = |master| Address::from(format!("master{master}:1").as_str());
     Announce {
+        purged: None,
         cluster: Some(1.into()),
         leads: (master == 0).then_some(Epoch(1)),
         sender: address(master),

@@ -154,6 +154,7 @@ impl Stage {
             ticket: None,
             voters: Vec::new(),
             abstains: false,
+            purged: None,
         };
         self.machine.received(self.now, ConnectionId(connection), FromMaster::Announce(announce));
         self.collect();

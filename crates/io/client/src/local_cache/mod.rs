@@ -204,10 +204,13 @@ async fn keep_opening(
     tenant: TenantId,
     report: mpsc::Sender<io::Result<()>>,
 ) {
-    while shared.cache.get().is_none() {
+    loop {
         let opened = LocalCache::open(&settings.folder, settings.size, tenant);
         // Only the first report is read.
         drop(report.send(opened.map(|cache| drop(shared.cache.set(cache)))));
+        if shared.cache.get().is_some() {
+            break;
+        }
         time::sleep(REOPEN_PERIOD).await;
     }
     let purge = *shared.purge.lock().unwrap();

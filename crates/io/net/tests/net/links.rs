@@ -49,6 +49,7 @@ impl Master {
             ticket: None,
             voters: Vec::new(),
             abstains: false,
+            purged: None,
         };
         assert!(link.sender.send(&FromMaster::Announce(announce)));
     }
@@ -233,7 +234,7 @@ async fn a_tunnel_leads_only_to_a_master_and_keeps_the_diallers_own_credential()
         let client = Endpoint::new(&security, tenant("acme")).unwrap();
         let pass_on = async || {
             let socket = standby.listener.accept().await.unwrap().0;
-            let accepted = standby.endpoint.accept_link_if(socket, |_| true).await.unwrap();
+            let accepted = standby.endpoint.accept_link_if(socket, |_, _| true).await.unwrap();
             assert!(accepted.wants_tunnel());
             accepted.tunnel(|master| *master == primary.address).await
         };
@@ -277,6 +278,7 @@ async fn a_tunnel_is_left_only_once_the_direct_link_is_up() {
     let to_standby = standby.accept().await.unwrap();
     let masters = vec![standby.address.clone(), primary.address.clone()];
     let announce = Announce {
+        purged: None,
         cluster: Some(1.into()),
         leads: None,
         sender: standby.address.clone(),
@@ -297,7 +299,7 @@ async fn a_tunnel_is_left_only_once_the_direct_link_is_up() {
             accepted = standby.listener.accept() => break accepted.unwrap().0,
         }
     };
-    let accepted = standby.endpoint.accept_link_if(socket, |_| true).await.unwrap();
+    let accepted = standby.endpoint.accept_link_if(socket, |_, _| true).await.unwrap();
     let meet = async {
         let next_link = async || loop {
             if let Ok(link) = primary.accept().await {
