@@ -1,13 +1,13 @@
-# B1543: `check --disk` passes a file with a destroyed superblock
+# B1543: `check --disk` passed a file with a destroyed superblock
 
 **Found by** an independent test of the operator's tools (model-run).
 
-**How it showed.** With either superblock overwritten, it exits with 0 and says nothing.
+**How it showed.** With either superblock overwritten, it exited with 0 and said nothing.
 
-**Cause.** Not traced. A start takes whichever superblock is whole, and the check does not report the other.
+**Cause.** The check read the file as a start does, which takes whichever superblock is whole.
 
-**Fix.** **Open.** None has been tried.
+**Fix.** It counts the damaged ones, names them and fails. A node's next fence mends the block.
 
-**Test.** `tests/known_bugs/open.txt` has its script.
+**Test.** `an_audit_finds_either_superblock_damaged`.
 
-**Cost, and what is left.** Nothing has changed.
+**Cost.** None.

@@ -29,7 +29,10 @@ but damage to the newest entry would then change the id. The test is `only_damag
 **What it costs.** Damage to an entry that no list covers now changes the id, which loses nothing. That takes a file of an earlier release, or a stop within seconds of the write
 together with damage to the list or 1,750 abandoned grants behind one slow put.
 
-**What nothing can show.** A backup that was given every write and then damaged equals a damaged original, so it costs the entries that were hit. And an undamaged file from before format 5
+**Third fix.** A [copied file knows that it is one](k07-everything-put-back.md), and takes a new id whatever it holds. So its damage drops none of the original's records
+(`a_copy_that_was_cut_short_takes_a_new_id_and_a_renamed_original_keeps_its_own`).
+
+**What nothing can show.** A clone of a whole drive that was given every write and then damaged equals a damaged original, so it costs the entries that were hit. And an undamaged file from before format 5
 is still believed below its newest 16,384 gaps, or every large disk would change its id at the upgrade.
 
 **Tests.** Those marked B481 in `core/node/tests/node/restored.rs`, and on real processes

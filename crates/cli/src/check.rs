@@ -43,6 +43,7 @@ fn check_disk(path: &Path, as_json: bool) -> anyhow::Result<()> {
             "epoch": audit.epoch,
             "objects": audit.objects,
             "bytes": audit.object_bytes,
+            "damaged_superblocks": audit.damaged_superblocks,
             "damaged_index_slots": audit.damaged_index_slots,
             "zeroed_slots_tested": !audit.may_hide_zeroed_slots,
             "damaged_objects": audit.damaged_objects,
@@ -57,7 +58,11 @@ fn check_disk(path: &Path, as_json: bool) -> anyhow::Result<()> {
         audit.damaged_objects.iter().try_for_each(|object| output::line(format_args!("{object} is damaged")))?;
     }
     let (objects, slots) = (audit.damaged_objects.len(), audit.damaged_index_slots);
-    ensure!(audit.is_clean(), "{objects} objects and {slots} index slots are damaged; a node would serve the rest");
+    let superblock = if audit.damaged_superblocks > 0 { "one of the two superblocks, " } else { "" };
+    ensure!(
+        audit.is_clean(),
+        "{superblock}{objects} objects and {slots} index slots are damaged; a node would serve the rest"
+    );
     ensure!(
         !audit.may_hide_zeroed_slots,
         "no damage was found, but zeroed index slots could not be tested for, since the file's format is too old; start its node once, and check again"

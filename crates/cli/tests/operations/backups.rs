@@ -170,7 +170,10 @@ fn try_on_spares(state: Real, copies_disks: bool) -> Result<()> {
     let flags: &[_] = if copies_disks { &[] } else { &["--nodes-lost"] };
     let list = spares.cluster.masters_flag();
     let said = kvkeep([&["recover", "--accept-loss", "--timeout=20s", "--masters", &list], flags].concat()).succeeds();
-    assert!(said.contains(if copies_disks { "kept the cache, with 30" } else { "dropped 30 objects" }), "{said}");
+    assert!(said.contains(if copies_disks { "stay hidden" } else { "dropped 30 objects" }), "{said}");
+    if copies_disks {
+        crate::common::forget_the_originals(&mut spares.cluster)?;
+    }
     real.cluster.processes().filter(|_| state == Real::Paused).for_each(Process::wake);
     assert_eq!(spares.run(&["status", "--json"]).json()["tenants"][0]["quota"], 1_000_000_000);
     assert!(spares.cluster.status()?.masters.iter().all(|it| it.voter && list.contains(it.address.as_str())));

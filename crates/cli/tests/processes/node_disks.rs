@@ -223,11 +223,12 @@ fn an_older_copy_joins_as_another_disk_and_displaces_no_original_that_is_frozen_
 }
 
 #[test]
-fn a_clone_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()> {
+fn a_clone_of_the_drive_takes_over_from_a_frozen_original_which_then_stays_out() -> Result<()> {
     let (mut rig, early, late) = with_clone()?;
     let load = Load::start(&rig)?;
     rig.nodes[0].freeze();
     rig.nodes[0].save_copy(&rig.nodes[1].data)?;
+    erase_stamp(&rig.nodes[1].data)?;
     rig.nodes[1].start()?;
     rig.disk_of(1)?;
     load.goes_on()?;

@@ -287,6 +287,9 @@ fn move_and_recover(folders: Folders, flags: &[&str]) -> Result<()> {
     let masters = moved.masters_flag();
     kvkeep([&["recover", "--accept-loss", "--masters", &masters, "--timeout", "20s"], flags].concat()).succeeds();
     let client = Client::new(Config::new(moved.addresses(), TENANT))?;
+    if folders == Folders::Own {
+        crate::common::forget_the_originals(&mut moved)?;
+    }
     let new = Objects::new("new", 10, &[KB]);
     new.put(&client)?;
     assert_eq!(new.hits(&client)?, new);

@@ -295,12 +295,30 @@ fn a_damaged_backup_from_the_midst_of_a_slow_put_takes_a_new_id_and_its_damaged_
     rig.finish()
 }
 
+/// B481.
+#[test]
+fn a_copy_that_was_cut_short_takes_a_new_id_and_a_renamed_original_keeps_its_own() -> Result<()> {
+    let mut rig = Rig::new(1)?;
+    let (disk, objects) = (rig.disk_of(0)?.id, rig.put("key", 10, &[KB])?);
+    back_up(&rig, 0)?;
+    damage(&rig.path("aside-0"), rig.extents_of(&objects.keys()[0])?[0].offset + 100, 1)?;
+    for (is_original, hits) in [(false, 9), (true, 10)] {
+        swap(&mut rig, 0)?;
+        rig.revive()?;
+        rig.all_hit(&objects.numbered(10 - hits..10))?;
+        assert_eq!(count(&objects.try_get(&rig.client)?, Status::Hit), hits);
+        assert_eq!(rig.disk_of(0)?.id == disk, is_original);
+    }
+    rig.finish()
+}
+
 /// B480.
 #[test]
 fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() -> Result<()> {
     let mut rig = Rig::new(1)?;
     let (disk, objects) = (rig.disk_of(0)?.id, rig.put("key", 50, &[4000])?);
     back_up(&rig, 0)?;
+    erase_stamp(&rig.path("aside-0"))?;
     let target = rig.plan_node()?;
     rig.revive()?;
     let target_disk = rig.disk_of(target)?.id;

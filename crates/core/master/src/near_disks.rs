@@ -37,6 +37,8 @@ pub(crate) struct NearDisk {
     pub is_lent: bool,
     /// It has named a later recovery that no master signed. It is then neither believed nor mounted.
     pub is_false: bool,
+    /// The file has said that it is a copy. Its original may be serving other masters.
+    pub is_copy: bool,
     /// The latest recovery that it has named.
     pub latest: Recovery,
     /// The latest that it has said is durable.

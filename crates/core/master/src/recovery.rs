@@ -113,9 +113,9 @@ impl Master {
             {
                 self.near_disks.heard(now, link, disk, false).is_false = true;
             }
-            NodeMessage::Leaderless { latest, seen } => {
+            NodeMessage::Leaderless { latest, seen, is_copy } => {
                 let near = self.near_disks.heard(now, link, disk, is_lent);
-                (near.latest, near.seen) = (latest, seen);
+                (near.latest, near.seen, near.is_copy) = (latest, seen, is_copy);
             }
             NodeMessage::Heartbeat(..) if is_primary && !is_lent => {
                 let stored = self.near_disks.heard(now, link, disk, false).stored;
@@ -128,7 +128,7 @@ impl Master {
             NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
                 let recovery = self.consensus.committed_recovery();
                 let near = self.near_disks.heard(now, link, disk, false);
-                near.seen = mount.seen;
+                (near.seen, near.is_copy) = (mount.seen, mount.newest.is_copy);
                 let (is_false, lacks_it) = (near.is_false, near.stored.number < recovery.number);
                 // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
                 let must_store = lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty();

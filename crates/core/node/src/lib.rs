@@ -53,6 +53,7 @@ pub use meter::LinkMeter;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
 pub use schedule::{Decision, Scheduler};
 pub use superblock::{
-    FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, format, grow, inspect, metadata_bytes, needs_format,
+    FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, erase_stamp, format, grow, inspect, metadata_bytes,
+    needs_format,
 };
 pub use trial_read::TrialRead;

@@ -33,6 +33,8 @@ pub struct Config {
     pub rack: Option<String>,
     /// The disk file's absolute path.
     pub path: String,
+    /// Tells the file from its copies, and stays the same for as long as it exists. Zero if there is no such number.
+    pub stamp: u64,
     /// Bytes a day.
     pub write_budget: Option<u64>,
     /// Set for a lent disk, which holds only this tenant's objects.
@@ -40,6 +42,7 @@ pub struct Config {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "the driver takes them at once")]
 pub enum Effect {
     Send(ConnectionId, ToMaster),
     /// Comes exactly once for each successful [`Node::finish_write`].
@@ -108,8 +111,7 @@ impl Node {
             metrics::counter!("kvkeep_node_damaged_index_slots_total").increment(copies.damaged_at_start as u64);
             tracing::warn!(namespace = %superblock.namespace, slots = copies.damaged_at_start, "index slots are damaged");
         }
-        // Writes under its present id may have torn a copy, so the records of its former id no longer vouch for any.
-        let mut updated = Superblock { former: NamespaceId::default(), ..superblock.clone() };
+        let mut updated = superblock.clone();
         let newest = restored::newest(&mut updated, &copies);
         Self {
             session: Session::new(config.instance, superblock.mount, newest),

@@ -1,15 +1,25 @@
 //! What a node does for a file that may be an older copy: it says how new the file is, takes a new id if that is behind,
 //! and describes or verifies the copies that the primary has no record of.
+//!
+//! A file whose stamp is not its superblock's is a copy. Its original may have stored any mark or recovery since, so it
+//! counts as behind whatever it holds.
 
 use kvkeep_protocol::{
-    ExtentGeneration, Generations, NamespaceId,
+    Extent, ExtentGeneration, Generations, NamespaceId,
     limits::REPORT_PAGE,
-    mount::{Described, Newest, NodeMessage},
-    probe,
+    mount::{Described, Newest, NodeMessage, Restored},
+    probe::{self, Guard},
 };
 use twox_hash::XxHash3_64;
 
-use crate::{BUFFER_BYTES, Disk, Node, audit::is_intact, copies::Copies, index::Entry, recent, superblock::Superblock};
+use crate::{
+    BUFFER_BYTES, Disk, Node,
+    audit::{Flaw, read_through},
+    copies::Copies,
+    index::Entry,
+    recent,
+    superblock::Superblock,
+};
 
 /// What a file that has just been opened can prove that it was given of the latest writes. Damage must not pass for age,
 /// so the writes that it lists count from then on, with or without their entries. Nothing else does: a needless new id loses
@@ -37,7 +47,7 @@ pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
     // This is stored only with a fence, once the file has been judged. Any entry may then be adopted.
     recent.unlisted_through = superblock.newest;
     recent.add(entries);
-    Newest { whole_through: Some(whole_through), later: Generations(later.concat()), mount: None, unlisted }
+    Newest { whole_through: Some(whole_through), later: Generations(later.concat()), unlisted, ..Newest::default() }
 }
 
 /// A [`Describe`](kvkeep_protocol::mount::NodeOrder::Describe) whose copies must first be read through. That takes no pins, since
@@ -46,16 +56,38 @@ pub(crate) fn newest(superblock: &mut Superblock, copies: &Copies) -> Newest {
 pub(crate) struct Verification {
     token: u64,
     entries: Vec<Entry>,
+    /// Those that the drive failed to read, and where.
+    unreadable: Vec<(ExtentGeneration, Extent)>,
 }
 
 impl Verification {
     pub fn run(&mut self, disk: &impl Disk) {
         let mut buffer = vec![0; BUFFER_BYTES];
-        self.entries.retain(|entry| is_intact(disk, entry, &mut buffer));
+        self.entries.retain(|entry| match read_through(disk, entry, &mut buffer) {
+            Err(Flaw::Unreadable(range)) => {
+                self.unreadable.push((entry.generation, range));
+                true
+            }
+            outcome => outcome.is_ok(),
+        });
     }
 }
 
 impl Node {
+    pub(crate) fn is_copy(&self) -> bool {
+        let (stored, own) = (self.superblock.stamp, self.config.stamp);
+        stored != 0 && own != 0 && stored != own && !probe::broken(Guard::CopyIsAnotherDisk)
+    }
+
+    pub(crate) fn restored(&self) -> Option<Restored> {
+        self.former_id().map(|former| Restored { former, newest: self.superblock.newest })
+    }
+
+    /// The id under which the masters may still know its copies, until it has opened under a new one.
+    pub fn former_id(&self) -> Option<NamespaceId> {
+        self.superblock.is_adopting.then_some(self.superblock.former)
+    }
+
     /// The next fence makes it durable. If a crash comes first, the file is behind again.
     pub(crate) fn take_new_id(&mut self) {
         let former = self.namespace();
@@ -63,11 +95,13 @@ impl Node {
         let half = |seed| u128::from(XxHash3_64::oneshot_with_seed(seed, &[former.0, self.config.instance.0].concat()));
         let id = (half(0) << 64 | half(1)).into();
         probe::reached("node: took a new id");
-        tracing::warn!(%former, namespace = %id, "this file is an older copy, so it joins as a new disk");
+        tracing::warn!(%former, namespace = %id, "this file is a copy, so it joins as a new disk");
         self.close();
         self.fence = None;
         let first = self.superblock.first_id();
-        self.superblock = Superblock { namespace: id, first, former, mount: None, ..self.superblock.clone() };
+        let stamp = self.config.stamp;
+        self.superblock = Superblock { namespace: id, first, former, stamp, mount: None, ..self.superblock.clone() };
+        (self.superblock.is_adopting, self.session.has_taken_new_id) = (true, true);
     }
 
     /// No grant below this can still commit, and the file has been given all that did.
@@ -82,19 +116,23 @@ impl Node {
     pub(crate) fn describe(&mut self, token: u64, copies: Generations, verify: bool) {
         if verify {
             let entries = copies.0.into_iter().filter_map(|copy| Some(self.copies.get(copy)?.entry.clone()));
-            self.trials.verification = Some(Verification { token, entries: entries.collect() });
+            self.trials.verification = Some(Verification { token, entries: entries.collect(), unreadable: Vec::new() });
         } else {
             self.say_described(token, copies.0.into_iter());
         }
     }
 
-    pub(crate) fn verified(&mut self, Verification { token, entries }: Verification) {
+    /// A copy that can't be read is adopted too, and its trials hide it for as long as that lasts.
+    pub(crate) fn verified(&mut self, Verification { token, entries, unreadable }: Verification) {
+        unreadable.into_iter().for_each(|(copy, range)| self.read_failed(copy, Some(range)));
         self.say_described(token, entries.iter().map(|entry| entry.generation));
     }
 
     fn say_described(&mut self, token: u64, copies: impl Iterator<Item = ExtentGeneration>) {
         let copies = copies.filter_map(|copy| self.copies.describe(copy)).collect();
-        self.send(NodeMessage::Described(Described { token, former: self.superblock.former, copies }));
+        // An earlier process's writes may have torn a copy, so that the records of the former id no longer vouch for it.
+        let former = self.former_id().filter(|_| self.session.has_taken_new_id).unwrap_or_default();
+        self.send(NodeMessage::Described(Described { token, former, copies }));
     }
 }
 

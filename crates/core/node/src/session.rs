@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     admin::Problem,
     control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     data::{GrantKey, Refusal, Write},
-    limits::HEARTBEAT,
+    limits::{HEARTBEAT, LEASE},
     mount::{CopyId, Disk, Mark, Mount, MountRefusal, Newest, NodeMessage, NodeOrder, report},
     probe,
 };
@@ -35,6 +35,9 @@ pub(crate) struct Session {
     is_displaced: bool,
     /// As the file was opened, until it has served or taken a new id.
     newest: Newest,
+    pub has_taken_new_id: bool,
+    /// When a primary last opened the disk, or answered its heartbeat.
+    renewed: Time,
     next_heartbeat: Time,
     next_afresh: Time,
     wall_clock: Option<(Duration, Time)>,
@@ -56,6 +59,8 @@ impl Session {
             owes_report: false,
             is_displaced: false,
             newest,
+            has_taken_new_id: false,
+            renewed: Time::default(),
             next_heartbeat: Time::default(),
             next_afresh: Time::default(),
             wall_clock: None,
@@ -149,6 +154,11 @@ impl Node {
         self.session.level
     }
 
+    /// Whether a primary has answered within a lease. A disk that has none stays open, but no lookup names it.
+    pub fn has_lease(&self, now: Time) -> bool {
+        now - self.session.renewed <= LEASE
+    }
+
     /// Whether another cluster has taken the place of the one that this disk is mounted in, and still waits for.
     pub fn is_displaced(&self) -> bool {
         self.session.is_displaced
@@ -204,7 +214,8 @@ impl Node {
         };
         let Session { instance, replaces, .. } = self.session;
         let (seen, path, problems) = (self.superblock.mark, self.config.path.clone(), self.session.problems.clone());
-        let mut newest = self.session.newest.clone();
+        let mut newest =
+            Newest { is_copy: self.is_copy(), former: self.superblock.former, ..self.session.newest.clone() };
         newest.mount = newest.whole_through.map(|_| self.superblock.mount.unwrap_or_default());
         self.send(NodeMessage::Mount(Mount {
             instance,
@@ -274,7 +285,9 @@ impl Node {
                 {
                     fence.open = true;
                     self.session.settled = true;
+                    self.session.renewed = now;
                     self.session.newest = Newest::default();
+                    self.superblock.is_adopting = false;
                     self.repeat_trials_news();
                     tracing::info!(namespace = %self.namespace(), %epoch, %mount, objects = self.objects(), "open");
                 }
@@ -282,6 +295,7 @@ impl Node {
             NodeOrder::Alive { mark, oldest_grant, .. } => {
                 if let Some(fence) = self.fence.as_mut().filter(|fence| fence.mark.is_same_epoch(mark)) {
                     fence.raise_floor(oldest_grant);
+                    self.session.renewed = now;
                     self.raise_mark(mark);
                     self.note_oldest_grant(oldest_grant);
                 }
@@ -340,6 +354,7 @@ impl Node {
                 self.flusher.awaited_mark = None;
                 self.superblock.cluster = Some(cluster);
                 self.superblock.mount = Some(mount);
+                self.superblock.stamp = self.config.stamp;
             }
         }
         self.session.replaces = Some(mount);

@@ -92,10 +92,16 @@ pub(crate) struct Superblock {
     pub whole_through: ExtentGeneration,
     /// The file's first id and its last before this one. Both are zero until it has been found to be behind.
     pub first: NamespaceId,
-    /// Only the process that took the new id uses this.
     pub former: NamespaceId,
     /// The latest that a master has ordered. Before version 5, padding reads as none.
     pub recovery: Recovery,
+    /// The [stamp](crate::Config::stamp) of the file that took this id or stored this fence. It is stored after the mark's
+    /// signature, where 0.4.0 writes zeros.
+    #[borsh(skip)]
+    pub stamp: u64,
+    /// It has taken a new id, and has yet to open under it. This follows the stamp.
+    #[borsh(skip)]
+    pub is_adopting: bool,
     #[borsh(skip)]
     pub recent: Recent,
     #[cfg(feature = "next-release")]
@@ -149,7 +155,7 @@ impl Superblock {
     pub fn encode(&self) -> (u64, Vec<u8>) {
         let mut block = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
         let signature = self.mark.map_or(0, |mark| mark.signature);
-        (self, signature).serialize(&mut block).expect("writing to memory cannot fail");
+        (self, signature, self.stamp, self.is_adopting).serialize(&mut block).expect("writing to memory cannot fail");
         #[cfg(feature = "next-release")]
         if let Some(note) = self.note {
             block.splice(
@@ -180,15 +186,35 @@ impl Superblock {
         }
         #[cfg(feature = "next-release")]
         if checked[MAGIC.len()..].starts_with(&(FORMAT_VERSION + 1).to_le_bytes()) {
-            let (note, found, signature) = <(u64, Self, u64)>::deserialize(&mut &checked[HEADER_BYTES..])?;
-            return Ok(Self { note: Some(note), mark: found.mark.map(|mark| Mark { signature, ..mark }), ..found });
+            let (note, found, signature, stamp, is_adopting) =
+                <(u64, Self, u64, u64, bool)>::deserialize(&mut &checked[HEADER_BYTES..])?;
+            return Ok(Self {
+                note: Some(note),
+                stamp,
+                is_adopting,
+                mark: found.mark.map(|mark| Mark { signature, ..mark }),
+                ..found
+            });
         }
-        <(Self, u64)>::deserialize(&mut &checked[HEADER_BYTES..])
+        <(Self, u64, u64, bool)>::deserialize(&mut &checked[HEADER_BYTES..])
             .ok()
-            .map(|(found, signature)| Self { mark: found.mark.map(|mark| Mark { signature, ..mark }), ..found })
+            .map(|(found, signature, stamp, is_adopting)| Self {
+                stamp,
+                is_adopting,
+                mark: found.mark.map(|mark| Mark { signature, ..mark }),
+                ..found
+            })
             .filter(|found| found.written_slots <= found.used_slots)
             .filter(|found| found.geometry().is_valid() && found.used_slots <= found.slots && found.sequence < 1 << 63)
             .ok_or(OpenError::Damaged)
+    }
+
+    /// How many of the two can't be used.
+    pub fn count_damaged(disk: &impl Disk) -> usize {
+        let mut blocks = vec![0; 2 * BLOCK];
+        // A block that can't be read fails its checksum.
+        _ = salvage::read(disk, 0, &mut blocks);
+        blocks.chunks(BLOCK).filter(|block| Self::decode(block).is_err()).count()
     }
 
     pub fn read(disk: &impl Disk) -> Result<Self, OpenError> {
@@ -251,6 +277,12 @@ pub fn inspect(disk: &impl Disk) -> Result<Option<Formatted>, OpenError> {
         Err(OpenError::Unformatted) => Ok(None),
         Err(error) => Err(error),
     }
+}
+
+/// For tests that can make no snapshot of a drive.
+#[doc(hidden)]
+pub fn erase_stamp(disk: &impl Disk) -> Result<(), OpenError> {
+    Ok(Superblock { stamp: 0, ..Superblock::read(disk)? }.write_and_sync(disk)?)
 }
 
 /// Whether [`inspect`] finds nothing.

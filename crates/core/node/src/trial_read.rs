@@ -283,7 +283,7 @@ impl Node {
     pub(crate) fn say_if_index_is_unread(&mut self) {
         if let Some(&Fence { mount, .. }) = self.fence.as_ref().filter(|_| self.copies.unread_blocks().next().is_some())
         {
-            self.send(NodeMessage::IndexUnreadable { mount });
+            self.send(NodeMessage::IndexUnreadable { mount, restored: self.restored() });
         }
     }
 

@@ -80,6 +80,9 @@ pub enum NodeMessage {
     Leaderless {
         latest: Recovery,
         seen: Option<Mark>,
+        /// As in [`Newest`].
+        #[wire(added)]
+        is_copy: bool,
     },
     /// The disk's latest recovery. It answers a [`NodeOrder::Recover`], and every master that says it leads.
     Recovered {
@@ -98,6 +101,9 @@ pub enum NodeMessage {
     /// The disk may hold copies that it can't list. Comes before the first page of a report, and now and then after it.
     IndexUnreadable {
         mount: MountGeneration,
+        /// Set from when the file takes a new id until it has opened under that.
+        #[wire(added)]
+        restored: Option<Restored>,
     },
     /// In place of `Copied`: the order was given up before anything was written.
     CopyNotBegun {
@@ -121,13 +127,22 @@ pub enum NodeMessage {
     },
 }
 
+/// Which records of another disk a file may have the copies of.
+#[derive(Clone, Copy, Debug, PartialEq, Wire)]
+pub struct Restored {
+    /// Its last id.
+    pub former: NamespaceId,
+    /// The highest generation that it was given.
+    pub newest: ExtentGeneration,
+}
+
 /// Answers a [`NodeOrder::Describe`].
 #[derive(Clone, Debug, Default, PartialEq, Wire)]
 pub struct Described {
     pub token: u64,
     /// The id that the file had before it was found to be behind, or zero.
     pub former: NamespaceId,
-    /// Those that it holds, and that have passed if they were to be verified.
+    /// Those that it holds, and in which no damage was found if they were to be verified.
     pub copies: Vec<HeldCopy>,
 }
 
@@ -265,6 +280,12 @@ pub struct Newest {
     /// The first and the last of the writes that `later` had no room for. Only the file's report can show a gap among those.
     #[wire(added)]
     pub unlisted: Option<(ExtentGeneration, ExtentGeneration)>,
+    /// It is not the file that last stored a fence under this id. That one may have seen anything since.
+    #[wire(added)]
+    pub is_copy: bool,
+    /// The id that it had before its last new one, or zero.
+    #[wire(added)]
+    pub former: NamespaceId,
 }
 
 impl Newest {

@@ -73,6 +73,8 @@ pub enum Guard {
     HolderAnswers,
     /// Broken: a file that is behind keeps its id.
     BehindIsAnotherDisk,
+    /// Broken: a copy of a disk file passes for the original.
+    CopyIsAnotherDisk,
     /// Broken: a removal is acknowledged before any node has stored a mark of it.
     Witnesses,
     /// Broken: a node does not store a grant's mark with the write.

@@ -10,7 +10,7 @@ use std::{
     },
     path::Path,
     thread,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use kvkeep_host::{OwnTable, ParentOnly};
@@ -258,6 +258,13 @@ impl DiskFile {
             .or_else(|_| random_id::<u128>().map(|id| id.to_string()))?;
         let inode = self.file.metadata()?;
         Ok(BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, inode.dev(), inode.ino())))
+    }
+
+    /// The file's birth time, which its file system stores and no program can set. Numbers of devices, and on some file
+    /// systems those of inodes, change from one mount to the next. So does the birth time of a device's entry in `/dev`.
+    pub fn stamp(&self) -> io::Result<u64> {
+        let born = Some(self.file.metadata()?).filter(Metadata::is_file).and_then(|found| found.created().ok());
+        Ok(born.and_then(|born| born.duration_since(UNIX_EPOCH).ok()).map_or(0, |born| born.as_nanos() as u64))
     }
 
     /// For the flushes of a disk that is being served.

@@ -100,6 +100,7 @@ fn open(config: &Config, disk: &DiskConfig, queue: Arc<DiskThreads>, copies: Cop
         host: config.host_label(),
         rack: config.rack.clone(),
         path: path_with_mount_point(&disk.path)?,
+        stamp: file.stamp()?,
         write_budget: config.write_budget.map(|drive_writes| (drive_writes * size) as u64),
         only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
     };

@@ -11,13 +11,15 @@ use crate::volume::Volume;
 pub struct DiskStatus {
     pub path: PathBuf,
     pub namespace: NamespaceId,
+    /// The id that a restored disk had, until it has opened under its new one.
+    pub former: Option<NamespaceId>,
     pub state: DiskState,
     pub objects: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskState {
-    /// Waiting for a primary to open it.
+    /// Waiting for a primary to open it, or unanswered by one for a lease.
     Mounting,
     Open,
     /// Its I/O fails, or it does not answer. It recovers unaided.
@@ -28,8 +30,13 @@ pub enum DiskState {
 }
 
 pub(crate) fn status(volume: &Volume) -> DiskStatus {
-    let status =
-        |state, objects| DiskStatus { path: volume.path.clone(), namespace: volume.namespace(), state, objects };
+    let status = |state, objects| DiskStatus {
+        path: volume.path.clone(),
+        namespace: volume.namespace(),
+        former: None,
+        state,
+        objects,
+    };
     // A lender's own thread asks this, and must outlive a bug in the node.
     if volume.is_broken() {
         return status(DiskState::Failing, 0);
@@ -39,9 +46,9 @@ pub(crate) fn status(volume: &Volume) -> DiskStatus {
             Some(why) => DiskState::Stopped(why),
             None if node.is_displaced() => DiskState::Displaced,
             None if !matches!(node.health(now), Health::Good | Health::Behind) => DiskState::Failing,
-            None if node.is_open() => DiskState::Open,
+            None if node.is_open() && node.has_lease(now) => DiskState::Open,
             None => DiskState::Mounting,
         };
-        status(state, node.objects())
+        DiskStatus { former: node.former_id(), ..status(state, node.objects()) }
     })
 }

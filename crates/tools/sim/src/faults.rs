@@ -239,7 +239,7 @@ impl World {
                 let backup = self.nodes.get_mut(&host)?.backup.replace(disk.memory.image());
                 let image = if fault == Fault::OldDisk { backup? } else { Vec::new() };
                 self.bounce(host, false)?;
-                self.nodes.get_mut(&host)?.disk = FaultyDisk::with(image);
+                self.nodes.get_mut(&host)?.disk = self.disk_with(image);
                 if fault == Fault::EmptyDisk {
                     self.oracle.damaged(namespace);
                 } else if self.rng.random() {
@@ -274,7 +274,7 @@ impl World {
                 let spare = self.spare_host();
                 (self.lent_host() != Some(host)).then_some(())?;
                 self.kill(spare, false);
-                self.nodes.entry(spare).or_default().disk = FaultyDisk::with(disk.memory.image());
+                self.nodes.entry(spare).or_default().disk = self.disk_with(disk.memory.image());
                 self.oracle.cloned(namespace);
                 self.for_a_while(move |world| world.start(spare));
             }

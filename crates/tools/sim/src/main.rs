@@ -24,6 +24,9 @@ struct Args {
     /// Leaves only emptied masters after that, which may go on as a second cluster.
     #[arg(long, conflicts_with = "turn_back")]
     emptied: bool,
+    /// Copies disks as files, and puts such copies back with the masters' folders.
+    #[arg(long)]
+    copy_files: bool,
     /// Begins with a lent disk alone, which is away when the nodes come.
     #[arg(long)]
     lender_first: bool,
@@ -88,7 +91,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let plan = Plan { upgrades: args.upgrades, ..Plan::from_seed(seed) };
         let plan = if args.lender_first { plan.lender_first() } else { plan };
         let plan = Plan { pins_often: args.pins, keeps: args.keeps, saves_again: args.save_again, ..plan };
-        let plan = Plan { encrypts: args.encrypt, ..plan };
+        let plan = Plan { encrypts: args.encrypt, copies_files: args.copy_files, ..plan };
         let plan = if args.packed { plan.packed() } else { plan };
         let plan = if args.racks { plan.in_racks() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };

@@ -36,14 +36,10 @@ pub struct FaultyDisk {
     pub memory: MemoryDisk,
     pub misdirect_to: Cell<Option<u64>>,
     pub misdirected: Cell<bool>,
+    /// Zero, unless it was made by copying a file. A snapshot of the drive keeps the number.
+    born: u64,
     /// From its first message.
     id: OnceCell<FileId>,
-}
-
-impl FaultyDisk {
-    pub fn with(image: Vec<u8>) -> Rc<Self> {
-        Rc::new(Self { memory: MemoryDisk::from_image(image), ..Self::default() })
-    }
 }
 
 impl Disk for FaultyDisk {
@@ -87,6 +83,12 @@ pub struct NodeHost {
 }
 
 impl World {
+    /// A copy of a file, or of its whole drive, as the plan says.
+    pub fn disk_with(&mut self, image: Vec<u8>) -> Rc<FaultyDisk> {
+        let born = if self.plan.copies_files { self.rng.random::<u32>().into() } else { 0 };
+        Rc::new(FaultyDisk { memory: MemoryDisk::from_image(image), born, ..FaultyDisk::default() })
+    }
+
     pub fn lent_host(&self) -> Option<HostId> {
         self.plan.lender.then(|| self.spare_host() - 1)
     }
@@ -104,12 +106,13 @@ impl World {
     pub fn start_node(&mut self, host: HostId) {
         let only_tenant = if let Principal::Tenant(tenant) = self.principal(host) { Some(tenant) } else { None };
         let (instance, address) = (InstanceId::new(host as u64, self.rng.random()), address(host));
-        let config = Config {
+        let mut config = Config {
             instance,
             host: self.same_process(host).start.to_string(),
             rack: self.rack_label(host),
             address,
             path: format!("disk {host}"),
+            stamp: 1 + self.nodes.get(&host).map_or(0, |state| state.disk.born),
             write_budget: (self.plan.has_witness && host == self.node_hosts().start).then_some(0),
             only_tenant,
         };
@@ -123,7 +126,7 @@ impl World {
         let node = Node::open(&*state.disk, config.clone()).unwrap_or_else(|_| {
             // The file is new, or so damaged that an operator deletes it.
             probe::reached("sim: formatted a disk");
-            state.disk = Rc::default();
+            (state.disk, config.stamp) = (Rc::default(), 1);
             kvkeep_node::format(&*state.disk, size, self.rng.random::<u128>().into()).expect("the disk works");
             Node::open(&*state.disk, config).expect("it was just formatted")
         });

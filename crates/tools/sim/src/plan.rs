@@ -75,6 +75,8 @@ pub struct Plan {
     pub nodes_come_after: Option<Duration>,
     /// Whether [`Fault::TurnBack`] loses some masters and empties the rest.
     pub empties_survivors: bool,
+    /// Whether disks are copied as files, and not as whole drives. [`Fault::TurnBack`] then puts such copies back too.
+    pub copies_files: bool,
     /// A second cluster serves too, and some of the masters' addresses lead to it now and then.
     pub has_neighbour: bool,
     pub has_false_marks: bool,
@@ -127,6 +129,7 @@ impl Plan {
             writes_for: Duration::MAX,
             nodes_come_after: None,
             empties_survivors: false,
+            copies_files: false,
             has_witness: false,
             has_neighbour: false,
             has_false_marks: false,

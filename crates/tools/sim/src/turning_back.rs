@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_master::Master;
+use kvkeep_node::Formatted;
 use kvkeep_protocol::{
     admin::{AdminRequest, Role},
     probe,
@@ -33,6 +34,8 @@ impl World {
             return Some(());
         }
         let backups: Vec<_> = self.master_hosts().map(|host| self.masters[&host].folder.files()).collect();
+        let copied = self.node_hosts().filter(|_| self.plan.copies_files);
+        let files = Vec::from_iter(copied.map(|host| (host, self.disk(host).memory.image())));
         let is_group = self.plan.masters > 1;
         let paused = (is_group && self.rng.random()).then(|| self.rng.random_range(self.master_hosts()));
         if let Some(host) = paused {
@@ -55,6 +58,7 @@ impl World {
                 world.oracle.expect_an_operator();
             }
             world.masters.values_mut().for_each(|master| master.backup = None);
+            world.put_back_files(files);
             world.bounce_some_nodes(away);
             away.into_iter().for_each(|host| world.start(host));
 
@@ -79,6 +83,21 @@ impl World {
             world.later(POLL, move |world| world.attend_to_fork(force_at));
         });
         Some(())
+    }
+
+    fn put_back_files(&mut self, files: Vec<(HostId, Vec<u8>)>) {
+        for (host, image) in files {
+            let copy = self.disk_with(image);
+            if let Ok(Some(Formatted { namespace, cluster: Some(_), .. })) = kvkeep_node::inspect(&*copy)
+                && self.rng.random_ratio(3, 4)
+            {
+                probe::reached("sim: put a disk file back with the masters");
+                self.kill(host, false);
+                self.nodes.entry(host).or_default().disk = copy;
+                self.oracle.put_back_as_file(namespace);
+                self.start(host);
+            }
+        }
     }
 
     /// They lose the marks that they had not synced, and some stay away for longer than a lease.

@@ -43,3 +43,10 @@ pub fn beside<T>(
     let step = |(number, turn): &mut (usize, usize)| repeat(*number, mem::replace(turn, *turn + 1));
     driver.during(|| driver.repeat(callers, step), work)
 }
+
+/// A copy of a disk file then passes for the original, as one on a clone of the whole drive does. 0.4.0 writes no stamp either.
+pub fn erase_stamp(path: &std::path::Path) -> Result<()> {
+    let disk = kvkeep_node::MemoryDisk::from_image(std::fs::read(path)?);
+    kvkeep_node::erase_stamp(&disk)?;
+    Ok(std::fs::write(path, disk.image())?)
+}

@@ -50,14 +50,14 @@ fn what_an_unread_index_may_name_is_unavailable_and_no_miss() {
     stage.node(0).reports = false;
     stage.restart_node(0.into());
     let copies = Generations(stage.node(0).copies[..3].iter().map(|copy| copy.generation).collect());
-    tell(&mut stage, 0, |mount| NodeMessage::IndexUnreadable { mount });
+    tell(&mut stage, 0, |mount| NodeMessage::IndexUnreadable { mount, restored: None });
     tell(&mut stage, 0, |mount| NodeMessage::Report { mount, from: 0, copies, next: None });
     assert_eq!((stage.hits(0..3), stage.find(3)), (3, Found::Hidden));
 
     let may_clear = |stage: &mut Stage| {
         let (link, mount) = (stage.node(0).link, stage.namespace(0).generation);
         let node = stage.nodes.remove(&0.into()).unwrap();
-        stage.send(link, ToMaster::Node(0.into(), NodeMessage::IndexUnreadable { mount }));
+        stage.send(link, ToMaster::Node(0.into(), NodeMessage::IndexUnreadable { mount, restored: None }));
         stage.nodes.insert(0.into(), node);
         stage.unobeyed.contains(&(0.into(), NodeOrder::ClearUnread { mount }))
     };

@@ -483,7 +483,11 @@ fn a_recovery_that_an_empty_master_began_and_never_finished_costs_no_disk() {
     let mut empty = kvkeep_master::Master::new(config, restored, [1; 32], now, stage.wall());
     empty.connected(link, Principal::Node);
     empty.connected(OPERATOR, Principal::Operator);
-    empty.receive(now, link, ToMaster::Node(disk, NodeMessage::Leaderless { latest: Recovery::default(), seen }));
+    empty.receive(
+        now,
+        link,
+        ToMaster::Node(disk, NodeMessage::Leaderless { latest: Recovery::default(), seen, is_copy: false }),
+    );
     empty.receive(now, OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Recover { nodes_lost: false }));
     let (mut stored, mut answer) = (None, None);
     for effect in empty.flush(now).unwrap() {

@@ -107,7 +107,7 @@ impl Group {
 
     fn say_leaderless(&mut self, nth: usize) {
         self.master(nth).connected(NODE, Principal::Node);
-        self.say(nth, NodeMessage::Leaderless { latest: self.stored, seen: self.mount.seen });
+        self.say(nth, NodeMessage::Leaderless { latest: self.stored, seen: self.mount.seen, is_copy: false });
     }
 
     fn recovered(&self) -> NodeMessage {

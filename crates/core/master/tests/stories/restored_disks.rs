@@ -34,7 +34,7 @@ fn start(stage: &mut Stage, File(mut id, mut node): File) -> u128 {
     }
     if stage.node(id).refusal == Some(MountRefusal::OlderCopy) {
         let mut node = stage.nodes.remove(&id.into()).unwrap();
-        (node.former, node.mount.replaces) = (id.into(), None);
+        (node.former, node.mount.replaces, node.mount.newest.is_copy) = (id.into(), None, false);
         id = u128::from(stage.fresh()) + 1000;
         stage.nodes.insert(id.into(), node);
         stage.connect(id.into());
@@ -483,4 +483,56 @@ fn the_report_decides_on_the_writes_that_a_mount_had_no_room_to_list() {
     let (restored, original) = swap(&mut stage, 0, backup);
     assert_eq!((restored != 0, stage.hits(0..4)), (true, 3));
     assert_eq!((swap(&mut stage, restored, original).0, stage.hits(0..4)), (0, 4));
+}
+
+/// B481.
+#[test]
+fn a_damaged_copy_that_lacks_no_write_costs_the_original_nothing() {
+    let mut stage = one_disk_and_witnesses(|_| {});
+    (0..4).for_each(|key| save(&mut stage, key, SMALL, 1));
+    let mut backup = back_up(&mut stage, 0);
+    backup.1.mount.newest.is_copy = true;
+    backup.1.copies.truncate(1);
+    let (restored, original) = swap(&mut stage, 0, backup);
+    assert_eq!(stage.hits(0..4), 1);
+    let (id, _) = swap(&mut stage, restored, original);
+    assert_eq!((id, stage.hits(0..4)), (0, 4));
+}
+
+/// B1015.
+#[test]
+fn what_an_unread_index_of_a_backup_lists_is_neither_cleared_nor_written_over() {
+    for is_drained in [false, true] {
+        let mut stage = one_disk_and_witnesses(|_| {});
+        // To a node, the id zero means none.
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.add_node(1.into());
+        (0..4).for_each(|key| save(&mut stage, key, SMALL, 1));
+        let mut backup = back_up(&mut stage, 1);
+        save(&mut stage, 4, SMALL, 1);
+        if is_drained {
+            stage.add_node(2.into());
+            drain(&mut stage, 1);
+            stop(&mut stage, 2);
+        }
+        let unread = backup.1.copies.split_off(2);
+        backup.1.has_unread_index = true;
+        let (id, _) = swap(&mut stage, 1, backup);
+        assert_eq!((stage.hits(0..5), stage.find(3)), (2, Found::Hidden));
+
+        let node = stage.node(id).clone();
+        stage.send(node.link, ToMaster::Node(id.into(), node.index_unreadable(node.mount.replaces.unwrap())));
+        assert!(stage.node(id).has_unread_index);
+        if !is_drained {
+            (10..20).for_each(|key| save(&mut stage, key, SMALL, 1));
+            let written = &stage.node(id).described;
+            let places = std::collections::BTreeSet::from_iter(written.iter().map(|copy| copy.extents[0].offset));
+            assert_eq!((written.len(), places.len()), (14, 14));
+        }
+        stage.node(id).has_unread_index = false;
+        stage.node(id).copies.splice(2..2, unread);
+        stage.restart_node(id.into());
+        stage.pass_ms(3000);
+        assert_eq!(stage.hits(0..4), 4);
+    }
 }

@@ -53,6 +53,11 @@ pub struct FakeNode {
 }
 
 impl FakeNode {
+    pub fn index_unreadable(&self, mount: MountGeneration) -> NodeMessage {
+        let restored = Restored { former: self.former, newest: self.mount.newest.whole_through.unwrap_or_default() };
+        NodeMessage::IndexUnreadable { mount, restored: (self.former != NamespaceId::default()).then_some(restored) }
+    }
+
     pub fn write(&mut self, tenant: TenantId, identity: Identity, grant: &Grant) -> CopyId {
         let Grant { generation, ref extents, .. } = *grant;
         self.described.push(HeldCopy { tenant, identity, generation, extents: extents.to_vec() });
@@ -350,7 +355,7 @@ impl Stage {
             return;
         }
         if let (&NodeOrder::SendReport { mount, .. }, true) = (&order, node.has_unread_index) {
-            self.master.receive(Time(self.now), link, ToMaster::Node(id, NodeMessage::IndexUnreadable { mount }));
+            self.master.receive(Time(self.now), link, ToMaster::Node(id, node.index_unreadable(mount)));
         }
         let answer = match order {
             NodeOrder::Describe { token, copies, verify } => {
@@ -405,6 +410,7 @@ impl Stage {
                 let released: BTreeSet<_> = released.0.into_iter().collect();
                 return node.copies.retain(|copy| !released.contains(&copy.generation));
             }
+            NodeOrder::ClearUnread { .. } => return node.has_unread_index = false,
             NodeOrder::Refused(refusal) => return node.refusal = Some(refusal),
             _ => return,
         };

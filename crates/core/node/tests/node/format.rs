@@ -271,7 +271,9 @@ fn an_index_that_cannot_be_read_at_all_is_not_taken_for_an_empty_one() {
     assert!(!audit(&rig.disk).unwrap().is_clean());
     rig.restart();
     crate::durability::wait(&mut rig, 60);
-    assert!(rig.sent().contains(&kvkeep_protocol::mount::NodeMessage::IndexUnreadable { mount: rig.mount }));
+    assert!(
+        rig.sent().contains(&kvkeep_protocol::mount::NodeMessage::IndexUnreadable { mount: rig.mount, restored: None })
+    );
     rig.disk.set_unreadable(false);
     crate::durability::wait(&mut rig, 2);
     assert_eq!(rig.report().len(), 100);
@@ -362,5 +364,18 @@ proptest! {
             block[504..512].copy_from_slice(&checksum.to_le_bytes());
         }
         let _opened_or_refused = audit(&MemoryDisk::from_image(image));
+    }
+}
+
+/// B1543.
+#[test]
+fn an_audit_finds_either_superblock_damaged() {
+    for at in [60, 4096 + 60] {
+        let mut rig = Rig::open(1 << 20);
+        assert!(kvkeep_node::audit(&rig.disk).unwrap().is_clean());
+        rig.disk.write_at(at, b"rot").unwrap();
+        assert!(!kvkeep_node::audit(&rig.disk).unwrap().is_clean());
+        rig.restart();
+        assert!(kvkeep_node::audit(&rig.disk).unwrap().is_clean());
     }
 }

@@ -1,6 +1,7 @@
 //! A node driven step by step, with a scripted primary and a disk in memory.
 
 mod compressed;
+mod copied;
 mod durability;
 mod fences;
 mod format;

@@ -86,6 +86,7 @@ pub fn config() -> Config {
         host: "host".into(),
         path: "disk".into(),
         write_budget: None,
+        stamp: 1,
         only_tenant: None,
         rack: None,
     }
@@ -162,6 +163,7 @@ impl Rig {
             ticket: None,
             voters: Vec::new(),
             abstains: false,
+            purged: None,
         };
         self.node.on_master(self.now, ConnectionId(connection), FromMaster::Announce(announce));
     }

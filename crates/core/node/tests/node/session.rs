@@ -217,3 +217,14 @@ fn a_mount_says_how_far_its_own_file_has_been_erased() {
         assert_eq!(only_mount(&mut rig).erased_below, erased_below);
     }
 }
+
+/// B1401.
+#[test]
+fn a_disk_has_a_lease_only_while_its_heartbeats_are_answered() {
+    let mut rig = Rig::open(1 << 20);
+    rig.pass(11_000);
+    assert!(!rig.node.has_lease(rig.now));
+    rig.order(NodeOrder::Alive { mark: rig.mark(), oldest_grant: ExtentGeneration(0) });
+    rig.pass(9000);
+    assert!(rig.node.has_lease(rig.now));
+}

@@ -105,6 +105,7 @@ impl<'a> Filler<'a> {
             path: process.data.display().to_string(),
             rack: None,
             write_budget: None,
+            stamp: 0,
             only_tenant: None,
         };
         let (sender, events) = channel();

@@ -45,6 +45,8 @@ struct Fork {
     shown: BTreeMap<NamespaceId, Option<Point>>,
     /// The disks whose mounts have since been accepted.
     accepted: BTreeSet<NamespaceId>,
+    /// Those that went back as copies of their files. They can tell, so they excuse nothing.
+    copied: BTreeSet<NamespaceId>,
     /// When each owner's disk was first told that history is lost.
     alarms: BTreeMap<Option<TenantId>, Moment>,
     /// Every master is on a copy from before the first node, or from while every node was forgotten.
@@ -74,6 +76,11 @@ impl Oracle {
         let Some(&promised) = self.witnesses.marks.get(&disk).filter(|&&point| shown < Some(point)) else { return };
         let has_cause = is_spoiled(&self.disks, disk) || self.witnesses.written_off.contains(&disk);
         self.require(has_cause, Promise::OneHistory, || format!("{disk} had stored {promised:?}, and shows {shown:?}"));
+    }
+
+    pub fn put_back_as_file(&mut self, disk: NamespaceId) {
+        self.swapped(disk);
+        self.witnesses.fork.iter_mut().for_each(|fork| _ = fork.copied.insert(disk));
     }
 
     pub fn accepted(&mut self, disk: NamespaceId) {
@@ -276,7 +283,7 @@ impl Oracle {
                 if shown.is_some_and(|&shown| shown >= Some(ended_at)) {
                     return false;
                 }
-                has_one |= shown.is_some_and(|&shown| shown < Some(point));
+                has_one |= shown.is_some_and(|&shown| shown < Some(point)) && !fork.copied.contains(disk);
             }
         }
         has_one

@@ -3,6 +3,7 @@
 //!
 //! A file that is behind is another disk. One that was copied before a live record's write, or missed its adoption, never
 //! gets that record's namespace: it takes a new id, and the old one keeps its records for the original's return.
+//! So does any file that knows itself to be a copy, which is therefore never heard as the witness that it was copied from.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -142,12 +143,15 @@ impl Mounts {
             if is_smaller && holder.serving().is_some_and(|serving| serving.live_grants() > 0) {
                 return self.contenders.push(contender);
             }
-            if is_behind(cx.catalog, number, mount) {
+            if mount.newest.is_copy || is_behind(cx.catalog, number, mount) {
                 return self.turn_away(cx, namespaces, &contender.request);
             }
             if cx.catalog.count_absent(namespace, Absence::Lacking) > 0 {
                 cx.out.propose(&Command::Disk(DiskCommand::SetApart { namespace, unix_s: cx.unix_s }));
             }
+        } else if mount.newest.is_copy {
+            // A roll call may still name a disk that has been forgotten.
+            return self.turn_away(cx, namespaces, &contender.request);
         }
         let Mount { instance, replaces, .. } = *mount;
         cx.out.propose(&Command::Disk(DiskCommand::Mount {
@@ -185,7 +189,7 @@ impl Mounts {
     /// Has a file that is behind take a new id.
     fn turn_away(&mut self, cx: &mut Context, namespaces: &mut Namespaces, request: &MountRequest) {
         probe::reached("master: a file was behind");
-        tracing::warn!(namespace = %request.namespace, address = %request.mount.disk.address, "an older copy of this disk takes a new id");
+        tracing::warn!(namespace = %request.namespace, address = %request.mount.disk.address, "a copy of this disk takes a new id");
         // Its grants must lie above all that it holds.
         namespaces.divide_grants();
         self.refuse(cx, request, MountRefusal::OlderCopy);

@@ -6,10 +6,7 @@
 
 mod adopting;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem,
-};
+use std::{collections::BTreeMap, mem};
 
 use kvkeep_catalog::{Absence, Cause, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, ObjectCommand};
 use kvkeep_namespace::{Namespaces, Opening, Rebuilt};
@@ -18,7 +15,7 @@ use kvkeep_protocol::{
     admin::{NamespaceState, Problem},
     data::GrantKey,
     limits::LEASE,
-    mount::{Described, MountRefusal, NodeOrder},
+    mount::{Described, MountRefusal, NodeOrder, Restored},
     probe,
 };
 use rand::Rng;
@@ -64,7 +61,7 @@ struct Releasing {
 pub(crate) struct Openings {
     stages: BTreeMap<NamespaceNumber, Stage>,
     /// Those whose nodes could not read all of the index for their reports.
-    partly_read: BTreeSet<NamespaceNumber>,
+    partly_read: BTreeMap<NamespaceNumber, Option<Restored>>,
     /// A queued report may have become admissible.
     changed: bool,
 }
@@ -101,11 +98,17 @@ impl Openings {
         namespaces: &Namespaces,
         link: ConnectionId,
         number: NamespaceNumber,
+        restored: Option<Restored>,
     ) {
-        let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
+        let &Mounted { id, mount, owner, .. } = &cx.catalog.namespace(number).mounted;
+        // The file may be a snapshot from before an object was moved to another disk.
+        let mut away = cx.catalog.namespaces().filter(|&(other, it)| {
+            let is_served = namespaces[other].serving().is_some() && !namespaces[other].silent;
+            !is_served && it.usage.records > 0 && (it.mounted.owner.is_none() || it.mounted.owner == owner)
+        });
         if namespaces[number].serving().is_none() {
-            self.partly_read.insert(number);
-        } else if cx.catalog.count_absent(id, Absence::Unreadable) == 0 {
+            self.partly_read.insert(number, restored);
+        } else if cx.catalog.count_absent(id, Absence::Unreadable) == 0 && away.next().is_none() {
             cx.out.order(link, id, NodeOrder::ClearUnread { mount });
         }
     }
@@ -237,7 +240,11 @@ impl Openings {
             tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "the disk does not list some of its copies");
             probe::reached("master: a report lacked records");
         }
-        self.set(number, Stage::Adopting(Adopting::new(unknown), missing));
+        let mut adopting = Adopting::new(unknown);
+        if let Some(&Some(restored)) = self.partly_read.get(&number) {
+            adopting.expect_unlisted(cx.catalog, restored);
+        }
+        self.set(number, Stage::Adopting(adopting, missing));
         self.adopt_page(cx, namespaces, sweeps, number);
     }
 
@@ -247,6 +254,10 @@ impl Openings {
         if adopting.turn_page(cx.catalog, number) {
             return adopting.ask(cx, namespaces, number);
         }
+        if adopting.presume_page(cx, namespaces, sweeps, number) {
+            return;
+        }
+        missing.append(&mut adopting.presumed);
         let (mut unwanted, missing) = (mem::take(&mut adopting.unwanted), mem::take(missing));
         unwanted.sort();
         self.release_page(cx, namespaces, sweeps, number, unwanted, missing);
@@ -286,7 +297,7 @@ impl Openings {
     ) {
         let &Mounted { id, mount, .. } = &cx.catalog.namespace(number).mounted;
         if unreleased.is_empty() {
-            let is_partly_read = self.partly_read.remove(&number);
+            let is_partly_read = self.partly_read.remove(&number).is_some();
             return self.log_then_rebuild(cx, sweeps, number, &missing, |copies| match is_partly_read {
                 true => Command::Disk(DiskCommand::SetAbsence {
                     namespace: id,

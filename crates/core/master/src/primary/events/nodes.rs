@@ -79,8 +79,8 @@ impl Primary {
             (NodeMessage::Tried { mount, tenant, key, copy, is_readable }, Some(number)) if Some(mount) == current => {
                 set_readable(cx, number, copy_name(cx.catalog, Name { tenant, key }, copy), is_readable);
             }
-            (NodeMessage::IndexUnreadable { mount }, Some(number)) if Some(mount) == current => {
-                self.openings.index_unreadable(cx, namespaces, link, number);
+            (NodeMessage::IndexUnreadable { mount, restored }, Some(number)) if Some(mount) == current => {
+                self.openings.index_unreadable(cx, namespaces, link, number, restored);
             }
             (NodeMessage::Copied { tenant, key, copy, durable }, Some(number)) => {
                 let (copies, mut parts) = self.copying();

@@ -3,13 +3,16 @@
 //! A copy is adopted if its key still holds that object, and it can stand in for a copy that is out of reach. A crash can keep an
 //! index entry and lose its body, so the node first reads the copy through, unless the file's former id has a record of it.
 //!
+//! If part of a restored file's index can't be read, the copies that its former id has on record are presumed to be listed there.
+//! They are adopted and hidden, as an original's would be, so that nothing is written over them.
+//!
 //! Invariant: no copy is released while its adoption may still be logged.
 
 use kvkeep_catalog::{Catalog, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, TermCommand};
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     ExtentGeneration, Generations, NamespaceId,
-    mount::{COPIES_PER_DESCRIBE, CopyId, Described, HeldCopy, NodeOrder},
+    mount::{COPIES_PER_DESCRIBE, CopyId, Described, HeldCopy, NodeOrder, Restored},
     probe,
 };
 use rand::Rng;
@@ -29,12 +32,72 @@ pub(super) struct Adopting {
     /// Of the order or the barrier that it waits for.
     token: u64,
     pub unwanted: Vec<ExtentGeneration>,
+    /// The former id's records that the file does not list, and that have yet to be looked at.
+    unlisted: (NamespaceId, Vec<CopyName>),
+    /// Those of them that have been proposed.
+    pub presumed: Vec<CopyName>,
 }
 
 impl Adopting {
     /// `unknown` is in rising order.
     pub fn new(unknown: Vec<ExtentGeneration>) -> Self {
         Self { undescribed: unknown, ..Self::default() }
+    }
+
+    /// Call before the first page.
+    pub fn expect_unlisted(&mut self, catalog: &Catalog, Restored { former, newest }: Restored) {
+        let Some(records) = catalog.namespace_number(former).map(|former| catalog.freeze(former)) else { return };
+        let is_unlisted = |copy| copy <= newest && self.undescribed.binary_search(&copy).is_err();
+        let unlisted = records.records().filter(|(_, record)| is_unlisted(record.generation));
+        self.unlisted = (former, unlisted.map(|(_, record)| records.name_of(record)).collect());
+    }
+
+    /// Call after the last page, since the copies that the file does list have the first claim to their ranges. Says whether
+    /// it has proposed any.
+    pub fn presume_page(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        sweeps: &mut Sweeps,
+        home: NamespaceNumber,
+    ) -> bool {
+        let catalog = cx.catalog;
+        while self.in_log.len() < COPIES_PER_DESCRIBE
+            && let Some(former) = catalog.namespace_number(self.unlisted.0)
+            && let Some(named) = self.unlisted.1.pop()
+        {
+            let Some(slot) = catalog.find_copy(former, named) else { continue };
+            let copy = HeldCopy {
+                tenant: named.name.tenant,
+                identity: catalog.blocks_of(catalog.record(slot)).identity(0),
+                generation: named.copy.generation,
+                extents: catalog.extents(slot).collect(),
+            };
+            if is_wanted(catalog, namespaces, home, &copy) {
+                self.presumed.push(named);
+                self.propose(catalog, sweeps, home, copy);
+            }
+        }
+        self.await_log(cx, sweeps, "master: adopted copies that an unread index may list")
+    }
+
+    fn propose(&mut self, catalog: &Catalog, sweeps: &mut Sweeps, home: NamespaceNumber, copy: HeldCopy) {
+        let &Mounted { id: namespace, mount, .. } = &catalog.namespace(home).mounted;
+        if self.in_log.is_empty() {
+            sweeps.log(Command::Disk(DiskCommand::Adopting { namespace, mount }));
+        }
+        self.in_log.push(name_of(catalog, &copy));
+        sweeps.log_adoption(Command::Disk(DiskCommand::Adopt { namespace, mount, copy }));
+    }
+
+    /// Says whether there is anything to wait for.
+    fn await_log(&mut self, cx: &mut Context, sweeps: &mut Sweeps, path: &'static str) -> bool {
+        if !self.in_log.is_empty() {
+            probe::reached(path);
+            self.token = cx.out.rng.random();
+            sweeps.log(Command::Term(TermCommand::Barrier(self.token)));
+        }
+        !self.in_log.is_empty()
     }
 
     /// Settles the last page and takes the next. Says whether there is one.
@@ -71,7 +134,6 @@ impl Adopting {
         if token != self.token || !self.in_log.is_empty() {
             return false;
         }
-        let &Mounted { id: namespace, mount, .. } = &cx.catalog.namespace(home).mounted;
         // Of two copies of one object, the later is adopted.
         copies.sort_unstable_by_key(|copy| copy.generation);
         copies.dedup_by_key(|copy| copy.generation);
@@ -81,25 +143,13 @@ impl Adopting {
                 continue;
             }
             if self.is_verifying || was_saved(cx.catalog, former, &copy) {
-                if self.in_log.is_empty() {
-                    sweeps.log(Command::Disk(DiskCommand::Adopting { namespace, mount }));
-                }
-                self.in_log.push(name_of(cx.catalog, &copy));
-                sweeps.log_adoption(Command::Disk(DiskCommand::Adopt { namespace, mount, copy }));
+                self.propose(cx.catalog, sweeps, home, copy);
             } else {
                 self.unverified.push(self.page.remove(at));
             }
         }
-        if !self.in_log.is_empty() {
-            probe::reached(if self.is_verifying {
-                "master: adopted verified copies"
-            } else {
-                "master: adopted copies"
-            });
-            self.token = cx.out.rng.random();
-            sweeps.log(Command::Term(TermCommand::Barrier(self.token)));
-        }
-        self.in_log.is_empty()
+        let path = if self.is_verifying { "master: adopted verified copies" } else { "master: adopted copies" };
+        !self.await_log(cx, sweeps, path)
     }
 
     pub fn awaits_barrier(&self, token: u64) -> bool {

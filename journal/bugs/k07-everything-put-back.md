@@ -1,0 +1,23 @@
+# K7: a cluster that was put back from copies served removed values
+
+**Found by** an audit, and shown by an independent test of the stated limits (both model-run).
+
+**How it showed.** The folder of `kvkeep up` was replaced by an earlier copy, and all 30 removed values hit with no alarm.
+
+**Cause.** A copy of a witness lacked nothing that the copied masters knew of. So it kept its id, and vouched for them.
+
+**Fix.** Each fence stores the file's birth time in the superblock. A file with another birth time says that it is a copy, and the primary has it take a new id, so no roll call hears it.
+Its mark can still raise the alarm. Zero, which 0.4.0 writes and a file system without birth times gives, matches anything.
+
+| Other way | Why not |
+|---|---|
+| The device's or the inode's number | The first changes at a reboot or when a pod moves. ext4 gives a deleted file's inode to its copy |
+| The change time | `chown` and a pod's `fsGroup` change it |
+| Take the new id at the start, unasked | A copy that was started beside its running original would be emptied, where now it is refused |
+
+**Tests.** `a_copy_that_vouches_for_the_masters_is_caught` and the simulator's `--copy-files`, whose oracle excuses no copied witness. `a_copy_stays_one_until_it_has_stored_a_new_id`.
+
+**Cost.** A disk that is moved by copying adopts all its objects, and its old id must be forgotten. A whole cluster that is copied needs `--masters-are-current`. Under a primary of 0.4.0, a copy keeps its id.
+
+**What no rule can close.** Let every drive be put back by a snapshot beneath the file system, and let the client be new. Each process then reads exactly what it would after a power cut at the time of the snapshot.
+After that power cut the values must be served, so they are served here too.
