@@ -9,10 +9,14 @@
 **Fix.** Each fence stores the file's birth time in the superblock. A file with another birth time says that it is a copy, and the primary has it take a new id, so no roll call hears it.
 Its mark can still raise the alarm. Zero, which 0.4.0 writes and a file system without birth times gives, matches anything.
 
+`cp backup kv.disk` keeps the file's birth time. So the name of an extended attribute says, about once a second, which sequence number both superblocks have reached. A file that is below it is a copy too.
+A tool that removes attributes as it writes in place, such as `rsync -X --inplace`, makes in effect a snapshot.
+
 | Other way | Why not |
 |---|---|
 | The device's or the inode's number | The first changes at a reboot or when a pod moves. ext4 gives a deleted file's inode to its copy |
 | The change time | `chown` and a pod's `fsGroup` change it |
+| A small file beside the disk, as a master has | Renaming disks would part them from it, and a crash between the two writes could look like a copy |
 | Take the new id at the start, unasked | A copy that was started beside its running original would be emptied, where now it is refused |
 
 **Tests.** `a_copy_that_vouches_for_the_masters_is_caught` and the simulator's `--copy-files`, whose oracle excuses no copied witness. `a_copy_stays_one_until_it_has_stored_a_new_id`.

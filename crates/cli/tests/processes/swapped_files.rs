@@ -312,6 +312,25 @@ fn a_copy_that_was_cut_short_takes_a_new_id_and_a_renamed_original_keeps_its_own
     rig.finish()
 }
 
+/// K7.
+#[test]
+fn a_backup_that_is_written_over_its_file_takes_a_new_id_though_it_lacks_no_object() -> Result<()> {
+    let mut rig = Rig::with(Spec { disk_size: 8 << 20, ..spec(1) })?;
+    let (disk, kept, removed) = (rig.disk_of(0)?.id, rig.put("kept", 5, &[KB])?, rig.put("removed", 5, &[KB])?);
+    rig.nodes[0].kill();
+    let backup = fs::read(&rig.nodes[0].data)?;
+    rig.revive()?;
+    (0..5).try_for_each(|key| removed.numbered([key]).remove(&rig.client))?;
+    assert_eq!(rig.disk_of(0)?.id, disk);
+    rig.nodes[0].kill();
+    fs::write(&rig.nodes[0].data, backup)?;
+    rig.revive()?;
+    assert_ne!(rig.disk_of(0)?.id, disk);
+    rig.all_hit(&kept)?;
+    rig.all_miss(&removed)?;
+    rig.finish()
+}
+
 /// B480.
 #[test]
 fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() -> Result<()> {

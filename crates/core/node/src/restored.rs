@@ -79,6 +79,16 @@ impl Node {
         stored != 0 && own != 0 && stored != own && !probe::broken(Guard::CopyIsAnotherDisk)
     }
 
+    /// Of the later durable superblock. It only rises.
+    pub fn sequence(&self) -> u64 {
+        self.superblock.sequence
+    }
+
+    /// For a file that has been written over. Call it before any master is heard from.
+    pub fn count_as_copy(&mut self) {
+        self.superblock.stamp = !self.config.stamp;
+    }
+
     pub(crate) fn restored(&self) -> Option<Restored> {
         self.former_id().map(|former| Restored { former, newest: self.superblock.newest })
     }

@@ -25,7 +25,7 @@ use rustix::{
     io::retry_on_intr,
 };
 
-use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, system::random_id};
+use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, high_water, system::random_id};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
@@ -267,6 +267,16 @@ impl DiskFile {
         Ok(born.and_then(|born| born.duration_since(UNIX_EPOCH).ok()).map_or(0, |born| born.as_nanos() as u64))
     }
 
+    /// A sequence number that the file's superblocks have once reached.
+    pub fn high_water(&self) -> u64 {
+        self.metadata().call(high_water::read)
+    }
+
+    pub fn set_high_water(&self, sequence: u64) {
+        // Devices and some file systems have no attributes.
+        _ = self.metadata().call(|file| high_water::write(file, sequence));
+    }
+
     /// For the flushes of a disk that is being served.
     pub fn index(&self) -> DirectIndex<'_> {
         DirectIndex { direct: self.bodies(), buffered: self.metadata() }
@@ -303,6 +313,7 @@ impl DiskFile {
     fn format_file(&self, size: u64) -> Result<(), DiskProblem> {
         self.metadata()
             .call(|file| file.set_permissions(Permissions::from_mode(PRIVATE)).and_then(|()| file.set_len(0)))?;
+        self.metadata().call(high_water::clear)?;
         kvkeep_node::format(&self.metadata(), size, random_id()?).map_err(|error| name_cause(error, size))
     }
 }

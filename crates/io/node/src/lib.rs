@@ -14,6 +14,7 @@ mod disks;
 mod error;
 mod file;
 mod handshake_turns;
+mod high_water;
 mod lane;
 mod lane_threads;
 mod node;

@@ -21,7 +21,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{DiskProblem, disk_threads::DiskThreads, file::DiskFile, system::spawn};
+use crate::{DiskProblem, disk_threads::DiskThreads, file::DiskFile, high_water, system::spawn};
 
 /// The longest that a writer waits for older I/O on its range.
 const DISK_WAIT: Duration = Duration::from_secs(30);
@@ -198,6 +198,7 @@ impl Volume {
     /// Runs the flushes, until the volume closes.
     pub fn keep_flushing(self: &Arc<Self>) {
         let (mut state, mut is_first) = (self.lock(), true);
+        let mut pace = high_water::Pace::new(state.node.sequence());
         loop {
             let idle = |state: &mut State| !state.closed && !state.node.wants_flush(self.now());
             state = self.flush_wanted.wait_while(state, idle).unwrap();
@@ -205,6 +206,11 @@ impl Volume {
                 return;
             }
             state = self.flush(state);
+            if let Some(sequence) = pace.due(state.node.sequence()) {
+                drop(state);
+                self.file.set_high_water(sequence);
+                state = self.lock();
+            }
             // Only a disk that a primary has accepted is flushed, and any other must be left as it was found.
             if mem::take(&mut is_first) && spawn("kvkeep-reserve", self, |volume| volume.reserve_space()).is_err() {
                 is_first = true;
