@@ -347,3 +347,18 @@ def test_a_request_whose_load_by_another_connector_has_failed_is_computed(engine
     engine.scheduler.connector.update_state_after_alloc(request, no_blocks, 0)
     assert engine.finish(name) == (expected, 0)
     engine.assert_loads(prompt, 2)
+
+
+def test_state_that_a_nan_has_spread_through_is_not_stored(engine):
+    assert engine.llm.reset_prefix_cache()
+    layers = engine.core.vllm_config.compilation_config.static_forward_context.values()
+    engine.add(prompt := tokens(next(SEEDS), 600))
+    engine.step_until(lambda: engine.scheduler.running)
+    [[block, *_]] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
+    for layer in layers:
+        layer.kv_cache.data[block] = float("nan")
+    engine.finish()
+    for layer in layers:
+        layer.kv_cache.data.nan_to_num_()
+    engine.assert_loads(prompt, 0)
+    engine.assert_loads(prompt, 2)

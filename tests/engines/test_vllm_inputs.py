@@ -10,6 +10,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+import torch
 from harness import byte_tokenizer, connector, tokens, vllm_environment, wait_for
 from inputs_review import assert_reviewed, vllm_inputs
 
@@ -23,6 +24,7 @@ if not importlib.util.find_spec("triton"):
 import vllm
 from test_vllm_requests import CHUNK, SEEDS, Engine, models, prompt_of
 from vllm import PoolingParams, SamplingParams
+from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1, SupportsHMA
 from vllm.lora.request import LoRARequest
 
@@ -89,6 +91,26 @@ def test_another_connectors_load_of_less_than_a_block_is_not_saved(tmp_path, nam
         with mock.patch.object(HandOver, "get_num_new_matched_tokens", return_value=(32 * is_handed_over, False)):
             engine.ask(tokens(0, block + 8))
     assert bool(cluster.objects() - before) != is_handed_over
+
+
+@pytest.mark.parametrize("model", [models.llama, models.qwen3_next])
+def test_state_that_a_nan_has_spread_through_is_not_saved(tmp_path, options, model):
+    more = {"dtype": "bfloat16", "max_num_batched_tokens": 256, "max_num_seqs": 4, "block_size": None}
+    with started(model(tmp_path / "model"), options, **more) as engine:
+        score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
+        name = engine.add(prompt, logprobs=None)
+        engine.step_until(lambda: engine.scheduler.running, steps=1)
+        get_kv_transfer_group()._worker.finish()
+        layers = engine.scheduler.vllm_config.compilation_config.static_forward_context.values()
+        caches = [it.data for layer in layers if isinstance(it := getattr(layer, "kv_cache", 0), torch.Tensor)]
+        # Every type takes these bytes for a NaN. The last block has the canary.
+        used = [cache.unflatten(0, (engine.scheduler.kv_cache_config.num_blocks, -1))[1:-1] for cache in caches]
+        [cache.view(torch.uint8).fill_(255) for cache in used]
+        engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
+        [cache.zero_() for cache in used]
+        assert engine.llm.reset_prefix_cache()
+        assert engine.ask(prompt)[0] == score.expected
+        assert engine.ask(prompt) == (score.expected, 4)
 
 
 def test_the_base_models_state_is_saved_only_if_no_adapter_has_leaked_into_it(tmp_path, options):

@@ -340,12 +340,12 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
     def wait_for_save(self) -> None:
         plan = self._get_connector_metadata()
         is_intact = any(item.direction == "STORE" for item in plan.requests) and self._inspector.is_cache_intact()
-        plan.requests = [
-            item
-            for item in plan.requests
-            if item.direction != "STORE"
-            or (is_intact and self._inspector.may_save(plan.kvkeep.adapters[item.request_id]))
-        ]
+
+        def may_store(item: Any) -> bool:
+            is_known = is_intact and self._inspector.may_save(plan.kvkeep.adapters[item.request_id])
+            return is_known and all(self._inspector.numbers.are_sound(*group) for group in enumerate(item.op.block_ids))
+
+        plan.requests = [item for item in plan.requests if item.direction != "STORE" or may_store(item)]
         self._has_just_stored |= any(item.direction == "STORE" for item in plan.requests)
         super().wait_for_save()
 

@@ -120,6 +120,10 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
             facts.check_origin(importlib.import_module(module))
     _add_process(facts, config)
     keyspace = Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
+    if config.model_config.enable_prompt_embeds or getattr(
+        config.model_config.multimodal_config, "enable_mm_embeds", 0
+    ):
+        keyspace = keyspace.narrow(revision=3)
     return keyspace.narrow(revision=1) if config.model_config.uses_mrope or leaks_adapters(config) else keyspace
 
 

@@ -21,6 +21,7 @@ from .engine import is_embedded
 from .identity import declared_harmless, shard_keyspaces
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
+from .nans import Numbers
 from .worker_weights import WorkerWeights
 from .writes import Writes
 
@@ -54,6 +55,7 @@ class Inspector:
         self.shards = shard_keyspaces(self._config, cache, tensors, self.rank)
         self._weights = WorkerWeights(self._worker, self._model_id, tensors.values(), declared_harmless(self._config))
         self._tensors = tensors
+        self.numbers = Numbers(self._config, cache, tensors)
         self._canary = Canary(tensors.values(), Writes(self._worker, tensors.values()) if is_embedded() else None)
         self._rope = watch_cpu_rope() if next(iter(tensors.values())).is_cpu else None
 

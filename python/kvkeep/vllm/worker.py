@@ -15,7 +15,7 @@ from typing import Any
 import torch
 
 from ..adapter.counters import counters
-from ..adapter.errors import log
+from ..adapter.errors import log, never_raises
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.pages import DISCARD, HostMover, Pages, stack_layers
 from ..adapter.settings import Settings
@@ -154,6 +154,9 @@ class Worker:
 
         def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
             keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
+            if saving and not self._is_sound(transfer, after):
+                counters.add(dropped_saves=len(transfer.blocks))
+                return 0
             if saving:
                 return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options)
             return self._mover.load(keys, pages, transfer.blocks, after, deadline)
@@ -163,6 +166,14 @@ class Worker:
             for transfer in transfers
             if (pages := self._pages.get(transfer.group))
         ]
+
+    @never_raises(False)
+    def _is_sound(self, transfer: Transfer, after: torch.cuda.Event | None) -> bool:
+        if after is not None:
+            after.synchronize()
+        blocks = (block for run in transfer.blocks for block in run)
+        # Memory that has been released can't be read.
+        return self._inspector.is_cache_intact() and self._inspector.numbers.are_sound(transfer.group, blocks)
 
 
 def _have_ended(moves: _Moves) -> bool:

@@ -1,0 +1,15 @@
+# B1693: one user's NaN reached another's prompt, and was saved (vLLM)
+
+**Found by** an independent test of real servers (model-run).
+
+**How it showed.** One request had a NaN in its embeddings. Another user's text was then prefilled in the same blocks, and a clean twin that loaded it answered `[0, 0, 0, 0]`.
+
+**Cause.** vLLM's attention reads the unfilled part of a block with a weight of zero, which does not cancel a NaN. kvkeep saved the result.
+
+**Fix.** Both connectors read the blocks before a save, and leave out those transfers that hold a NaN.
+
+**Tests.** `test_state_that_a_nan_has_spread_through_is_not_saved`, and `…_is_not_stored` for LMCache.
+
+**Cost.** Each save reads its blocks once more: on a saving thread, or behind LMCache within the step. That was not timed, and no GPU has run it. Servers with `--enable-prompt-embeds` start cold.
+
+**What is left.** A KV cache of 8 bits or fewer is not checked, as its values may be packed with their scales. SGLang was not tried.

@@ -1,0 +1,47 @@
+"""vLLM's attention reads all of a block, and gives the unfilled part a weight of zero. That does not cancel a NaN.
+
+So one that an earlier request left there spreads through the next one's state, which must then not be saved.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from typing import Any
+
+import torch
+
+from ..adapter.errors import never_raises, warn_once
+from .engine import layer_specs
+
+_NULL_BLOCK = 0
+#: The most that is gathered at a time, unless one block is larger.
+_PIECE_BYTES = 16 << 20
+
+
+class Numbers:
+    def __init__(self, config: Any, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
+        def typed(name: str) -> torch.Tensor:
+            """A recurrent layer's page is raw bytes. Of its states, only the last is always filled."""
+            states = getattr(config.compilation_config.static_forward_context[name], "kv_cache", None)
+            return states[-1] if isinstance(states, (list, tuple)) else tensors[name]
+
+        self._groups = [
+            [it.unflatten(0, (cache.num_blocks, -1)) for it in map(typed, layer_specs(group)) if _is_plain(it)]
+            for group in cache.kv_cache_groups
+        ]
+
+    @never_raises(False)
+    def are_sound(self, group: int, blocks: Iterable[int]) -> bool:
+        index = torch.tensor([block for block in blocks if block != _NULL_BLOCK], dtype=torch.int64, device="cpu")
+        if not (layers := self._groups[group]) or not len(index):
+            return True
+        index = index.to(layers[0].device)
+        peaks = [it[part].amax().float() for it in layers for part in index.split(_PIECE_BYTES // it[0].nbytes + 1)]
+        if has_nan := bool(torch.stack(peaks).isnan().any()):
+            warn_once("state that holds a NaN is not saved")
+        return not has_nan
+
+
+def _is_plain(tensor: torch.Tensor) -> bool:
+    """Shorter values may be packed with their scales."""
+    return bool(tensor.is_floating_point() and tensor.element_size() > 1)
