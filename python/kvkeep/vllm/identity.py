@@ -156,7 +156,8 @@ def _add_process(facts: Facts, config: Any) -> None:
 
 
 def hashes_parts_of_blocks(config: Any, cache: Any) -> bool:
-    sizes = {group.kv_cache_spec.block_size * context_shards(config, group) for group in cache.kv_cache_groups}
+    groups = cache.kv_cache_groups
+    sizes = {it.block_size * context_shards(config, group) for group in groups for it in layer_specs(group).values()}
     return len(sizes | {config.cache_config.prefix_match_unit or min(sizes)}) > 1
 
 
