@@ -55,3 +55,17 @@ def test_names_that_could_not_be_shown_are_refused(start):
     for model, key_space in [("", "a"), ("a", ""), ("a\x1b[2J", "a"), ("a", "é" * 101)]:
         with pytest.raises(ConfigError, match="1 to 200 bytes"):
             client.set_key_space(model, key_space)
+
+
+def test_a_hit_counts_once_although_its_load_looks_it_up_again(start):
+    cluster = start(nodes=1)
+    (worker := cluster.client()).set_key_space(MODEL, "aaa")
+    worker.save_prefix(keys := ["a", "b", "c"], [b"x"] * 3)
+    assert worker.match_prefix(keys) == len(worker.locate_prefix(keys)) == 3
+    assert worker.match_prefix(["other"]) == 0
+
+    def with_the_miss():
+        spaces = [space for tenant in cluster.status()["tenants"] for space in tenant["key_spaces"]]
+        return [space["recent"] for space in spaces if space["recent"]["missed"]]
+
+    assert wait_for(with_the_miss, "the report") == [{"found": 3, "missed": 1}]

@@ -423,7 +423,7 @@ impl Load {
     fn outcome(&mut self, cx: &mut Context) -> Outcome {
         match self.goal {
             Goal::Bytes => cx.tally.loaded(cx.now, &self.terms, self.prefix, self.asked, self.slots.from(0)),
-            goal => cx.tally.probed(cx.now, self.slots.from(0), goal.miss_weight()),
+            goal => cx.tally.probed(cx.now, self.slots.from(0), goal.miss_weight(), !goal.is_use()),
         }
         if let Some((id, _)) = self.lookup.take() {
             cx.masters.forget(id);

@@ -27,11 +27,12 @@ pub(crate) struct Tally {
 
 impl Tally {
     /// Counts a lookup that loads nothing. What it finds is counted by the load that follows it.
-    pub fn probed(&mut self, now: Time, slots: &[Slot], weight: u16) {
+    /// A key space counts only matches, since a load's own lookup finds the same blocks again.
+    pub fn probed(&mut self, now: Time, slots: &[Slot], weight: u16, is_match: bool) {
         let count =
             |is_hit| slots.iter().filter(|slot| slot.is_hit() == is_hit).map(|slot| slot.buffers.len() as u64).sum();
         let (found, missed) = (count(true), count(false));
-        if weight > 0 {
+        if is_match && weight > 0 {
             self.matches = self.matches.plus(Matches { found, missed });
         }
         let unanswered: usize = slots.iter().filter(|slot| is_unanswered(slot)).map(|slot| slot.buffers.len()).sum();
