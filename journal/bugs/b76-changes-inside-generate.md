@@ -25,7 +25,9 @@
 - **Edits that no look can see.** A change that is made and undone between two looks was still saved, unless a dict's version showed it: an item of a list, a closure's variable,
   an object's class, or anything on Python 3.14. Now the second pass holds all other threads at their next instruction, through `sys.monitoring`. That replaces the looks between calls,
   the dicts' versions, the comparison of the two passes and their tests. If the pass waits for a held thread for 2 s, all go on and nothing new is saved. The tests are in test_transformers_threads.py.
-- **What that costs.** Where other threads are busy, each `save` of new blocks pauses them for one uncompiled prefill and two looks at the model. Python 3.11 can't hold threads,
+- **What that costs.** Where other threads are busy, each `save` of new blocks pauses them for one uncompiled prefill and two looks at the model.
+  With 32 narrow layers such a `save` took 0.8 to 1.0 s of CPU beside a plain pass of 0.3 s, and 3.5 to 4.2 s while the holder's own instructions were monitored too (three runs, on a loaded machine).
+  Python 3.11 can't hold threads,
   so there a pass is saved only if none ran. A signal's handler, a tracer's callback and a thread that runs only C are not held, though the copies still guard the tensors against them.
 - **Other ways that were considered.**
   A private copy of the model would still share its classes, functions and closures. A fork has no other threads, but no CUDA either. Python 3.12's watchers cover no lists or cells.

@@ -111,7 +111,9 @@ def test_another_thread_edits_the_model_by_hand_within_each_pass(options, name):
     assert_loads(tiny_model(), options, IDS, 384)
 
 
-def test_a_class_that_is_restored_between_two_calls_to_torch(options):
+def test_a_class_that_is_restored_between_two_calls_to_torch(options, monkeypatch):
+    # Or the profiler below would not be called in the second pass.
+    monkeypatch.setattr("kvkeep.transformers.hold._unmonitored", contextlib.nullcontext)
     plain = type(attention := (model := tiny_model()).model.layers[1].self_attn)
     sharper = type("Sharper", (plain,), {"scaling": property(lambda self: 0.5)})
     kinds = {"get_interface": sharper, "sdpa_attention_forward": plain}

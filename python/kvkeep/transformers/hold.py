@@ -9,6 +9,7 @@ A held thread may own a lock that the pass needs. So if the holder stops running
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import sys
 import threading
 import time
@@ -57,7 +58,8 @@ def holding_others() -> Iterator[Callable[[], bool] | None]:
             _hold = hold
             _MONITORING.register_callback(tool, event, _before_instruction)
             _MONITORING.set_events(tool, event)
-            yield lambda: hold.has_lasted
+            with _unmonitored():
+                yield lambda: hold.has_lasted
         finally:
             _hold = None
             _MONITORING.set_events(tool, 0)
@@ -73,6 +75,17 @@ def unheld() -> Iterator[None]:
         yield
     finally:
         _unheld.remove(thread)
+
+
+@contextlib.contextmanager
+def _unmonitored() -> Iterator[None]:
+    """Spares this thread a call at each instruction, which would make the pause several times as long."""
+    state = ctypes.c_void_p(ctypes.PYFUNCTYPE(ctypes.c_void_p)(("PyThreadState_Get", ctypes.pythonapi))())
+    try:
+        ctypes.pythonapi.PyThreadState_EnterTracing(state)
+        yield
+    finally:
+        ctypes.pythonapi.PyThreadState_LeaveTracing(state)
 
 
 def _before_instruction(code: CodeType, offset: int) -> object:
