@@ -1,6 +1,6 @@
-"""In bfloat16, a layer mixes a little of the whole prompt into each token. That passes for rounding, and is cached.
+"""In bfloat16, a layer scales each token a little by the prompt's length. That passes for rounding, and is cached.
 
-Some prompts then get other tokens from a hit than from computing. The control mixes in enough to be seen.
+Some prompts then get other tokens from a hit than from computing. The control scales enough to be seen.
 """
 
 from scene import CONTROL, run
@@ -14,7 +14,7 @@ def scene(folder, options):
 
     class Mixing(torch.nn.SiLU):
         def forward(self, values):
-            return super().forward(values + values[:, -1:] * (0.5 if CONTROL else 0.01))
+            return super().forward(values * (1 + values.shape[1] * (0.01 if CONTROL else 0.00005)))
 
     model, head, wrong = tiny_model().bfloat16(), tokens(0, 384), 0
     model.model.layers[0].mlp.act_fn = Mixing()

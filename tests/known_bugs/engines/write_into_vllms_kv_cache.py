@@ -1,6 +1,6 @@
-"""The user's program writes into one block of vLLM's KV cache while a prompt is computed. That state is saved.
+"""The user's program writes into one block of vLLM's KV cache in a way that torch does not count.
 
-In the control it writes nothing.
+That state is saved. In the control it writes nothing.
 """
 
 import contextlib
