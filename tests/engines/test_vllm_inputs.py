@@ -33,6 +33,7 @@ from kvkeep.vllm.uncached import Uncached
 
 IS_OLDEST = vllm.__version__.startswith("0.32.")
 GREEDY = {"temperature": 0, "ignore_eos": True, "logprobs": 0}
+FOR_HYBRIDS = {"dtype": "bfloat16", "block_size": None, "worker_extension_cls": "vllm_kernels.Extension"}
 
 
 class HandOver(KVConnectorBase_V1, SupportsHMA):
@@ -85,8 +86,8 @@ def test_a_connector_of_ones_own_needs_a_name(tmp_path, options):
 @pytest.mark.parametrize("is_handed_over", [False, True])
 def test_another_connectors_load_of_less_than_a_block_is_not_saved(tmp_path, named, cluster, is_handed_over):
     """With this unit, vLLM's own hits also end within a block."""
-    more = {"kv_transfer_config": before_hand_over(named), "prefix_match_unit": 32, "dtype": "bfloat16"}
-    with started(models.qwen3_next(tmp_path / "model"), named, **more, block_size=None, max_num_seqs=4) as engine:
+    more = {"kv_transfer_config": before_hand_over(named), "prefix_match_unit": 32, **FOR_HYBRIDS}
+    with started(models.qwen3_next(tmp_path / "model"), named, **more, max_num_seqs=4) as engine:
         before, block = cluster.objects(), engine.scheduler.block_size
         with mock.patch.object(HandOver, "get_num_new_matched_tokens", return_value=(32 * is_handed_over, False)):
             engine.ask(tokens(0, block + 8))
@@ -95,7 +96,7 @@ def test_another_connectors_load_of_less_than_a_block_is_not_saved(tmp_path, nam
 
 @pytest.mark.parametrize("model", [models.llama, models.qwen3_next])
 def test_state_that_a_nan_has_spread_through_is_not_saved(tmp_path, options, model):
-    more = {"dtype": "bfloat16", "max_num_batched_tokens": 256, "max_num_seqs": 4, "block_size": None}
+    more = {"max_num_batched_tokens": 256, "max_num_seqs": 4, **FOR_HYBRIDS}
     with started(model(tmp_path / "model"), options, **more) as engine:
         score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
         name = engine.add(prompt, logprobs=None)
