@@ -107,7 +107,8 @@ fn a_read_moves_on_from_a_frozen_node() -> Result<()> {
         // These locations still name the frozen node, and each gets one call.
         for (key, location) in objects.keys().iter().zip(&held).take(6) {
             let mut buffer = vec![0; location.size as usize];
-            assert!(patient.run(kvkeep::Operation::finish_get(location, &mut buffer))?.answers?[0].is_hit());
+            let answer = patient.run(kvkeep::Operation::finish_get(location, &mut buffer))?.answers?[0];
+            assert!(answer.is_hit(), "{answer:?} from {location:?}, with node {node} frozen");
             assert!(kvkeep_cluster::Value::new(key.as_bytes(), 0).matches(&buffer));
         }
         rig.all_hit(&objects)?;

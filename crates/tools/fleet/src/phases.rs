@@ -164,6 +164,7 @@ impl<'a> Run<'a> {
 
     /// Also takes the memory of the largest master, before the dump adds to it.
     fn audit(&mut self, read: bool) -> Result<()> {
+        self.fleet.cluster.check_alive()?;
         let (objects, mut resident) = (self.fleet.status()?.objects, 0);
         for master in &self.fleet.cluster.masters {
             resident = resident.max(Resources::of(master)?.resident_bytes);
