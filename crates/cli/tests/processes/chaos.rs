@@ -23,6 +23,11 @@ fn no_wrong_value_is_read_under_random_faults_and_eviction() {
 }
 
 #[test]
+fn no_kept_object_is_evicted_under_random_faults_while_workers_save_again() {
+    assert!(run(&["--seed", "6", "--evicting", "--keeps"])["kept"].as_u64() > Some(0));
+}
+
+#[test]
 fn no_value_returns_when_most_masters_go_back_in_time() {
     run(&["--seed", "3", "--turn-back"]);
 }

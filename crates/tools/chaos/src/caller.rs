@@ -33,6 +33,14 @@ pub struct Located {
     end: Micros,
 }
 
+/// What a put asks for. Zero seconds is none.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub copies: u8,
+    pub ttl_s: u8,
+    pub keep_s: u8,
+}
+
 impl<'a> Caller<'a> {
     pub fn new(client: Client, tenant: &'a str, run: &'a str, prompts: Prompts, recorder: &'a Recorder) -> Self {
         Self { client, tenant, run, prompts, recorder, buffers: vec![vec![MARKER; LARGEST + SLACK]; LONGEST] }
@@ -51,7 +59,8 @@ impl<'a> Caller<'a> {
     }
 
     /// Puts the chain's blocks from `first` on. Returns the keys that were saved.
-    pub fn put(&self, call: Call, chain: &[usize], first: usize, copies: u8, ttl_s: u8) -> Result<Vec<usize>> {
+    pub fn put(&self, call: Call, chain: &[usize], first: usize, terms: Terms) -> Result<Vec<usize>> {
+        let Terms { copies, ttl_s, keep_s } = terms;
         let keys = &chain[first..];
         let id = self.recorder.ids(keys.len());
         let labels: Vec<_> = keys.iter().copied().map(|key| self.label(key)).collect();
@@ -59,9 +68,9 @@ impl<'a> Caller<'a> {
         let bodies: Vec<_> = bodies
             .map(|((key, label), version)| body::make(label, version, self.prompts.size(key), self.prompts.page_bytes))
             .collect();
-        let ttl = (ttl_s > 0).then(|| Duration::from_secs(ttl_s.into()));
-        let client = self.client.with_options(PutOptions { copies, ttl, ..PutOptions::default() });
-        self.recorder.record(&Event::Put { id, at: now(), call, keys: labels, copies, ttl_s })?;
+        let [ttl, keep] = [ttl_s, keep_s].map(|seconds| (seconds > 0).then(|| Duration::from_secs(seconds.into())));
+        let client = self.client.with_options(PutOptions { copies, ttl, ..PutOptions::default() }).with_keep(keep);
+        self.recorder.record(&Event::Put { id, at: now(), call, keys: labels, copies, ttl_s, keep_s })?;
         let answers = match call {
             Call::SavePrefix => client.save_prefix(&self.names(chain), &bodies),
             _ => client.put_many(&self.names(keys), &bodies),
@@ -114,18 +123,18 @@ impl<'a> Caller<'a> {
         match chain.get(first..prefix.len()) {
             None | Some([]) => Ok(()),
             Some(keys) => {
-                self.read_as(Call::LoadPrefix, Call::LoadPrefix, keys, Some((&prefix, first, begin))).map(drop)
+                self.read_as(Call::LoadPrefix, Call::LoadPrefix, keys, Some((&prefix, first, (begin, now())))).map(drop)
             }
         }
     }
 
-    /// `part` is an earlier lookup to read from, with the first block to read and when it began.
+    /// `part` is an earlier lookup to read from, with the first block to read and when it began and ended.
     fn read_as(
         &mut self,
         call: Call,
         if_unavailable: Call,
         keys: &[usize],
-        part: Option<(&Prefix, usize, Micros)>,
+        part: Option<(&Prefix, usize, (Micros, Micros))>,
     ) -> Result<bool> {
         let names = self.names(keys);
         let slack = if call == Call::LoadPrefix { 0 } else { SLACK };
@@ -144,7 +153,7 @@ impl<'a> Caller<'a> {
             Call::Exists => Operation::exists(&names),
             _ => Operation::get_many_into(&names, sinks),
         };
-        let begin = part.map_or_else(now, |(.., begin)| begin);
+        let (begin, located) = (now(), part.map(|(.., located)| located));
         let completion = self.client.run(operation)?;
         let answers = completion.answers?;
         let end = now();
@@ -160,7 +169,7 @@ impl<'a> Caller<'a> {
             false => Found { key: self.label(key), status, buffer: None, homes: Vec::new(), object: None },
         });
         let (found, call) = (found.collect(), if definite { call } else { if_unavailable });
-        self.recorder.record(&Event::Read { begin, end, call, found })?;
+        self.recorder.record(&Event::Read { begin, end, call, found, located })?;
         let origins = answers.iter().zip(completion.origins);
         let hits = origins.filter(|(answer, origin)| answer.is_hit() && *origin == Origin::Peer).count() as u64;
         if hits > 0 {
@@ -176,10 +185,11 @@ impl<'a> Caller<'a> {
 
     pub fn read_into(&mut self, &Located { key, ref location, begin, end }: &Located) -> Result<()> {
         self.check_buffers(&[key])?;
+        let (located, begin) = (Some((begin, end)), now());
         let answer = self.client.read_into(location, &mut self.buffers[0][..self.prompts.size(key) + SLACK])?;
         let homes = location.copies.iter().map(|copy| copy.namespace).collect();
         let found = vec![Found { homes, object: Some(location.object), ..self.inspect(0, key, answer.status.into()) }];
-        self.recorder.record(&Event::Read { begin, end, call: Call::ReadInto, found })
+        self.recorder.record(&Event::Read { begin, end: now(), call: Call::ReadInto, found, located })
     }
 
     fn inspect(&mut self, slot: usize, key: usize, status: Status) -> Found {

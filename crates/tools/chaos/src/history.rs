@@ -44,6 +44,9 @@ pub enum Event {
         /// Its time to live in seconds, or 0.
         #[serde(default)]
         ttl_s: u8,
+        /// The seconds for which it asks to be kept, or 0.
+        #[serde(default)]
+        keep_s: u8,
     },
     Remove {
         id: u64,
@@ -56,12 +59,14 @@ pub enum Event {
         at: Micros,
         statuses: Vec<Status>,
     },
-    /// For `read_into`, the times are those of the `locate`, since that chose the object.
     Read {
         begin: Micros,
         end: Micros,
         call: Call,
         found: Vec<Found>,
+        /// The begin and end of an earlier call that chose the objects. The keys must have held them then too.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        located: Option<(Micros, Micros)>,
     },
     /// So many of the last read's hits came from other workers' local caches.
     FromPeers {

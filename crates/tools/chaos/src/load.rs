@@ -15,7 +15,7 @@ use kvkeep_units::{parse_duration, parse_size};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::{
-    caller::{Caller, Located},
+    caller::{Caller, Located, Terms},
     history::{Call, Event, Recorder, now},
     prompts::{Prompt, Prompts},
 };
@@ -23,6 +23,8 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// Locations that each thread keeps, to read long after they were looked up.
 const HELD: usize = 64;
+/// Longer than a round of faults.
+const KEEP_S: u8 = 30;
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -54,6 +56,9 @@ pub struct Args {
     /// The keys may not all fit on one disk, so a miss is not to be judged a loss.
     #[arg(long)]
     pub evicting: bool,
+    /// Ask for some puts to be kept, and save a prompt again when it can't be loaded, as engines do.
+    #[arg(long)]
+    keeps: bool,
     /// Encrypt each body under its key. All recorders of one run must agree.
     #[arg(long)]
     encrypt: bool,
@@ -99,8 +104,7 @@ pub fn run(args: &Args) -> Result<()> {
     let tenants = (0..clients.len()).cycle().take(clients.len() * usize::from(args.threads));
     let workers = tenants.map(|tenant| (caller(tenant), Vec::new(), SmallRng::from_rng(&mut seeds)));
     let driver = Driver::default();
-    let call =
-        || driver.repeat(workers, |(caller, held, rng)| call_once(caller, held, prompts, args.usual_timeout, rng));
+    let call = || driver.repeat(workers, |(caller, held, rng)| call_once(caller, held, prompts, args, rng));
     let watch = || driver.repeat(admin, |admin| watch(admin, &recorder));
     // With no threads, it only lends its disk.
     driver.during(|| side_by_side(call, watch).map(drop), || Ok(driver.sleep_until(args.duration)))?;
@@ -129,7 +133,7 @@ fn call_once(
     caller: &mut Caller,
     held: &mut Vec<Located>,
     prompts: Prompts,
-    usual_timeout: Duration,
+    args: &Args,
     rng: &mut SmallRng,
 ) -> Result<()> {
     let Prompt { keys, may_be_removed } = prompts.draw(rng);
@@ -140,14 +144,15 @@ fn call_once(
     caller.set_timeout(match rng.random_range(0..10) {
         0 => Duration::from_micros(rng.random_range(100..3000)),
         1 => TIMEOUT,
-        _ => usual_timeout,
+        _ => args.usual_timeout,
     });
     match rng.random_range(0..100) {
         kind @ 0..25 => {
             let call = if kind < 12 { Call::PutMany } else { Call::SavePrefix };
             let copies = if rng.random_ratio(1, 3) { 2 } else { 1 };
             let ttl_s = if rng.random_ratio(1, 8) { [1, 2, 3, u8::MAX][rng.random_range(0..4)] } else { 0 };
-            for key in caller.put(call, chain, start, copies, ttl_s)? {
+            let keep_s = if args.keeps && ttl_s == 0 && rng.random_ratio(1, 8) { KEEP_S } else { 0 };
+            for key in caller.put(call, chain, start, Terms { copies, ttl_s, keep_s })? {
                 // Tells the checker which disks hold it.
                 let Some(located) = caller.locate(key)? else { continue };
                 caller.read_into(&located)?;
@@ -159,7 +164,11 @@ fn call_once(
         }
         25..37 if may_be_removed => caller.remove(some)?,
         25..60 => drop(caller.read(Call::GetManyInto, some)?),
-        60..74 => drop(caller.read(Call::LoadPrefix, prefix)?),
+        60..74 => {
+            if !caller.read(Call::LoadPrefix, prefix)? && args.keeps {
+                caller.put(Call::SavePrefix, prefix, 0, Terms { copies: 1, ttl_s: 0, keep_s: 0 })?;
+            }
+        }
         74..78 => caller.read_part(&keys, start)?,
         78..83 => drop(caller.read(Call::MatchPrefix, prefix)?),
         83..88 => drop(caller.read(Call::Exists, some)?),

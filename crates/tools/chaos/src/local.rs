@@ -45,6 +45,9 @@ pub struct Args {
     /// Use nodes so slow that they refer reads to the workers' local caches, and caches so small that they keep evicting.
     #[arg(long)]
     peers: bool,
+    /// Have the workers ask for keeps, which must hold even with --evicting, and save again what they can't load.
+    #[arg(long)]
+    keeps: bool,
     /// Have the workers encrypt each body under its key.
     #[arg(long)]
     encrypt: bool,
@@ -88,6 +91,7 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
     let recorder = Recorder::create(out, args.evicting)?;
     let mut load_args: Vec<OsString> = vec!["--out".into(), out.into()];
     load_args.extend(args.evicting.then(|| "--evicting".into()));
+    load_args.extend(args.keeps.then(|| "--keeps".into()));
     load_args.extend(args.encrypt.then(|| "--encrypt".into()));
     let disk_size = if args.evicting { TIGHT_DISK } else { ROOMY_DISK };
     let mut spec = Spec { masters: args.masters.into(), disk_size, scratch: args.dir.clone(), ..Spec::default() };

@@ -31,9 +31,15 @@ pub(super) struct Put {
     pub status: Status,
     pub copies: u8,
     pub ttl_s: u8,
+    pub keep_s: u8,
 }
 
 impl Put {
+    fn keeps_throughout(&self, span: &Span) -> bool {
+        let is_granted = matches!(self.status, Status::Saved | Status::Exists);
+        is_granted && self.span.end < span.begin && span.end < self.span.begin + u64::from(self.keep_s) * SECOND
+    }
+
     fn may_have_expired(&self, at: Micros) -> bool {
         self.ttl_s > 0 && at >= self.span.begin + u64::from(self.ttl_s) * SECOND
     }
@@ -70,13 +76,16 @@ struct Life<'a> {
     gone_by: Micros,
     /// Empty if no `locate` named all its copies.
     homes: &'a [NamespaceId],
+    /// Kept objects are moved to make room.
+    may_be_kept: bool,
 }
 
 impl Life<'_> {
     /// Repair moves copies unseen, so this asks only for enough lost disks, one of them a known home.
     fn may_be_lost(&self, losses: &[Loss], drains: &[(NamespaceId, Micros)], by: Micros) -> bool {
         let may_be_at = |namespace| self.homes.is_empty() || self.homes.contains(&namespace);
-        let moved = drains.iter().any(|&(namespace, until)| until >= self.put.span.begin && may_be_at(namespace));
+        let drained = drains.iter().any(|&(namespace, until)| until >= self.put.span.begin && may_be_at(namespace));
+        let moved = drained || self.may_be_kept;
         let too_old = |loss: &Loss| self.put.copies == 1 && !moved && self.stored_by < loss.since;
         let in_time = |loss: &&Loss| loss.span.begin <= by && loss.span.end >= self.put.span.begin && !too_old(loss);
         let mut losses = losses.iter().filter(in_time);
@@ -105,15 +114,26 @@ impl KeyHistory {
                 verdict.broke(Rule::StaleValue, format!("{key} existed at {}, with every value gone", span.begin));
             }
         }
-        if verdict.evicting {
-            return;
-        }
         let mut removes: Vec<_> =
             self.removes.iter().filter(|(_, status)| *status != Status::Miss).map(|(span, _)| *span).collect();
         removes.sort_unstable_by_key(|span| span.begin);
+        let keeps = Vec::from_iter(self.puts.iter().filter(|put| put.keep_s > 0));
         for miss in &self.misses {
             let earlier = begun_by(miss.end);
-            let Some(saved) = earlier.iter().rfind(|life| life.stored_by < miss.begin) else { continue };
+            // Amid evictions only a keep promises anything. A value that replaces a kept one takes its keep over.
+            let saved = match verdict.evicting {
+                false => earlier.iter().rfind(|life| life.stored_by < miss.begin),
+                true => {
+                    keeps.iter().filter(|put| put.keeps_throughout(miss)).max_by_key(|put| put.span.begin).and_then(
+                        |keep| {
+                            earlier
+                                .iter()
+                                .rfind(|life| life.put.version == keep.version || life.stored_by < keep.span.begin)
+                        },
+                    )
+                }
+            };
+            let Some(saved) = saved else { continue };
             // A remove or a replacing put names an object that it found before its call ended, however late it lands.
             let could_find = |span: &Span| span.end >= saved.put.span.begin;
             if removes[..removes.partition_point(|span| span.begin <= miss.end)].iter().rev().any(could_find) {
@@ -134,11 +154,11 @@ impl KeyHistory {
     }
 
     fn lives(&self, losses: &[Loss]) -> HashMap<u64, Life<'_>> {
-        let mut lives = HashMap::new();
+        let (mut lives, may_be_kept) = (HashMap::new(), self.puts.iter().any(|put| put.keep_s > 0));
         // Times at which the key certainly held a given version, or nothing.
         let mut states: Vec<(Span, Option<u64>)> = Vec::new();
         for put in self.puts.iter().filter(|put| matches!(put.status, Status::Saved | Status::Unavailable)) {
-            lives.insert(put.version, Life { put, stored_by: NEVER, gone_by: NEVER, homes: &[] });
+            lives.insert(put.version, Life { put, stored_by: NEVER, gone_by: NEVER, homes: &[], may_be_kept });
             states.extend((put.status == Status::Saved).then_some((put.span, Some(put.version))));
         }
         for sighting in &self.sightings {

@@ -75,8 +75,9 @@ impl Checker {
                     self.wrote(sent, at, &statuses);
                 }
             }
-            Event::Read { begin, end, call, found } => {
-                found.into_iter().for_each(|found| self.read(self.span(begin, end), call, found));
+            Event::Read { begin, end, call, found, located } => {
+                let located = located.map(|(begin, end)| self.span(begin, end));
+                found.into_iter().for_each(|found| self.read(self.span(begin, end), located, call, found));
             }
             Event::FromPeers { hits } => self.verdict.hits_from_peers += hits,
             Event::Touched { at } => self.verdict.broke(Rule::ForeignBytes, format!("an idle buffer changed by {at}")),
@@ -109,11 +110,21 @@ impl Checker {
     fn wrote(&mut self, sent: Event, end: Micros, statuses: &[Status]) {
         let status = |index: usize| statuses.get(index).copied().unwrap_or(Status::Unavailable);
         match sent {
-            Event::Put { id, at, keys, copies, ttl_s, .. } => {
+            Event::Put { id, at, keys, copies, ttl_s, keep_s, .. } => {
                 for (index, key) in keys.into_iter().enumerate() {
                     let (span, status) = (self.span(at, end), status(index));
                     let history = self.keys.entry(key).or_default();
-                    history.puts.push(Put { version: id.wrapping_add(index as u64), span, status, copies, ttl_s });
+                    // A keep can be declined after its block was stored.
+                    let status = if keep_s > 0 && status == Status::Declined { Status::Unavailable } else { status };
+                    history.puts.push(Put {
+                        version: id.wrapping_add(index as u64),
+                        span,
+                        status,
+                        copies,
+                        ttl_s,
+                        keep_s,
+                    });
+                    self.verdict.kept += u64::from(keep_s > 0 && matches!(status, Status::Saved | Status::Exists));
                     history.present.extend((status == Status::Exists).then_some(span));
                     self.verdict.puts += 1;
                     self.verdict.saved += u64::from(status == Status::Saved);
@@ -133,7 +144,13 @@ impl Checker {
         }
     }
 
-    fn read(&mut self, span: Span, call: Call, Found { key, status, buffer, homes, object }: Found) {
+    fn read(
+        &mut self,
+        span: Span,
+        located: Option<Span>,
+        call: Call,
+        Found { key, status, buffer, homes, object }: Found,
+    ) {
         let verdict = &mut self.verdict;
         let detail = || format!("{call:?} of {key} at {}: {status:?} with {buffer:?}", span.begin);
         match (status, buffer) {
@@ -158,9 +175,9 @@ impl Checker {
         match buffer {
             Some(Contents::Whole(version) | Contents::Part(version)) => {
                 history.sightings.push(Sighting { version, span, homes });
+                history.sightings.extend(located.map(|span| Sighting { version, span, homes: Vec::new() }));
             }
-            _ if status == Status::Hit || call == Call::ReadInto => history.present.push(span),
-            _ => {}
+            _ => history.present.extend(located.into_iter().chain((status == Status::Hit).then_some(span))),
         }
         // A held location may miss because its copy has moved, which is no loss.
         if status == Status::Miss && call != Call::ReadInto || status == Status::Unavailable && call == Call::ReadBack {

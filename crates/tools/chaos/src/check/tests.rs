@@ -8,7 +8,7 @@ use crate::history::{Contents::*, Status::*};
 type Events = Vec<Event>;
 
 fn put_copies(version: u64, at: Micros, status: Status, copies: u8) -> Events {
-    let sent = Event::Put { id: version, at, call: Call::PutMany, keys: vec!["k".into()], copies, ttl_s: 0 };
+    let sent = Event::Put { id: version, at, call: Call::PutMany, keys: vec!["k".into()], copies, ttl_s: 0, keep_s: 0 };
     vec![sent, Event::Answered { id: version, at: at + 5, statuses: vec![status] }]
 }
 
@@ -28,6 +28,7 @@ fn read(call: Call, at: Micros, status: Status, buffer: Option<Contents>, homes:
         begin: at,
         end: at + 5,
         call,
+        located: None,
         found: vec![Found { key: "k".into(), status, buffer, homes, object: None }],
     }]
 }
@@ -94,7 +95,8 @@ fn an_earlier_value_may_not_come_back() {
 
 #[test]
 fn a_time_to_live_explains_a_miss_and_then_the_value_stays_gone() {
-    let sent = Event::Put { id: 1, at: 10, call: Call::PutMany, keys: vec!["k".into()], copies: 1, ttl_s: 1 };
+    let sent =
+        Event::Put { id: 1, at: 10, call: Call::PutMany, keys: vec!["k".into()], copies: 1, ttl_s: 1, keep_s: 0 };
     let brief = || vec![sent.clone(), Event::Answered { id: 1, at: 15, statuses: vec![Saved] }];
     let over = 1_000_020;
     assert_eq!(broken(&[brief(), hit(20, 1), miss(over)]), []);
@@ -154,14 +156,14 @@ fn a_lost_disk_explains_only_what_it_held() {
 /// A save of the blocks `a`, `b` and `k`, whose versions are 1 to 3.
 fn save_run() -> Events {
     let keys = ["a", "b", "k"].map(String::from).into();
-    let sent = Event::Put { id: 1, at: 10, call: Call::SavePrefix, keys, copies: 1, ttl_s: 0 };
+    let sent = Event::Put { id: 1, at: 10, call: Call::SavePrefix, keys, copies: 1, ttl_s: 0, keep_s: 0 };
     vec![sent, Event::Answered { id: 1, at: 15, statuses: vec![Saved; 3] }]
 }
 
 fn read_block(key: &str, at: Micros, status: Status, contents: Contents, object: Option<u128>) -> Events {
     let (buffer, object) = (Some(contents), object.map(Into::into));
     let found = vec![Found { key: key.into(), status, buffer, homes: Vec::new(), object }];
-    vec![Event::Read { begin: at, end: at + 5, call: Call::GetManyInto, found }]
+    vec![Event::Read { begin: at, end: at + 5, call: Call::GetManyInto, found, located: None }]
 }
 
 #[test]
@@ -220,4 +222,40 @@ fn only_the_last_line_may_be_cut_short_and_the_version_must_be_known() {
     assert!(read(&format!("{header}{{\"touched\":{{\"a\n")).unwrap_err().contains("line 2"));
     assert!(read("{\"history\":{\"version\":3}}\n").unwrap_err().contains("version 3"));
     assert!(read("hello\n").unwrap_err().contains("not a chaos history"));
+}
+
+#[test]
+fn a_held_location_must_give_what_its_key_held_both_then_and_now() {
+    let held = |version| {
+        let mut events = read(Call::ReadInto, 50, Hit, Some(Whole(version)), &[]);
+        let Event::Read { located, .. } = &mut events[0] else { unreachable!() };
+        *located = Some((20, 25));
+        events
+    };
+    assert_eq!(broken(&[put(1, 10, Saved), held(1)]), []);
+    assert_eq!(broken(&[put(1, 10, Saved), remove(30, Removed), held(1)]), [Rule::StaleValue]);
+    assert!(broken(&[put(1, 10, Saved), remove(30, Removed), put(2, 40, Saved), held(2)]).contains(&Rule::NeverStored));
+}
+
+#[test]
+fn amid_evictions_a_key_may_not_miss_while_it_is_kept() {
+    let kept = |version, at, status| {
+        let mut events = put(version, at, status);
+        let Event::Put { keep_s, .. } = &mut events[0] else { unreachable!() };
+        *keep_s = 1;
+        events
+    };
+    let broken = |history: &[Events]| {
+        let mut checker = Checker::new(Duration::ZERO, &[]);
+        checker.verdict.evicting = true;
+        judge(checker, history, 0)
+    };
+    assert_eq!(broken(&[kept(1, 10, Saved), miss(50)]), [Rule::Vanished]);
+    assert_eq!(broken(&[put(1, 10, Saved), kept(2, 20, Exists), miss(50)]), [Rule::Vanished]);
+    assert_eq!(broken(&[kept(1, 10, Saved), put(2, 20, Saved), miss(50)]), [Rule::Vanished]);
+    assert_eq!(broken(&[put(1, 10, Saved), miss(50)]), []);
+    assert_eq!(broken(&[kept(1, 10, Declined), hit(20, 1), miss(50)]), []);
+    assert_eq!(broken(&[kept(1, 10, Saved), miss(1_000_010)]), []);
+    assert_eq!(broken(&[kept(1, 10, Saved), remove(20, Removed), miss(50)]), []);
+    assert_eq!(broken(&[kept(1, 10, Saved), lose(20, 1, 0), miss(50)]), []);
 }

@@ -47,13 +47,15 @@ pub struct Violations {
 pub struct Verdict {
     /// Of a local run.
     pub seed: Option<u64>,
-    /// The run allowed eviction, so its misses were not judged.
+    /// The run allowed eviction, so only the misses of kept keys were judged.
     pub evicting: bool,
     pub saw_eviction: bool,
     pub faults: u64,
     pub dumps: u64,
     pub puts: u64,
     pub saved: u64,
+    /// Keeps that were granted.
+    pub kept: u64,
     pub removed: u64,
     /// Reads into a buffer, each of which was inspected.
     pub reads: u64,
@@ -89,7 +91,9 @@ impl fmt::Display for Verdict {
             writeln!(f, "{} hits came from peers", self.hits_from_peers)?;
         }
         match (self.evicting, self.saw_eviction) {
-            (true, _) => writeln!(f, "Eviction was allowed, so misses were not judged"),
+            (true, _) => {
+                writeln!(f, "Eviction was allowed, so misses were judged only against its {} keeps", self.kept)
+            }
             (false, true) => writeln!(f, "The cluster evicted: use larger disks, or record with --evicting"),
             (false, false) => writeln!(
                 f,
