@@ -11,6 +11,7 @@ use kvkeep_protocol::admin::{BUSY_PERIOD, Busy};
 
 use crate::{
     event::{Event, Events},
+    spinning::Watch,
     threads::Threads,
 };
 
@@ -20,13 +21,14 @@ const BACKGROUND: [&str; 6] = ["snapshot", "transfer", "job", "load", "dump", "m
 /// Each thread's name and CPU time, by its id.
 type Usage = BTreeMap<OsString, (String, Duration)>;
 
-pub fn start(threads: &Threads, events: Events, cores: usize) -> io::Result<()> {
+pub fn start(threads: &Threads, events: Events, cores: usize, mut spinning: Watch) -> io::Result<()> {
     threads.spawn("busy", move || {
         let gauge = metrics::gauge!("kvkeep_master_busy_ratio");
         let (mut then, mut before) = (Instant::now(), read_usage());
         loop {
             thread::sleep(BUSY_PERIOD);
             let (now, after) = (Instant::now(), read_usage());
+            spinning.note(spent(&before, &after).filter(|(name, _)| *name == "core").map(|(_, time)| time).sum())?;
             if let Some(busy) = busiest(&before, &after, now - then, cores) {
                 gauge.set(f64::from(busy.percent) / 100.0);
                 events.urgent(Event::Busy(busy));
@@ -51,9 +53,14 @@ fn parse(stat: &str) -> Option<(String, Duration)> {
     Some((name.to_owned(), Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second())))
 }
 
+/// Each thread's name, and its CPU time in between.
+fn spent<'a>(before: &'a Usage, after: &'a Usage) -> impl Iterator<Item = (&'a String, Duration)> + Clone {
+    after.iter().filter_map(|(id, (name, time))| Some((name, time.saturating_sub(before.get(id)?.1))))
+}
+
 /// With fewer cores than busy threads, the cores run out before any one thread does.
 fn busiest(before: &Usage, after: &Usage, elapsed: Duration, cores: usize) -> Option<Busy> {
-    let spent = after.iter().filter_map(|(id, (name, time))| Some((name, time.saturating_sub(before.get(id)?.1))));
+    let spent = spent(before, after);
     let for_each_core = spent.clone().map(|(_, time)| time).sum::<Duration>() / cores as u32;
     let (name, most) = spent.filter(|(name, _)| !BACKGROUND.contains(&name.as_str())).max_by_key(|(_, time)| *time)?;
     let (part, time) =

@@ -22,6 +22,7 @@ use crate::{
     lookups::LookupService,
     peers::Peers,
     pulse::Progress,
+    spinning::Batch,
     uptime::time_suspended,
 };
 
@@ -44,6 +45,7 @@ pub struct Driver {
     pub peers: Arc<Peers>,
     pub lookups: Arc<LookupService>,
     pub progress: Progress,
+    pub batch: Batch,
     pub background: Background,
     /// The connection that each peer last spoke on. The end of one that it has replaced says nothing of the peer.
     pub peer_connections: BTreeMap<Address, ConnectionId>,
@@ -61,6 +63,7 @@ impl Driver {
             if waited >= LONG_PAUSE {
                 tracing::warn!(?waited, "the links to the other masters were held up");
             }
+            self.batch.begin(self.master.announced().leads.is_some());
             let began = Instant::now();
             let (now, wall) = (Time(began - self.started), kvkeep_host::wall_clock());
             self.master.set_time_suspended(now, time_suspended());

@@ -35,6 +35,7 @@ mod peers;
 mod places;
 mod pulse;
 mod relay;
+mod spinning;
 mod threads;
 mod uptime;
 
@@ -79,6 +80,7 @@ use crate::{
     places::Places,
     pulse::Progress,
     relay::Relay,
+    spinning::Batch,
     threads::Threads,
 };
 
@@ -103,10 +105,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .build_global();
     let (events, (threads, mut failures)): (Events, _) = (Arc::new(SharedInbox::new()), Threads::new());
     let stop = watch_signals(&threads, events.clone())?;
-    busy::start(&threads, events.clone(), cores)?;
+    let batch = Batch::default();
+    busy::start(&threads, events.clone(), cores, spinning::Watch::new(batch.clone()))?;
     let outcome = runtime.block_on(async {
         tokio::select! {
-            Err(error) = serve(args, config, threads.clone(), events, io.handle(), peer.handle()) => return Err(error),
+            Err(error) = serve(args, config, threads.clone(), events, batch, io.handle(), peer.handle()) => return Err(error),
             Some(error) = failures.recv() => return Err(error),
             Ok(()) = stop => {}
         }
@@ -128,6 +131,7 @@ async fn serve(
     mut config: Config,
     threads: Threads,
     events: Events,
+    batch: Batch,
     io: &Handle,
     peer: &Handle,
 ) -> anyhow::Result<Infallible> {
@@ -167,6 +171,7 @@ async fn serve(
         replies,
         peers: peers.clone(),
         progress,
+        batch,
         background: Background::start(&threads, &events, opened.log, opened.snapshots)?,
         peer_connections: Default::default(),
         identity: identity::Renewer::start(&threads, args.dir)?,
