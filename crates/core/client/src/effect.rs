@@ -1,6 +1,6 @@
 //! What the machine asks of its driver, and how a transfer can end.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use kvkeep_protocol::{
     Address, Blocks, ConnectionId, ExtentGeneration,
@@ -22,7 +22,8 @@ pub enum Effect {
     Plan(CallId),
     /// Load these blocks from the local cache, each range into the call's buffers from the given one on. Answer for them, in any
     /// pieces, with [`Machine::tried_local_cache`](crate::Machine::tried_local_cache). It may wait for another worker's fetch.
-    TryLocalCache(CallId, Vec<(usize, Blocks)>),
+    /// A load that will end before its deadline also gives the time that it has left.
+    TryLocalCache(CallId, Vec<(usize, Blocks)>, Option<Duration>),
     /// From here on the local cache must not touch these buffers, and others must not wait for their blocks to be fetched.
     LeaveLocalCache(CallId, Range<usize>),
     /// The tenant has been purged. Empty the local cache, if there is one and that has not been done for this purge.

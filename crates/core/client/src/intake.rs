@@ -5,9 +5,14 @@
 //! once the more urgent ones under way no longer fill a **window**. An urgent read so never waits for another load's tail.
 //!
 //! Neighbouring blocks often lie on one node or peer, and while that one is busy a window full of them would leave the link idle.
-//! So once a source has its share of the window, reads from other sources go first.
+//! So once a source has its share of the window, reads from other sources go first. A source that is **behind** with its
+//! reads is not using the link for them, so what it holds beyond its share delays no other source at all.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    time::Duration,
+};
 
 use kvkeep_protocol::{Address, Time, data::TransferId};
 
@@ -60,6 +65,15 @@ impl Sizes {
     }
 }
 
+/// The reads of one node or peer.
+#[derive(Default)]
+struct Source {
+    waiting: BTreeSet<Place>,
+    running: Sizes,
+    /// A read has run for a whole [`PERIOD`], and none has arrived in less since.
+    is_behind: bool,
+}
+
 /// The bytes that have lately arrived, and the time in which any read ran. So it is slowed by full nodes too.
 #[derive(Default)]
 struct Pace {
@@ -74,7 +88,7 @@ pub(crate) struct Intake {
     /// With their sources, and when they began.
     running: BTreeMap<Place, (Address, Time)>,
     sizes: Sizes,
-    by_source: BTreeMap<Address, Sizes>,
+    sources: BTreeMap<Address, Source>,
     window: u64,
     period_ends: Time,
     arrived_in_period: u64,
@@ -83,24 +97,40 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub fn add(&mut self, place: Place, read: Waiting) {
+        self.sources.entry(read.source.clone()).or_default().waiting.insert(place);
         self.waiting.insert(place, read);
     }
 
     /// A read that may begin now.
     pub fn next(&mut self, now: Time) -> Option<(TransferId, Terms)> {
-        let fits = |&(&place, read): &(&Place, &Waiting)| self.sizes.more_urgent_than(place) < self.window_for(read);
-        let is_in_share = |&(&place, read): &(&Place, &Waiting)| {
-            let at_source = self.by_source.get(&read.source).map_or(0, |sizes| sizes.more_urgent_than(place));
-            at_source < self.window_for(read) / SOURCE_PART
-        };
-        let first = self.waiting.first_key_value().filter(fits)?;
-        let (&place, _) = self.waiting.iter().take(MOST_PASSED).find(is_in_share).or(Some(first)).filter(fits)?;
+        let place = self.next_in_window().or_else(|| self.next_beside_laggards())?;
         let Waiting { source, bytes, terms } = self.waiting.remove(&place).expect("just found");
         self.count_time(now);
         self.sizes.insert(place, bytes);
-        self.by_source.entry(source.clone()).or_default().insert(place, bytes);
+        let reads = self.sources.get_mut(&source).expect("it had this read");
+        reads.waiting.remove(&place);
+        reads.running.insert(place, bytes);
         self.running.insert(place, (source, now));
         Some((place.1, terms))
+    }
+
+    fn next_in_window(&self) -> Option<Place> {
+        let fits = |&(&place, read): &(&Place, &Waiting)| self.sizes.more_urgent_than(place) < self.window_for(read);
+        let is_in_share = |&(&place, read): &(&Place, &Waiting)| {
+            self.sources[&read.source].running.more_urgent_than(place) < self.window_for(read) / SOURCE_PART
+        };
+        let first = self.waiting.first_key_value().filter(fits)?;
+        Some(*self.waiting.iter().take(MOST_PASSED).find(is_in_share).or(Some(first)).filter(fits)?.0)
+    }
+
+    /// The most urgent read of a source that keeps up, if it fits once those that are behind count only for their shares.
+    fn next_beside_laggards(&self) -> Option<Place> {
+        self.waiting.first_key_value()?;
+        let &place = self.sources.values().filter(|it| !it.is_behind).filter_map(|it| it.waiting.first()).min()?;
+        let window = self.window_for(&self.waiting[&place]);
+        let past_share = |it: &Source| it.running.more_urgent_than(place).saturating_sub(window / SOURCE_PART);
+        let idle: u64 = self.sources.values().filter(|it| it.is_behind).map(past_share).sum();
+        (self.sizes.more_urgent_than(place) - idle < window && idle > 0).then_some(place)
     }
 
     fn window_for(&self, read: &Waiting) -> u64 {
@@ -110,18 +140,22 @@ impl Intake {
 
     pub fn remove(&mut self, now: Time, place: Place) {
         self.count_time(now);
-        self.waiting.remove(&place);
-        let Some((source, _)) = self.running.remove(&place) else { return };
+        let waiting = self.waiting.remove(&place).map(|read| read.source);
+        let Some(source) = waiting.or_else(|| Some(self.running.remove(&place)?.0)) else { return };
         self.sizes.remove(place);
-        let at_source = self.by_source.get_mut(&source).expect("it had this read");
-        at_source.remove(place);
-        if at_source.each.is_empty() {
-            self.by_source.remove(&source);
+        let reads = self.sources.get_mut(&source).expect("it had this read");
+        reads.waiting.remove(&place);
+        reads.running.remove(place);
+        if reads.waiting.is_empty() && reads.running.each.is_empty() {
+            self.sources.remove(&source);
         }
     }
 
-    /// A read has ended whole.
-    pub fn arrived(&mut self, now: Time, bytes: u64) {
+    /// A read has ended whole. Call it before [`Self::remove`].
+    pub fn arrived(&mut self, now: Time, place: Place, bytes: u64) {
+        if let Some((source, _)) = self.running.get(&place).filter(|(_, began)| now - *began < PERIOD) {
+            self.sources.get_mut(source).expect("it has this read").is_behind = false;
+        }
         if now >= self.period_ends {
             self.period_ends = now + PERIOD;
             self.arrived_in_period = 0;
@@ -143,6 +177,9 @@ impl Intake {
 
     pub fn tick(&mut self, now: Time) {
         self.count_time(now);
+        for (source, _) in self.running.values().filter(|(_, began)| now - *began >= PERIOD) {
+            self.sources.get_mut(source).expect("it has this read").is_behind = true;
+        }
         let held_up = self.running.iter().filter(|(_, (_, began))| now - *began >= HELD_UP_AFTER);
         for place in Vec::from_iter(held_up.map(|(place, _)| *place)) {
             self.remove(now, place);

@@ -24,6 +24,7 @@ mod slot;
 mod tally;
 mod timing;
 mod transfers;
+mod turns;
 
 pub use call::{Answer, Call, CallError, Cause, Location, Origin, Outcome, PutOptions, Status};
 pub use effect::{CallId, Effect, Failure, Job, Sign};

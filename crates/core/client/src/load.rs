@@ -183,6 +183,7 @@ impl Load {
 
     /// Gives a slot its answer. A gap in a prefix also ends every slot after it.
     fn settle(&mut self, cx: &mut Context, index: usize, answer: Answer) {
+        self.wants_only(index, 0);
         let end = if self.prefix && !answer.is_hit() { self.len() } else { self.slots[index].buffers.end };
         self.unasked_from = self.unasked_from.max(end);
         self.awaited.take_if(|(awaited, ..)| (index..end).contains(awaited));
@@ -201,6 +202,15 @@ impl Load {
         }
         if self.prefix {
             self.follow_head(cx, index, answer.is_hit());
+        }
+    }
+
+    /// Until its keys are found, a slot counts for all of its buffers. A prefix's are never larger than their blocks.
+    fn wants_only(&mut self, index: usize, size: u64) {
+        let Slot { buffers, stored: None, answer: None, .. } = &self.slots[index] else { return };
+        let capacity = self.bytes_ahead[buffers.end] - self.bytes_ahead[index];
+        if !self.prefix {
+            self.wanted_bytes -= capacity.saturating_sub(size.saturating_mul(buffers.len() as u64));
         }
     }
 
@@ -233,10 +243,24 @@ impl Load {
         seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, head, wanted, seconds))
     }
 
+    /// When all that it wants is due. A lookup has no size to go by, so it may lag as far as any load that still catches up.
+    fn due_at(&self) -> Option<Time> {
+        let Terms { began, recompute: Some(recompute), .. } = self.terms else { return None };
+        Some(if self.goal == Goal::Location {
+            recompute.expiry(began, 0)
+        } else {
+            recompute.end(began, self.wanted_bytes)
+        })
+    }
+
+    /// Every wait within the load is a part of the time until then.
+    fn end(&self) -> Time {
+        self.due_at().map_or(self.terms.deadline, |due| due.min(self.terms.deadline))
+    }
+
     /// When its caller would do better to compute whatever has not arrived.
     fn late_at(&self) -> Option<Time> {
-        let end = self.terms.recompute.map(|recompute| recompute.end(self.terms.began, self.wanted_bytes));
-        earliest([end, self.cut_at])
+        earliest([self.due_at(), self.cut_at])
     }
 
     fn look_up(&mut self, cx: &mut Context) {
@@ -323,6 +347,7 @@ impl Load {
 
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
         let (size, fits) = (stored.size, self.fits(index, stored.size));
+        self.wants_only(index, size);
         let (slot, value) = (&mut self.slots[index], |it: &Stored| (it.object, it.size, it.first));
         if slot.stored.as_ref().is_some_and(|earlier| value(earlier) != value(&stored)) {
             probe::reached("client: the key changed during a read");
@@ -366,13 +391,13 @@ impl Load {
 
     fn read(&mut self, cx: &mut Context, index: usize, copy: CopyAt) {
         let read = Read { namespace: copy.namespace, blocks: self.slots.blocks(index), generation: copy.generation };
+        let has_time_for_peers = self.end() - cx.now >= referral::LEAST_TIME;
         let slot = &mut self.slots[index];
         let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
         if slot.stored.as_ref().is_some_and(|stored| stored.copies.len() > 1) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         }
         let mut job = cx.transfers.job(&self.terms, (index, self.bytes_ahead[index]), node, DataRequest::Read(read));
-        let has_time_for_peers = self.terms.deadline - cx.now >= referral::LEAST_TIME;
         job.begin.may_refer = self.is_fresh && slot.referral.is_none() && has_time_for_peers;
         slot.read = Some((cx.begin_job(&self.terms, job), copy));
         self.reading.insert(index);
@@ -380,9 +405,9 @@ impl Load {
 
     /// Reads a referred object from its next peer, or from a node once there is none.
     fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
-        let blocks = self.slots.blocks(index);
+        let (blocks, end) = (self.slots.blocks(index), self.end());
         let referral = self.slots[index].referral.as_mut().expect("it was referred");
-        if referral.ask_next(cx, &self.terms, (index, self.bytes_ahead[index]), blocks) {
+        if referral.ask_next(cx, &self.terms, end, (index, self.bytes_ahead[index]), blocks) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         } else {
             self.reading.remove(&index);
@@ -466,6 +491,9 @@ impl Task for Load {
         if self.late_at().is_some_and(|at| at <= cx.now) {
             probe::reached("client: a load ended rather than be late");
             cx.transfers.ran_out(self.terms.id);
+            if let Some(referral) = self.reading.first().and_then(|&first| self.slots[first].referral.as_mut()) {
+                referral.ran_out(cx);
+            }
             return Step::Done(self.give_up(cx, None));
         }
         if self.watch_at.is_some_and(|at| at <= cx.now) {
@@ -489,7 +517,8 @@ impl Task for Load {
             }
         }
         if !to_try_locally.is_empty() {
-            cx.effects.push(Effect::TryLocalCache(self.terms.id, to_try_locally));
+            let time_left = self.due_at().map(|due| due - cx.now);
+            cx.effects.push(Effect::TryLocalCache(self.terms.id, to_try_locally, time_left));
         }
         if self.lookup.is_none() {
             self.look_up(cx);

@@ -148,8 +148,9 @@ impl Machine {
         let id = CallId(self.last_call);
         let mut salt = [0; 8];
         (self.cx.fill_random)(&mut salt);
-        let recompute =
-            recompute.filter(|_| matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. }));
+        let is_locating = matches!(call, Call::Locate { .. } | Call::LocatePrefix { .. });
+        let is_reading = matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. });
+        let recompute = recompute.filter(|_| is_locating || is_reading);
         let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
         let locations = match &call {
             Call::ReadPrefix { locations, .. } => &locations[..],
@@ -304,6 +305,11 @@ impl Machine {
         }
     }
 
+    /// This node and the client don't accept each other's credentials. Call it before [`Self::disconnected`].
+    pub fn shut_out_by(&mut self, node: &Address) {
+        self.cx.transfers.nodes.shut_out_by(node);
+    }
+
     /// This node's session has broken, or if not `was_open`, could not be opened.
     pub fn disconnected(&mut self, now: Time, node: &Address, was_open: bool) {
         self.cx.now = now;
@@ -404,6 +410,9 @@ impl Machine {
         self.deliver_ends();
         if self.cx.transfers.nodes.probe_at().is_some_and(|at| at <= now) {
             let disks = self.cx.transfers.probe(now, &mut self.cx.effects);
+            if self.cx.transfers.nodes.is_shut_out() {
+                self.cx.masters.tell(Request::ShutOut, &mut self.cx.effects);
+            }
             self.cx.masters.tell(Request::Unreachable(disks), &mut self.cx.effects);
         }
         if self.report_at().is_some_and(|at| at <= now) {

@@ -95,6 +95,8 @@ struct Node {
     /// It fell silent or ignored a ping, and has answered none since.
     is_silent: bool,
     has_session: bool,
+    /// It and this client refused each other's credentials, and it has not been heard since.
+    is_shut: bool,
     /// Since the last tick, some transfer has run for [`QUIET_AFTER`], or run out of time sooner.
     is_slow: bool,
     next_ping: Time,
@@ -240,6 +242,7 @@ impl Nodes {
         let Some(node) = self.nodes.get_mut(address) else { return };
         node.quiet_for = Duration::ZERO;
         node.has_session = true;
+        node.is_shut = false;
         match (sign, &mut node.ping_ignored_for) {
             (Sign::Idle, Some(ignored_for)) => *ignored_for += TRANSFER_TICK,
             // The ping or its answer may be waiting behind what moves.
@@ -282,6 +285,15 @@ impl Nodes {
         if disks.insert(disk) {
             self.probe_at = self.next_report;
         }
+    }
+
+    pub fn shut_out_by(&mut self, address: &Address) {
+        self.nodes.get_mut(address).into_iter().for_each(|node| node.is_shut = true);
+    }
+
+    /// Whether it is for its credential that the client can't reach some node.
+    pub fn is_shut_out(&self) -> bool {
+        self.unreachable.keys().any(|address| self.nodes[address].is_shut)
     }
 
     pub fn try_to_reach(&mut self, disk: NamespaceId, address: &Address) {

@@ -35,6 +35,7 @@ pub(crate) struct Referral {
 struct Asked {
     id: TransferId,
     peer: Address,
+    since: Time,
     give_up_at: Time,
 }
 
@@ -73,10 +74,18 @@ impl Referral {
         !self.is_windowed && nodes.has_transfers(peer) && nodes.expected(peer, self.blocks.bytes()) > 2 * at_node
     }
 
-    /// Asks the next peer for the blocks that are still `missing`. If there is none, the caller goes back to the node.
-    pub fn ask_next(&mut self, cx: &mut Context, terms: &Terms, buffer: (usize, u64), missing: Blocks) -> bool {
+    /// Asks the next peer for the blocks that are still `missing`. If there is none, the caller goes back to the node
+    /// before the load's `end`.
+    pub fn ask_next(
+        &mut self,
+        cx: &mut Context,
+        terms: &Terms,
+        end: Time,
+        buffer: (usize, u64),
+        missing: Blocks,
+    ) -> bool {
         self.blocks = missing;
-        let time_left = terms.deadline - cx.now;
+        let time_left = end - cx.now;
         self.is_windowed = terms.recompute.is_some();
         let Some((place, _)) = self.best_peer(cx).filter(|_| time_left >= LEAST_TIME) else {
             probe::reached("client: went back from peers to the node");
@@ -92,7 +101,7 @@ impl Referral {
         let give_up_at = cx.now + (ON_TIME.max(to_spare / 2) + 2 * at_node).min(time_left / 2);
         cx.peers.asking(cx.now, &peer);
         let id = cx.begin(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.blocks.clone()));
-        self.asked = Some(Asked { id, peer, give_up_at });
+        self.asked = Some(Asked { id, peer, since: cx.now, give_up_at });
         true
     }
 
@@ -137,18 +146,30 @@ impl Referral {
 
     /// Leaves a peer that is silent or slow, and with it all the others, so that a read waits in vain only once.
     pub fn leave_if_late(&mut self, cx: &mut Context) -> bool {
-        let Some(Asked { id, peer, give_up_at }) = &self.asked else { return false };
-        if cx.now < *give_up_at && cx.transfers.nodes.quiet_for(peer) < SILENT_AFTER {
-            return false;
+        let Some(Asked { peer, give_up_at, .. }) = &self.asked else { return false };
+        let is_late = cx.now >= *give_up_at || cx.transfers.nodes.quiet_for(peer) >= SILENT_AFTER;
+        if is_late {
+            self.give_up_on_peers(cx);
         }
+        is_late
+    }
+
+    /// The load has ended for want of these blocks. That counts against a peer that has had time for them.
+    pub fn ran_out(&mut self, cx: &mut Context) {
+        if self.asked.as_ref().is_some_and(|asked| cx.now - asked.since >= ON_TIME) {
+            self.give_up_on_peers(cx);
+            self.tell_node(cx, Vec::new());
+        }
+    }
+
+    fn give_up_on_peers(&mut self, cx: &mut Context) {
         // A read that still waits for its call's turn has not reached the peer.
-        if cx.transfers.is_running(*id) {
+        if let Some(Asked { peer, .. }) = self.asked.as_ref().filter(|asked| cx.transfers.is_running(asked.id)) {
             cx.peers.failed(cx.now, peer);
             self.gone.push(peer.clone());
         }
         self.untried.clear();
         self.stop(cx);
-        true
     }
 
     pub fn stop(&mut self, cx: &mut Context) {

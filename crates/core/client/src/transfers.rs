@@ -1,9 +1,9 @@
 //! The client's transfers. Nodes decide when each one moves, so a call's all begin at once.
 //!
-//! No node can see the client's own link, which many calls at once would share until none finished. So only a few calls
-//! move large bodies each way at a time, and the others wait here. Loads that know when each block is due use the [`Intake`] instead.
+//! Large ones first wait for the client's own link: for their call's [turn](Turns), or in the [`Intake`] if their load knows
+//! when each block is due.
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_protocol::{
     Address, NamespaceId, Time,
@@ -17,28 +17,19 @@ use crate::{
     intake::{Intake, Place, Waiting},
     nodes::{Action, Nodes},
     timing::{Terms, millis},
+    turns::Turns,
 };
 
 pub(crate) struct Transfers {
     pub nodes: Nodes,
-    /// How many calls may move large bodies each way.
-    most_calls: usize,
     all: BTreeMap<TransferId, Transfer>,
     /// For reads and for writes.
-    directions: [Direction; 2],
+    directions: [Turns; 2],
     intake: Intake,
     /// Those that have ended, and whose calls have not been told.
     ended: Vec<Ended>,
     last_id: u64,
     tick_at: Option<Time>,
-}
-
-#[derive(Default)]
-struct Direction {
-    /// The calls that have a turn, with how many of their transfers keep it.
-    moving: BTreeMap<CallId, usize>,
-    /// The other calls, with their first transfer's priority.
-    waiting: BTreeMap<CallId, (Reverse<u8>, Terms, Vec<TransferId>)>,
 }
 
 struct Transfer {
@@ -81,19 +72,18 @@ impl Transfer {
         (width > 1 || !is_peer).then(|| Effect::Width(node.clone(), width))
     }
 
-    fn leave_turn(&mut self, directions: &mut [Direction; 2]) {
-        if std::mem::take(&mut self.keeps_turn) {
-            let moving = &mut directions[self.direction()].moving;
-            moving.entry(self.job.call).and_modify(|count| *count -= 1);
-            moving.retain(|_, count| *count > 0);
+    fn leave_turn(&mut self, directions: &mut [Turns; 2]) {
+        if let (true, Some(node)) = (std::mem::take(&mut self.keeps_turn), &self.job.node) {
+            directions[self.direction()].leave(self.job.call, node);
         }
     }
 }
 
 impl Transfers {
+    /// So many calls may move large bodies each way.
     pub fn new(most_calls: usize) -> Self {
-        let (nodes, all, directions, intake, ended) = Default::default();
-        Self { nodes, most_calls, all, directions, intake, ended, last_id: 0, tick_at: None }
+        let (nodes, all, intake, ended) = Default::default();
+        Self { nodes, all, directions: [most_calls; 2].map(Turns::new), intake, ended, last_id: 0, tick_at: None }
     }
 
     /// `buffer` is the index of the call's buffer, and the bytes in those before it.
@@ -122,13 +112,12 @@ impl Transfers {
             self.all.insert(id, transfer);
             return id;
         }
-        let (Direction { moving, waiting }, needs_turn) =
-            (&mut self.directions[transfer.direction()], transfer.needs_turn());
+        let turns = &mut self.directions[transfer.direction()];
+        let waits_for = transfer.job.node.clone().filter(|_| transfer.needs_turn() && !turns.is_open_to(call));
         self.all.insert(id, transfer);
-        if needs_turn && !moving.contains_key(&call) && (moving.len() >= self.most_calls || !waiting.is_empty()) {
-            waiting.entry(call).or_insert((Reverse(priority), *terms, Vec::new())).2.push(id);
-        } else {
-            self.start(now, terms, id, out);
+        match waits_for {
+            Some(node) => turns.wait(terms, priority, id, &node),
+            None => self.start(now, terms, id, out),
         }
         id
     }
@@ -145,8 +134,8 @@ impl Transfers {
         }
         transfer.running = Some(running);
         transfer.keeps_turn = transfer.needs_turn() && transfer.in_intake.is_none();
-        if transfer.keeps_turn {
-            *self.directions[transfer.direction()].moving.entry(terms.id).or_default() += 1;
+        if let (true, Some(node)) = (transfer.keeps_turn, &transfer.job.node) {
+            self.directions[transfer.direction()].keep(terms.id, node);
         }
         let begin = &mut transfer.job.begin;
         begin.time_left_ms = terms.millis_left(now);
@@ -167,11 +156,7 @@ impl Transfers {
             self.start(now, &terms, id, out);
         }
         for direction in 0..2 {
-            while let Direction { moving, waiting } = &mut self.directions[direction]
-                && moving.len() < self.most_calls
-                && let Some((_, call)) = waiting.iter().map(|(call, (priority, ..))| (*priority, *call)).min()
-            {
-                let (_, terms, ids) = waiting.remove(&call).expect("just found");
+            while let Some((terms, ids)) = self.directions[direction].next() {
                 for id in ids {
                     if now - terms.began <= terms.timeout() * 2 / 3 {
                         self.start(now, &terms, id, out);
@@ -247,11 +232,12 @@ impl Transfers {
     fn remove(&mut self, now: Time, id: TransferId, finished: bool) -> Option<Transfer> {
         let mut transfer = self.all.remove(&id)?;
         transfer.leave_turn(&mut self.directions);
+        self.directions[transfer.direction()].stop_waiting(transfer.job.call, id);
         if let Some(place) = transfer.in_intake {
-            self.intake.remove(now, place);
             if finished {
-                self.intake.arrived(now, transfer.bytes());
+                self.intake.arrived(now, place, transfer.bytes());
             }
+            self.intake.remove(now, place);
         }
         if let (Some(node), Some(_)) = (&transfer.job.node, &transfer.running) {
             self.nodes.end(now, node, transfer.bytes(), finished);

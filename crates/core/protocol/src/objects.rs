@@ -46,6 +46,9 @@ pub enum Request {
     Waiting,
     /// Asks that stored blocks not be evicted for a time. Answered by [`Reply::Kept`]. Safe to send again, to any primary.
     Keep(Keep),
+    /// A node and this client don't accept each other's credentials, so its next [`Self::Unreachable`] says nothing of other
+    /// clients. Not answered.
+    ShutOut,
     /// What a request from a later release is read as. Answered by [`Reply::Unsupported`].
     #[wire(unknown)]
     Unknown(String),
@@ -75,6 +78,7 @@ impl Request {
             | Self::Reached(..)
             | Self::KeySpace(..)
             | Self::Waiting
+            | Self::ShutOut
             | Self::Unknown(_) => 1,
         }
     }

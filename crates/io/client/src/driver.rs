@@ -470,6 +470,9 @@ impl Driver {
             }
             Err(error) => {
                 tracing::debug!(%node, %error, "could not reach a node");
+                if let kvkeep_net::Error::Rejected(kvkeep_net::Rejection::Credential(_)) = error {
+                    self.on_session(session, |state| state.machine.shut_out_by(node));
+                }
                 false
             }
         };
@@ -533,7 +536,7 @@ impl State {
                 let planning = Arc::new(Planning::new(pending.buffers.iter().map(open).collect()));
                 deferred.to_plan.push((call, pending.planning.insert(planning).clone()));
             }
-            Effect::TryLocalCache(call, objects) => {
+            Effect::TryLocalCache(call, objects, time_left) => {
                 let Some(local) = self.local.clone() else { return };
                 let pending = self.calls.get_mut(&call).expect("the call is not done");
                 let parts = objects.into_iter().map(|(buffer, blocks)| {
@@ -545,7 +548,8 @@ impl State {
                 });
                 let parts = parts.collect();
                 let is_prefetch = pending.question == Question::Prefetched;
-                deferred.to_try_locally.push(LocalTry { local, call, parts, patience: pending.patience, is_prefetch });
+                let patience = time_left.map_or(pending.patience, |left| pending.patience.ending_in(left));
+                deferred.to_try_locally.push(LocalTry { local, call, parts, patience, is_prefetch });
             }
             Effect::LeaveLocalCache(call, buffers) => {
                 if let Some(pending) = self.calls.get(&call) {

@@ -209,11 +209,6 @@ impl World {
 
     pub fn call(&mut self, host: HostId, call: Call, timeout: Duration) {
         let began = self.oracle.moment();
-        self.continue_call(host, call, timeout, began);
-    }
-
-    /// Its answers may fit any moment since `began`.
-    fn continue_call(&mut self, host: HostId, call: Call, timeout: Duration, began: Moment) {
         let keys = match &call {
             Call::Exists { keys, .. }
             | Call::Identify { keys, .. }
@@ -293,7 +288,7 @@ impl World {
             match effect {
                 Effect::Send(connection, message) => self.send_up(connection, message),
                 Effect::Plan(call) => self.plan_put(host, call),
-                Effect::TryLocalCache(call, objects) => {
+                Effect::TryLocalCache(call, objects, _) => {
                     for (buffer, blocks) in objects {
                         let pending = self.clients.get_mut(&host).and_then(|it| it.calls.get_mut(&call));
                         pending.expect("it began").open_locally.extend(buffer..buffer + blocks.count());
@@ -348,7 +343,7 @@ impl World {
         let capacities = locations.iter().map(|location| location.size).collect();
         self.step(host, Duration::ZERO, move |world| {
             if world.stormy {
-                world.continue_call(host, Call::ReadPrefix { locations, capacities }, Duration::from_secs(1), began);
+                world.call(host, Call::ReadPrefix { locations, capacities }, Duration::from_secs(1));
             }
         });
     }
@@ -438,6 +433,9 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         }
         (Status::Hit, Call::Read { location, .. }) if whole != Some(location.object) => {
             oracle.violate(Promise::OwnBytes, format!("a location of {name:?} read as another object"));
+        }
+        (Status::Hit, Call::ReadPrefix { locations, .. }) if whole != Some(locations[index].object) => {
+            oracle.violate(Promise::OwnBytes, format!("a located block of {name:?} read as another object"));
         }
         (Status::Hit, Call::Read { ends_a_get: true, .. }) => {}
         (Status::Hit | Status::Exists, _) => oracle.check_hit(name, began, whole),

@@ -473,3 +473,49 @@ fn a_client_that_is_asked_to_try_a_disk_says_so_once_its_node_has_answered() {
     stage.collect();
     assert_eq!(Vec::from_iter(stage.sent.iter().map(|sent| &sent.request)), [&Request::Reached(1.into(), node(1))]);
 }
+
+#[test]
+fn slow_nodes_that_have_every_turn_hold_up_no_load_from_another() {
+    for slow in 1..=3 {
+        let mut stage = Stage::new();
+        (0..30).for_each(|number| _ = load(&mut stage, &[number % slow]));
+        let healthy = [(); 5].map(|()| load(&mut stage, &[9]));
+        assert_eq!(Vec::from_iter(stage.running[16..].iter().map(|job| job.call)), healthy[..4]);
+        (0..5).for_each(|_| _ = stage.end(16, Ok(())));
+        assert!(healthy.iter().all(|call| stage.answers(*call)[0].is_hit()));
+        assert_eq!(stage.running.len(), 16);
+    }
+}
+
+#[test]
+fn what_striped_loads_leave_at_a_slow_node_holds_up_no_block_on_another() {
+    let mut stage = Stage::new();
+    for _ in 0..40 {
+        let call = stage.get(&[MIB; 2], false);
+        stage.answer(Reply::Found(vec![hit(1, MIB, &[1]), hit(2, MIB, &[9])]));
+        let job = stage.end(stage.running.len() - 1, Ok(()));
+        assert_eq!((job.call, job.node), (call, Some(node(9))));
+    }
+}
+
+#[test]
+fn a_slow_node_that_has_every_turn_holds_up_no_save_to_another() {
+    let mut stage = Stage::new();
+    for to in [1; 20].into_iter().chain([9]) {
+        stage.put(&[MIB]);
+        stage.answer(Reply::Reserved(vec![granted(1, &[to])]));
+    }
+    assert_eq!(Vec::from_iter(stage.running[15..].iter().flat_map(|job| job.node.clone())), [node(1), node(9)]);
+}
+
+#[test]
+fn a_client_whose_credential_a_node_refuses_says_so_with_each_report() {
+    let mut stage = Stage::new();
+    load(&mut stage, &[1]);
+    stage.machine.shut_out_by(&node(1));
+    stage.machine.disconnected(stage.now, &node(1), false);
+    stage.wait_ms(1500);
+    let reports = stage.sent.iter().map(|sent| &sent.request).filter(|it| !matches!(it, Request::Lookup(_)));
+    let report = Request::Unreachable(vec![(1.into(), node(1))]);
+    assert_eq!(Vec::from_iter(reports), [&Request::ShutOut, &report, &Request::ShutOut, &report]);
+}

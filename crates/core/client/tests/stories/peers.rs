@@ -29,6 +29,11 @@ fn referred(stage: &mut Stage, peers: &[u32]) -> CallId {
     stage.sent.clear();
     let call = stage.get(&[MIB], false);
     stage.answer(Reply::Found(vec![hit(7, MIB, &[1])]));
+    refer_first_read(stage, peers);
+    call
+}
+
+fn refer_first_read(stage: &mut Stage, peers: &[u32]) {
     let job = stage.running.remove(0);
     assert!(job.begin.may_refer);
     let backlog = Backlog { micros: 20_000, own_micros: 1000 };
@@ -39,7 +44,6 @@ fn referred(stage: &mut Stage, peers: &[u32]) -> CallId {
         peers.iter().map(|&number| Holder { address: peer(number), rack: rack(number.into()) }).collect(),
     );
     stage.collect();
-    call
 }
 
 /// Whom the only read under way asks.
@@ -249,4 +253,36 @@ fn a_copy_in_the_readers_rack_is_read_unless_it_is_busier() {
     stage.collect();
     stage.end(0, Ok(()));
     assert_ne!(begin(&mut stage), node(NEAR));
+}
+
+/// Begins a load of so many blocks from node 1, each of which takes 10 ms to recompute.
+fn paced(stage: &mut Stage, blocks: usize) -> CallId {
+    stage.sent.clear();
+    let get = Call::Get { keys: keys(blocks), capacities: vec![MIB; blocks], prefix: true };
+    let recompute = Some(Recompute::at((100 * MIB).try_into().unwrap()));
+    let call = stage.machine.start_against(stage.now, get, Duration::from_secs(60), recompute).unwrap();
+    stage.collect();
+    stage.answer(Reply::Found((0..blocks as u128).map(|block| hit(7 + block, MIB, &[1])).collect()));
+    call
+}
+
+#[test]
+fn a_load_that_is_soon_due_is_not_referred_whatever_its_timeout() {
+    let mut stage = Stage::new();
+    paced(&mut stage, 1);
+    assert!(!stage.running[0].begin.may_refer);
+}
+
+#[test]
+fn a_peer_that_a_load_ran_out_at_is_passed_over_and_its_node_hears() {
+    let mut stage = Stage::new();
+    let call = paced(&mut stage, 30);
+    (0..20).for_each(|_| _ = stage.end(0, Ok(())));
+    stage.trickle_ms(99);
+    refer_first_read(&mut stage, &[1]);
+    stage.wait_ms(177);
+    assert_eq!(stage.answers(call).iter().filter(|answer| answer.is_hit()).count(), 20);
+    assert_eq!(Vec::from_iter(stage.told.iter().flat_map(|(_, news)| news.gone.clone())), [peer(1)]);
+    referred(&mut stage, &[1]);
+    assert_eq!(asked(&stage), node(1));
 }

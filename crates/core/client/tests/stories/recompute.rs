@@ -187,3 +187,48 @@ fn a_part_of_a_load_has_the_time_that_is_left_of_the_whole() {
     let call = load_as(&mut stage, part, 2, 2);
     assert_eq!(wait_out(&mut stage, call), (650, 0));
 }
+
+#[test]
+fn a_node_that_is_behind_with_a_whole_window_holds_up_no_load_from_another() {
+    for pass in [Stage::wait_ms, Stage::trickle_ms] {
+        let mut stage = Stage::new();
+        let fast = Some(Recompute::at((100 * MIB).try_into().unwrap()));
+        let begin = |stage: &mut Stage, blocks: usize, home| {
+            stage.sent.clear();
+            let get = Call::Get { keys: keys(blocks), capacities: vec![MIB; blocks], prefix: true };
+            let call = stage.machine.start_against(stage.now, get, Duration::from_secs(60), fast).unwrap();
+            stage.collect();
+            stage.answer(Reply::Found((0..blocks as u128).map(|block| hit(block, MIB, &[home])).collect()));
+            call
+        };
+        begin(&mut stage, 200, 1);
+        for _ in 0..8 {
+            pass(&mut stage, 100);
+            let call = begin(&mut stage, 1, 9);
+            assert_eq!(stage.end(stage.running.len() - 1, Ok(())).call, call);
+            assert!(stage.answers(call)[0].is_hit());
+        }
+    }
+}
+
+#[test]
+fn a_load_is_due_by_what_it_found_and_not_by_the_size_of_its_buffer() {
+    let mut stage = Stage::new();
+    let get = Call::Get { keys: keys(2), capacities: vec![64 * MIB; 2], prefix: false };
+    let call = stage.machine.start_against(stage.now, get, Duration::from_secs(60), Some(recompute())).unwrap();
+    stage.collect();
+    stage.answer(Reply::Found(vec![Found::Miss, hit(1, MIB, &[1])]));
+    assert_eq!(wait_out(&mut stage, call), (200, 0));
+}
+
+#[test]
+fn a_load_of_unknown_size_waits_for_its_lookup_only_while_it_could_catch_up() {
+    for locate in [Call::Locate { key: keys(1)[0] }, Call::LocatePrefix { keys: keys(3) }] {
+        let mut stage = Stage::new();
+        let call = stage.machine.start_against(stage.now, locate, Duration::from_secs(60), Some(recompute())).unwrap();
+        stage.wait_ms(499);
+        assert!(stage.result(call).is_none());
+        stage.wait_ms(1);
+        assert!(stage.result(call).is_some());
+    }
+}

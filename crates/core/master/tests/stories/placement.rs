@@ -314,6 +314,20 @@ fn an_empty_disk_that_two_tenants_cannot_reach_holds_back_no_eviction() {
 }
 
 #[test]
+fn tenants_that_are_shut_out_put_no_disk_in_doubt_and_cost_no_other_its_objects() {
+    let ((mut stage, stored), third) = (one_empty_disk_beside_full_ones(), ConnectionId(77));
+    stage.master.connected(third, Principal::Tenant(TenantId::of("third")));
+    for client in [RIVAL, third] {
+        [Request::ShutOut, disk_0_is_unreachable()].into_iter().for_each(|request| _ = stage.try_ask(client, request));
+    }
+    stage.pass_ms(100);
+    let put = stage.wanted(2000, 30 * SMALL);
+    assert_eq!(stage.reserve(RIVAL, &put), Reserved::Declined);
+    (200..230).for_each(|key| _ = stage.put(key));
+    assert_eq!((stage.hits(0..230), problems(&stage)), (stored + 30, Vec::new()));
+}
+
+#[test]
 fn an_empty_disk_whose_reports_were_withdrawn_holds_back_eviction_again() {
     let (mut stage, stored) = one_empty_disk_beside_full_ones();
     for report in [disk_0_is_unreachable(), Request::Unreachable(Vec::new())] {

@@ -25,6 +25,12 @@ impl Patience {
         Self { longest_wait: timeout / 8, began, looked_up: began, timeout }
     }
 
+    /// For a load that has only this long left, whatever its timeout.
+    pub fn ending_in(self, left: Duration) -> Self {
+        let timeout = self.timeout.min(self.began.elapsed() + left);
+        Self { longest_wait: Self::of_call(timeout).longest_wait, timeout, ..self }
+    }
+
     pub fn time_left(self) -> Duration {
         self.timeout.saturating_sub(self.began.elapsed())
     }

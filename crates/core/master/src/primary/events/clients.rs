@@ -60,6 +60,7 @@ impl Primary {
                 self.reads.push(cx, Read::Abort(tenant, objects));
             }
             Request::Slow(_) => {}
+            Request::ShutOut => self.placement.reachability.shut_out(cx.now, caller.connection),
             Request::Reached(disk, at) => self.placement.reachability.reached(cx.catalog, tenant, disk, &at),
             Request::Unsaved(blocks) => {
                 self.admission.fell_short(tenant);

@@ -7,7 +7,7 @@
 //! A drain moves nothing to such a disk until some client has reached it, so the primary asks others to try.
 //!
 //! One tenant's word costs no other its objects: until a second tenant agrees, the disk's free space still counts, and a
-//! put that can't use it evicts only its own tenant's objects.
+//! put that can't use it evicts only its own tenant's objects. A client whose credential is refused speaks only for itself.
 
 use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
@@ -30,6 +30,8 @@ pub(in crate::primary) struct Reachability {
     /// Each client's disks, sorted, and when its report lapses.
     reports: BTreeMap<ConnectionId, (Vec<NamespaceNumber>, Time)>,
     reported: BTreeMap<NamespaceNumber, Reported>,
+    /// The clients whose credentials some node refuses, and when that word lapses.
+    shut_out: BTreeMap<ConnectionId, Time>,
     last_asked: Option<ConnectionId>,
     next_asking: Time,
 }
@@ -62,7 +64,8 @@ impl Reachability {
         let mut disks: Vec<_> = tried.iter().filter_map(|(id, at)| usable_at(catalog, tenant, *id, at)).collect();
         disks.sort_unstable();
         let earlier = self.reports.remove(&client).unwrap_or_default().0;
-        for &disk in &disks {
+        let speaks_for_others = self.shut_out.remove(&client).is_none();
+        for &disk in disks.iter().filter(|_| speaks_for_others) {
             let reported = self.reported.entry(disk).or_default();
             reported.tenants.entry(tenant).or_default().until = now + REPORT_LIFETIME;
             reported.is_reached_by_some &= earlier.binary_search(&disk).is_ok();
@@ -70,8 +73,12 @@ impl Reachability {
         self.reports.insert(client, (disks, now + REPORT_LIFETIME));
     }
 
+    pub fn shut_out(&mut self, now: Time, client: ConnectionId) {
+        self.shut_out.insert(client, now + REPORT_LIFETIME);
+    }
+
     pub fn excludes(&self, now: Time, client: ConnectionId, tenant: TenantId, disk: NamespaceNumber) -> bool {
-        let Some(reported) = self.reported.get(&disk) else { return false };
+        let Some(reported) = self.reported.get(&disk) else { return self.is_reported_by(client, disk) };
         let trial =
             reported.tenants.get(&tenant).and_then(|doubt| doubt.trial).filter(|_| now >= reported.proven_until);
         self.is_reported_by(client, disk) || trial.is_some_and(|(trier, until)| trier != client && now < until)
@@ -153,13 +160,13 @@ impl Reachability {
 
     /// The disk has been mounted again, perhaps at another address, or forgotten.
     pub fn forget(&mut self, disk: NamespaceNumber) {
-        if self.reported.remove(&disk).is_some() {
-            self.reports.values_mut().for_each(|(disks, _)| disks.retain(|&other| other != disk));
-        }
+        self.reported.remove(&disk);
+        self.reports.values_mut().for_each(|(disks, _)| disks.retain(|&other| other != disk));
     }
 
     pub(super) fn review(&mut self, now: Time) {
         self.reports.retain(|_, &mut (_, until)| now < until);
+        self.shut_out.retain(|_, &mut until| now < until);
         self.reported.retain(|_, reported| {
             reported.tenants.retain(|_, doubt| now < doubt.until);
             !reported.tenants.is_empty()

@@ -1,0 +1,133 @@
+//! Which calls may move large bodies in one direction.
+//!
+//! No node can see the client's own link, which many calls at once would share until none finished. So only a few calls have
+//! a **turn** at a time, and the others wait.
+//!
+//! A slow node would soon hold every turn, since its calls stay while the others leave. So the calls that are left with only
+//! one node count up to that node's **share**, against a call that has something to move elsewhere.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use kvkeep_protocol::{Address, data::TransferId};
+
+use crate::{CallId, timing::Terms};
+
+/// One node's share is one part in this many of the turns.
+const NODE_PART: usize = 4;
+
+/// A waiting call's place: its first transfer's priority, and then its age.
+type Place = (Reverse<u8>, CallId);
+
+pub(crate) struct Turns {
+    most: usize,
+    /// The calls that have a turn, with how many of their transfers keep it at each node.
+    moving: BTreeMap<CallId, Counts>,
+    /// How many of those calls are left with only this node.
+    left_with: Counts,
+    waiting: BTreeMap<CallId, Waiting>,
+    /// The waiting calls that have something for each node.
+    queues: BTreeMap<Address, BTreeSet<Place>>,
+}
+
+struct Waiting {
+    place: Place,
+    terms: Terms,
+    transfers: BTreeSet<TransferId>,
+    nodes: BTreeSet<Address>,
+}
+
+#[derive(Default)]
+struct Counts(BTreeMap<Address, usize>);
+
+impl Counts {
+    fn add(&mut self, node: &Address) {
+        *self.0.entry(node.clone()).or_default() += 1;
+    }
+
+    fn subtract(&mut self, node: &Address) {
+        let count = self.0.get_mut(node).expect("it was added");
+        *count -= 1;
+        if *count == 0 {
+            self.0.remove(node);
+        }
+    }
+
+    fn only_node(&self) -> Option<&Address> {
+        self.0.keys().next().filter(|_| self.0.len() == 1)
+    }
+}
+
+impl Turns {
+    pub fn new(most: usize) -> Self {
+        let (moving, left_with, waiting, queues) = Default::default();
+        Self { most, moving, left_with, waiting, queues }
+    }
+
+    /// Whether a transfer of this call may start without passing a call that waits.
+    pub fn is_open_to(&self, call: CallId) -> bool {
+        self.moving.contains_key(&call) || self.moving.len() < self.most && self.waiting.is_empty()
+    }
+
+    pub fn wait(&mut self, terms: &Terms, priority: u8, id: TransferId, node: &Address) {
+        let (transfers, nodes) = Default::default();
+        let new = Waiting { place: (Reverse(priority), terms.id), terms: *terms, transfers, nodes };
+        let call = self.waiting.entry(terms.id).or_insert(new);
+        call.transfers.insert(id);
+        if call.nodes.insert(node.clone()) {
+            self.queues.entry(node.clone()).or_default().insert(call.place);
+        }
+    }
+
+    /// A transfer has ended before it started.
+    pub fn stop_waiting(&mut self, call: CallId, id: TransferId) {
+        if self.waiting.get_mut(&call).is_some_and(|call| call.transfers.remove(&id) && call.transfers.is_empty()) {
+            self.take_waiting(call);
+        }
+    }
+
+    /// A call whose transfers may all start now.
+    pub fn next(&mut self) -> Option<(Terms, BTreeSet<TransferId>)> {
+        self.waiting.first_key_value()?;
+        let share = self.most.div_ceil(NODE_PART);
+        let past_shares: usize = self.left_with.0.values().map(|calls| calls.saturating_sub(share)).sum();
+        if self.moving.len() - past_shares >= self.most {
+            return None;
+        }
+        let has_room = |node| self.moving.len() < self.most || self.left_with.0.get(node).is_none_or(|it| *it < share);
+        let firsts = self.queues.iter().filter(|(node, _)| has_room(*node)).filter_map(|(_, queue)| queue.first());
+        let &(_, call) = firsts.min()?;
+        Some(self.take_waiting(call))
+    }
+
+    fn take_waiting(&mut self, call: CallId) -> (Terms, BTreeSet<TransferId>) {
+        let Waiting { place, terms, transfers, nodes } = self.waiting.remove(&call).expect("it waits");
+        for node in nodes {
+            if self.queues.get_mut(&node).is_some_and(|queue| queue.remove(&place) && queue.is_empty()) {
+                self.queues.remove(&node);
+            }
+        }
+        (terms, transfers)
+    }
+
+    /// A transfer has started, and keeps its call's turn.
+    pub fn keep(&mut self, call: CallId, node: &Address) {
+        self.change(call, |nodes| nodes.add(node));
+    }
+
+    pub fn leave(&mut self, call: CallId, node: &Address) {
+        self.change(call, |nodes| nodes.subtract(node));
+    }
+
+    fn change(&mut self, call: CallId, change: impl FnOnce(&mut Counts)) {
+        let nodes = self.moving.entry(call).or_default();
+        nodes.only_node().into_iter().for_each(|node| self.left_with.subtract(node));
+        change(nodes);
+        nodes.only_node().into_iter().for_each(|node| self.left_with.add(node));
+        if nodes.0.is_empty() {
+            self.moving.remove(&call);
+        }
+    }
+}
