@@ -37,6 +37,8 @@ pub enum Change {
     Pin(Name),
     /// A copy of this key has become absent, or is back.
     AbsenceSet(Name),
+    /// A copy of this object has been called a spare, or is to be one no longer.
+    Spare(Name),
     /// A `Save`, `AddCopy` or `MoveCopy` has been decided.
     Stored(Verdict),
     Barrier(u64),
@@ -214,6 +216,7 @@ impl Catalog {
         self.relink_pins(name.tenant, &run_blocks);
         if self.has_extra_copies(&record) {
             self.count_extra(&record);
+            self.review_spares(name, &record);
         }
         self.evicted = self.evicted.saturating_add(if cause == Cause::Evicted {
             record.blocks().saturating_sub(dead_blocks)

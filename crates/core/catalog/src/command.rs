@@ -14,9 +14,11 @@ use crate::{
     run_name,
 };
 
-/// The version of log entries and of the snapshot's contents. Releases have written 1, 2, 3, 7, 8 and 9, and that of 7 marks
-/// most of its entries as 6.
-pub const FORMAT_VERSION: u8 = 10;
+/// The newest version of a snapshot's contents. Releases have written 1, 2, 3 and 7 to 10, and that of 7 marks
+/// most of its log entries as 6.
+pub const FORMAT_VERSION: u8 = 11;
+/// That of snapshots at the first level, and of log entries at any. A later level's commands are told apart by their tags.
+pub const FIRST_LEVEL_VERSION: u8 = 10;
 
 /// A key, with the tenant that it was asked for by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -283,7 +285,7 @@ pub(crate) fn total_length(extents: &[Extent]) -> u64 {
 
 fn append(command: &impl BorshSerialize, entry: &mut Vec<u8>) {
     if entry.is_empty() {
-        entry.push(FORMAT_VERSION);
+        entry.push(FIRST_LEVEL_VERSION);
     }
     command.serialize(entry).expect("writing to memory cannot fail");
 }

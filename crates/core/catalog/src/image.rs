@@ -29,6 +29,7 @@ use crate::{
     pins::Shards,
     run_in_turn,
     section::{self, SECTION_PAGES},
+    spares::Spares,
     tables::TablePages,
 };
 
@@ -102,6 +103,7 @@ pub struct Image {
     former_tenants: FormerTenants,
     levels: Levels,
     keep_time_s: u32,
+    spares: Spares,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
     pub(crate) runs: TablePages,
@@ -168,7 +170,8 @@ impl Image {
         (&self.header.history.signing, &self.header.history.forgiven).serialize(out)?;
         Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)?;
         self.levels.write(out)?;
-        self.keep_time_s.serialize(out)
+        self.keep_time_s.serialize(out)?;
+        if self.levels.snapshot_version() >= Spares::VERSION { self.spares.serialize(out) } else { Ok(()) }
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -232,6 +235,7 @@ impl Catalog {
             former_tenants: self.former_tenants.clone(),
             levels: self.levels.clone(),
             keep_time_s: self.pins.keep_time_s,
+            spares: self.spares.clone(),
             pins: self.pins.shards.clone(),
             namespaces,
             runs: TablePages::default(),

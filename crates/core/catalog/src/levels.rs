@@ -11,7 +11,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Change, FORMAT_VERSION, Mounted, legacy::read_if};
+use crate::{Catalog, Change, FIRST_LEVEL_VERSION, FORMAT_VERSION, Mounted, legacy::read_if};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Levels {
@@ -26,6 +26,9 @@ pub(crate) struct Levels {
 impl Levels {
     /// The newest that every release of this level reads.
     pub fn snapshot_version(&self) -> u8 {
+        if self.cluster < Level::SPARES {
+            return FIRST_LEVEL_VERSION;
+        }
         FORMAT_VERSION + u8::from(cfg!(feature = "next-release") && self.cluster == Level::SUPPORTED)
     }
 

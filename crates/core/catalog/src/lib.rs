@@ -33,6 +33,7 @@ mod rows;
 mod runs;
 mod section;
 mod signing;
+mod spares;
 mod stretches;
 mod tables;
 mod taken;
@@ -89,6 +90,7 @@ use crate::{
     paged::Paged,
     pages::{PageList, Pages},
     runs::Runs,
+    spares::Spares,
 };
 
 /// Tenants that the log knows at one time. Records name theirs in 16 bits.
@@ -227,6 +229,7 @@ pub struct Catalog {
     records: u64,
     objects: u64,
     extra: Extra,
+    spares: Spares,
     holdings: Holdings,
     evicted: u64,
     pins: Pins,
@@ -260,6 +263,7 @@ impl Catalog {
             records: 0,
             objects: 0,
             extra: Extra::default(),
+            spares: Spares::default(),
             holdings: Holdings::default(),
             evicted: 0,
             pins: Pins::new(hash_seed),

@@ -36,6 +36,7 @@ use crate::{
     rows::PAGE_RECORDS,
     runs::StoredRuns,
     section::{Row, Section},
+    spares::Spares,
 };
 
 /// Enough to keep several threads busy, and few enough that the same 50 MB of buffers are used over and over.
@@ -88,6 +89,7 @@ pub(crate) struct Preamble {
     pub old_pins: OldPins,
     pub former_tenants: FormerTenants,
     pub keep_time_s: u32,
+    pub spares: Spares,
     pub pins: StoredPins,
 }
 
@@ -155,6 +157,7 @@ impl Preamble {
         let labels = legacy::read_if(version >= 9, input)?;
         let levels = Levels::read(input, version)?;
         let keep_time_s = legacy::read_if(version >= 10, input)?;
+        let spares = legacy::read_if(version >= Spares::VERSION, input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
         Ok(Self {
@@ -170,6 +173,7 @@ impl Preamble {
             labels,
             levels,
             keep_time_s,
+            spares,
             old_pins,
             former_tenants,
             pins,
@@ -183,6 +187,7 @@ impl Preamble {
             position: header.position,
             history: header.history,
             levels: self.levels,
+            spares: self.spares,
             last_mount: header.last_mount,
             objects: header.objects,
             clock_unix_s: additions.clock_unix_s,

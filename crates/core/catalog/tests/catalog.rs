@@ -540,7 +540,7 @@ fn every_field_of_every_record_survives_a_snapshot_of_many_sections() {
 fn every_entry_is_of_the_present_version() {
     let mut entry = Vec::new();
     Command::Term(TermCommand::Barrier(0)).append_to(&mut entry);
-    assert_eq!((entry[0], Command::decode_entry(&entry).unwrap().len()), (FORMAT_VERSION, 1));
+    assert_eq!((entry[0], Command::decode_entry(&entry).unwrap().len()), (FIRST_LEVEL_VERSION, 1));
 }
 
 #[test]
@@ -651,4 +651,43 @@ fn generations_that_leave_and_return_are_kept_by_snapshots_and_increments() {
         }
         assert_eq!(contents(&catalog), at_first);
     }
+}
+
+#[test]
+fn spares_are_logged_only_from_their_level_on_and_end_with_their_object_s_extra_copies() {
+    let (object, release) = (save(1, &[5]), Release::current());
+    let mut commands = vec![Command::Object(ObjectCommand::Save(object.clone()))];
+    let (name, object, place) = (name(1), object.identity.object, &object.places[0]);
+    for number in 1..=3 {
+        let (namespace, instance, release) = (u128::from(number).into(), 1.into(), release.clone());
+        if let (Command::Disk(DiskCommand::Mount { disk, .. }), 2..) = (mount(1, None), number) {
+            let mount = MountGeneration(number);
+            commands.extend([
+                Command::Disk(DiskCommand::Mount { namespace, instance, replaces: None, disk, owner: None }),
+                Command::Disk(DiskCommand::Reported { namespace, mount }),
+                Command::Object(ObjectCommand::AddCopy {
+                    name,
+                    object,
+                    place: Allocation { namespace, mount, ..place.clone() },
+                }),
+            ]);
+        }
+        commands.push(Command::Disk(DiskCommand::SetRelease { namespace, instance, release }));
+    }
+    let mut then = |more: &[Command]| {
+        commands.extend_from_slice(more);
+        let bytes = snapshot(&after(commands.clone()));
+        let (catalog, _) = Catalog::read(&mut &bytes[..], 1, run_in_turn).unwrap();
+        (bytes[0], Vec::from_iter(catalog.spares().map(|(_, disk)| disk)))
+    };
+    let mark = |disk: u128| Command::Object(ObjectCommand::SetSpare { name, object, namespace: disk.into(), on: true });
+    let copies = vec![CopyName { name, copy: mount::CopyId { generation: place.generation, object } }];
+    let evict = |disk: u128| {
+        Command::Object(ObjectCommand::Drop { namespace: disk.into(), cause: Cause::Evicted, copies: copies.clone() })
+    };
+    assert_eq!(then(&[mark(2)]), (10, vec![]));
+    let raise = Command::Term(TermCommand::RaiseLevel { to: Level::SPARES, skip_dormant: false });
+    assert_eq!(then(&[raise, mark(2), mark(3), mark(4)]), (11, vec![2.into(), 3.into()]));
+    assert_eq!(then(&[evict(2)]), (11, vec![3.into()]));
+    assert_eq!(then(&[evict(1), mark(3)]), (11, vec![]));
 }

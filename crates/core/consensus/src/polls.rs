@@ -51,6 +51,10 @@ impl LogEnd {
         PollReply { round, cluster: self.members.cluster, last: self.last }
     }
 
+    pub fn index(&self) -> crate::LogIndex {
+        self.last.index
+    }
+
     pub fn primary(&self) -> Option<&Address> {
         self.primary.as_ref()
     }

@@ -1,5 +1,5 @@
 //! What the primary tells the standbys beside the log, so that they answer lookups as it would: which disks are open or
-//! silent, and which keys have a put under way. It also tells which copies are spares, for whichever of them leads next.
+//! silent, and which keys have a put under way. At the first level it also tells which copies are spares, for whichever of them leads next.
 //!
 //! A briefing may be lost or late. That can only hide a record for a moment, since a standby takes a mount for
 //! quarantined until it hears otherwise, and only the log can end a mount or an epoch. A standby that lags gets none,

@@ -93,10 +93,11 @@ impl Master {
         self.out.answer(caller, AdminReply::Refused(why));
     }
 
-    /// A new cluster begins at the newest level that all its masters support.
+    /// A new cluster begins at the newest level that the masters which can be heard support. So the order in which they
+    /// start does not decide it.
     pub(crate) fn founding_level(&self) -> Option<TermCommand> {
         let is_new = self.catalog().epoch() == Epoch(0) && self.consensus.forced_recoveries() == 0;
-        let to = self.masters_releases().map(|master| Some(master.release?.level)).min()??;
+        let to = self.masters_releases().filter_map(|master| Some(master.release?.level)).min()?;
         (is_new && to > self.catalog().level()).then_some(TermCommand::RaiseLevel { to, skip_dormant: false })
     }
 

@@ -29,6 +29,8 @@ pub enum Guard {
     BuiltOnStays,
     /// Broken: the record limit seeks victims only in a tenant that is over its share, though it has pinned them all.
     SearchWidens,
+    /// Broken: a copy is dropped as surplus for one whose disk is silent.
+    SurvivorsAreHeard,
     /// Broken: an object's copies go to different hosts, in any racks.
     CopiesInOtherRacks,
     /// Broken: a save that names another chain goes to any rack.

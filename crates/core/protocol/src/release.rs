@@ -27,8 +27,10 @@ pub const VERSION: &str = if cfg!(feature = "next-release") {
 pub struct Level(pub u32);
 
 impl Level {
+    /// The log says which copies are spares.
+    pub const SPARES: Self = Self(2);
     /// The newest that this build can follow.
-    pub const SUPPORTED: Self = Self(1 + cfg!(feature = "next-release") as u32);
+    pub const SUPPORTED: Self = Self(Self::SPARES.0 + cfg!(feature = "next-release") as u32);
 }
 
 /// Of a log that has never been raised.

@@ -94,7 +94,7 @@ impl World {
         }
     }
 
-    fn set_quota(&mut self, client: HostId, bytes: u64) {
+    pub fn set_quota(&mut self, client: HostId, bytes: u64) {
         self.ask_primary(AdminRequest::SetQuota { tenant: self.tenant_of(client), bytes: Some(bytes) });
         self.run_for(SETTLED);
     }

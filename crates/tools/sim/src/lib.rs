@@ -13,6 +13,7 @@ mod core_thread;
 mod dialler;
 mod false_marks;
 mod faults;
+mod hot_spares;
 mod links;
 mod local_cache;
 mod lookups;
@@ -43,6 +44,7 @@ use kvkeep_protocol::probe::{self, Guard};
 pub use bursts::{Calls, Goodput, Loss, Spell, run_spells};
 pub use conversations::{Shortage, run_conversations};
 pub use faults::Fault;
+pub use hot_spares::run_hot_spares;
 pub use oracle::{Promise, Violation};
 pub use plan::Plan;
 

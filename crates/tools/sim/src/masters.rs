@@ -191,6 +191,7 @@ impl World {
         };
         if master.announced().leads.is_some() {
             self.oracle.find_history_again(master);
+            self.oracle.primary_flushed(master, self.hosts.iter().any(|it| !it.up));
             self.check_founding(host);
         }
         self.masters.entry(host).or_default().served.extend(cluster);

@@ -16,6 +16,7 @@ mod pins;
 mod privacy;
 mod racks;
 mod split;
+mod surplus;
 mod upkeep;
 
 use std::{
@@ -171,6 +172,7 @@ pub struct Oracle {
     heirs: heirs::Heirs,
     sealed: privacy::Sealed,
     split: split::Split,
+    surplus: surplus::Surplus,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -199,6 +201,7 @@ impl Oracle {
             heirs: Default::default(),
             sealed: Default::default(),
             split: Default::default(),
+            surplus: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
@@ -372,7 +375,15 @@ impl Oracle {
             let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
             let pinned =
                 Vec::from_iter(self.tenures.keys().map(|&name| catalog.pins().get(catalog.object_name(name)).copied()));
-            (extents, disks, pinned, catalog.tenants().to_vec(), catalog.objects())
+            (
+                extents,
+                disks,
+                pinned,
+                catalog.tenants().to_vec(),
+                catalog.objects(),
+                catalog.level(),
+                Vec::from_iter(catalog.spares()),
+            )
         };
         let is_same = contents(catalog) == contents(&self.catalog);
         self.require(is_same, Promise::OneHistory, || format!("a loaded catalog differs at {:?}", catalog.mark()));
@@ -403,6 +414,7 @@ impl Oracle {
             let mut changes = Vec::new();
             self.before(&command);
             self.note_heirs(index, &command);
+            self.note_spares(&command);
             self.catalog.apply(index, &command, &mut changes);
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
@@ -579,14 +591,7 @@ impl Oracle {
                 self.may_be_gone((namespace, copy))
                     || was_dead && self.written[&(namespace, copy)] < self.disks[&namespace].swapped
             }
-            // A spare may go for the copy that the put placed.
-            Cause::MovedTo(disk)
-                if self.put_on.contains(&(copy.object, disk)) && self.was_put_only_on_lent_disks(copy.object) =>
-            {
-                !last && (self.is_lent(namespace) || !gone.record.is_pinned())
-            }
-            // A lent disk leaves with its worker, so it never stands in for a node.
-            Cause::Surplus | Cause::MovedTo(_) => !last && (self.is_lent(namespace) || self.is_on_a_node(copy.object)),
+            Cause::Surplus | Cause::MovedTo(_) => !last && self.was_surplus(gone, namespace),
             Cause::SurplusV1 | Cause::SurplusV3 => !last,
             Cause::Corrupt => false,
         };
@@ -598,14 +603,6 @@ impl Oracle {
     fn is_lent(&self, namespace: NamespaceId) -> bool {
         let number = self.catalog.namespace_number(namespace);
         number.is_some_and(|number| self.catalog.namespace(number).mounted.owner.is_some())
-    }
-
-    fn was_put_only_on_lent_disks(&self, object: ObjectId) -> bool {
-        self.copies[&object].keys().all(|&(disk, _)| self.is_lent(disk) || !self.put_on.contains(&(object, disk)))
-    }
-
-    fn is_on_a_node(&self, object: ObjectId) -> bool {
-        self.copies[&object].iter().any(|(&(namespace, _), &kept)| kept && !self.is_lent(namespace))
     }
 
     /// The objects that the key has held since a call began.

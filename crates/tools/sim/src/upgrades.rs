@@ -24,7 +24,8 @@ pub struct Rollout {
 
 impl World {
     pub fn release_of(&self, host: HostId) -> Release {
-        Release { level: self.rollout.installed.get(&host).copied().unwrap_or_default(), ..Release::current() }
+        let at_first = if self.plan.upgrades { Level::default() } else { Level::SUPPORTED };
+        Release { level: self.rollout.installed.get(&host).copied().unwrap_or(at_first), ..Release::current() }
     }
 
     pub fn roll_out(&mut self) {

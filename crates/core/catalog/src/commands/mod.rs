@@ -1,7 +1,7 @@
 //! The log's commands by topic, each with its effect on the catalog.
 //!
 //! New state also needs a place in a snapshot, in `image.rs`, `section.rs` and `load.rs`. A change to records must
-//! reach `increment.rs` too. Either takes a new `FORMAT_VERSION`.
+//! reach `increment.rs` too. Either takes a new `FORMAT_VERSION`, and like a new command waits for a new level.
 
 mod clock;
 mod disks;

@@ -39,10 +39,17 @@ pub enum ObjectCommand {
         object: ObjectId,
         place: Allocation,
     } = 33,
+    /// Says whether an extra copy is a spare. Since [`Level::SPARES`](kvkeep_protocol::Level::SPARES).
+    SetSpare {
+        name: Name,
+        object: ObjectId,
+        namespace: NamespaceId,
+        on: bool,
+    } = 64,
 }
 
 impl ObjectCommand {
-    pub(crate) const TAGS: &[u8] = &[6, 7, 8, 9, 33];
+    pub(crate) const TAGS: &[u8] = &[6, 7, 8, 9, 33, 64];
 }
 
 impl Catalog {
@@ -58,6 +65,9 @@ impl Catalog {
                 let is_move = matches!(command, ObjectCommand::MoveCopy { .. });
                 let accepted = self.add_copy(name, object, place, is_move, changes).is_some();
                 changes.push(Change::Stored(Verdict { name, object, accepted }));
+            }
+            ObjectCommand::SetSpare { name, object, namespace, on } => {
+                changes.extend(self.set_spare(name, object, namespace, on))
             }
             ObjectCommand::Remove { name, object } => self.end_block(name, object, changes),
             ObjectCommand::Drop { namespace, cause, ref copies } => {

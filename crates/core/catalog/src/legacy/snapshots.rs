@@ -49,6 +49,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
         labels,
         levels,
         keep_time_s: 0,
+        spares: Default::default(),
         old_pins,
         former_tenants,
         pins,

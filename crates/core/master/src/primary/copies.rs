@@ -25,7 +25,7 @@ use kvkeep_catalog::{
 };
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
-    ConnectionId, Time,
+    ConnectionId, Level, Time,
     admin::Problem,
     limits::MAX_COPIES,
     mount::{CopyId, NodeOrder},
@@ -406,7 +406,7 @@ impl Copies {
     fn copy_head(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), NotAdmitted> {
         let found = Found::of(cx.catalog, parts.namespaces, name);
         if found.racks(cx.catalog) > 1 {
-            found.lasting.iter().for_each(|&home| parts.evictions.keep_spare(name, home));
+            found.lasting.iter().for_each(|&home| parts.evictions.keep_spare(cx, name, home));
             return Ok(());
         }
         let can_be_copied = cx.catalog.live_holder(name).is_some_and(|record| record.copies_asked() == 1)
@@ -500,10 +500,16 @@ impl Copies {
         let replaced = ordered.room.replaces(cx.catalog, parts.evictions, name);
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
-        cx.out.propose(&match self.moved_keys.contains(&name) {
-            true => Command::Object(ObjectCommand::MoveCopy { name, object: copy.object, place }),
-            false => Command::Object(ObjectCommand::AddCopy { name, object: copy.object, place }),
-        });
+        let (object, namespace, entry) = (copy.object, place.namespace, cx.out.open_entry());
+        let made = match self.moved_keys.contains(&name) {
+            true => ObjectCommand::MoveCopy { name, object, place },
+            false => ObjectCommand::AddCopy { name, object, place },
+        };
+        Command::Object(made).append_to(entry);
+        // In the same entry, so that no failover parts them.
+        if self.spares.contains_key(&name) && cx.catalog.level() >= Level::SPARES {
+            Command::Object(ObjectCommand::SetSpare { name, object, namespace, on: true }).append_to(entry);
+        }
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
         if let Some(slot) = replaced {
             propose_drop(cx, slot, Cause::MovedTo(cx.catalog.namespace(home).mounted.id));

@@ -1,7 +1,7 @@
 //! A head that many prompts share gets a copy in a second rack.
 //!
 //! The prompts that go on from it lie in every rack, and would otherwise all be lost with the head's. The copy is one more than
-//! was asked for, so it counts toward no quota. Nothing marks it: a copy in a second rack is never surplus, under this primary or the
+//! was asked for, so it counts toward no quota. A copy in a second rack that is no spare is never surplus, under this primary or the
 //! next, and goes when the eviction policy takes it.
 
 use std::{

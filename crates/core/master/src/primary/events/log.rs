@@ -38,6 +38,7 @@ impl Primary {
             }
             Change::Removed(ref removal) => self.removed(cx, removal),
             Change::AbsenceSet(name) => self.copies.check(name),
+            Change::Spare(name) => self.evictions.list_logged_spares(cx.catalog, name),
             Change::Stored(ref verdict) => self.stored(cx, verdict),
             Change::Barrier(token) => self.passed(cx, token),
             Change::Pin(name) => {
@@ -54,6 +55,7 @@ impl Primary {
 
     fn level_raised(&self, cx: &mut Context) {
         tracing::info!("the cluster is now at {}", cx.catalog.level());
+        self.evictions.log_spares(cx);
         for (link, disk) in self.namespaces.iter().filter_map(|(_, it)| Some((it.link?, it.id))) {
             cx.out.order(link, disk, NodeOrder::Level(cx.catalog.level()));
         }

@@ -64,10 +64,6 @@ impl Primary {
 
     /// Does once for a whole batch of events what would be wasteful for each.
     pub fn flush(&mut self, cx: &mut Context) {
-        if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
-            self.witnesses.disks_changed();
-            self.copies.audit_soon();
-        }
         self.pins.take_over(cx, &mut self.reservations);
         self.roll_call.note_mounts(cx, &self.namespaces);
         if !self.closed.is_empty() {
@@ -77,6 +73,11 @@ impl Primary {
             self.reads.withdraw(&closed);
             self.placement.parked.end(cx, |asked| closed.contains(&asked.caller.connection));
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
+        }
+        if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
+            self.witnesses.disks_changed();
+            self.evictions.disks_changed(cx.catalog, &self.namespaces);
+            self.copies.audit_soon();
         }
         self.mounts.review_contenders(cx, &mut self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);

@@ -308,7 +308,7 @@ impl Evictions {
             }));
         }
         self.unproposed.clear();
-        self.surplus.end_batch(cx, namespaces);
+        self.end_batch_of_surplus(cx);
     }
 
     pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces) {

@@ -101,3 +101,17 @@ fn a_nodes_spare_is_not_dropped_for_a_lender_that_has_just_left() {
     (100..190).for_each(|key| _ = stage.put(key));
     assert_eq!(stage.hits(0..190) as u64 + evicted(&stage), 110);
 }
+
+#[test]
+fn a_spare_is_not_dropped_for_a_node_that_has_just_stopped() {
+    let mut stage = Stage::with_nodes(1);
+    crate::witnesses::add_witness(&mut stage);
+    (0..20).for_each(|key| _ = stage.put(key));
+    stage.add_disk(1.into(), 100 * 4096, 1000);
+    read_hard(&mut stage, 0..20);
+    assert_eq!(with_copies(&mut stage, 0..20, 2), 20);
+    stop(&mut stage, 0);
+    stage.pass_ms(1500);
+    (100..190).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.hits(0..190) as u64 + evicted(&stage), 110);
+}

@@ -6,7 +6,16 @@ use super::*;
 
 #[test]
 fn spares_are_still_the_first_to_go_after_a_handover() {
-    let mut group = Group::around(Stage::with_nodes(1));
+    hand_over_with_spares(Stage::with_nodes(1));
+}
+
+#[test]
+fn spares_are_known_after_a_handover_at_the_first_level_too() {
+    hand_over_with_spares(Stage::new(1, |config| config.release.level = Default::default()));
+}
+
+fn hand_over_with_spares(stage: Stage) {
+    let mut group = Group::around(stage);
     for key in 0..20 {
         let put = group.stage.wanted(key, SMALL);
         let Reserved::Granted(grants) = group.stage.reserve(CLIENT, &put) else { panic!() };

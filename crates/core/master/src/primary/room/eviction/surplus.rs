@@ -1,6 +1,8 @@
 //! Dropping copies that their objects can do without. Spares go this way before anything is evicted.
 //!
 //! The state machine checks each drop again, and may void it. Until it has decided, the copy is a victim like any other.
+//!
+//! The log says which copies are spares. Until an upgrade to [`Level::SPARES`] is finished, briefings tell the standbys instead.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,9 +10,12 @@ use std::{
     ops::Bound,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Removal, Slot};
+use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Record, Removal, Slot};
 use kvkeep_namespace::{Namespaces, Visibility};
-use kvkeep_protocol::{KeyDigest, TenantId, probe};
+use kvkeep_protocol::{
+    KeyDigest, Level, TenantId,
+    probe::{self, Guard},
+};
 use kvkeep_space::spare_share;
 
 use super::{Amount, Evictions};
@@ -31,11 +36,13 @@ pub(super) struct Surplus {
     /// With their footprints.
     spares_by_disk: BTreeMap<(NamespaceNumber, Name), u64>,
     spare_bytes: BTreeMap<NamespaceNumber, u64>,
+    /// The objects whose spares could not go. Those are tried again once the disks have changed.
+    in_need: BTreeSet<Name>,
     /// The objects whose spares the standbys have yet to hear of.
     changed: BTreeSet<Name>,
     last_retold: Option<(Name, NamespaceNumber)>,
-    /// The disks that lookups leave out, as of this version of the namespaces. The log takes them for in service until their leases end.
-    hidden: (u64, BTreeSet<NamespaceNumber>),
+    /// The disks that lookups leave out. The log takes them for in service until their leases end.
+    hidden: BTreeSet<NamespaceNumber>,
     unbarred: Vec<(NamespaceNumber, CopyName)>,
     in_log: Barriers<Vec<(NamespaceNumber, CopyName)>>,
 }
@@ -82,15 +89,12 @@ impl Surplus {
             }
         }
     }
+}
 
-    pub(super) fn end_batch(&mut self, cx: &mut Context, namespaces: &Namespaces) {
-        if self.hidden.0 != namespaces.version() {
-            let hidden = namespaces.iter().filter(|(_, it)| matches!(it.visibility(), Visibility::Hidden));
-            self.hidden = (namespaces.version(), hidden.map(|(number, _)| number).collect());
-        }
-        if !self.unbarred.is_empty() {
-            self.in_log.push(cx, mem::take(&mut self.unbarred));
-        }
+fn propose_spare(cx: &mut Context, name: Name, home: NamespaceNumber, on: bool) {
+    if let Some(&Record { object, .. }) = cx.catalog.holder(name) {
+        let namespace = cx.catalog.namespace(home).mounted.id;
+        cx.out.propose(&Command::Object(ObjectCommand::SetSpare { name, object, namespace, on }));
     }
 }
 
@@ -99,9 +103,25 @@ pub(in crate::primary) fn count_hosts(catalog: &Catalog, disks: impl Iterator<It
 }
 
 impl Evictions {
+    pub fn disks_changed(&mut self, catalog: &Catalog, namespaces: &Namespaces) {
+        let hidden = namespaces.iter().filter(|(_, it)| matches!(it.visibility(), Visibility::Hidden));
+        self.surplus.hidden = hidden.map(|(number, _)| number).collect();
+        mem::take(&mut self.surplus.in_need).into_iter().for_each(|name| self.list_logged_spares(catalog, name));
+    }
+
+    pub(super) fn end_batch_of_surplus(&mut self, cx: &mut Context) {
+        if !self.surplus.unbarred.is_empty() {
+            self.surplus.in_log.push(cx, mem::take(&mut self.surplus.unbarred));
+        }
+    }
+
     /// For the standbys: the objects whose spares have changed, and a few others in turn, for a standby that has missed some.
     pub fn take_news_of_spares(&mut self, catalog: &Catalog) -> Vec<Spared> {
         let surplus = &mut self.surplus;
+        if catalog.level() >= Level::SPARES {
+            surplus.changed.clear();
+            return Vec::new();
+        }
         let after = surplus.last_retold.map_or(Bound::Unbounded, Bound::Excluded);
         let retold = surplus.spares_by_name.range((after, Bound::Unbounded)).take(RETOLD_PER_BRIEFING);
         surplus.last_retold = retold.inspect(|(name, _)| _ = surplus.changed.insert(*name)).last().copied();
@@ -117,6 +137,9 @@ impl Evictions {
 
     /// For a new primary, with what the last one told it.
     pub fn take_over_spares(&mut self, catalog: &Catalog, spares: KnownSpares) {
+        if catalog.level() >= Level::SPARES {
+            return catalog.spares().for_each(|(name, _)| self.list_logged_spares(catalog, name));
+        }
         for (name, disks) in spares {
             for slot in catalog.copies(name).filter(|&slot| catalog.has_extra_copies(catalog.record(slot))) {
                 let home = catalog.namespace_of(slot);
@@ -125,6 +148,22 @@ impl Evictions {
                 }
             }
         }
+    }
+
+    /// Takes the log's word for which of the object's copies are spares.
+    pub fn list_logged_spares(&mut self, catalog: &Catalog, name: Name) {
+        for slot in catalog.copies(name) {
+            if !catalog.is_spare(slot) {
+                self.surplus.unlist((name, catalog.namespace_of(slot)));
+            } else if !self.is_victim(slot) {
+                self.made_spare(name, catalog.namespace_of(slot), catalog.record(slot).footprint());
+            }
+        }
+    }
+
+    /// Call when the level has risen.
+    pub fn log_spares(&self, cx: &mut Context) {
+        self.surplus.spares_by_name.iter().for_each(|&(name, home)| propose_spare(cx, name, home, true));
     }
 
     pub fn made_spare(&mut self, name: Name, home: NamespaceNumber, bytes: u64) {
@@ -150,8 +189,22 @@ impl Evictions {
     }
 
     /// The copy is to stay when nobody reads it.
-    pub fn keep_spare(&mut self, name: Name, home: NamespaceNumber) {
+    pub fn keep_spare(&mut self, cx: &mut Context, name: Name, home: NamespaceNumber) {
         self.surplus.unlist((name, home));
+        if cx.catalog.copies(name).any(|slot| cx.catalog.namespace_of(slot) == home && cx.catalog.is_spare(slot)) {
+            propose_spare(cx, name, home, false);
+        }
+    }
+
+    /// Of one object's copies, the one that lies with the rest of its prefix. Later copies are not linked to their chain.
+    pub fn original(&self, cx: &Context, copies: impl Iterator<Item = Slot>) -> Option<Slot> {
+        let catalog = cx.catalog;
+        let drawbacks = |&slot: &Slot| {
+            let is_spare = catalog.is_spare(slot) || self.is_spare(catalog.name_of(slot), catalog.namespace_of(slot));
+            (is_spare, cx.ranking.view.follows(slot).is_none(), catalog.record(slot).generation)
+        };
+        // Most objects have one copy, which is then not looked at.
+        copies.min_by(|a, b| drawbacks(a).cmp(&drawbacks(b)))
     }
 
     /// Drops the copy if the others that `stay` are enough, and says whether it did.
@@ -169,8 +222,11 @@ impl Evictions {
     /// A node's copy goes for lent ones only if it is their spare, and is not pinned.
     fn why_surplus(&self, catalog: &Catalog, slot: Slot, stays: impl Fn(Slot) -> bool) -> Option<Cause> {
         let (name, record) = (catalog.name_of(slot), catalog.record(slot));
-        let stays =
-            |other| other != slot && catalog.is_in_service(other) && stays(other) && !self.victims.contains(&other);
+        let is_hidden = |copy| self.surplus.hidden.contains(&catalog.namespace_of(copy));
+        let is_worse = |other| is_hidden(other) && !is_hidden(slot) && !probe::broken(Guard::SurvivorsAreHeard);
+        let stays = |other| {
+            other != slot && catalog.is_in_service(other) && !is_worse(other) && stays(other) && !self.is_victim(other)
+        };
         let homes = || catalog.copies(name).filter(|&other| stays(other)).map(|other| catalog.namespace_of(other));
         if count_hosts(catalog, homes()) < record.copies_asked() {
             return None;
@@ -178,8 +234,8 @@ impl Evictions {
         if catalog.is_surplus(slot, stays) {
             return Some(Cause::Surplus);
         }
-        let original = homes().find(|&home| !self.is_spare(name, home) && !self.surplus.hidden.1.contains(&home))?;
-        let may_go = self.is_spare(name, catalog.namespace_of(slot)) && !record.is_pinned();
+        let original = homes().find(|&home| !self.is_spare(name, home))?;
+        let may_go = self.is_spare(name, catalog.namespace_of(slot)) && !record.is_pinned() && !is_hidden(slot);
         may_go.then(|| Cause::MovedTo(catalog.namespace(original).mounted.id))
     }
 
@@ -212,6 +268,7 @@ impl Evictions {
         let slot = catalog.copies(name).find(|&slot| catalog.namespace_of(slot) == home);
         let dropped = slot.filter(|&slot| self.drop_surplus(cx, slot, |_| true));
         self.surplus.unlist((name, home));
+        self.surplus.in_need.extend(slot.filter(|&slot| dropped.is_none() && catalog.is_spare(slot)).and(Some(name)));
         dropped.map_or(Amount::NONE, |slot| Amount::of(catalog.record(slot)))
     }
 
@@ -223,6 +280,7 @@ impl Evictions {
             if let Some(slot) = catalog.copies(name).find(is_it) {
                 self.unmark_victim(slot, home, catalog.record(slot));
                 cx.ranking.restore(slot);
+                self.surplus.in_need.extend(catalog.is_spare(slot).then_some(name));
                 kept.push(name);
             }
         }

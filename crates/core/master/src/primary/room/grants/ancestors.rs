@@ -3,13 +3,10 @@
 use std::iter;
 
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Record, Slot};
-use kvkeep_protocol::{KeyDigest, TenantId};
+use kvkeep_protocol::KeyDigest;
 
-use super::capacity::Size;
-use crate::{
-    context::Context,
-    primary::room::reservations::{Reservation, Reservations},
-};
+use super::{Granting, capacity::Size};
+use crate::{context::Context, primary::room::reservations::Reservation};
 
 /// How far back a walk goes.
 #[derive(Clone, Copy)]
@@ -58,20 +55,19 @@ impl<'a> Ancestor<'a> {
 /// never end. Each step gives one, so it costs no more than is taken of it.
 pub(super) fn ancestors<'a>(
     cx: &'a Context,
-    reservations: &'a Reservations,
-    tenant: TenantId,
+    granting: &'a Granting,
     mut key: Option<KeyDigest>,
     reach: Reach,
 ) -> impl Iterator<Item = Ancestor<'a>> {
     let (catalog, view, mut stored) = (cx.catalog, &cx.ranking.view, None);
+    let (reservations, evictions, tenant) = (&*granting.reservations, &*granting.evictions, granting.tenant);
     let step = move || {
         if let Some(name) = key.take().map(|key| Name { tenant, key }) {
             if let Some((held, disk)) = reservations.get(name).and_then(|it| Some((it, it.homes(catalog).next()?))) {
                 key = held.save.hint.parent;
                 return Some(Ancestor { disk, object: Object::Reserved(held) });
             }
-            // Later copies are not linked to their chain.
-            let first = catalog.copies(name).min_by_key(|&slot| catalog.record(slot).generation)?;
+            let first = evictions.original(cx, catalog.copies(name))?;
             stored = Some((first, view.branch(first).skip(1)));
             return Some(Ancestor::stored(catalog, first));
         }

@@ -43,14 +43,14 @@ pub(super) struct Chain {
 impl Chain {
     /// For `blocks`, which follow each other and whatever is stored or reserved before the first.
     pub fn before(cx: &Context, granting: &Granting, blocks: &[Wanted], stored: &Stored) -> Self {
-        let Granting { ref reservations, ref evictions, ref placement, tenant, request, .. } = *granting;
+        let Granting { ref evictions, ref placement, tenant, request, .. } = *granting;
         let head = &blocks[0];
         // A lone key has no blocks before or after it.
         if head.link.is_none() {
             return Self { stripe: RackStripe::new(1, 0, None, std::iter::empty()), growth: None };
         }
-        let disk_of = |key| ancestors(cx, reservations, tenant, Some(key), Reach::Fork).next().map(|it| it.disk);
-        let ancestors = || ancestors(cx, reservations, tenant, parent(head), Reach::Fork);
+        let disk_of = |key| ancestors(cx, granting, Some(key), Reach::Fork).next().map(|it| it.disk);
+        let ancestors = || ancestors(cx, granting, parent(head), Reach::Fork);
 
         // A branch off a shared prompt goes its own way, or every conversation would lie beside the system prompt.
         let is_parent = |block: Lead, is_shared: fn(&View, Slot) -> bool| {
@@ -75,7 +75,11 @@ impl Chain {
             noted.or_else(|| disk_of(lead.key)).or_else(|| stays_by(lead))
         };
         // Blocks that are saved again stay with the rest of their prompt.
-        let beside = || led().or_else(|| stays_by(own)).or_else(|| stored.first_home(blocks));
+        let beside = || {
+            led().or_else(|| stays_by(own)).or_else(|| {
+                Some(cx.catalog.namespace_of(evictions.original(cx, stored.first_stored(blocks)?.iter().copied())?))
+            })
+        };
         let beside = placement.has_racks().then(beside).flatten();
         let beside = beside.map(|disk| placement.node_of(disk));
         let largest =

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use kvkeep_catalog::{Catalog, Held, Name, NamespaceNumber, Slot, has_repeats};
+use kvkeep_catalog::{Catalog, Held, Name, Slot, has_repeats};
 use kvkeep_eviction::Used;
 use kvkeep_namespace::{Directory, Namespaces};
 use kvkeep_protocol::{
@@ -68,12 +68,11 @@ impl<'a> Stored<'a> {
         (existing, readable.iter().map(|&slot| Used::of(self.catalog, slot)).collect())
     }
 
-    /// The disk of the first of these runs' blocks that is stored, whether or not it can be read. They are the next to be passed.
-    pub fn first_home(&self, runs: &[Wanted]) -> Option<NamespaceNumber> {
+    /// The copies of the first of these runs' blocks that is stored, whether or not it can be read. They are the next to be passed.
+    pub fn first_stored(&self, runs: &[Wanted]) -> Option<&[Slot]> {
         self.directory.as_ref()?;
         let mut blocks = (self.passed..).zip(runs.iter().flat_map(Wanted::keys)).map(|(at, _)| self.held.copies(at));
-        let slot = blocks.find_map(|copies| copies.iter().min_by_key(|&&slot| self.catalog.record(slot).generation))?;
-        Some(self.catalog.namespace_of(*slot))
+        blocks.find(|copies| !copies.is_empty())
     }
 
     /// Passes the next run. Gives the state of each block, and the objects that any of them are in.
@@ -127,8 +126,7 @@ impl Granting<'_, '_> {
         {
             let in_run = catalog.run_of(tenant, key).map(|(table, at)| (table.name, table.keys().len() - 1 - at));
             let (name, blocks_after) = in_run.unwrap_or((key, 0));
-            // Later copies are not linked to their chain.
-            if let Some(slot) = catalog.copies_in(tenant, name).min_by_key(|&slot| catalog.record(slot).generation) {
+            if let Some(slot) = self.evictions.original(cx, catalog.copies_in(tenant, name)) {
                 self.evictions.endings.entry(tenant).or_default().saw_save(&cx.ranking.view, slot, blocks_after);
             }
         }

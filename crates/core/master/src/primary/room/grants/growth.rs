@@ -43,9 +43,9 @@ fn blocks(run: &Wanted) -> u64 {
 impl Growth {
     /// For `runs`, which follow each other and whatever is stored or reserved before the first.
     pub fn before(cx: &Context, granting: &Granting, runs: &[Wanted]) -> Option<Self> {
-        let Granting { ref reservations, ref placement, ref sizing, tenant, request, .. } = *granting;
+        let Granting { ref placement, ref sizing, tenant, request, .. } = *granting;
         let (head, last, copies) = (&runs[0], &runs[runs.len() - 1], u64::from(request.copies));
-        let mut earlier = ancestors(cx, reservations, tenant, head.link?.parent, Reach::Head).peekable();
+        let mut earlier = ancestors(cx, granting, head.link?.parent, Reach::Head).peekable();
         let sizes = runs.iter().map(|run| Size::of_run(run.footprint, blocks(run), copies));
         let largest = sizes.clone().chain(earlier.peek().map(Ancestor::size)).reduce(|a, b| a.zip(b, u64::max))?;
         let at_most = largest.map(|it| it.saturating_mul(u64::from(request.depth(last)) + blocks(last)));
