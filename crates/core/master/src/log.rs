@@ -131,7 +131,9 @@ impl Master {
                     self.record_limit.promoted(&mut self.config, catalog);
                     self.succession.promoted(self.time.latest_unix_s);
                     let spares = self.briefed.as_ref().and_then(|it| it.take_spares(last_nonce)).unwrap_or_default();
-                    self.role = Role::Primary(Box::new(Primary::new(now, catalog, secret, spares)));
+                    let Self { time, config, ranking, out, .. } = self;
+                    let cx = &mut Context { now, unix_s: time.unix_s, time: *time, config, catalog, ranking, out };
+                    self.role = Role::Primary(Box::new(Primary::new(cx, secret, spares)));
                     self.news = true;
                 }
                 (&Change::Inserted { slot, .. }, Role::Primary(primary)) => primary.inserted(catalog, slot),

@@ -48,3 +48,8 @@ impl RecordLimit {
         self.configured.max(pinned + pinned.div_ceil(3))
     }
 }
+
+/// Only a lowered limit allows that. Other pins are soon ended for it.
+pub(crate) fn keeps_fill_records(catalog: &Catalog, max_records: u64) -> bool {
+    catalog.pinned().extents + catalog.pinned().tables >= max_records && catalog.pins().has_keeps()
+}

@@ -58,8 +58,8 @@ impl Master {
 
     fn waiting_record_limit(&self, catalog: &Catalog) -> Option<Problem> {
         let message = "Kept objects take all of `--max-records`, so no put fits until they end. Raise the limit, or `kvkeep purge` their tenant.";
-        let is_full = catalog.pinned().extents + catalog.pinned().tables >= self.config.max_records;
-        (is_full && catalog.pins().has_keeps()).then(|| Problem::new("record_limit_waits", "cluster", message))
+        let is_full = crate::record_limit::keeps_fill_records(catalog, self.config.max_records);
+        is_full.then(|| Problem::new("record_limit_waits", "cluster", message))
     }
 
     fn waiting_quotas(&self, catalog: &Catalog) -> impl Iterator<Item = Problem> {

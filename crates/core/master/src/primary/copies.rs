@@ -1,5 +1,6 @@
 //! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
-//! were asked for, in as many racks. [`relief`] and [`heads`] ask for more than those, and [`gate`] finds room for them all.
+//! were asked for, in as many racks. [`relief`] and [`heads`] ask for more than those, [`kept`] and [`evening`] move some,
+//! and [`gate`] finds room for them all.
 //!
 //! Invariant: a copy is dropped only while enough others are readable, or the one that replaces it, and the state machine checks that again.
 //!
@@ -8,11 +9,15 @@
 //! When the hidden one returns, the surplus is dropped before anything is evicted.
 
 mod displaced;
+mod errands;
+mod evening;
 mod found;
 mod gate;
 mod heads;
+pub(super) mod kept;
 mod moves;
 pub(super) mod relief;
+mod sources;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque, btree_map::Entry},
@@ -25,7 +30,7 @@ use kvkeep_catalog::{
 };
 use kvkeep_namespace::{Hold, Namespaces, Proposed};
 use kvkeep_protocol::{
-    ConnectionId, Level, Time,
+    ConnectionId, Few, Level, NamespaceId, Time,
     admin::Problem,
     limits::MAX_COPIES,
     mount::{CopyId, NodeOrder},
@@ -35,10 +40,14 @@ use kvkeep_protocol::{
 
 pub(super) use self::gate::Parts;
 use self::{
+    errands::Errand,
+    evening::Evening,
     found::{Found, cannot_open, count_racks, disk_of},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
     heads::Heads,
+    kept::KeptCopies,
     moves::Moves,
+    sources::{SLOW_FAILURE, Sources},
 };
 use super::room::{
     eviction::{Charge, Evictions, count_hosts},
@@ -85,6 +94,9 @@ struct Ordered {
     link: ConnectionId,
     room: Admitted,
     last_progress: Time,
+    began: Time,
+    /// Empty for a move within a disk.
+    sources: Few<NamespaceId>,
 }
 
 pub(super) struct Copies {
@@ -100,6 +112,11 @@ pub(super) struct Copies {
     /// Those of both that are moves within a disk.
     moved_keys: BTreeSet<Name>,
     moves: Moves,
+    /// And those that are errands.
+    errands: BTreeMap<Name, Errand>,
+    pub kept: KeptCopies,
+    evening: Evening,
+    sources: Sources,
     unchecked: VecDeque<Name>,
     /// Found no room. Checked again next round.
     postponed: Vec<Name>,
@@ -127,6 +144,10 @@ impl Copies {
             spares: BTreeMap::new(),
             moved_keys: BTreeSet::new(),
             moves: Moves::default(),
+            errands: BTreeMap::new(),
+            kept: KeptCopies::default(),
+            evening: Evening::default(),
+            sources: Sources::default(),
             unchecked: VecDeque::new(),
             postponed: Vec::new(),
             awaits_disks_since: None,
@@ -185,6 +206,22 @@ impl Copies {
         }
     }
 
+    /// An object of several copies has been stored while the disks in service have one label, or none.
+    pub fn note_one_rack(&mut self, catalog: &Catalog, name: Name) {
+        if shares_a_rack(catalog, name) {
+            self.lacks_rack = Some(name);
+        }
+    }
+
+    pub fn take_census(&mut self, cx: &Context, namespaces: &Namespaces) {
+        self.sources.take_census(cx.catalog);
+        self.audit_due |= self.evening.take_census(cx, namespaces);
+        // It stood for any others, which an audit will find.
+        if self.lacks_rack.is_some() && self.lack_of_racks(cx.catalog, namespaces).is_none() {
+            (self.lacks_rack, self.audit_due) = (None, true);
+        }
+    }
+
     /// A record has gone, for any cause.
     pub fn removed(
         &mut self,
@@ -225,18 +262,20 @@ impl Copies {
     pub fn review(&mut self, cx: &mut Context, parts: &mut Parts) {
         let now = cx.now;
         let is_stalled = |ordered: &Ordered| now - ordered.last_progress >= LONGEST_STANDSTILL;
-        let is_over = |_: &Name, ordered: &mut Ordered| {
+        let is_over = |&name: &Name, ordered: &mut Ordered| {
             let Some(home) = ordered.hold.home(cx.catalog) else { return true };
             if parts.placement.loads.is_being_written(home) {
                 ordered.last_progress = now;
+                self.kept.progressed(now, name);
             }
             is_stalled(ordered) || parts.namespaces[home].silent || parts.namespaces[home].link != Some(ordered.link)
         };
         let failed: Vec<_> = self.ordered.extract_if(.., is_over).collect();
         for (name, ordered) in failed {
+            let was_relocating = self.end_in_vain(now, name);
             if self.spares.remove(&name).is_none() {
                 self.check(name);
-                if !self.moved_keys.remove(&name) && is_stalled(&ordered) {
+                if !self.moved_keys.remove(&name) && !was_relocating && is_stalled(&ordered) {
                     self.failed(
                         now,
                         format!("disk {} takes orders to copy, and writes nothing", ordered.hold.namespace()),
@@ -246,6 +285,7 @@ impl Copies {
             }
             ordered.cancel(parts);
         }
+        self.kept.review(now);
         // So a head is copied from its first block on, and waits for no audit.
         self.heads.review(cx, parts.evictions).into_iter().for_each(|name| self.unchecked.push_front(name));
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
@@ -282,6 +322,10 @@ impl Copies {
 
     /// Checks some of the keys that wait for it.
     pub fn flush(&mut self, cx: &mut Context, parts: &mut Parts) {
+        if !cx.out.is_backed_up() {
+            self.serve_keeps(cx, parts);
+            self.even_out(cx, parts);
+        }
         for _ in 0..CHECKS_PER_FLUSH {
             if self.under_way() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
                 break;
@@ -298,6 +342,9 @@ impl Copies {
             }
             if !matches!(settled, Err(NotAdmitted::RoomIsComing)) {
                 self.heads.forget(name);
+                if !self.is_being_copied(name) {
+                    self.kept.was_not_repaired(cx.now, name);
+                }
             }
             match settled {
                 Ok(()) => {}
@@ -328,11 +375,7 @@ impl Copies {
     pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         problems.extend(self.failure_problem().filter(|_| self.hostless.is_empty()));
         problems.extend(self.gate.displaced.problem());
-        if let Some(name) = self.lacks_rack
-            && let Some(asked) = catalog.live_holder(name).map(|record| record.copies_asked())
-            && let racks = Found::of(catalog, namespaces, name).racks(catalog)
-            && (1..asked).contains(&racks)
-        {
+        if let Some((asked, racks)) = self.lack_of_racks(catalog, namespaces) {
             let message = format!(
                 "Objects with {asked} copies have them in only {racks} of the racks, since no other is in service. A rack's loss takes several copies."
             );
@@ -351,6 +394,13 @@ impl Copies {
             };
             problems.push(Problem::new("copies_stuck", id, format!("Disk {id} can't be drained: {why}.")));
         }
+    }
+
+    /// The copies that an object asked for, and the fewer racks that it has.
+    fn lack_of_racks(&self, catalog: &Catalog, namespaces: &Namespaces) -> Option<(usize, usize)> {
+        let asked = catalog.live_holder(self.lacks_rack?)?.copies_asked();
+        let racks = Found::of(catalog, namespaces, self.lacks_rack?).racks(catalog);
+        (1..asked).contains(&racks).then_some((asked, racks))
     }
 
     fn failure_problem(&self) -> Option<Problem> {
@@ -383,10 +433,10 @@ impl Copies {
                 self.lacks_rack = Some(name);
             } else {
                 probe::reached("master: two copies shared a rack");
-                self.lacks_rack.take_if(|lacking| *lacking == name);
             }
         }
         if is_whole || catalog.is_dead(record) {
+            self.evening.consider(catalog, name, &found);
             self.gate.forget(name);
             return Ok(());
         }
@@ -396,9 +446,12 @@ impl Copies {
         if awaits_witnesses(catalog, name) {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
+        let is_trial = self.is_trial(cx, &found)?;
         let room = self.gate.admit(cx, parts, name, &found)?;
         self.awaits_disks_since = None;
-        self.order(cx, parts, name, found.sources, room);
+        if self.order(cx, parts, name, found.sources, room) && is_trial {
+            self.errands.insert(name, Errand::Trial);
+        }
         Ok(())
     }
 
@@ -411,6 +464,7 @@ impl Copies {
         }
         let can_be_copied = cx.catalog.live_holder(name).is_some_and(|record| record.copies_asked() == 1)
             && !found.sources.is_empty()
+            && self.is_trial(cx, &found).is_ok()
             && !awaits_witnesses(cx.catalog, name);
         if can_be_copied && parts.has_another_rack(cx, name, &found) {
             match self.gate.admit(cx, parts, name, &found) {
@@ -465,10 +519,15 @@ impl Copies {
         let record = cx.catalog.holder(name).expect("it has sources");
         let (tenant, blocks, bytes) = (name.tenant, cx.catalog.blocks_of(record), record.footprint());
         let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, name, &blocks, bytes);
+        let disks = Few::from_iter(sources.iter().map(|it| it.namespace));
+        if disks.iter().all(|&disk| self.sources.is_doubted(cx.catalog, disk)) {
+            disks.iter().for_each(|&disk| self.sources.doubt(cx.now, cx.catalog, disk));
+        }
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(room.charge);
-        self.ordered.insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now });
+        self.ordered
+            .insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now, began: cx.now, sources: disks });
         true
     }
 
@@ -494,10 +553,25 @@ impl Copies {
             parts.placement.refund(cx.now, home, ordered.bytes);
         }
         if outcome != CopyOutcome::Durable {
-            ordered.cancel(parts);
-            return self.not_made(cx.now, name);
+            let slow = if cx.now - ordered.began >= SLOW_FAILURE { &ordered.sources[..] } else { &[] };
+            slow.iter().for_each(|&disk| self.sources.doubt(cx.now, cx.catalog, disk));
+            self.not_made(
+                cx.now,
+                name,
+                ordered.sources.first().copied().filter(|&it| self.sources.is_doubted(cx.catalog, it)),
+            );
+            return ordered.cancel(parts);
         }
-        let replaced = ordered.room.replaces(cx.catalog, parts.evictions, name);
+        // The node fetched from the first that answered, which may be any that is not doubted.
+        if ordered.sources.iter().all(|&disk| self.sources.is_doubted(cx.catalog, disk)) {
+            ordered.sources.iter().for_each(|&disk| self.audit_due |= self.sources.clear(disk));
+        }
+        let replaced = match self.is_relocating(name) {
+            true => cx.catalog.copies(name).find(|&it| Some(cx.catalog.namespace_of(it)) == ordered.room.stands_in_for),
+            false => ordered.room.replaces(cx.catalog, parts.evictions, name),
+        };
+        // The key may hold a later object by now.
+        let replaced = replaced.filter(|&slot| cx.catalog.record(slot).object == copy.object);
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
         let (object, namespace, entry) = (copy.object, place.namespace, cx.out.open_entry());
@@ -528,11 +602,13 @@ impl Copies {
         parts.namespaces.settle(proposed, verdict);
         parts.evictions.refund(room.charge);
         if !verdict.accepted {
-            return self.not_made(cx.now, name);
+            return self.not_made(cx.now, name, None);
         }
         probe::reached("master: made a further copy");
         cx.out.totals.copied += 1;
-        let was_move = self.moved_keys.remove(&name);
+        let was_move = self.moved_keys.remove(&name) || self.is_relocating(name);
+        self.errands.remove(&name);
+        self.kept.made(cx.now, name);
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
         if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name, room.home).is_none() {
@@ -544,12 +620,22 @@ impl Copies {
         }
     }
 
-    fn not_made(&mut self, now: Time, name: Name) {
+    /// Says whether the copy was to [take another's place](Self::is_relocating).
+    fn end_in_vain(&mut self, now: Time, name: Name) -> bool {
+        let was_relocating = self.is_relocating(name);
+        if self.errands.remove(&name) == Some(Errand::Evening) {
+            self.evening.rest(now);
+        }
+        self.kept.failed(now, name);
+        was_relocating
+    }
+
+    fn not_made(&mut self, now: Time, name: Name, source: Option<NamespaceId>) {
         self.heads.forget(name);
-        if self.moved_keys.remove(&name) {
+        if self.end_in_vain(now, name) || self.moved_keys.remove(&name) {
             self.check(name);
         } else if self.spares.remove(&name).is_none() {
-            self.failed(now, "the nodes fail to copy the object between them".into());
+            self.failed(now, cannot_fetch(source));
             self.audit_soon();
         }
     }
@@ -558,9 +644,9 @@ impl Copies {
         self.ordered.contains_key(&name) || self.in_log.contains_key(&name)
     }
 
-    /// Spares and moves do not count, so that they never hold up a repair.
+    /// Spares, moves and errands do not count, so that they never hold up a repair.
     fn under_way(&self) -> usize {
-        self.ordered.len() + self.in_log.len() - self.spares.len() - self.moved_keys.len()
+        self.ordered.len() + self.in_log.len() - self.spares.len() - self.moved_keys.len() - self.errands.len()
     }
 }
 
@@ -568,6 +654,13 @@ impl Ordered {
     fn cancel(self, parts: &mut Parts) {
         parts.namespaces.cancel(self.hold);
         parts.evictions.refund(self.room.charge);
+    }
+}
+
+fn cannot_fetch(source: Option<NamespaceId>) -> String {
+    match source {
+        Some(disk) => format!("the nodes fail to copy the object from disk {disk}, so check that they can reach it"),
+        None => "the nodes fail to copy the object between them".into(),
     }
 }
 

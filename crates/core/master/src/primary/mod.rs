@@ -8,6 +8,7 @@
 
 mod admin;
 mod barriers;
+mod census;
 mod copies;
 mod disks;
 mod events;
@@ -16,6 +17,7 @@ mod history;
 mod pin_lifetime;
 mod pinning;
 mod purges;
+mod quotas;
 mod reads;
 mod room;
 mod sweeps;
@@ -29,6 +31,7 @@ use kvkeep_protocol::{ConnectionId, Time, admin::AdminReply};
 pub(crate) use self::pinning::keep_limits;
 use self::{
     admin::Admin,
+    census::Census,
     copies::{Copies, relief::Relief},
     disks::{drives::Drives, leases::Leases, mounts::Mounts, opening::Openings},
     handover::Handover,
@@ -84,14 +87,15 @@ pub(crate) struct Primary {
     /// Connections that closed since the last flush.
     closed: BTreeSet<ConnectionId>,
     last_round: Time,
+    census: Census,
 }
 
 impl Primary {
-    pub fn new(now: Time, catalog: &Catalog, secret: [u8; 32], spares: KnownSpares) -> Self {
-        let hash_seed = derive_word(&secret, "maps");
+    pub fn new(cx: &mut Context, secret: [u8; 32], spares: KnownSpares) -> Self {
+        let (now, catalog, hash_seed) = (cx.now, cx.catalog, derive_word(&secret, "maps"));
         let mut evictions = Evictions::new(hash_seed);
         evictions.take_over_spares(catalog, spares);
-        Self {
+        let mut primary = Self {
             reads: Reads::default(),
             namespaces: Namespaces::quarantine_all(now, catalog),
             mounts: Mounts::new(secret),
@@ -118,7 +122,10 @@ impl Primary {
             namesakes_version: 0,
             closed: BTreeSet::new(),
             last_round: now,
-        }
+            census: Census::default(),
+        };
+        primary.take_census(cx);
+        primary
     }
 
     /// Clients need no answer: they ask again when the next primary announces itself.

@@ -11,6 +11,7 @@ mod bounds;
 mod ending;
 mod expected;
 mod keeping;
+mod moving;
 mod terms;
 mod upgrade;
 
@@ -31,12 +32,15 @@ use kvkeep_protocol::{
 use rustc_hash::FxHashSet;
 
 pub(crate) use self::keeping::{copy_awaits_keeps, keep_limits};
-pub(super) use self::terms::{Inheritance, Prospects, Terms};
 use self::{
     bounds::{Bound, Bounds, Charges, Room},
     expected::ExpectedKeeps,
     keeping::Keeps,
     upgrade::Upgrade,
+};
+pub(super) use self::{
+    moving::may_take_copy,
+    terms::{Inheritance, Prospects, Terms},
 };
 use super::{
     barriers::Barriers,
@@ -58,13 +62,16 @@ pub(super) struct Pins {
     logged: BTreeMap<Name, Charges>,
     /// The room of each put that takes over a keep or a pin.
     inherited: BTreeMap<Name, Charges>,
+    /// The room on the nodes of each kept object that is moving there.
+    moving: BTreeMap<Name, Charges>,
     /// What all of those will hold.
-    promised: BTreeMap<Bound, Room>,
+    promised: Charges,
     unproposed: Vec<(Name, Command)>,
     in_log: Barriers<Vec<Name>>,
     /// The pins whose ends are in the log, in order of name.
     ending: Barriers<Vec<Name>>,
     search: ending::Search,
+    may_end_more: bool,
     /// The last pinned block of each chain that was read in this period.
     read: FxHashSet<Slot>,
     next_period_unix_s: u32,
@@ -161,6 +168,9 @@ impl Pins {
 
     pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) {
         self.search.removed(catalog, removal);
+        let moved =
+            self.moving.remove(&Name { tenant: catalog.tenant(removal.record.tenant).id, key: removal.record.key });
+        self.refund(&moved.unwrap_or_default());
     }
 
     /// Call with each answer to a reserve. A save with `pin` is told that a key exists only once the log has the pins up to there.
@@ -343,8 +353,7 @@ impl Pins {
 
     /// Whether a bound has so much room beside what has been promised.
     fn has_room(&self, bounds: &Bounds, bound: Bound, room: Room) -> bool {
-        bounds.has_room(bound, room.plus(self.promised.get(&bound).copied().unwrap_or_default()))
-            || probe::broken(Guard::PinsFit)
+        bounds.has_room(bound, room.plus(self.promised.under(bound))) || probe::broken(Guard::PinsFit)
     }
 
     /// Whether it is, and the log holds nothing that ends it.
@@ -365,17 +374,11 @@ impl Pins {
     }
 
     fn charge(&mut self, charges: &Charges) {
-        for (&bound, &room) in &charges.0 {
-            let sum = self.promised.entry(bound).or_default();
-            *sum = sum.plus(room);
-        }
+        self.promised.add(charges);
     }
 
     fn refund(&mut self, charges: &Charges) {
-        for (bound, &room) in &charges.0 {
-            let left = self.promised.remove(bound).unwrap_or_default().less(room);
-            self.promised.extend((left != Room::NONE).then_some((*bound, left)));
-        }
+        self.promised.take(charges);
     }
 
     /// Pins a stored object.
@@ -429,10 +432,6 @@ impl Pins {
             self.next_period_unix_s = cx.unix_s.saturating_add(READ_PERIOD_S);
             self.read.clear();
         }
-        if std::mem::replace(&mut self.departed_unix_s, cx.unix_s) != cx.unix_s {
-            let has_any = cx.catalog.namespaces().any(|(_, it)| it.mounted.is_dormant() && it.mounted.owner.is_none());
-            self.departed = Arc::new(if has_any { departed(cx.catalog, cx.unix_s) } else { BTreeSet::new() });
-        }
         self.expected.review(cx.now);
         let awaited = self.promises.iter().filter_map(|(&name, promise)| Some((name, promise.awaited_until?)));
         for (name, until) in Vec::from_iter(awaited.filter(|&(name, _)| reservations.get(name).is_none())) {
@@ -449,7 +448,19 @@ impl Pins {
                 self.release(name);
             }
         }
-        if self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
+    }
+
+    pub fn take_census(&mut self, cx: &Context) {
+        if std::mem::replace(&mut self.departed_unix_s, cx.unix_s) != cx.unix_s {
+            let has_any = cx.catalog.namespaces().any(|(_, it)| it.mounted.is_dormant() && it.mounted.owner.is_none());
+            self.departed = Arc::new(if has_any { departed(cx.catalog, cx.unix_s) } else { BTreeSet::new() });
+        }
+    }
+
+    /// Call each round. It looks at every tenant, so it begins with a census, and goes on only while it finds work.
+    pub fn end_due(&mut self, cx: &mut Context, is_census: bool) {
+        self.may_end_more |= is_census || self.search.is_busy(cx.now);
+        if self.may_end_more && self.ending.len() == 0 && cx.catalog.old_pins().next().is_none() {
             let being_renewed = |name| self.promises.contains_key(&name) || self.keeps.is_in_log(name);
             let mut names = ending::due(cx, &self.departed, &mut self.search, being_renewed);
             names.iter().for_each(|&name| cx.out.propose(&Command::Pin(PinCommand::Unpin(name))));
@@ -458,6 +469,7 @@ impl Pins {
                 names.push(name);
             }
             names.sort_unstable();
+            self.may_end_more = !names.is_empty();
             if !names.is_empty() {
                 self.ending.push(cx, names);
             }

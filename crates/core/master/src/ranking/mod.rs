@@ -250,6 +250,11 @@ impl Ranking {
         self.early.insert(parent, child);
     }
 
+    /// The object that was lately stored after this block, while that was not.
+    pub fn early_child(&self, parent: KeyDigest) -> Option<KeyDigest> {
+        self.early.get(&parent).copied()
+    }
+
     /// A save goes on from this block, if it is stored.
     pub fn built_on(&mut self, catalog: &Catalog, name: Name) {
         self.notes.all.extend(catalog.copies(name).map(Note::BuiltOn));

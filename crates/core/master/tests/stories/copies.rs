@@ -1,6 +1,8 @@
 //! Spares, repairs and drains cost no saved object without need.
 
 mod departed;
+mod evening;
+mod sources;
 mod surplus;
 mod under_load;
 

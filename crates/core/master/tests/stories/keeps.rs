@@ -1,5 +1,8 @@
 //! A block that is said to be kept is not evicted before its time. One disk has room for 64 blocks, and may keep 16.
 
+mod copies;
+mod limits;
+
 use std::{ops::Range, time::Duration};
 
 use kvkeep_protocol::{
@@ -435,7 +438,7 @@ fn a_keep_brings_back_a_copy_that_a_lent_disk_had_evicted_though_the_nodes_are_f
         stored.copies.len()
     };
     assert_eq!(copies(&mut stage), 1);
-    assert_eq!(keep(&mut stage, 0..1, 600), [(Yes, 1)]);
+    assert_eq!((stage.keep(0..1), stage.homes(0).len()), (1, 2));
     assert_eq!(copies(&mut stage), 2);
 }
 

@@ -144,7 +144,7 @@ fn a_kept_tail_does_not_follow_its_head_onto_another_workers_disk() {
     let (head, tail) = (stage.prompt(0..2, 1, SMALL), stage.prompt(2..12, 1, SMALL));
     stage.offer(&Reserve { own_disk: Some(LENT.into()), ..head });
     stage.offer(&Reserve { will_keep: true, ..tail });
-    assert_eq!((stage.keep(0..12), stage.namespace(LENT).objects), (12, 2));
+    assert_eq!((stage.namespace(LENT).objects, stage.keep(0..12), stage.namespace(LENT).objects), (2, 12, 0));
 }
 
 /// B1502.

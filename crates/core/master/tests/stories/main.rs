@@ -11,6 +11,7 @@ mod keeps;
 mod lagging_policy;
 mod lasting_pins;
 mod mounts;
+mod moved_pins;
 mod odd_chains;
 mod operators;
 mod pins;

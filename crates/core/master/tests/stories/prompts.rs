@@ -56,7 +56,12 @@ impl Stage {
     /// How many of these blocks are then kept for an hour.
     pub fn keep(&mut self, keys: Range<u128>) -> u32 {
         let keep = Keep { keys: keys.map(Into::into).collect(), prefix: true, seconds: 3600, least_life_ms: 0 };
-        let Some(Reply::Kept(answers)) = self.try_ask(CLIENT, Request::Keep(keep)) else { panic!() };
+        let mut ask = || match self.try_ask(CLIENT, Request::Keep(keep.clone())) {
+            Some(Reply::Kept(answers)) => answers,
+            other => panic!("{other:?}"),
+        };
+        // As a client does, it asks again for blocks whose copies had to be made.
+        let answers = Some(ask()).filter(|all| all.iter().all(|it| it.0 != Kept::Later)).unwrap_or_else(ask);
         answers.iter().filter(|it| it.0 == Kept::Yes).map(|it| it.1).sum()
     }
 

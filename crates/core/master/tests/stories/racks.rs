@@ -1,6 +1,7 @@
 //! What a rack's loss costs, and what a cluster does whose racks are few, unequal or relabelled.
 
 mod drains;
+mod reports;
 mod spares;
 
 use std::{collections::BTreeSet, ops::Range};

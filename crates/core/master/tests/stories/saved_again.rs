@@ -224,6 +224,7 @@ fn a_keep_whose_disk_has_departed_holds_up_a_save_only_for_a_reboot() {
         stage.lend();
         let prompt = Reserve { own_disk: is_lent.then_some(LENT.into()), ..stage.prompt(0..1, 1, SMALL) };
         stage.offer(&prompt);
+        stage.nodes.values_mut().for_each(|node| node.refuses_copies = true);
         assert_eq!(stage.keep(0..1), 1);
         hide(&mut stage, 0);
         for (ms, is_saved) in [(60_000, false), (300_000, is_lent)] {

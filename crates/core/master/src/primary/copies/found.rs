@@ -22,7 +22,7 @@ pub(super) struct Found {
     pub is_on_a_node: bool,
     pub draining: Vec<Slot>,
     unreadable: Vec<Slot>,
-    readable: Vec<Slot>,
+    pub readable: Vec<Slot>,
 }
 
 pub(super) fn disk_of(catalog: &Catalog, slot: Slot) -> &Mounted {
@@ -81,6 +81,12 @@ impl Found {
             }
         }
         found
+    }
+
+    /// As if this copy's disk were being drained, and only a node could take it.
+    pub fn without(mut self, catalog: &Catalog, slot: Slot) -> Self {
+        self.lasting.retain(|&disk| disk != catalog.namespace_of(slot));
+        Self { draining: vec![slot], is_on_a_node: true, ..self }
     }
 
     /// How many racks the lasting copies are in.

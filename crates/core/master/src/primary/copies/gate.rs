@@ -16,11 +16,11 @@ use super::{MAX_UNCHECKED, displaced::Displaced, found::Found};
 use crate::{
     context::Context,
     primary::{
-        pinning::copy_awaits_keeps,
+        pinning::{copy_awaits_keeps, may_take_copy},
         room::{
             eviction::{Charge, Evictions},
             loads::DiskLoad,
-            placement::{Debt, FreeRoom, Need, Placement, Position, Prefer, Put, Unplaced},
+            placement::{Debt, FreeRoom, MayHold, Need, Placement, Position, Prefer, Put, Unplaced},
         },
     },
 };
@@ -147,6 +147,12 @@ impl Gate {
         let prefer =
             leaving.map_or(Prefer::Apart(&[]), |&slot| Prefer::near(placement.node_of(cx.catalog.namespace_of(slot))));
         let need = Need { needs_reach: is_move, prefer, ..need(name, bytes, found) };
+        // A pinned copy passes a bound only if no disk could otherwise take it.
+        let may_take = may_take_copy(cx, namespaces, name, found.is_on_a_node);
+        let bounded = may_take.as_ref().map(|it| Need { may_hold: Some(it), ..need });
+        let need = bounded
+            .filter(|it| !matches!(placement.obstacle(cx, namespaces, it), Some(Reserved::Refused(_))))
+            .unwrap_or(need);
         // One that stands in for a hidden or draining copy counts once with that.
         let is_short = cx.catalog.copies(name).count() < record.copies_asked();
         let is_bereft = is_short && (record.is_bereft() || record.is_pinned());
@@ -246,6 +252,21 @@ pub(super) fn admit_spare(
     let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, FreeRoom::Spare(&has_time));
     let home = place(&need).or_else(|| has_racks.then(|| place(&anywhere))?)?;
     Some(Admitted { home, charge, debt: None, stands_in_for: None })
+}
+
+/// Free room for a copy that leaves a crowded disk. It stands last in a write budget.
+pub(super) fn admit_evening(
+    cx: &mut Context,
+    Parts { namespaces, evictions, placement }: &mut Parts,
+    name: Name,
+    found: &Found,
+    may_take: MayHold,
+) -> Option<Admitted> {
+    let (bytes, is_bounded) = (cx.catalog.holder(name)?.footprint(), may_take_copy(cx, namespaces, name, true));
+    let may_hold = |beside: &[_], disk| may_take(beside, disk) && is_bounded.as_ref().is_none_or(|it| it(beside, disk));
+    let need = Need { standing: 1.0, needs_reach: true, may_hold: Some(&may_hold), ..need(name, bytes, found) };
+    let home = placement.place_in_free_room(cx, namespaces, evictions, &need, FreeRoom::Lasting)?;
+    Some(Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None })
 }
 
 /// A lowered quota waits for such an object, with all of the copies that it asked for.

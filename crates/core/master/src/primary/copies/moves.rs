@@ -164,7 +164,10 @@ impl Copies {
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
         parts.placement.spend(cx.now, home, bytes);
         let room = Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None };
-        self.ordered.insert(name, Ordered { hold, link, room, bytes, last_progress: cx.now });
+        self.ordered.insert(
+            name,
+            Ordered { hold, link, room, bytes, last_progress: cx.now, began: cx.now, sources: Default::default() },
+        );
         self.moved_keys.insert(name);
         true
     }

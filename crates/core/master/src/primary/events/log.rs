@@ -111,6 +111,8 @@ impl Primary {
             self.evictions.growing.stored(cx, &reservation.in_chain());
             if self.placement.has_racks() {
                 self.copies.check_racks(cx, &self.reservations, &reservation);
+            } else if reservation.save.places.len() > 1 {
+                self.copies.note_one_rack(cx.catalog, reservation.save.name());
             }
         }
         self.reservations.settle(reservation, &mut self.namespaces, &mut self.evictions, verdict);
@@ -121,7 +123,13 @@ impl Primary {
         self.mounts.passed(cx, &mut self.namespaces, token);
         self.sweeps.passed(token);
         self.pins.passed(cx, token);
-        self.pins.answer_keeps(cx, &mut self.namespaces, &self.reservations, token);
+        self.pins.answer_keeps(
+            cx,
+            &mut self.namespaces,
+            &self.reservations,
+            (&self.placement, &mut self.copies.kept),
+            token,
+        );
         self.openings.passed(cx, &self.namespaces, &mut self.sweeps, token);
         self.witnesses.passed(cx, token);
         self.evictions.passed(cx, token).into_iter().for_each(|name| self.copies.check(name));

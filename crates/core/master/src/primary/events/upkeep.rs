@@ -28,6 +28,13 @@ impl Primary {
         self.evictions.inserted(catalog, slot);
     }
 
+    /// Call before anything is served.
+    pub fn take_census(&mut self, cx: &mut Context) {
+        self.evictions.take_census(cx, &self.namespaces);
+        self.pins.take_census(cx);
+        self.copies.take_census(cx, &self.namespaces);
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         self.placement.parked.end_overdue(cx);
         let gap = cx.now - self.last_round;
@@ -46,9 +53,15 @@ impl Primary {
             self.declined.review(cx);
             self.admission.review(cx.now, || self.placement.loads.mean_writing(cx.catalog, &self.namespaces));
             self.placement.review(cx.now);
-            self.evictions.review(cx, &self.namespaces);
+            self.evictions.review(cx.now);
             self.pins.count_time(cx, gap);
             self.pins.review(cx, &self.reservations);
+            self.pins.review_moves(&self.copies.kept);
+            let is_census = self.census.begin_if_due(cx.now, cx.catalog);
+            if is_census {
+                self.take_census(cx);
+            }
+            self.pins.end_due(cx, is_census);
             let ended = self.reservations.review_stalls(cx, &mut self.evictions, &mut self.placement.stalls);
             if !ended.is_empty() {
                 self.cancel_reservations(|reservation| ended.contains(&reservation.name()));

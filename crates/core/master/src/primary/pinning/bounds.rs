@@ -1,12 +1,16 @@
 //! How much pins may hold. Small objects use up records and index slots long before bytes, so each bound is on both.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet},
     iter,
 };
 
 use kvkeep_catalog::{Catalog, NamespaceNumber, Pinned, Slot, table_records};
 use kvkeep_protocol::{Geometry, NamespaceId, TenantId};
+use rustc_hash::FxHashMap;
+
+use crate::primary::quotas::Quotas;
 
 /// Pins may have one part in this many of a disk or quota. They always leave such a part of anything to other puts.
 const PART: u64 = 4;
@@ -14,10 +18,13 @@ const PART: u64 = 4;
 /// In the order that they are enforced, so that no tenant loses a pin to another's excess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Bound {
-    /// A quarter of its quota, and three quarters of the records and slots that the quota stands for.
+    /// A quarter of its quota, and three quarters of the records and slots that the quota stands for. More nodes lower that
+    /// part, so it ends pins only as far as other quotas claim the rest.
     Tenant(TenantId),
     /// Three quarters of its share of the record limit, with runs' tables. Lenders change that share, so this one never ends a pin.
     TenantRecords(TenantId),
+    /// A quarter of the part of its quota that its lent disks need not hold. This one never ends a pin.
+    TenantOnNodes(TenantId),
     /// A quarter of its bytes, for what its own worker writes there. This one never ends a pin.
     OwnDisk(NamespaceNumber),
     /// Three quarters of its bytes and slots. Other workers' blocks lie there by chance, and should cut no chain.
@@ -31,6 +38,13 @@ pub(super) enum Bound {
     NodesInService,
     /// Three quarters of the record limit.
     Records,
+}
+
+impl Bound {
+    /// Those that a copy counts against because it is on one of the nodes in service.
+    pub fn on_nodes(tenant: TenantId) -> [Self; 3] {
+        [Self::TenantOnNodes(tenant), Self::Nodes, Self::NodesInService]
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -56,6 +70,10 @@ impl Room {
 
     pub fn plus(self, other: Self) -> Self {
         Self { bytes: self.bytes + other.bytes, records: self.records + other.records }
+    }
+
+    pub fn times(self, copies: u8) -> Self {
+        Self { bytes: self.bytes * u64::from(copies), records: self.records * u64::from(copies) }
     }
 
     pub fn less(self, other: Self) -> Self {
@@ -88,8 +106,8 @@ impl Charges {
         for home in homes {
             let on_disk: &[_] = match home.map(|number| (number, &catalog.namespace(number).mounted)) {
                 Some((number, disk)) if disk.owner.is_some() => &[Bound::LentDisk(number)],
-                Some((_, disk)) if disk.is_dormant() || disk.draining => &[Bound::Nodes],
-                _ => &[Bound::Nodes, Bound::NodesInService],
+                Some((_, disk)) if disk.is_dormant() || disk.draining => &[Bound::TenantOnNodes(tenant), Bound::Nodes],
+                _ => &Bound::on_nodes(tenant),
             };
             for &bound in on_disk.iter().chain(&[Bound::Tenant(tenant), Bound::TenantRecords(tenant), Bound::Records]) {
                 let sum = charges.0.entry(bound).or_default();
@@ -107,6 +125,17 @@ impl Charges {
             let sum = self.0.entry(bound).or_default();
             *sum = sum.plus(room);
         }
+    }
+
+    pub fn take(&mut self, less: &Self) {
+        for (bound, &room) in &less.0 {
+            let left = self.0.remove(bound).unwrap_or_default().less(room);
+            self.0.extend((left != Room::NONE).then_some((*bound, left)));
+        }
+    }
+
+    pub fn under(&self, bound: Bound) -> Room {
+        self.0.get(&bound).copied().unwrap_or_default()
     }
 
     /// For an object that is to be kept, with so many bytes more on each of these disks.
@@ -131,12 +160,33 @@ impl Charges {
     }
 }
 
+/// The tenants whose quotas fit only with their lent disks. Each has what is pinned on those, and the rest of its quota.
+#[derive(Default)]
+struct Lenders(FxHashMap<TenantId, (Room, u64)>);
+
+impl Lenders {
+    fn of(catalog: &Catalog, node_bytes: u64) -> Self {
+        let (quotas, mut lenders) = (Quotas::of(catalog, node_bytes), Self::default());
+        for (number, disk) in catalog.namespaces().filter(|_| quotas.count_on_lent_disks()) {
+            if let Some(owner) = disk.mounted.owner
+                && let Some(on_nodes) = catalog.tenant_number(owner).and_then(|it| quotas.on_nodes(catalog.tenant(it)))
+            {
+                let (held, _) = lenders.0.entry(owner).or_insert((Room::NONE, on_nodes as u64));
+                *held = held.plus(held_on(catalog, number));
+            }
+        }
+        lenders
+    }
+}
+
 /// The bounds as of one position in the log.
 pub(super) struct Bounds<'a> {
     catalog: &'a Catalog,
     max_records: u64,
-    /// A quota of this size stands for all of the record limit.
-    whole_quota: u64,
+    lent_bytes: u64,
+    /// These look at every tenant, and most requests never need them.
+    all_quotas: OnceCell<u64>,
+    lenders: OnceCell<Lenders>,
     nodes: Room,
     /// Those of them that have departed, and the pinned copies there that have no stand-in.
     departed: Room,
@@ -180,12 +230,12 @@ impl<'a> Bounds<'a> {
         let held_on_departed = held_on_departed.less(extra);
         // A copy that is missing will be made again on a node.
         let held_on_nodes = Room::held(catalog.pinned()).less(held_on_lent);
-        let quotas = catalog.tenants().iter().take_while(|_| lent_bytes > 0).filter_map(|tenant| tenant.quota);
-        let whole_quota = quotas.fold(0, u64::saturating_add).clamp(nodes.bytes, nodes.bytes + lent_bytes);
         Self {
             catalog,
             max_records,
-            whole_quota,
+            lent_bytes,
+            all_quotas: OnceCell::new(),
+            lenders: OnceCell::new(),
             nodes,
             departed,
             held_on_departed,
@@ -200,8 +250,32 @@ impl<'a> Bounds<'a> {
         self.in_service != Room::NONE
     }
 
+    fn quota(&self, id: TenantId) -> Option<u64> {
+        self.catalog.tenant(self.catalog.tenant_number(id)?).quota
+    }
+
+    fn all_quotas(&self) -> u64 {
+        *self
+            .all_quotas
+            .get_or_init(|| self.catalog.tenants().iter().filter_map(|it| it.quota).fold(0, u64::saturating_add))
+    }
+
+    fn as_lender(&self, id: TenantId) -> Option<(Room, u64)> {
+        self.quota(id).filter(|_| self.lent_bytes > 0 && self.has_nodes() && self.all_quotas() > self.nodes.bytes)?;
+        self.lenders.get_or_init(|| Lenders::of(self.catalog, self.nodes.bytes)).0.get(&id).copied()
+    }
+
+    /// Of so many records, if a quota of `whole` stands for them all.
+    fn share(&self, id: TenantId, records: u64, whole: impl FnOnce() -> u64) -> u64 {
+        let share = self.quota(id).and_then(|it| (u128::from(records) * u128::from(it)).checked_div(whole().into()));
+        share.and_then(|it| it.try_into().ok()).unwrap_or(u64::MAX)
+    }
+
     fn held(&self, bound: Bound) -> Room {
         match bound {
+            Bound::TenantOnNodes(id) => {
+                self.as_lender(id).map_or(Room::NONE, |(lent, _)| self.held(Bound::Tenant(id)).less(lent))
+            }
             Bound::Tenant(id) => Room::held(self.catalog.pins().held_by(id)),
             Bound::OwnDisk(number) | Bound::LentDisk(number) | Bound::NodeDisk(number) => held_on(self.catalog, number),
             Bound::Nodes => self.held_on_nodes,
@@ -212,17 +286,20 @@ impl<'a> Bounds<'a> {
     }
 
     fn most(&self, bound: Bound) -> Room {
-        let quota = |id| self.catalog.tenant_number(id).and_then(|it| self.catalog.tenant(it).quota);
-        let share = |id, records: u64, whole_quota: u64| {
-            let share = quota(id).and_then(|it| (u128::from(records) * u128::from(it)).checked_div(whole_quota.into()));
-            share.and_then(|it| it.try_into().ok()).unwrap_or(u64::MAX)
-        };
+        let left = self.nodes.less(self.departed);
         let (bytes, records) = match bound {
             Bound::Tenant(id) => (
-                quota(id).map_or(u64::MAX, |quota| quota / PART),
-                share(id, self.max_records.min(self.nodes.records), self.nodes.bytes),
+                self.quota(id).map_or(u64::MAX, |quota| quota / PART),
+                self.share(id, self.max_records.min(left.records), || left.bytes),
             ),
-            Bound::TenantRecords(id) => (u64::MAX, share(id, self.max_records, self.whole_quota)),
+            Bound::TenantRecords(id) => {
+                let whole = || match self.lent_bytes {
+                    0 => left.bytes,
+                    lent => self.all_quotas().clamp(left.bytes, left.bytes + lent),
+                };
+                (u64::MAX, self.share(id, self.max_records, whole))
+            }
+            Bound::TenantOnNodes(id) => (self.as_lender(id).map_or(u64::MAX, |(_, quota)| quota / PART), u64::MAX),
             Bound::OwnDisk(number) => {
                 (self.catalog.namespace(number).mounted.disk.geometry.data.length / PART, u64::MAX)
             }
@@ -270,7 +347,10 @@ impl<'a> Bounds<'a> {
                 *lent.entry(owner).or_default() += self.most(Bound::LentDisk(number)).bytes;
             }
         }
-        move |id| self.most(Bound::Tenant(id)).bytes.min(self.most_on_nodes_left() + lent.get(&id).unwrap_or(&0))
+        move |id| {
+            let on_nodes = self.most_on_nodes_left().min(self.most(Bound::TenantOnNodes(id)).bytes);
+            self.most(Bound::Tenant(id)).bytes.min(on_nodes + lent.get(&id).unwrap_or(&0))
+        }
     }
 
     pub fn excess(&self, bound: Bound) -> Room {
@@ -278,7 +358,13 @@ impl<'a> Bounds<'a> {
             Bound::LentDisk(_) | Bound::Nodes => Room::held(self.catalog.pinned_extra_by_guess()),
             _ => Room::NONE,
         };
-        self.held(bound).less(self.most(bound)).less(may_be_elsewhere)
+        let mut most = self.most(bound);
+        if let Bound::Tenant(id) = bound {
+            most.records = most
+                .records
+                .max(most_of(self.share(id, self.max_records.min(self.nodes.records), || self.all_quotas())));
+        }
+        self.held(bound).less(most).less(may_be_elsewhere)
     }
 
     /// The bounds that are passed, and by how much. That happens when one shrinks, or when copies move.

@@ -98,6 +98,10 @@ impl Search {
         now < self.yields_until
     }
 
+    pub fn is_busy(&self, now: Time) -> bool {
+        now < self.yields_until || !self.paused.is_empty()
+    }
+
     fn review_moves(&mut self, catalog: &Catalog, excess: Room) {
         if excess == Room::NONE {
             (self.moved, self.standing) = (BTreeMap::new(), Some(0));

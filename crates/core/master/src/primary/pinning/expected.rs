@@ -1,14 +1,13 @@
 //! The objects of saves with `keep`, from their grant until the keep is asked for.
 //!
-//! They hold no room among the pins. They only steer later ones, so that a long save does not fill a disk past what it may keep.
+//! They hold no room among the pins. They only steer later ones, so that saves do not fill a disk, or the nodes, past what those may keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Catalog, NamespaceNumber};
-use kvkeep_protocol::{Few, ObjectId, TenantId, Time};
-use rustc_hash::FxHashMap;
+use kvkeep_catalog::Catalog;
+use kvkeep_protocol::{ObjectId, TenantId, Time};
 
-use super::Room;
+use super::{Bound, Charges, Room, terms::charges_of};
 use crate::primary::room::reservations::Reservation;
 
 /// As many as there may be reservations.
@@ -18,31 +17,33 @@ type Object = (TenantId, ObjectId);
 
 #[derive(Default)]
 pub(super) struct ExpectedKeeps {
-    /// Each with its call's deadline, its disks, and the room that it takes on each.
-    objects: BTreeMap<Object, (Time, Few<NamespaceNumber>, Room)>,
+    /// Each with its call's deadline.
+    objects: BTreeMap<Object, (Time, Charges)>,
     deadlines: BTreeSet<(Time, Object)>,
-    by_disk: FxHashMap<NamespaceNumber, Room>,
+    sum: Charges,
 }
 
 impl ExpectedKeeps {
-    pub fn on(&self, disk: NamespaceNumber) -> Room {
-        self.by_disk.get(&disk).copied().unwrap_or_default()
+    pub fn under(&self, bound: Bound) -> Room {
+        self.sum.under(bound)
     }
 
     pub fn insert(&mut self, catalog: &Catalog, put: &Reservation) {
-        let (object, room) = ((put.save.tenant, put.save.identity.object), Room { bytes: put.footprint(), records: 1 });
+        let object = (put.save.tenant, put.save.identity.object);
         self.remove(object);
         if self.objects.len() < MAX_OBJECTS {
-            put.homes(catalog).for_each(|disk| _ = self.by_disk.insert(disk, self.on(disk).plus(room)));
+            let mut charges = charges_of(catalog, put);
+            charges.add_node_disks(catalog, put.footprint(), put.homes(catalog));
+            self.sum.add(&charges);
             self.deadlines.insert((put.call_deadline, object));
-            self.objects.insert(object, (put.call_deadline, put.homes(catalog).collect(), room));
+            self.objects.insert(object, (put.call_deadline, charges));
         }
     }
 
     pub fn remove(&mut self, object: Object) {
-        let Some((deadline, disks, room)) = self.objects.remove(&object) else { return };
+        let Some((deadline, charges)) = self.objects.remove(&object) else { return };
         self.deadlines.remove(&(deadline, object));
-        disks.into_iter().for_each(|disk| _ = self.by_disk.insert(disk, self.on(disk).less(room)));
+        self.sum.take(&charges);
     }
 
     pub fn review(&mut self, now: Time) {

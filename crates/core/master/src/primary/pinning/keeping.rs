@@ -21,7 +21,13 @@ use kvkeep_protocol::{
 };
 
 use super::{Barriers, Bound, Bounds, Charges, Pins, Reservations, Room};
-use crate::context::{Caller, Context};
+use crate::{
+    context::{Caller, Context},
+    primary::{
+        copies::kept::{KeptCopies, Lack},
+        room::placement::Placement,
+    },
+};
 
 /// The keys of requests that wait for the log: 16 MiB.
 const MAX_WAITING_KEYS: usize = 1 << 20;
@@ -232,6 +238,7 @@ impl Pins {
         cx: &mut Context,
         namespaces: &mut Namespaces,
         reservations: &Reservations,
+        (placement, kept): (&Placement, &mut KeptCopies),
         token: u64,
     ) {
         for keeping in self.keeps.in_log.passed(token).into_iter().flatten() {
@@ -249,13 +256,24 @@ impl Pins {
                 }
             }
             let until_s = until_s.max(earliest_end(catalog, request.seconds));
-            let judge = |name, _: &Record, _: &[Slot]| match refused.get(&name) {
+            let judge = |name| match refused.get(&name) {
                 _ if kept_until(catalog, name) >= until_s => Kept::Yes,
                 Some(&why) => Kept::No(why),
                 None => Kept::Later,
             };
-            let answers =
-                survey((catalog, cx.unix_s), &namespaces.directory(), reservations, (tenant, &request), judge);
+            let (now, directory, mut lacking) = ((catalog, cx.unix_s), namespaces.directory(), Vec::new());
+            let mut answers = survey(now, &directory, reservations, (tenant, &request), |name, _, copies| {
+                let verdict = judge(name);
+                lacking.extend(Lack::of(catalog, copies).filter(|_| verdict == Kept::Yes).map(|lack| (name, lack)));
+                verdict
+            });
+            if !lacking.is_empty() {
+                self.secure(cx, &self.prospects(cx, namespaces, placement, caller.connection), kept, &lacking);
+                answers = survey(now, &directory, reservations, (tenant, &request), |name, _, _| match judge(name) {
+                    Kept::Yes if kept.holds_up(cx.now, name) => Kept::Later,
+                    verdict => verdict,
+                });
+            }
             cx.out.reply(caller, Reply::Kept(answers));
         }
     }

@@ -26,8 +26,6 @@ use crate::{
 /// A pin whose disks have been dormant for longer than a reboot no longer holds up a put that can't take it over. Nor does
 /// a keep, once they have also [departed](crate::departures).
 const REBOOT_S: u32 = 5 * 60;
-const ON_NODES: [Bound; 2] = [Bound::Nodes, Bound::NodesInService];
-
 /// What the kept or pinned objects that a put would replace hand down to it.
 #[derive(Default)]
 pub(in crate::primary) struct Inheritance {
@@ -138,14 +136,15 @@ impl Pins {
             || self.has_room(&prospects.bounds, bound, room)
     }
 
-    fn fits_nodes(&self, prospects: &Prospects, room: Room, copies: u8, freed: &Charges) -> bool {
-        let room = Room { bytes: room.bytes * u64::from(copies), records: room.records * u64::from(copies) };
-        ON_NODES.into_iter().all(|bound| self.fits(prospects, bound, room, freed))
+    fn fits_nodes(&self, prospects: &Prospects, tenant: TenantId, room: Room, copies: u8, freed: &Charges) -> bool {
+        Bound::on_nodes(tenant).into_iter().all(|bound| self.fits(prospects, bound, room.times(copies), freed))
     }
 
     /// Whether a save with `keep` should pass over its writer's disk, which leaves with it. That takes only the keeps that the
     /// nodes can't.
     pub fn sends_to_nodes(&self, prospects: &Prospects, request: &Reserve, held: &Held) -> bool {
+        let own_disk = request.own_disk.and_then(|id| prospects.catalog.namespace_number(id));
+        let lender = own_disk.and_then(|it| prospects.catalog.namespace(it).mounted.owner).unwrap_or_default();
         let mut are_pinned =
             (0..).map(|at| held.copies(at).iter().any(|&slot| prospects.catalog.record(slot).is_pinned()));
         let room = request.objects.iter().fold(Room::NONE, |sum, run| {
@@ -155,7 +154,13 @@ impl Pins {
                 records: unpinned.min(1),
             })
         });
-        prospects.has_nodes && self.fits_nodes(prospects, room, request.copies, &Charges::default())
+        self.nodes_can_keep(prospects, lender, room.times(request.copies))
+    }
+
+    /// Beside the saves with `keep` that are under way.
+    pub(super) fn nodes_can_keep(&self, prospects: &Prospects, tenant: TenantId, room: Room) -> bool {
+        let fits = |bound| self.has_room(&prospects.bounds, bound, room.plus(self.expected.under(bound)));
+        prospects.has_nodes && Bound::on_nodes(tenant).into_iter().all(fits)
     }
 
     /// `None` if the run can't take over what it inherits.
@@ -181,11 +186,12 @@ impl Pins {
         };
         let size = (run.footprint, run.keys().len() as u64);
         let charges = Charges::of(prospects.catalog, tenant, size, std::iter::repeat_n(None, copies.into()));
-        let mut anywhere = charges.0.into_iter().filter(|(bound, _)| !ON_NODES.contains(bound));
+        let mut anywhere = charges.0.into_iter().filter(|(bound, _)| !Bound::on_nodes(tenant).contains(bound));
         if is_too_brief || !anywhere.all(|(bound, room)| self.fits(prospects, bound, room, freed)) {
             return None;
         }
-        terms.most_on_nodes = (1..=copies).take_while(|&count| self.fits_nodes(prospects, room, count, freed)).count();
+        terms.most_on_nodes =
+            (1..=copies).take_while(|&count| self.fits_nodes(prospects, tenant, room, count, freed)).count();
         // A missing copy counts toward the nodes' bounds.
         let all_fit = terms.most_on_nodes == copies.into();
         terms.copies = if all_fit { (prospects.open_hosts as u8).clamp(request.copies, copies) } else { copies };
@@ -204,8 +210,13 @@ impl Pins {
     ) -> bool {
         let is_node = |disk| prospects.catalog.namespace(disk).mounted.owner.is_none();
         let Some(inheritance) = &terms.inheritance else {
-            let has_room =
-                || self.has_room(&prospects.bounds, Bound::NodeDisk(disk), terms.room.plus(self.expected.on(disk)));
+            let has_room = || {
+                self.has_room(
+                    &prospects.bounds,
+                    Bound::NodeDisk(disk),
+                    terms.room.plus(self.expected.under(Bound::NodeDisk(disk))),
+                )
+            };
             // If that leaves no disk, the put is placed with no regard to room for keeps, and so still tries the nodes first.
             let may_be_lent = terms.own_disk == Some(disk) || !prospects.has_nodes;
             return !terms.will_keep || if is_node(disk) { has_room() } else { may_be_lent };

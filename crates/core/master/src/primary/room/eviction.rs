@@ -311,12 +311,15 @@ impl Evictions {
         self.end_batch_of_surplus(cx);
     }
 
-    pub fn review(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+    pub fn review(&mut self, now: Time) {
         if self.record_search == RecordSearch::Resting {
             self.record_search = RecordSearch::Drawn;
         }
+        self.growing.review(now);
+    }
+
+    pub fn take_census(&mut self, cx: &mut Context, namespaces: &Namespaces) {
         self.shares.review(cx, namespaces);
-        self.growing.review(cx.now);
         self.departed.review(cx);
         self.review_quotas(cx);
     }

@@ -267,3 +267,73 @@ fn large_objects_do_not_make_way_for_another_tenants_small_ones_in_a_full_index(
     (0..200).for_each(|key| put_as(&mut stage, CLIENT, key, 10));
     assert_eq!(stage.hits(0..200), 200);
 }
+
+/// B1654.
+#[test]
+fn a_new_primary_keeps_tenants_apart_from_its_first_put() {
+    let mut stage = one_disk(10_000, 1 << 16, |config| config.max_records = 500);
+    set_quota(&mut stage, 5000);
+    give_busy_a_quota(&mut stage, 5000);
+    (0..100).for_each(|key| _ = stage.put(key));
+    put_and_read(&mut stage, 1000..2000);
+    stage.restart();
+    stage.master.connected(BUSY, Principal::Tenant(TenantId::of("busy")));
+    for key in 2000..3000 {
+        put_as(&mut stage, BUSY, key, 1);
+        hits_as(&mut stage, BUSY, key..key + 1);
+    }
+    assert_eq!((stage.hits(0..100), hits_as(&mut stage, BUSY, 1000..3000)), (100, 400));
+}
+
+/// B1650.
+#[test]
+fn a_third_tenant_at_its_quota_leaves_a_small_host_shared_as_before() {
+    let (mut stage, third) = (one_disk(5000, 1 << 16, |_| {}), ConnectionId(6));
+    stage.master.connected(third, Principal::Tenant(TenantId::of("third")));
+    stage.add_disk(1.into(), 500 * 4096, 1 << 16);
+    set_quota(&mut stage, 500);
+    give_busy_a_quota(&mut stage, 4900);
+    stage.admin(AdminRequest::SetQuota { tenant: TenantId::of("third"), bytes: Some(100 * 4096) });
+    let mut put = |client, key, copies| {
+        let put = Reserve { copies, ..stage.wanted(key, SMALL) };
+        save_patiently(&mut stage, client, &put);
+        hits_as(&mut stage, BUSY, key..key + 1);
+    };
+    (0..40).for_each(|key| put(CLIENT, key, 2));
+    (0..100).for_each(|key| put(third, key, 1));
+    for key in 1000..3000 {
+        put(BUSY, key, 2);
+        (0..8).for_each(|more| put(third, 8 * key + more, 1));
+        (key % 20 == 0).then(|| put(third, key, 2));
+    }
+    assert_eq!(stage.hits(0..40), 40);
+}
+
+/// B1651.
+#[test]
+fn a_lent_disk_that_has_left_costs_no_tenant_its_share_of_the_nodes() {
+    for is_own in [true, false] {
+        let (mut stage, lender) = (four_nodes(400, 400), ConnectionId(7));
+        stage.lent.push(8.into());
+        stage.add_disk(8.into(), 4000 * 4096, 1 << 16);
+        let (idle, busy) = if is_own { (CLIENT, BUSY) } else { (BUSY, CLIENT) };
+        if is_own {
+            let mut disk = FakeNode { link: lender, ..stage.node(8).clone() };
+            (disk.mount.replaces, disk.mount.seen, disk.mount.newest.mount) = (None, None, None);
+            (disk.mount.disk.host, disk.mount.disk.address) = ("9".into(), "9:1".into());
+            stage.nodes.insert(9.into(), disk.clone());
+            stage.master.connected(lender, Principal::Tenant(TenantId::of("busy")));
+            stage.send(lender, control::ToMaster::Node(9.into(), mount::NodeMessage::Mount(disk.mount)));
+            assert!(stage.namespace(9).writable);
+            give_busy_a_quota(&mut stage, 5000);
+        } else {
+            set_quota(&mut stage, 5000);
+        }
+        stage.node(8).beating = false;
+        (0..300).for_each(|key| put_as(&mut stage, idle, key, 1));
+        stage.pass_ms(15_000);
+        (1000..7000).for_each(|key| put_as(&mut stage, busy, key, 1));
+        assert_eq!(hits_as(&mut stage, idle, 0..300), 300);
+        assert!(hits_as(&mut stage, busy, 1000..7000) >= 1550);
+    }
+}

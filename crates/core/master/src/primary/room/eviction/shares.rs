@@ -5,6 +5,9 @@
 //!
 //! Disks evict before they are quite full, and so before anyone need be over a share. If quotas divide the disks, the tenants that
 //! are saving give up that margin, and not those that are idle.
+//!
+//! Invariant: if quotas divide the disks, a disk turns to anyone's objects only after those of the tenants that are over their shares
+//! of all the nodes, and then of those that are over their shares of that disk.
 
 use std::{cmp::Reverse, mem};
 
@@ -15,10 +18,10 @@ use kvkeep_protocol::{
     mount::Health,
     probe::{self, Guard},
 };
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::{Amount, Evictions, limits::record_line};
-use crate::{context::Context, ranking::Scope};
+use crate::{context::Context, primary::quotas::Quotas, ranking::Scope};
 
 /// Bounds the work of one search, however many tenants there are.
 const MAX_SUSPECTS: usize = 32;
@@ -49,12 +52,7 @@ pub(super) enum Limit {
 pub(super) struct Shares {
     /// By [`Limit`], what a byte of quota stands for. `None` until the first review.
     per_byte: Option<[f64; 3]>,
-    /// Whether the quotas fit the disks, and tenants with none hold next to nothing.
-    do_quotas_divide: bool,
-    node_bytes: u64,
-    /// Of the quotas that lent disks could hold, the part that they must, since the nodes have no room for it.
-    lent_part: f64,
-    lent_bytes: FxHashMap<TenantId, u64>,
+    quotas: Quotas,
     /// The disks that are lent or take no puts. Neither their room nor their records count toward shares of the nodes.
     left_out: FxHashSet<NamespaceNumber>,
     held_there: ByTenant,
@@ -85,47 +83,33 @@ fn numbers(catalog: &Catalog) -> impl Iterator<Item = TenantNumber> + use<> {
 impl Shares {
     pub(super) fn review(&mut self, cx: &Context, namespaces: &Namespaces) {
         let (catalog, mut in_service) = (cx.catalog, Amount::NONE);
-        (self.node_bytes, self.awake_bytes) = (0, 0);
-        self.lent_bytes.clear();
+        let mut node_bytes = 0;
+        self.awake_bytes = 0;
         for (number, namespace) in namespaces.iter() {
             let mounted = &catalog.namespace(number).mounted;
             let is_away = mounted.is_dormant() || matches!(namespace.visibility(), Visibility::Hidden);
             let takes_puts = !is_away && !mounted.draining && namespace.health != Health::ReadOnly;
             self.set_left_out(catalog, number, mounted.owner.is_some() || !takes_puts);
             let size = Amount { bytes: mounted.disk.geometry.data.length, extents: mounted.disk.geometry.max_extents };
-            match mounted.owner {
-                Some(owner) => *self.lent_bytes.entry(owner).or_default() += size.bytes,
-                None if mounted.is_witness_only() => {}
-                None => {
-                    self.node_bytes += size.bytes;
-                    self.awake_bytes += if mounted.is_dormant() || mounted.draining { 0 } else { size.bytes };
-                    in_service = in_service.plus(if takes_puts { size } else { Amount::NONE });
-                }
+            if mounted.owner.is_none() && !mounted.is_witness_only() {
+                node_bytes += size.bytes;
+                self.awake_bytes += if mounted.is_dormant() || mounted.draining { 0 } else { size.bytes };
+                in_service = in_service.plus(if takes_puts { size } else { Amount::NONE });
             }
         }
-
-        let (mut quotas, mut lendable, mut without_quota, mut room) = (0.0, 0.0, 0.0, in_service);
-        for number in numbers(catalog) {
-            match self.quota(catalog, number) {
-                Some(quota) => quotas += quota as f64,
-                None => without_quota += catalog.counted_bytes(number) as f64,
-            }
-            lendable += self.lendable(catalog, number);
-            room = room.less(self.on_nodes(catalog, number).less(self.counted_on_nodes(catalog, number)));
-        }
-        let (claimed, all_bytes) = (quotas + without_quota, self.node_bytes + self.lent_bytes.values().sum::<u64>());
-        self.do_quotas_divide = quotas <= all_bytes as f64 && without_quota <= all_bytes as f64 / 100.0;
-        let past_nodes = if self.do_quotas_divide { quotas - self.node_bytes as f64 } else { 0.0 };
-        self.lent_part = (past_nodes / lendable.max(1.0)).clamp(0.0, 1.0);
+        self.quotas = Quotas::of(catalog, node_bytes);
+        let extra = numbers(catalog).map(|it| self.on_nodes(catalog, it).less(self.counted_on_nodes(catalog, it)));
+        let room = extra.fold(in_service, Amount::less);
         // The tenants share the loss of the disks that are away. If they claim more than all, the policy chooses among them.
-        let of_nodes = claimed.clamp(in_service.bytes as f64, self.node_bytes as f64).max(1.0);
-        let of_records = quotas.max(in_service.bytes as f64).max(1.0);
+        let of_nodes =
+            (self.quotas.sum + self.quotas.held_without).clamp(in_service.bytes as f64, node_bytes as f64).max(1.0);
+        let of_records = self.quotas.sum.max(in_service.bytes as f64).max(1.0);
         self.per_byte =
             Some([room.bytes as f64 / of_nodes, room.extents as f64 / of_nodes, record_line(cx) as f64 / of_records]);
         self.safe = Default::default();
         for number in numbers(catalog).filter(|&it| catalog.tenant(it).quota.is_some()) {
             let share = |limit| self.of(catalog, number, limit).unwrap_or(0);
-            let bytes = if self.do_quotas_divide { share(Limit::Bytes) } else { 0 };
+            let bytes = if self.quotas.divide { share(Limit::Bytes) } else { 0 };
             let safe = Amount {
                 bytes: bytes.min(self.counted_on_nodes(catalog, number).bytes),
                 extents: share(Limit::Records).min(catalog.counted_records_of(number)),
@@ -163,22 +147,6 @@ impl Shares {
         }
     }
 
-    /// As far as there are disks for it. Otherwise one boundless quota would leave the others no share.
-    fn quota(&self, catalog: &Catalog, tenant: TenantNumber) -> Option<u64> {
-        let tenant = catalog.tenant(tenant);
-        Some(tenant.quota?.min(self.node_bytes + self.lent_bytes.get(&tenant.id).unwrap_or(&0)))
-    }
-
-    /// As much of its quota as the tenant's lent disks could hold.
-    fn lendable(&self, catalog: &Catalog, tenant: TenantNumber) -> f64 {
-        let tenant = catalog.tenant(tenant);
-        tenant.quota.min(self.lent_bytes.get(&tenant.id).copied()).unwrap_or(0) as f64
-    }
-
-    fn quota_on_nodes(&self, catalog: &Catalog, tenant: TenantNumber) -> Option<f64> {
-        Some(self.quota(catalog, tenant)? as f64 - self.lent_part * self.lendable(catalog, tenant))
-    }
-
     fn on_nodes(&self, catalog: &Catalog, tenant: TenantNumber) -> Amount {
         catalog.held_by(tenant).less(self.held_there.of(tenant))
     }
@@ -197,7 +165,7 @@ impl Shares {
         tenant: TenantNumber,
         part: f64,
     ) -> Option<u64> {
-        let of_nodes = self.quota_on_nodes(catalog, tenant)? / self.node_bytes as f64;
+        let of_nodes = self.quotas.on_nodes(catalog.tenant(tenant))? / self.quotas.node_bytes as f64;
         let (held, all) = (catalog.held_by_on(tenant, disk), catalog.namespace(disk).usage);
         let (held, all) = if limit == Limit::Bytes { (held.bytes, all.bytes) } else { (held.extents, all.extents) };
         held.checked_sub((all as f64 * of_nodes * part) as u64).filter(|&excess| excess > 0)
@@ -205,8 +173,8 @@ impl Shares {
 
     fn of(&self, catalog: &Catalog, tenant: TenantNumber, limit: Limit) -> Option<u64> {
         let quota = match limit {
-            Limit::Records => self.quota(catalog, tenant)? as f64,
-            Limit::Bytes | Limit::Slots => self.quota_on_nodes(catalog, tenant)?,
+            Limit::Records => self.quotas.usable(catalog.tenant(tenant))? as f64,
+            Limit::Bytes | Limit::Slots => self.quotas.on_nodes(catalog.tenant(tenant))?,
         };
         Some((quota * self.per_byte?[limit as usize]) as u64)
     }
@@ -238,7 +206,7 @@ impl Evictions {
             }
         };
         let past = |part: f64| held.checked_sub((share as f64 * part) as u64).filter(|&excess| excess > 0);
-        if limit == Limit::Records || !self.shares.do_quotas_divide {
+        if limit == Limit::Records || !self.shares.quotas.divide {
             past(1.0).map(Excess::Over)
         } else if self.shares.saving.iter().any(|round| round.contains(&tenant)) {
             past(MOST).map(Excess::Over).or(past(LEAST).map(Excess::MarginWhileSaving))
@@ -277,13 +245,15 @@ impl Evictions {
         writer.into_iter().for_each(|writer| self.shares.saw_save(writer));
         let limit = if short.bytes > 0 { Limit::Bytes } else { Limit::Slots };
         let mut over = self.furthest_over(catalog, limit).to_vec();
-        let is_any_over =
-            over.first().is_some_and(|&it| matches!(self.past_share(catalog, it, limit), Some(Excess::Over(_))));
-        if self.shares.do_quotas_divide && !is_any_over && writer.is_none_or(|it| !over.contains(&it)) {
+        if self.shares.quotas.divide && writer.is_none_or(|it| !over.contains(&it)) {
             let past = |tenant, part| self.shares.past_part_of(catalog, (disk, limit), tenant, part);
-            let furthest_here = || catalog.held_on(disk).filter_map(|(it, _)| Some((past(it, 1.0)?, it))).max();
-            let first = writer.filter(|&it| past(it, LEAST).is_some()).or_else(|| Some(furthest_here()?.1));
-            over.splice(..0, first);
+            let mut here = match writer.filter(|&it| past(it, LEAST).is_some()) {
+                Some(writer) => vec![(Reverse(0), writer)],
+                None => catalog.held_on(disk).filter_map(|(it, _)| Some((Reverse(past(it, 1.0)?), it))).collect(),
+            };
+            here.sort_unstable();
+            let at = over.partition_point(|&it| matches!(self.past_share(catalog, it, limit), Some(Excess::Over(_))));
+            over.splice(at..at, here.into_iter().take(MAX_SUSPECTS).map(|(_, tenant)| tenant));
         }
         let writers_place = over.iter().position(|&tenant| Some(tenant) == writer);
         let ahead = over.into_iter().take(writers_place.map_or(usize::MAX, |place| place + 1));
@@ -292,7 +262,7 @@ impl Evictions {
             let (pins, held) = (catalog.pinned_by(it), self.shares.on_nodes(catalog, it));
             let is_mostly_pinned =
                 if limit == Limit::Bytes { 2 * pins.bytes > held.bytes } else { 2 * pins.extents > held.extents };
-            self.shares.do_quotas_divide
+            self.shares.quotas.divide
                 && !is_mostly_pinned
                 && matches!(self.past_share(catalog, it, limit), Some(Excess::Over(_)))
         };
@@ -313,7 +283,7 @@ impl Evictions {
         let is_over =
             |it| Some(self.shares.counted_on_nodes(catalog, it).bytes) > self.shares.of(catalog, it, Limit::Bytes);
         let others = catalog.held_on(disk).map(|(tenant, _)| tenant).filter(|&tenant| Some(tenant) != writer);
-        let has_quota = |tenant| self.shares.do_quotas_divide && catalog.tenant(tenant).quota.is_some();
+        let has_quota = |tenant| self.shares.quotas.divide && catalog.tenant(tenant).quota.is_some();
         others.filter(|&it| has_quota(it) && !is_over(it)).collect()
     }
 
@@ -321,7 +291,7 @@ impl Evictions {
     pub fn left_by_others(&self, cx: &Context, tenant: TenantId) -> Option<(u64, u64)> {
         let (shares, number) = (&self.shares, cx.catalog.tenant_number(tenant)?);
         let of_others = cx.catalog.tenant(number).quota.map(|_| shares.safe.1.less(shares.safe.0.of(number)))?;
-        let disks = shares.awake_bytes + shares.lent_bytes.get(&tenant).unwrap_or(&0);
+        let disks = shares.awake_bytes + shares.quotas.lent_by(tenant);
         let bytes = if of_others.bytes > 0 { disks.saturating_sub(of_others.bytes) } else { u64::MAX };
         Some((bytes, cx.config.max_records.saturating_sub(of_others.extents)))
     }

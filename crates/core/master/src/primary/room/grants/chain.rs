@@ -80,7 +80,9 @@ impl Chain {
                 Some(cx.catalog.namespace_of(evictions.original(cx, stored.first_stored(blocks)?.iter().copied())?))
             })
         };
-        let beside = placement.has_racks().then(beside).flatten();
+        // So do those that start over after later ones were stored, as at a failover.
+        let rest = || blocks.iter().find_map(|run| disk_of(cx.ranking.early_child(run.last_key())?));
+        let beside = placement.has_racks().then(|| beside().or_else(rest)).flatten();
         let beside = beside.map(|disk| placement.node_of(disk));
         let largest =
             blocks.iter().map(|block| block.footprint).chain(ancestors().take(1).map(|it| it.size().bytes)).max();

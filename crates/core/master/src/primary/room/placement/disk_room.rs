@@ -178,6 +178,10 @@ impl DiskRoom<'_> {
                 (over.scopes, lack)
             }
             Whose::ByShares if over.has_writer => (over.scopes, Lack::OwnVictims),
+            Whose::Anyones if over.has_writer => {
+                let others = self.evictions.over_share(cx.catalog, home, wanted, None);
+                (others.scopes.into_iter().chain([scope]).collect(), lack)
+            }
             Whose::ByShares | Whose::Anyones => (over.scopes.into_iter().chain([scope]).collect(), lack),
         };
         let has_evicted = scopes.into_iter().any(|scope| self.evictions.evict_all_of(cx, scope, wanted, effort));

@@ -30,6 +30,7 @@ use crate::{
         queue::{Line, Step, Ticket, Waiter},
     },
     ranking::Scope,
+    record_limit::keeps_fill_records,
 };
 
 /// One object that needs room.
@@ -194,7 +195,13 @@ impl Placement {
         if let Some(line) = lines.find(|&line| !waiter.has_plan && is_behind(line)) {
             return Err(Wait::Turn(line).into());
         }
-        if evictions.await_records(cx, put.charge) { Err(Wait::Turn(Line::Records).into()) } else { Ok(()) }
+        match evictions.await_records(cx, put.charge) {
+            true if keeps_fill_records(cx.catalog, cx.config.max_records) => {
+                Err(Reserved::Refused(NoRoom::Pinned).into())
+            }
+            true => Err(Wait::Turn(Line::Records).into()),
+            false => Ok(()),
+        }
     }
 
     /// Once puts have to wait, a chain begins only when the allowance has room for all of it, or is half free. If each took the

@@ -1,0 +1,139 @@
+//! A keep is confirmed once its object has the copies that it asked for, and one of them is on a node.
+//!
+//! Its client is told to ask again only while those are being made. If they can't be, the object is kept as it is.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use kvkeep_catalog::{Catalog, Name, Slot};
+use kvkeep_protocol::Time;
+
+use super::{
+    CHECKS_PER_FLUSH, Copies, Errand, LONGEST_STANDSTILL, Parts, RETRY_GAP,
+    found::{Found, disk_of},
+    gate::NotAdmitted,
+};
+use crate::context::Context;
+
+const CONCURRENT_MOVES: usize = 16;
+/// Each is looked at every round. Further ones are confirmed as they are.
+const MAX_WANTED: usize = 1 << 16;
+/// How long keeps wait with no sign of progress.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::primary) enum Lack {
+    Copy,
+    /// A lent disk leaves with its worker.
+    Node,
+}
+
+impl Lack {
+    pub fn of(catalog: &Catalog, copies: &[Slot]) -> Option<Self> {
+        if copies.len() < catalog.record(*copies.first()?).copies_asked() {
+            return Some(Self::Copy);
+        }
+        copies.iter().all(|&slot| disk_of(catalog, slot).owner.is_some()).then_some(Self::Node)
+    }
+}
+
+struct Wanted {
+    /// When it was asked for, or failed.
+    since: Time,
+    has_failed: bool,
+    lack: Lack,
+}
+
+#[derive(Default)]
+pub(in crate::primary) struct KeptCopies {
+    wanted: BTreeMap<Name, Wanted>,
+    unchecked: Vec<Name>,
+    unmoved: VecDeque<Name>,
+    /// Moves that found no room. They are tried again next round.
+    postponed: Vec<Name>,
+    last_progress: Time,
+}
+
+impl KeptCopies {
+    pub fn want(&mut self, now: Time, name: Name, lack: Lack) {
+        if !self.has(name) && self.wanted.len() < MAX_WANTED {
+            self.wanted.insert(name, Wanted { since: now, has_failed: false, lack });
+            match lack {
+                Lack::Copy => self.unchecked.push(name),
+                Lack::Node => self.unmoved.push_back(name),
+            }
+        }
+    }
+
+    /// Whether its copy is wanted, or has lately failed.
+    pub fn has(&self, name: Name) -> bool {
+        self.wanted.contains_key(&name)
+    }
+
+    pub fn is_wanted(&self, name: Name) -> bool {
+        self.wanted.get(&name).is_some_and(|it| !it.has_failed)
+    }
+
+    pub fn holds_up(&self, now: Time, name: Name) -> bool {
+        self.wanted.get(&name).is_some_and(|it| !it.has_failed && now < it.since.max(self.last_progress) + PATIENCE)
+    }
+
+    pub(super) fn progressed(&mut self, now: Time, name: Name) {
+        if self.is_wanted(name) {
+            self.last_progress = now;
+        }
+    }
+
+    pub(super) fn made(&mut self, now: Time, name: Name) {
+        self.progressed(now, name);
+        self.wanted.remove(&name);
+    }
+
+    pub(super) fn failed(&mut self, now: Time, name: Name) {
+        if let Some(wanted) = self.wanted.get_mut(&name).filter(|it| !it.has_failed) {
+            (wanted.since, wanted.has_failed) = (now, true);
+        }
+    }
+
+    /// A check of the object has started no copy.
+    pub(super) fn was_not_repaired(&mut self, now: Time, name: Name) {
+        if self.wanted.get(&name).is_some_and(|it| it.lack == Lack::Copy) {
+            self.failed(now, name);
+        }
+    }
+
+    pub(super) fn review(&mut self, now: Time) {
+        self.wanted.retain(|_, it| match it.has_failed {
+            true => now < it.since + RETRY_GAP,
+            false => now < it.since.max(self.last_progress) + LONGEST_STANDSTILL,
+        });
+        self.postponed.drain(..).rev().for_each(|name| self.unmoved.push_front(name));
+    }
+}
+
+impl Copies {
+    /// Puts the kept objects that lack a copy first in line, and starts some of the moves.
+    pub(super) fn serve_keeps(&mut self, cx: &mut Context, parts: &mut Parts) {
+        self.kept.unchecked.drain(..).rev().for_each(|name| self.unchecked.push_front(name));
+        for _ in 0..CHECKS_PER_FLUSH.min(self.kept.unmoved.len()) {
+            if self.count_errands(Errand::ToNode) + self.kept.postponed.len() >= CONCURRENT_MOVES {
+                break;
+            }
+            let Some(name) = self.kept.unmoved.pop_front().filter(|&name| self.kept.is_wanted(name)) else { continue };
+            let found = Found::of(cx.catalog, parts.namespaces, name);
+            let leaving = parts.evictions.original(cx, found.readable.iter().copied()).filter(|_| !found.is_on_a_node);
+            match leaving.map(|slot| self.relocate(cx, parts, slot, found, Errand::ToNode)) {
+                Some(Ok(())) if self.is_being_copied(name) => {}
+                // A save with `keep` waits for a node that restarts, too.
+                Some(Err(NotAdmitted::DisksAreAway)) if cx.now < self.kept.wanted[&name].since + cx.config.lease => {
+                    self.kept.progressed(cx.now, name);
+                    self.kept.postponed.push(name);
+                }
+                Some(Err(NotAdmitted::RoomIsComing)) => self.kept.postponed.push(name),
+                _ => self.kept.failed(cx.now, name),
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Where the copies that nodes make of kept and pinned objects may go.
+
+use std::collections::BTreeSet;
+
+use kvkeep_catalog::{Catalog, Name, NamespaceNumber};
+use kvkeep_namespace::Namespaces;
+
+use super::{Bound, Bounds, Charges, Pins, Prospects, Room};
+use crate::{
+    context::Context,
+    primary::copies::kept::{KeptCopies, Lack},
+};
+
+impl Pins {
+    /// Has these kept objects given what they lack. They move to the nodes in order, as far as those can keep them.
+    pub(super) fn secure(
+        &mut self,
+        cx: &Context,
+        prospects: &Prospects,
+        kept: &mut KeptCopies,
+        lacking: &[(Name, Lack)],
+    ) {
+        let mut has_room = true;
+        for &(name, lack) in lacking {
+            if lack == Lack::Node && !kept.has(name) && !self.moving.contains_key(&name) {
+                let room = Room { bytes: cx.catalog.holder(name).map_or(0, |it| it.footprint()), records: 1 };
+                has_room = has_room && self.nodes_can_keep(prospects, name.tenant, room);
+                if !has_room {
+                    continue;
+                }
+                let charges = Charges(Bound::on_nodes(name.tenant).map(|bound| (bound, room)).into());
+                self.charge(&charges);
+                self.moving.insert(name, charges);
+            }
+            kept.want(cx.now, name, lack);
+        }
+    }
+
+    /// Gives back the room of the moves that have failed.
+    pub fn review_moves(&mut self, kept: &KeptCopies) {
+        self.moving
+            .extract_if(.., |&name, _| !kept.is_wanted(name))
+            .for_each(|(_, charges)| self.promised.take(&charges));
+    }
+}
+
+/// If the object is pinned, tells whether a further copy on a disk would keep to the bounds. All that is being written counts as pinned.
+pub(in crate::primary) fn may_take_copy<'a>(
+    cx: &Context<'a>,
+    namespaces: &'a Namespaces,
+    name: Name,
+    is_on_a_node: bool,
+) -> Option<impl Fn(&[NamespaceNumber], NamespaceNumber) -> bool + use<'a>> {
+    let (catalog, is_kept) = (cx.catalog, cx.catalog.pins().get(name)?.kept_until_s > 0);
+    let room = Room { bytes: catalog.holder(name)?.footprint(), records: 1 };
+    let is_node = move |disk| catalog.namespace(disk).mounted.owner.is_none();
+    let bounds = Bounds::of(catalog, cx.config.max_records, &BTreeSet::new());
+    let fits_nodes = is_on_a_node || {
+        let nodes = namespaces.iter().filter(|&(disk, _)| is_node(disk));
+        bounds.has_room(
+            Bound::Nodes,
+            nodes.map(|(disk, _)| being_written(catalog, namespaces, disk)).fold(room, Room::plus),
+        )
+    };
+    Some(move |_: &[NamespaceNumber], disk| {
+        let fits = |bound| bounds.has_room(bound, room.plus(being_written(catalog, namespaces, disk)));
+        if is_node(disk) {
+            fits_nodes && (!is_kept || fits(Bound::NodeDisk(disk)))
+        } else {
+            fits(Bound::LentDisk(disk))
+        }
+    })
+}
+
+fn being_written(catalog: &Catalog, namespaces: &Namespaces, disk: NamespaceNumber) -> Room {
+    let (logged, geometry) = (catalog.namespace(disk), catalog.namespace(disk).mounted.disk.geometry);
+    namespaces[disk].serving().map_or(Room::NONE, |serving| Room {
+        bytes: geometry.data.length.saturating_sub(serving.free_bytes() + logged.usage.bytes),
+        records: geometry.max_extents.saturating_sub(serving.index_room(logged) + logged.usage.extents),
+    })
+}

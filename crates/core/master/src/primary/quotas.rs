@@ -1,0 +1,67 @@
+//! What part of each quota the nodes must hold, and what part its tenant's lent disks.
+
+use kvkeep_catalog::{Catalog, Tenant};
+use kvkeep_protocol::TenantId;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(super) struct Quotas {
+    pub node_bytes: u64,
+    lent_bytes: FxHashMap<TenantId, u64>,
+    pub sum: f64,
+    /// The bytes that tenants with no quota hold.
+    pub held_without: f64,
+    /// Whether the quotas fit the disks, and tenants with none hold next to nothing.
+    pub divide: bool,
+    /// Of the quotas that lent disks could hold, the part that they must, since the nodes have no room for it.
+    lent_part: f64,
+}
+
+impl Quotas {
+    /// It looks at every disk and tenant. Lent disks that have left count only if the quotas do not fit without them.
+    pub fn of(catalog: &Catalog, node_bytes: u64) -> Self {
+        let (mut quotas, mut all_bytes) = (Self { node_bytes, ..Self::default() }, node_bytes as f64);
+        for has_left in [false, true] {
+            for disk in catalog.namespaces().map(|(_, it)| &it.mounted) {
+                if let Some(owner) = disk.owner.filter(|_| has_left == (disk.is_dormant() || disk.draining)) {
+                    *quotas.lent_bytes.entry(owner).or_default() += disk.disk.geometry.data.length;
+                    all_bytes += disk.disk.geometry.data.length as f64;
+                }
+            }
+            quotas.sum = catalog.tenants().iter().filter_map(|it| quotas.usable(it)).map(|it| it as f64).sum();
+            if quotas.sum <= all_bytes {
+                break;
+            }
+        }
+        let without = catalog.known_tenants().filter(|(_, it)| it.quota.is_none());
+        quotas.held_without = without.map(|(number, _)| catalog.counted_bytes(number) as f64).sum();
+        quotas.divide = quotas.sum <= all_bytes && quotas.held_without <= all_bytes / 100.0;
+        if quotas.divide && quotas.sum > node_bytes as f64 {
+            let lendable: f64 = catalog.tenants().iter().map(|it| quotas.lendable(it)).sum();
+            quotas.lent_part = ((quotas.sum - node_bytes as f64) / lendable.max(1.0)).min(1.0);
+        }
+        quotas
+    }
+
+    pub fn count_on_lent_disks(&self) -> bool {
+        self.lent_part > 0.0
+    }
+
+    pub fn lent_by(&self, tenant: TenantId) -> u64 {
+        self.lent_bytes.get(&tenant).copied().unwrap_or(0)
+    }
+
+    /// As far as there are disks for it. Otherwise one boundless quota would leave the others no share.
+    pub fn usable(&self, tenant: &Tenant) -> Option<u64> {
+        Some(tenant.quota?.min(self.node_bytes + self.lent_by(tenant.id)))
+    }
+
+    /// As much of its quota as the tenant's lent disks could hold.
+    fn lendable(&self, tenant: &Tenant) -> f64 {
+        tenant.quota.map_or(0, |quota| quota.min(self.lent_by(tenant.id))) as f64
+    }
+
+    pub fn on_nodes(&self, tenant: &Tenant) -> Option<f64> {
+        Some(self.usable(tenant)? as f64 - self.lent_part * self.lendable(tenant))
+    }
+}

@@ -1,0 +1,89 @@
+//! A keep is confirmed once its blocks are on a node, and have the copies that they asked for.
+
+use super::*;
+use crate::prompts::LENT;
+
+/// So many blocks lie on a lent disk, beside one node that may keep 16.
+fn lent(blocks: u128) -> Stage {
+    let mut stage = Stage::with_nodes(1);
+    stage.flood(200);
+    stage.lend();
+    for key in 0..blocks {
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        assert_eq!(stage.save(CLIENT, &own)[0].namespace, LENT.into());
+    }
+    stage
+}
+
+/// Asks again as a client does, for two seconds at most.
+fn keep_in_time(stage: &mut Stage, keys: Range<u128>) -> bool {
+    let all = [(Yes, keys.clone().count() as u32)];
+    (0..40).any(|_| {
+        stage.pass_ms(50);
+        keep(stage, keys.clone(), 600) == all
+    })
+}
+
+/// K4.
+#[test]
+fn blocks_that_lay_on_a_lent_disk_are_on_a_node_when_their_keep_is_confirmed() {
+    for restarts in [false, true] {
+        let mut stage = lent(10);
+        stage.node(0).slow_copies = Some(Vec::new());
+        assert_eq!(keep(&mut stage, 0..10, 600), [(Later, 1)]);
+        if restarts {
+            stage.restart();
+        }
+        stage.end_slow_copies(0);
+        stage.node(0).slow_copies = None;
+        assert!(keep_in_time(&mut stage, 0..10));
+        assert!((0..10).all(|key| stage.homes(key) == [0.into()]));
+        stage.set_beating(&[LENT.into()], false);
+        flood(&mut stage);
+        assert_eq!((stage.hits(0..10), kept_blocks(&stage)), (10, 10));
+    }
+}
+
+#[test]
+fn kept_blocks_move_to_the_nodes_from_the_head_on_and_only_within_their_bound() {
+    let mut stage = lent(30);
+    assert!(keep_in_time(&mut stage, 0..30));
+    stage.pass_ms(3000);
+    assert!(keep_in_time(&mut stage, 0..30));
+    assert!((0..30).all(|key| stage.homes(key) == [if key < 16 { 0 } else { LENT }.into()]));
+}
+
+#[test]
+fn blocks_that_no_node_fetches_are_kept_on_their_lent_disk_and_hold_no_room_elsewhere() {
+    for refuses in [true, false] {
+        let mut stage = lent(16);
+        (stage.node(0).refuses_copies, stage.node(0).slow_copies) = (refuses, (!refuses).then(Vec::new));
+        assert!(keep_in_time(&mut stage, 0..16));
+        stage.pass_ms(if refuses { 3000 } else { 35_000 });
+        put_and_keep(&mut stage, 100..116, 600);
+        assert_eq!((stage.hits(0..16), stage.master.status().problems), (16, Vec::new()));
+    }
+}
+
+/// B765.
+#[test]
+fn a_keep_waits_for_a_missing_copy_unless_that_cannot_be_made_and_status_says_so() {
+    for has_host in [true, false] {
+        let mut stage = Stage::with_nodes(1 + u128::from(has_host));
+        flood(&mut stage);
+        stage.lend();
+        for key in 0..1000 {
+            let own =
+                Reserve { copies: 1 + u8::from(key == 0), own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &own);
+        }
+        assert_eq!(stage.homes(0).len(), 1);
+        assert_eq!(keep(&mut stage, 0..1, 600), [(Later, 1)]);
+        assert!(keep_in_time(&mut stage, 0..1));
+        assert_eq!(stage.homes(0).len(), 1 + usize::from(has_host));
+        for _ in 0..30 {
+            stage.pass_ms(1000);
+            assert_eq!(stage.master.status().problems.is_empty(), has_host);
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Keeps are declined only at a limit that is their own, and hold up nobody else.
+
+use kvkeep_protocol::{ConnectionId, Principal, TenantId};
+
+use super::*;
+use crate::prompts::LENT;
+
+fn save_to_keep(stage: &mut Stage, key: u128) {
+    let put = Reserve { own_disk: Some(LENT.into()), will_keep: true, ..stage.wanted(key, SMALL) };
+    stage.save(CLIENT, &put);
+}
+
+/// B764.
+#[test]
+fn saves_that_cross_the_nodes_bound_together_are_all_kept() {
+    let mut stage = Stage::with_nodes(1);
+    stage.lend();
+    (0..30).for_each(|key| save_to_keep(&mut stage, key));
+    assert_eq!((keep(&mut stage, 0..30, 600), stage.namespace(0).objects), (vec![(Yes, 30)], 16));
+}
+
+/// B1575.
+#[test]
+fn a_lender_leaves_another_tenant_its_room_for_keeps_on_the_nodes() {
+    let (mut stage, other) = (Stage::with_nodes(3), ConnectionId(3));
+    stage.master.connected(other, Principal::Tenant(TenantId::of("other")));
+    stage.lent.push(LENT.into());
+    stage.add_disk(LENT.into(), 320 * 4096, 1000);
+    for (tenant, blocks) in [(tenant(), 400), (TenantId::of("other"), 32)] {
+        stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(blocks * 4096) });
+    }
+    for key in 0..100 {
+        save_to_keep(&mut stage, key);
+        assert_eq!(keep(&mut stage, key..key + 1, 600), [(Yes, 1)]);
+    }
+    for key in 0..8 {
+        let put = Reserve { will_keep: true, ..stage.wanted(key, SMALL) };
+        stage.save(other, &put);
+    }
+    assert_eq!(stage.try_ask(other, request(0..8, 600)), Some(Reply::Kept(vec![(Yes, 8)])));
+}
+
+/// B762.
+#[test]
+fn a_put_is_refused_at_once_while_keeps_fill_a_lowered_record_limit() {
+    let mut stage = Stage::with_nodes(1);
+    put_and_keep(&mut stage, 0..16, 20);
+    stage.configure = |config| config.max_records = 12;
+    stage.restart();
+    let put = stage.wanted(100, SMALL);
+    assert_eq!(stage.reserve(CLIENT, &put), Reserved::Refused(NoRoom::Pinned));
+    stage.pass_ms(25_000);
+    stage.put(100);
+}

@@ -1,0 +1,57 @@
+//! Pins outlast new disks and drains.
+
+use kvkeep_protocol::{admin::AdminRequest, objects::*};
+
+use crate::stage::*;
+
+/// B1652.
+#[test]
+fn more_nodes_end_no_pin() {
+    let mut stage = Stage::new(0, |config| config.max_records = 1000);
+    stage.add_disk(0.into(), 10_000 * 4096, 1 << 16);
+    stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(5000 * 4096) });
+    for key in 0..350 {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &pinned);
+    }
+    stage.add_disk(1.into(), 10_000 * 4096, 1 << 16);
+    stage.pass_ms(2000);
+    stage.flood(3000);
+    assert_eq!((stage.pinned_bytes(), stage.hits(0..350)), (350 * 4096, 350));
+}
+
+/// B1653.
+#[test]
+fn a_lent_disks_pins_are_drained_to_disks_that_may_hold_them() {
+    // Either the full node has room for pins, or else the other lender does.
+    for (node, lender) in [(1000, 160), (100, 1000)] {
+        let mut stage = Stage::with_nodes(0);
+        stage.add_disk(0.into(), node * 4096, 1 << 16);
+        (node > lender).then(|| stage.flood(3000));
+        stage.lent.extend([8, 9].map(kvkeep_protocol::NamespaceId::from));
+        stage.add_disk(9.into(), 1000 * 4096, 1 << 16);
+        for key in 0..140 {
+            let pinned = Reserve { pin: true, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &pinned);
+        }
+        stage.add_disk(8.into(), lender * 4096, 1 << 16);
+        stage.admin(AdminRequest::Drain { namespace: 9.into(), on: true });
+        stage.pass_ms(10_000);
+        assert_eq!((stage.namespace(9).objects, stage.pinned_bytes(), stage.hits(0..140)), (0, 140 * 4096, 140));
+    }
+}
+
+/// B1604.
+#[test]
+fn a_drain_leaves_a_quarter_of_each_disk_free_of_keeps() {
+    let mut stage = Stage::with_nodes(0);
+    (0..2u128).for_each(|disk| stage.add_disk(disk.into(), 1000 * 4096, 1 << 16));
+    (0..400).for_each(|key| _ = stage.put(key));
+    assert_eq!(stage.keep(0..400), 400);
+    stage.flood(4000);
+    stage.add_disk(2.into(), 100 * 4096, 1 << 16);
+    stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+    stage.pass_ms(20_000);
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..400)), (0, 400));
+    assert!((0..400).filter(|&key| stage.homes(key) == [2.into()]).count() <= 75);
+}
