@@ -115,7 +115,7 @@ impl World {
         self.run_for(SETTLED);
     }
 
-    fn call_and_wait(&mut self, client: HostId, call: Call) -> Vec<Status> {
+    pub fn call_and_wait(&mut self, client: HostId, call: Call) -> Vec<Status> {
         self.call(client, call, TIMEOUT);
         while !self.clients[&client].is_idle() && self.oracle.violation.is_none() {
             self.run_for(Duration::from_millis(1));

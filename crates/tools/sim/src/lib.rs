@@ -26,6 +26,7 @@ mod peers;
 mod plan;
 mod racks;
 mod recovery;
+mod saved_again;
 mod serving;
 mod speeds;
 mod transfers;
@@ -47,6 +48,7 @@ pub use faults::Fault;
 pub use hot_spares::run_hot_spares;
 pub use oracle::{Promise, Violation};
 pub use plan::Plan;
+pub use saved_again::run_saved_again;
 
 use crate::world::World;
 

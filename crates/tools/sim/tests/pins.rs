@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvkeep_protocol::probe::Guard;
-use kvkeep_sim::{Fault, Plan, Promise, run};
+use kvkeep_sim::{Fault, Plan, Promise, run, run_saved_again};
 use rayon::prelude::*;
 
 fn caught(guard: Guard, detail: &str) {
@@ -110,9 +110,22 @@ fn what_is_saved_again_loses_no_keep_pin_or_copy() {
 
 #[test]
 fn a_save_that_weakens_the_keep_or_pin_of_a_hidden_block_is_caught() {
-    for guard in [Guard::HeirTakesPin, Guard::HeirTakesCopies, Guard::HeirStaysOnNodes] {
+    for guard in [Guard::HeirTakesPin, Guard::HeirStaysOnNodes] {
         let is_caught =
             |seed| run(saving_again(seed), &[guard]).violation.is_some_and(|it| it.detail.contains("was saved again"));
         assert!((0..400).into_par_iter().any(is_caught), "no seed noticed {guard:?}");
     }
+}
+
+/// Random faults seldom hide both copies of a block, so this has a scene of its own.
+#[test]
+fn a_save_that_leaves_a_hidden_block_fewer_copies_is_caught_at_every_seed() {
+    (0..10).into_par_iter().for_each(|seed| {
+        let violation = run_saved_again(seed, &[Guard::HeirTakesCopies]);
+        assert!(
+            violation.as_ref().is_some_and(|it| it.detail.contains("was saved again")),
+            "seed {seed}: {violation:?}"
+        );
+        assert_eq!(run_saved_again(seed, &[]), None, "seed {seed}");
+    });
 }
