@@ -12,6 +12,7 @@ use crate::{Amount, ByTenant, Catalog, Name, Record, RunAll, Slot, TenantNumber}
 pub(crate) struct Extra {
     by_key: BTreeMap<(TenantNumber, KeyDigest), u64>,
     by_tenant: ByTenant,
+    of_sole_by_tenant: ByTenant,
     records: u64,
 }
 
@@ -24,6 +25,11 @@ impl Catalog {
     /// Each copy counts as one extent.
     pub fn extra_of(&self, tenant: TenantNumber) -> Amount {
         self.extra.by_tenant.of(tenant)
+    }
+
+    /// The part of that whose objects asked for one copy.
+    pub fn extra_of_sole(&self, tenant: TenantNumber) -> Amount {
+        self.extra.of_sole_by_tenant.of(tenant)
     }
 
     pub fn extra_records(&self) -> u64 {
@@ -74,6 +80,10 @@ impl Catalog {
         let amount = |copies| Amount { bytes: copies * record.footprint(), extents: copies };
         self.extra.by_tenant.count(record.tenant, amount(now), Amount::plus);
         self.extra.by_tenant.count(record.tenant, amount(before), Amount::less);
+        if record.copies_asked() == 1 {
+            self.extra.of_sole_by_tenant.count(record.tenant, amount(now), Amount::plus);
+            self.extra.of_sole_by_tenant.count(record.tenant, amount(before), Amount::less);
+        }
         self.extra.records = self.extra.records + now - before;
         self.count_pinned_extra(record);
     }

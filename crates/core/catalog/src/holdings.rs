@@ -30,7 +30,7 @@ impl Amount {
 }
 
 /// It has no entry for a tenant that holds nothing.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ByTenant(FxHashMap<TenantNumber, Amount>);
 
 impl ByTenant {

@@ -612,8 +612,7 @@ impl Copies {
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
         if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name, room.home).is_none() {
-            let bytes = cx.catalog.holder(name).map_or(0, |record| record.footprint());
-            parts.evictions.made_spare(name, room.home, bytes);
+            cx.catalog.holder(name).into_iter().for_each(|record| parts.evictions.made_spare(name, room.home, record));
         } else {
             self.failure.iter_mut().filter(|_| !was_move).for_each(|failure| failure.since = cx.now);
             self.unchecked.push_front(name);

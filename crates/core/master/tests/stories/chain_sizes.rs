@@ -99,3 +99,27 @@ fn one_large_block_does_not_stand_for_the_small_ones_before_it() {
         assert!(is_saved(&mut stage, &next) && stage.hits(0..302) == 302, "{branches}");
     }
 }
+
+/// B173.
+#[test]
+fn long_saves_that_do_not_fit_together_store_nothing_behind_a_gap() {
+    for has_quota in [true, false] {
+        let mut stage = Stage::with_nodes(0);
+        stage.add_disk(0.into(), if has_quota { 1 << 30 } else { 400 * 4096 }, 1 << 18);
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: has_quota.then_some(400 * 4096) });
+        stage.flood(1000);
+        let heads = [1_000_000, 2_000_000];
+        let mut saves = heads.map(|head| stage.prompt(head..head + 300, 1, SMALL));
+        for _ in 0..1000 {
+            for save in saves.iter_mut().filter(|it| !it.objects.is_empty()) {
+                let mut answers = stage.offer(save).into_iter();
+                save.objects.retain(|_| answers.next() == Some(Reserved::Later));
+            }
+            stage.pass_ms(10);
+        }
+        assert!(saves.iter().all(|save| save.objects.is_empty()));
+        let loads = heads.map(|head| (head..).take_while(|&key| !stage.homes(key).is_empty()).count());
+        assert_eq!(loads, heads.map(|head| stage.hits(head..head + 300)));
+        assert!(loads[0] + loads[1] >= 360, "{loads:?}");
+    }
+}

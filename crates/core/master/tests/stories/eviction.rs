@@ -22,6 +22,9 @@ struct Saving {
     writing: Vec<(usize, kvkeep_protocol::Few<Grant>)>,
     /// No block before this one may be declined.
     fits: usize,
+    /// Unless this is set, and the block before it has been evicted.
+    may_be_cut: bool,
+    furthest_committed: usize,
 }
 
 impl Saving {
@@ -42,6 +45,8 @@ impl Saving {
             waiting: (0..length).collect(),
             writing: Vec::new(),
             fits: FITS,
+            may_be_cut: false,
+            furthest_committed: 0,
         }
     }
 
@@ -57,6 +62,12 @@ impl Saving {
             match answer {
                 Reserved::Granted(grants) => self.writing.push((depth, grants)),
                 Reserved::Later => self.waiting.push(depth),
+                Reserved::Declined if self.may_be_cut => {
+                    let Wanted { link, .. } = self.blocks[depth].objects[0];
+                    let parent = u128::from_be_bytes(link.unwrap().parent.unwrap().0);
+                    assert!(!matches!(stage.find(parent), Found::Hit(_)), "declined at {depth}");
+                    self.waiting.extend((depth < self.furthest_committed).then_some(depth));
+                }
                 other => assert!(other == Reserved::Declined && depth >= self.fits, "{other:?} at {depth}"),
             }
         }
@@ -76,6 +87,7 @@ impl Saving {
                 self.waiting.push(depth);
             } else {
                 assert_eq!(stage.commit(CLIENT, &self.blocks[depth], &grants), Some(Committed::Saved));
+                self.furthest_committed = self.furthest_committed.max(depth);
             }
         }
     }
@@ -86,8 +98,14 @@ fn save_on_full_disks(seed: u64, chains: &[(u128, usize)]) -> Stage {
     let (mut stage, mut rng) = (Stage::with_nodes(NODES), SmallRng::seed_from_u64(seed));
     (0..rng.random_range(130..200)).for_each(|key| _ = stage.put(key));
     let saves: Vec<_> = chains.iter().map(|&(head, length)| Saving::new(&mut stage, head, length)).collect();
-    finish(&mut stage, saves, seed, &mut rng);
+    let fit_together = chains.len() == 1 || chains.iter().map(|it| it.1).sum::<usize>() <= FITS;
+    finish(&mut stage, if fit_together { saves } else { rivals(saves) }, seed, &mut rng);
     stage
+}
+
+/// Saves that do not fit together.
+fn rivals(saves: Vec<Saving>) -> Vec<Saving> {
+    saves.into_iter().map(|save| Saving { may_be_cut: true, ..save }).collect()
 }
 
 fn finish(stage: &mut Stage, mut saves: Vec<Saving>, seed: u64, rng: &mut SmallRng) {
@@ -387,7 +405,7 @@ fn saves_that_together_pass_the_record_limit_all_finish() {
         let (mut stage, mut rng) = (Stage::new(8, |config| config.max_records = 120), SmallRng::seed_from_u64(seed));
         let chains = [(); 4].map(|()| Vec::from_iter((0..100).map(|_| rng.random())));
         let saves = chains.iter().map(|keys| Saving::of(&mut stage, keys)).collect();
-        finish(&mut stage, saves, seed, &mut rng);
+        finish(&mut stage, rivals(saves), seed, &mut rng);
         assert!((100..=127).contains(&stage.master.status().objects), "seed {seed}");
     }
 }
@@ -402,7 +420,7 @@ fn saves_of_mixed_sizes_that_together_pass_a_quota_all_finish() {
             block.footprint = rng.random_range(1..=3) * 4096;
             block.identity.size = block.footprint;
         }
-        finish(&mut stage, saves, seed, &mut rng);
+        finish(&mut stage, rivals(saves), seed, &mut rng);
         assert!(stage.hits(100..630) >= 40, "seed {seed}");
     }
 }

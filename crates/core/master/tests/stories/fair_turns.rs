@@ -27,33 +27,33 @@ fn a_light_tenant_that_gave_up_one_save_is_not_declined_for_anothers_load() {
     }
 }
 
-/// B1504, which is open.
+/// B1504. Younger puts take all the room that comes free while the prompt's client is between two tries.
 #[test]
-#[should_panic = "a younger put has passed it"]
-fn a_prompt_keeps_its_turn_while_its_client_asks_again_and_not_once_that_has_gone() {
-    for asks_again in [true, false] {
+fn a_prompt_does_not_starve_behind_younger_puts_and_holds_none_up_once_it_has_gone() {
+    for (has_quota, tries) in [(true, 40), (false, 40), (true, 3)] {
         let mut stage = Stage::with_nodes(0);
-        stage.add_disk(0.into(), 1 << 30, 1 << 18);
-        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(400 * 4096) });
+        stage.add_disk(0.into(), if has_quota { 1 << 30 } else { 400 * 4096 }, 1 << 18);
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: has_quota.then_some(400 * 4096) });
         stage.flood(1000);
-        let begin = |stage: &mut Stage| {
+        let fresh = |stage: &mut Stage| {
             let key = stage.fresh().into();
-            let put = Reserve { hold_ms: 30_000, ..stage.wanted(key, SMALL) };
-            let answer = (0..2).map(|_| stage.reserve(CLIENT, &put)).find(|it| *it != Reserved::Later);
-            if let Some(Reserved::Granted(grants)) = answer { Some((put, grants)) } else { None }
+            Reserve { hold_ms: 30_000, ..stage.wanted(key, SMALL) }
         };
-        let mut under_way = Vec::from_iter(std::iter::from_fn(|| begin(&mut stage)));
-        let prompt = stage.prompt(0..8, 1, SMALL);
-        (0..2).for_each(|_| assert_eq!(stage.reserve(CLIENT, &prompt), Reserved::Later));
-        under_way.drain(..2).for_each(|(put, grants)| _ = stage.commit(CLIENT, &put, &grants));
-        if asks_again {
-            assert!(begin(&mut stage).is_none(), "a younger put has passed it");
-            under_way.iter().for_each(|(put, grants)| _ = stage.commit(CLIENT, put, grants));
-            (0..4).for_each(|_| _ = stage.offer(&prompt));
-            assert_eq!(stage.hits(0..8), 8);
-        } else {
-            stage.pass_ms(200);
+        let (mut next, mut under_way, mut prompt) = (fresh(&mut stage), Vec::new(), stage.prompt(0..8, 1, SMALL));
+        for round in 0..40 {
+            let before = under_way.len();
+            while let Reserved::Granted(grants) = stage.reserve(CLIENT, &next) {
+                under_way.push((std::mem::replace(&mut next, fresh(&mut stage)), grants));
+            }
+            if round >= tries {
+                assert_eq!(under_way.len(), before + 2);
+            } else if !prompt.objects.is_empty() {
+                let mut answers = stage.offer(&prompt).into_iter();
+                prompt.objects.retain(|_| answers.next() == Some(Reserved::Later));
+            }
+            stage.pass_ms(50);
+            under_way.drain(..2).for_each(|(put, grants)| _ = stage.commit(CLIENT, &put, &grants));
         }
-        assert!(begin(&mut stage).is_some());
+        assert_eq!(stage.hits(0..8), if tries == 40 { 8 } else { 0 });
     }
 }

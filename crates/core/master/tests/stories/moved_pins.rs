@@ -55,3 +55,25 @@ fn a_drain_leaves_a_quarter_of_each_disk_free_of_keeps() {
     assert_eq!((stage.namespace(0).objects, stage.hits(0..400)), (0, 400));
     assert!((0..400).filter(|&key| stage.homes(key) == [2.into()]).count() <= 75);
 }
+
+/// B1657.
+#[test]
+fn a_lender_that_returns_takes_back_its_copies_of_pins_and_none_ends() {
+    let mut stage = Stage::with_nodes(0);
+    stage.lent.push(9.into());
+    [0u128, 1, 2, 9]
+        .into_iter()
+        .for_each(|disk| stage.add_disk(disk.into(), if disk == 9 { 1000 } else { 200 } * 4096, 1 << 16));
+    for key in 0..140 {
+        let pinned = Reserve { pin: true, copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &pinned);
+    }
+    stage.node(9).beating = false;
+    stage.pass_ms(15_000);
+    assert_eq!(stage.master.status().totals.copied, 140);
+    stage.node(9).beating = true;
+    stage.restart_node(9.into());
+    stage.pass_ms(10_000);
+    assert_eq!((stage.pinned_bytes(), stage.master.status().totals.copied), (280 * 4096, 140));
+    assert!((0..140).all(|key| stage.homes(key).len() == 2));
+}

@@ -136,8 +136,11 @@ impl Found {
             let (home, disk) = (catalog.namespace_of(slot), disk_of(catalog, slot));
             let fullness = catalog.namespace(home).usage.bytes / (disk.disk.geometry.data.length / 1000).max(1);
             let by_racks = (!adds_rack(kept, slot), has_racks && evictions.is_spare(catalog.name_of(slot), home));
+            // A pin's lent copy takes back its place, for which the nodes' bound was never asked.
+            let record = catalog.record(slot);
+            let is_lent_due = kept.is_empty() && required > 1 && record.is_pinned() && !record.is_bereft();
             (
-                disk.owner.is_some(),
+                if is_lent_due { disk.owner.is_none() || record.is_adopted() } else { disk.owner.is_some() },
                 catalog.record(slot).is_adopted(),
                 by_racks,
                 reach.is_in_doubt(cx.now, home),

@@ -19,7 +19,7 @@ const PART: u64 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Bound {
     /// A quarter of its quota, and three quarters of the records and slots that the quota stands for. More nodes lower that
-    /// part, so it ends pins only as far as other quotas claim the rest.
+    /// part, so only the bytes end pins.
     Tenant(TenantId),
     /// Three quarters of its share of the record limit, with runs' tables. Lenders change that share, so this one never ends a pin.
     TenantRecords(TenantId),
@@ -358,13 +358,8 @@ impl<'a> Bounds<'a> {
             Bound::LentDisk(_) | Bound::Nodes => Room::held(self.catalog.pinned_extra_by_guess()),
             _ => Room::NONE,
         };
-        let mut most = self.most(bound);
-        if let Bound::Tenant(id) = bound {
-            most.records = most
-                .records
-                .max(most_of(self.share(id, self.max_records.min(self.nodes.records), || self.all_quotas())));
-        }
-        self.held(bound).less(most).less(may_be_elsewhere)
+        let excess = self.held(bound).less(self.most(bound)).less(may_be_elsewhere);
+        if matches!(bound, Bound::Tenant(_)) { Room { records: 0, ..excess } } else { excess }
     }
 
     /// The bounds that are passed, and by how much. That happens when one shrinks, or when copies move.

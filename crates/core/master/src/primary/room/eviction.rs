@@ -149,6 +149,9 @@ impl Evictions {
         let (scope, short) = (Scope::Namespace(disk), self.drop_spares_past_share(cx, disk, short));
         let wanted = self.covered_by_debt(scope, short);
         let over = self.over_share(cx.catalog, disk, wanted, writer);
+        if over.is_elsewhere {
+            return;
+        }
         let scopes = over.scopes.into_iter().chain((!over.has_writer).then_some(scope)).collect();
         order(cx, Order { scopes, goal: Goal::Room(scope, wanted), most_victims: usize::MAX, effort: Effort::Usual });
     }
@@ -319,7 +322,7 @@ impl Evictions {
     }
 
     pub fn take_census(&mut self, cx: &mut Context, namespaces: &Namespaces) {
-        self.shares.review(cx, namespaces);
+        self.shares.review(cx, namespaces, &self.surplus.spares_of_sole);
         self.departed.review(cx);
         self.review_quotas(cx);
     }

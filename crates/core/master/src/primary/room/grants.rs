@@ -175,7 +175,11 @@ impl<'cx> Granting<'_, 'cx> {
         self.note_ending(cx, head);
         let unsaved = &blocks[existing..];
         let mut chain = Chain::before(cx, self, unsaved, stored);
-        let is_gap = |name| self.declined.has(name) && cx.catalog.live_holder(name).is_none();
+        let is_gap = |name| {
+            self.declined.has(name) && cx.catalog.live_holder(name).is_none()
+                || self.evictions.has_lost_parent(cx.catalog, name, head.identity.key)
+                    && self.reservations.get(name).is_none()
+        };
         let mut is_cut = parent(head).is_some_and(|key| is_gap(Name { tenant, key }));
         let (mut standing, mut is_blocked, mut awaits_room) = (0.0f64, self.is_held_up, false);
         let mut is_recut = false;

@@ -16,6 +16,10 @@ use rustc_hash::FxHashMap;
 
 /// A waiter that has not asked again for this long, or for half of its time, has given up. A client backs off for half as long at most.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(1);
+/// A chain that has waited this long for room to begin may be let through without.
+const LONGEST_CHAIN_WAIT: Duration = Duration::from_millis(500);
+/// The next chain is let through only once the last has not asked for this long.
+const CHAIN_GAP: Duration = Duration::from_millis(100);
 /// In about 50 MB. Past this, one that holds nothing keeps no place.
 const MAX_WAITERS: usize = 1 << 18;
 
@@ -90,6 +94,7 @@ pub(in crate::primary) struct Waiter {
     /// the back, or under overload every turn would go to a put that is about to time out.
     patient_until: Option<Time>,
     lapses: Time,
+    since: Time,
 }
 
 impl Waiter {
@@ -108,6 +113,7 @@ impl Waiter {
             unjoinable,
             patient_until,
             lapses: now,
+            since: now,
         }
     }
 
@@ -139,6 +145,8 @@ pub(in crate::primary) struct Queue {
     planned: FxHashMap<Line, u64>,
     next: BTreeMap<Line, Next>,
     large_turns: BTreeSet<(Line, Ticket, Option<Name>)>,
+    /// The chain that each line last let through, and when it last asked.
+    let_through: BTreeMap<Line, (Ticket, Time)>,
     last_ticket: u64,
 }
 
@@ -149,6 +157,7 @@ impl Queue {
             planned: FxHashMap::default(),
             next: BTreeMap::new(),
             large_turns: BTreeSet::new(),
+            let_through: BTreeMap::new(),
             last_ticket: 0,
         }
     }
@@ -174,6 +183,18 @@ impl Queue {
     pub fn is_behind(&self, line: Line, ticket: Ticket) -> bool {
         !self.large_turns.is_empty()
             && self.large_turns.range((line, Ticket::FIRST, None)..(line, ticket, None)).next().is_some()
+    }
+
+    /// Whether a chain may go on block by block, since smaller puts leave no more room than that. One does at a time, so that few are
+    /// half saved. Nothing is held for it, so it costs the others nothing if its client does not come back.
+    pub fn lets_through(&mut self, now: Time, line: Line, chain: &Waiter) -> bool {
+        let may_go_on = match self.let_through.get(&line) {
+            Some(&(ticket, _)) if ticket == chain.ticket => true,
+            Some(&(_, asked)) if now < asked + CHAIN_GAP => false,
+            _ => now >= chain.since + LONGEST_CHAIN_WAIT,
+        };
+        self.let_through.extend(may_go_on.then_some((line, (chain.ticket, now))));
+        may_go_on
     }
 
     /// The bytes that a put with this ticket must leave to others.
@@ -251,6 +272,7 @@ impl Queue {
             }
             self.insert(name, waiter);
         }
+        self.let_through.retain(|_, &mut (_, asked)| now < asked + LONGEST_ABSENCE);
         self.planned.retain(|_, &mut bytes| bytes > 0);
         self.waiters.shrink_to(4 * self.waiters.len() + 1024);
     }

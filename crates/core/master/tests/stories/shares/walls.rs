@@ -337,3 +337,46 @@ fn a_lent_disk_that_has_left_costs_no_tenant_its_share_of_the_nodes() {
         assert!(hits_as(&mut stage, busy, 1000..7000) >= 1550);
     }
 }
+
+/// B1656.
+#[test]
+fn a_tenant_alone_on_old_nodes_loses_nothing_while_another_is_over_its_share() {
+    let (mut stage, third) = (one_disk(250, 1 << 16, |_| {}), ConnectionId(6));
+    stage.master.connected(third, Principal::Tenant(TenantId::of("third")));
+    stage.add_disk(1.into(), 250 * 4096, 1 << 16);
+    (0..480).for_each(|key| _ = stage.put(key));
+    (2..8u128).for_each(|disk| stage.add_disk(disk.into(), 250 * 4096, 1 << 16));
+    set_quota(&mut stage, 775);
+    give_busy_a_quota(&mut stage, 975);
+    stage.admin(AdminRequest::SetQuota { tenant: TenantId::of("third"), bytes: Some(247 * 4096) });
+    (6..8u128).for_each(|disk| _ = stage.admin(AdminRequest::Drain { namespace: disk.into(), on: true }));
+    for (client, key) in [BUSY, third].into_iter().flat_map(|client| (0..1000).map(move |key| (client, key))) {
+        stage.pass_ms(10);
+        put_as(&mut stage, client, key, 1);
+    }
+    assert_eq!(stage.hits(0..480), 480);
+    assert!(hits_as(&mut stage, third, 0..1000) >= 150);
+}
+
+/// B1673.
+#[test]
+fn a_tenants_shared_heads_take_no_other_tenants_room() {
+    let mut stage = four_nodes(800, 800);
+    for disk in 0..4 {
+        stage.node(disk).mount.rack = Some(disk.to_string());
+        stage.restart_node(disk.into());
+    }
+    (0..720).for_each(|key| put_as(&mut stage, BUSY, key, 1));
+    for head in (1..25).map(|document| document * 1_000_000) {
+        for key in head..head + 39 {
+            let mut block = stage.prompt(key..key + 1, 1, SMALL);
+            if key >= head + 30 {
+                block.objects[0].link = Some(Link { parent: Some((head + 29).into()), depth: 30, is_last: false });
+                stage.pass_ms(100);
+            }
+            save_patiently(&mut stage, CLIENT, &block);
+        }
+    }
+    assert!(stage.master.catalog().extra_records() > 250);
+    assert_eq!(hits_as(&mut stage, BUSY, 0..720), 720);
+}

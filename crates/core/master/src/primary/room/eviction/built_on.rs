@@ -4,10 +4,10 @@
 
 use std::iter;
 
-use kvkeep_catalog::{Held, Name, Slot};
+use kvkeep_catalog::{Catalog, Held, Name, Slot};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    TenantId, Time,
+    KeyDigest, TenantId, Time,
     objects::{BlockState, Found, Reserved, Wanted},
     probe::{self, Guard},
 };
@@ -73,6 +73,11 @@ impl Evictions {
                 _ => {}
             }
         }
+    }
+
+    /// Whether the block's parent has gone, or been chosen as a last resort, while it waited for room.
+    pub fn has_lost_parent(&self, catalog: &Catalog, parent: Name, block: KeyDigest) -> bool {
+        self.growing.counted_on(catalog, parent, block) && catalog.copies(parent).all(|slot| self.is_victim(slot))
     }
 
     fn are_victims(&self, copies: &[Slot]) -> bool {

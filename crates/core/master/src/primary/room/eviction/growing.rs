@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Name};
 use kvkeep_eviction::End;
-use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, ObjectId, Time};
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time};
 
 use crate::context::Context;
 
@@ -25,12 +25,21 @@ pub(in crate::primary) struct InChain {
     pub deadline: Time,
 }
 
+#[derive(Clone, Copy)]
+struct Successor {
+    key: KeyDigest,
+    /// Of its save.
+    deadline: Time,
+    /// The tenant that had the block before it, if that was stored.
+    parent_of: Option<TenantId>,
+}
+
 pub(in crate::primary) struct Growing {
-    /// By the key of a block, that of the next one, which is not stored yet, and their save's deadline.
+    /// By the key of a block, the next one, which is not stored yet.
     ///
     /// Only of stored blocks, aborted ones, and those that a request follows on from. An abort leaves its entry here, since the
     /// client usually starts that block over.
-    successors: KeyedMap<KeyDigest, (KeyDigest, Time)>,
+    successors: KeyedMap<KeyDigest, Successor>,
     /// The hidden or evicted objects that saves are to replace, and so count as not stored, each until a deadline.
     leaving: KeyedMap<ObjectId, Time>,
     /// The last block stored, which is usually the next one's parent.
@@ -46,7 +55,8 @@ impl Growing {
 
     pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
         if self.successors.len() < MAX_ENTRIES {
-            self.successors.insert(parent.key, (successor, deadline));
+            let parent_of = (!self.is_awaited(cx.catalog, parent)).then_some(parent.tenant);
+            self.successors.insert(parent.key, Successor { key: successor, deadline, parent_of });
             cx.catalog.copies(parent).for_each(|slot| cx.ranking.growing(End::Tail(slot), deadline));
         }
     }
@@ -54,7 +64,7 @@ impl Growing {
     /// A block that starts over is asked for without those after it.
     pub fn abandoned(&mut self, block: &InChain) {
         if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
-            self.successors.insert(block.name.key, (next, block.deadline));
+            self.successors.insert(block.name.key, Successor { key: next, deadline: block.deadline, parent_of: None });
         }
     }
 
@@ -66,7 +76,13 @@ impl Growing {
     }
 
     pub fn expected_after(&self, parent: KeyDigest) -> Option<KeyDigest> {
-        self.successors.get(&parent).map(|&(successor, _)| successor)
+        self.successors.get(&parent).map(|it| it.key)
+    }
+
+    /// Whether this block's parent was stored while it waited, and is not about to be saved again.
+    pub(super) fn counted_on(&self, catalog: &Catalog, parent: Name, block: KeyDigest) -> bool {
+        self.successors.get(&parent.key).is_some_and(|it| it.key == block && it.parent_of == Some(parent.tenant))
+            && catalog.holder(parent).is_none_or(|record| !self.leaving.contains_key(&record.object))
     }
 
     /// A chain's blocks mostly commit together, and then leave no entry here.
@@ -97,7 +113,9 @@ impl Growing {
     }
 
     fn expect_next(&mut self, cx: &mut Context, &InChain { name, next, deadline, .. }: &InChain) {
-        let next = next.map(|next| (next, deadline)).or_else(|| self.successors.get(&name.key).copied());
+        let next = next
+            .map(|next| (next, deadline))
+            .or_else(|| self.successors.get(&name.key).map(|it| (it.key, it.deadline)));
         if let Some((next, deadline)) = next.filter(|&(key, _)| self.is_awaited(cx.catalog, Name { key, ..name })) {
             self.expect(cx, name, next, deadline);
         }
@@ -110,7 +128,7 @@ impl Growing {
     pub(super) fn review(&mut self, now: Time) {
         if now >= self.next_review {
             self.next_review = now + REVIEW_PERIOD;
-            self.successors.retain(|_, &mut (_, deadline)| now < deadline);
+            self.successors.retain(|_, it| now < it.deadline);
             self.successors.shrink_to(4 * self.successors.len() + 1024);
             self.leaving.retain(|_, &mut deadline| now < deadline);
             self.leaving.shrink_to(4 * self.leaving.len());

@@ -56,6 +56,8 @@ pub(super) struct Shares {
     /// The disks that are lent or take no puts. Neither their room nor their records count toward shares of the nodes.
     left_out: FxHashSet<NamespaceNumber>,
     held_there: ByTenant,
+    /// The spares of objects that asked for one copy. Their other extra copies are those of shared heads.
+    spares_of_sole: ByTenant,
     /// The bytes and records that each tenant held within its shares at the last review, and their sum. No other can have those.
     safe: (ByTenant, Amount),
     /// With the disks that take no puts just now, but are not dormant.
@@ -81,7 +83,8 @@ fn numbers(catalog: &Catalog) -> impl Iterator<Item = TenantNumber> + use<> {
 }
 
 impl Shares {
-    pub(super) fn review(&mut self, cx: &Context, namespaces: &Namespaces) {
+    pub(super) fn review(&mut self, cx: &Context, namespaces: &Namespaces, spares_of_sole: &ByTenant) {
+        self.spares_of_sole.clone_from(spares_of_sole);
         let (catalog, mut in_service) = (cx.catalog, Amount::NONE);
         let mut node_bytes = 0;
         self.awake_bytes = 0;
@@ -151,9 +154,10 @@ impl Shares {
         catalog.held_by(tenant).less(self.held_there.of(tenant))
     }
 
-    /// Spares and stand-ins count toward no share. They take from the room that is shared out.
+    /// Spares and stand-ins count toward no share. They take from the room that is shared out. Shared heads' copies last, and do count.
     fn counted_on_nodes(&self, catalog: &Catalog, tenant: TenantNumber) -> Amount {
-        self.on_nodes(catalog, tenant).less(catalog.extra_of(tenant))
+        let of_heads = catalog.extra_of_sole(tenant).less(self.spares_of_sole.of(tenant));
+        self.on_nodes(catalog, tenant).less(catalog.extra_of(tenant).less(of_heads))
     }
 
     /// What the tenant holds of this disk beyond such a `part` of its share there. A disk can be full
@@ -189,6 +193,8 @@ pub(in crate::primary) struct OverShare {
     pub has_writer: bool,
     /// Whether the writer is so far over that it must cut its own saves under way, as it would at its quota.
     pub is_writer_at_its_wall: bool,
+    /// Whether the tenants that are over their shares of all the nodes have nothing on this disk, and much on others. Those are tried first.
+    pub is_elsewhere: bool,
 }
 
 impl Evictions {
@@ -245,6 +251,7 @@ impl Evictions {
         writer.into_iter().for_each(|writer| self.shares.saw_save(writer));
         let limit = if short.bytes > 0 { Limit::Bytes } else { Limit::Slots };
         let mut over = self.furthest_over(catalog, limit).to_vec();
+        let mut is_elsewhere = false;
         if self.shares.quotas.divide && writer.is_none_or(|it| !over.contains(&it)) {
             let past = |tenant, part| self.shares.past_part_of(catalog, (disk, limit), tenant, part);
             let mut here = match writer.filter(|&it| past(it, LEAST).is_some()) {
@@ -252,6 +259,11 @@ impl Evictions {
                 None => catalog.held_on(disk).filter_map(|(it, _)| Some((Reverse(past(it, 1.0)?), it))).collect(),
             };
             here.sort_unstable();
+            // The few objects of a small tenant are not worth a search.
+            let is_large = |&it: &_| 2 * self.shares.on_nodes(catalog, it).bytes > catalog.namespace(disk).usage.bytes;
+            is_elsewhere = here.first().map(|it| it.1).is_none_or(|first| Some(first) != writer)
+                && over.iter().all(|&it| catalog.held_by_on(it, disk) == Amount::NONE)
+                && over.iter().any(is_large);
             let at = over.partition_point(|&it| matches!(self.past_share(catalog, it, limit), Some(Excess::Over(_))));
             over.splice(at..at, here.into_iter().take(MAX_SUSPECTS).map(|(_, tenant)| tenant));
         }
@@ -270,6 +282,7 @@ impl Evictions {
             scopes,
             has_writer: writers_place.is_some(),
             is_writer_at_its_wall: writer.is_some_and(is_at_its_wall),
+            is_elsewhere,
         }
     }
 

@@ -10,7 +10,10 @@ use std::{
     ops::Bound,
 };
 
-use kvkeep_catalog::{Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Record, Removal, Slot};
+use kvkeep_catalog::{
+    ByTenant, Catalog, Cause, Command, CopyName, Name, NamespaceNumber, ObjectCommand, Record, Removal, Slot,
+    TenantNumber,
+};
 use kvkeep_namespace::{Namespaces, Visibility};
 use kvkeep_protocol::{
     KeyDigest, Level, TenantId,
@@ -33,8 +36,9 @@ const RETOLD_PER_BRIEFING: usize = 16;
 pub(super) struct Surplus {
     /// The spares that this primary has made or taken over, in two orders.
     spares_by_name: BTreeSet<(Name, NamespaceNumber)>,
-    /// With their footprints.
-    spares_by_disk: BTreeMap<(NamespaceNumber, Name), u64>,
+    /// With their footprints, and their tenants if their objects asked for one copy.
+    spares_by_disk: BTreeMap<(NamespaceNumber, Name), (u64, Option<TenantNumber>)>,
+    pub(super) spares_of_sole: ByTenant,
     spare_bytes: BTreeMap<NamespaceNumber, u64>,
     /// The objects whose spares could not go. Those are tried again once the disks have changed.
     in_need: BTreeSet<Name>,
@@ -74,7 +78,8 @@ impl Surplus {
 
     fn unlist(&mut self, (name, home): (Name, NamespaceNumber)) {
         self.spares_by_name.remove(&(name, home));
-        if let Some(bytes) = self.spares_by_disk.remove(&(home, name)) {
+        if let Some((bytes, tenant)) = self.spares_by_disk.remove(&(home, name)) {
+            tenant.into_iter().for_each(|it| self.spares_of_sole.count(it, Amount { bytes, extents: 1 }, Amount::less));
             self.spare_bytes.entry(home).and_modify(|sum| *sum -= bytes);
             self.changed.insert(name);
         }
@@ -144,7 +149,7 @@ impl Evictions {
             for slot in catalog.copies(name).filter(|&slot| catalog.has_extra_copies(catalog.record(slot))) {
                 let home = catalog.namespace_of(slot);
                 if disks.contains(&catalog.namespace(home).mounted.id) {
-                    self.made_spare(name, home, catalog.record(slot).footprint());
+                    self.made_spare(name, home, catalog.record(slot));
                 }
             }
         }
@@ -156,7 +161,7 @@ impl Evictions {
             if !catalog.is_spare(slot) {
                 self.surplus.unlist((name, catalog.namespace_of(slot)));
             } else if !self.is_victim(slot) {
-                self.made_spare(name, catalog.namespace_of(slot), catalog.record(slot).footprint());
+                self.made_spare(name, catalog.namespace_of(slot), catalog.record(slot));
             }
         }
     }
@@ -166,11 +171,15 @@ impl Evictions {
         self.surplus.spares_by_name.iter().for_each(|&(name, home)| propose_spare(cx, name, home, true));
     }
 
-    pub fn made_spare(&mut self, name: Name, home: NamespaceNumber, bytes: u64) {
+    pub fn made_spare(&mut self, name: Name, home: NamespaceNumber, record: &Record) {
+        let (bytes, tenant) = (record.footprint(), (record.copies_asked() == 1).then_some(record.tenant));
         self.surplus.unlist((name, home));
         self.surplus.changed.insert(name);
         self.surplus.spares_by_name.insert((name, home));
-        self.surplus.spares_by_disk.insert((home, name), bytes);
+        self.surplus.spares_by_disk.insert((home, name), (bytes, tenant));
+        tenant
+            .into_iter()
+            .for_each(|it| self.surplus.spares_of_sole.count(it, Amount { bytes, extents: 1 }, Amount::plus));
         *self.surplus.spare_bytes.entry(home).or_default() += bytes;
     }
 

@@ -41,7 +41,7 @@ pub(super) struct DiskRoom<'a> {
 /// Why a disk can't make the room. The last of these that any disk gives decides the answer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Lack {
-    /// The writer is over its share, and only tenants within theirs could make the room.
+    /// The writer or another tenant is over its share, and only tenants within theirs could make the room.
     OwnVictims,
     Victims,
     /// Puts under way or victims that are leaving hold it.
@@ -177,6 +177,7 @@ impl DiskRoom<'_> {
             Whose::ByShares if over.is_writer_at_its_wall && (effort == Effort::Usual || is_changing) => {
                 (over.scopes, lack)
             }
+            Whose::ByShares if over.is_elsewhere => return Ok(Err(Lack::OwnVictims)),
             Whose::ByShares if over.has_writer => (over.scopes, Lack::OwnVictims),
             Whose::Anyones if over.has_writer => {
                 let others = self.evictions.over_share(cx.catalog, home, wanted, None);

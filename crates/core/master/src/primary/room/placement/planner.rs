@@ -122,8 +122,13 @@ impl Placement {
             homes.push(home);
         }
         self.wait_for_turn(cx, evictions, put, waiter, homes[0])?;
-        if has_waited && !waiter.has_plan && waiter.is_patient() {
-            self.admit_chain(cx, namespaces, evictions, put, homes[0])?;
+        if has_waited
+            && !waiter.has_plan
+            && waiter.is_patient()
+            && let Err(line) = self.admit_chain(cx, namespaces, evictions, put, homes[0])
+            && !self.queue.lets_through(cx.now, line, waiter)
+        {
+            return Err(Wait::Turn(line).into());
         }
         let follows = put.position == Position::Follows;
         if is_free && !follows && evictions.fits_quota(cx.catalog, put.charge, self.quota_held(waiter)) {
@@ -206,6 +211,7 @@ impl Placement {
 
     /// Once puts have to wait, a chain begins only when the allowance has room for all of it, or is half free. If each took the
     /// little that had just come free, the cache would fill with half-saved chains, which can't be evicted.
+    /// Gives the line in which it must wait.
     fn admit_chain(
         &mut self,
         cx: &Context,
@@ -213,7 +219,7 @@ impl Placement {
         evictions: &Evictions,
         put: &Put,
         home: NamespaceNumber,
-    ) -> Result<(), Wait> {
+    ) -> Result<(), Line> {
         let Position::Leads(rest @ 1..) = put.position else { return Ok(()) };
         let bytes = (put.need.bytes + rest) * put.copies as u64;
         let admits = |allowed: u64, under_way: u64| under_way + bytes.min(allowed / 2) <= allowed;
@@ -224,7 +230,7 @@ impl Placement {
             let under_way =
                 self.stalls.counted(cx.now, line, quota, evictions.reserved_in(line) + self.queue.planned(line));
             if !admits(allowance(quota), under_way) {
-                return Err(Wait::Turn(line));
+                return Err(line);
             }
         }
         let pool = self.pools.beside(home);
@@ -239,7 +245,7 @@ impl Placement {
             allowed += allowance(capacity);
             under_way += self.stalls.counted(cx.now, line, capacity, held).min(allowance(capacity));
         }
-        if admits(allowed, under_way) { Ok(()) } else { Err(Wait::Turn(self.pools.line(home))) }
+        if admits(allowed, under_way) { Ok(()) } else { Err(self.pools.line(home)) }
     }
 
     /// The part of its quota that the put must leave to others. One with a plan has made its own room.
