@@ -19,7 +19,7 @@ The first two options were rejected on paper.
   Finishing needs every member to be heard. One that is put back just then stops when it applies the raise, like one that returns later.
   Two phases would not close that gap, since the last of them has it again.
 - **Dormant disks** hold up the finish, but thousands of departed lenders would do so for a week. `--skip-dormant` is safe, since they are refused until they are upgraded.
-- **A new cluster** takes the lowest level among its masters. A lender's word never sets the target.
+- **A new cluster** takes the lowest level among the masters that can be heard. A lender's word never sets the target.
 
 ## What tests it
 

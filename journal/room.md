@@ -49,7 +49,7 @@ object has no copy on the roomy host, and ends there: if every object has two co
 at the price of a copy across the network in each put's path. The default evicts the second copy's size, which is what a cache without the new host would do for both copies.
 
 A model's review (not by the author) upholds this only in part. The count is right once every object has a copy on the roomy host. But in B404's own scene that host is empty, and moving
-objects to it in the background would prevent the evictions at no cost in a put's path. So there it is a rebalancer that is missing, and the loss is not forced.
+objects to it in the background would prevent the evictions at no cost in a put's path. So there it is a rebalancer that is missing, and the loss is not forced. That [has since been built](bugs/b404-second-copy-evicts-beside-an-empty-host.md).
 
 ## Large puts keep their turns
 

@@ -12,6 +12,9 @@ Briefings carry the changes to the spares in a new field, and retell 16 others e
 **Test.** `a_nodes_spares_of_lent_objects_go_when_they_are_unread_or_puts_need_their_room` and `spares_are_still_the_first_to_go_after_a_handover`.
 The simulator forbade any drop of a node's last copy as surplus. It now allows that only for an unpinned object whose put placed it on lent disks alone.
 
-**Cost.** While there are spares, each standby gets a briefing at every tick, and remembers them.
+**After all masters restarted,** no briefing was left, and a spare in a second rack passed for a head's copy again. So level 2 logs `SetSpare` in the entry that adds a spare, and snapshots of version 11 list the spares.
+Finishing the upgrade logs those that the primary knows, and briefings then carry none. Log entries keep version 10, so the way back stays open until then.
+A bit in the record was weighed. But a spare can become an ordinary copy, and increments would have needed a further list for that.
+The tests are in `stories/racks/spares.rs`.
 
-**What is left.** No log entry marks a spare, which would need a new level. So after all masters restart, a spare in a second rack still passes for a head's copy, and stays until the policy evicts it.
+**Cost.** A new level. Each spare takes a command, and 48 bytes in each snapshot and increment.

@@ -11,3 +11,8 @@
 **Test.** `a_prompt_that_is_saved_again_stays_in_its_rack`.
 
 **Cost.** None.
+
+## A next turn followed a spare
+
+An independent test of the nodes (model-run) found that hot reads split prompts too. A chain followed its parent's copy with the lowest generation, but each disk counts its own.
+It now follows a copy that is no spare, and of those one that is linked to its chain. The test is `a_conversations_next_turn_stays_in_its_rack_and_follows_no_spare`.

@@ -6,8 +6,8 @@
 
 **Cause.** A tenant's bound counts its lent bytes, and its keeps go to the nodes first.
 
-**Fix.** **Open.** It needs a bound for each tenant on the nodes alone.
+**Fix.** Where the quotas fit only with the lent disks, a lender's new pins and keeps on the nodes take at most a quarter of its share of the nodes. The rest go to its own disk.
 
-**Test.** `tests/known_bugs/open.txt` has its script.
+**Test.** `a_lender_leaves_another_tenant_its_room_for_keeps_on_the_nodes`.
 
-**Cost, and what is left.** Nothing has changed.
+**Cost.** In such a cluster, a request that pins or keeps looks at every tenant and disk a few more times.

@@ -16,4 +16,8 @@ after each turn. No host counts for more than the least of the largest ones that
 **What failed.** Declining a block once only its own chain is left to evict needs no reckoning. But blocks are granted out of order, and a client must
 retry a declined block that later ones have passed, so saves waited until their deadline or lost their heads all the same.
 
-**Left as it is.** Saves that fit one by one, and not together, still cut each other as a last resort.
+## Saves that fit one by one, and not together
+
+One took the other's last blocks as a last resort, and that save went on behind the gap. On real processes, all 700 blocks of a prompt were `SAVED`, 217 were stored, and none could be loaded.
+A block whose parent has been evicted while it waited is now declined, with the rest of its chain. That happens once, so a client that must fill a gap behind its later blocks is not kept waiting.
+The test is `long_saves_that_do_not_fit_together_store_nothing_behind_a_gap`. Three stories required that no block of such saves be declined. They now allow that only behind a block which misses.

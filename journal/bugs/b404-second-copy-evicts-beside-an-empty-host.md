@@ -1,19 +1,17 @@
-# B404: a put with several copies evicts while the room is on too few hosts
+# B404: a put with several copies evicted while one host had room
 
-A limit, in [docs/limits.md](../../docs/limits.md#what-no-rule-prevents). **Found by** an independent test of the core (model-run), as a lead.
+**Found by** an independent test of the core (model-run).
 
-**How it shows.** Three hosts were filled to 78% while nodes restarted, and in 4 of about 80 runs a few objects were evicted. In the one that was traced, two hosts were 97% full and the third 46%.
-It shows every time if an empty host joins two full ones.
+**How it showed.** An empty host joined two that were 90% full. Objects with two copies then evicted 13 of 317, and left the hosts 100, 100 and 30% full.
 
-**Cause.** The first copy takes the host that has room. The second needs another host, and all of those are full, so one evicts.
+**Cause.** A put gives a host only one of its copies, and nothing moved copies between hosts.
 
-**Why it stays.** If every object has two copies and one host is larger than the others together, no placement can use its room. Elsewhere the ways out were considered, and none was built:
+**Fix.** If one rack, or one host with no label, has more of the free room than such puts could use, disks that are over 80% full move copies to it in the background.
+Audits find those copies. The moves take only free room, and have four places of their own, so they hold up no repair.
 
-| Way | Why not |
-|---|---|
-| Decline the put | A full cache would store no such object once one empty host had joined it. [B73](b73-large-puts-declined-beside-a-larger-host.md) was that |
-| Move a victim to the host with room, where it has no copy | kvkeep moves nothing between hosts to even them out. Each such put would wait for a copy across the network |
+**Test.** `puts_of_several_copies_evict_nothing_after_one_empty_host_has_joined`, and the rest of `stories/copies/evening.rs`.
 
-[Room](../room.md#room-on-too-few-hosts-b404) has the argument.
+**Cost.** One copy across the network for each that moves, and an audit at most every five seconds while the room is uneven and crowded disks change.
 
-**Test.** `a_second_copy_evicts_only_its_size_beside_an_empty_host`.
+**What is left.** Puts can outrun the moves. Objects with one copy are not moved, since they lie with their prefix.
+Once the roomy host has a copy of every object, [no placement](../room.md#room-on-too-few-hosts-b404) can use its room.

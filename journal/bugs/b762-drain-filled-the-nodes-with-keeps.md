@@ -23,3 +23,5 @@ The first two have since been fixed, as [B763](b763-scattered-pins-shut-out-larg
 | A worker that lends 8 MiB, beside 192 MiB of nodes | Its keeps were declined at 5.8 MiB, while `KEEP-LIMIT` showed 52 MiB. Its saves go to its own disk |
 | `keep` with only the last buffer of a prompt that is over the limit | `DECLINED`, and yet its head filled the limit for the whole time |
 | `--max-records` lowered below what is kept | Every put waits out its timeout. `status` was silent, and now says why |
+
+In the last case a put is now refused at once, as `a_put_is_refused_at_once_while_keeps_fill_a_lowered_record_limit` shows.

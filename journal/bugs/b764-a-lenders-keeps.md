@@ -11,7 +11,8 @@
 **Fix.** A reserve says that a keep will follow. It goes to the nodes while their bound has room for it, and to the lender's own disk after that.
 The other order would reach the limit too, but the first keeps would still leave with the worker. The cost is that a lender's kept blocks cross the network, as any other worker's do.
 
-**What is left.** Blocks that are on a lent disk already are kept there. Saves under way are not counted, so those that cross the nodes' bound together may be declined.
+**Later fixes.** Blocks that are on a lent disk already now [move to the nodes](k4-kept-blocks-leave-with-a-worker.md). Saves under way were not counted, so those that crossed the nodes' bound together were declined.
+They are now, as `saves_that_cross_the_nodes_bound_together_are_all_kept` shows.
 
 **Tests.** `a_lenders_keeps_go_to_the_nodes_and_then_to_its_own_disk_up_to_the_limit_shown` and `a_lender_keeps_more_than_its_disk_holds_and_takes_none_of_it_away`.
 
@@ -25,6 +26,7 @@ None of those was kept. But a story then showed that such an object could be kep
 
 **Fix.** A keep has its object's missing copy made, and that repair may evict. The new copy is pinned, so eviction and repair can't feed each other.
 
-**What is left.** The keep is granted without waiting for that copy.
+**A later fix.** The keep was granted without waiting for that copy. It now waits, unless the copy can't be made, which `status` then says.
+The test is `a_keep_waits_for_a_missing_copy_unless_that_cannot_be_made_and_status_says_so`.
 
 **Test.** `a_keep_brings_back_a_copy_that_a_lent_disk_had_evicted_though_the_nodes_are_full`.

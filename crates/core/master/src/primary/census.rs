@@ -25,3 +25,18 @@ impl Census {
         is_due
     }
 }
+
+#[test]
+fn a_census_of_many_tenants_rests_in_proportion() {
+    use kvkeep_catalog::{Command, TenantCommand};
+    for (tenants, in_ten_seconds) in [(100, 200), (8000, 25), (60_000, 10)] {
+        let (mut catalog, mut census) = (Catalog::new(0), Census::default());
+        for tenant in (1..=tenants).map(u128::into) {
+            catalog.apply(1, &Command::Tenant(TenantCommand::SetQuota { tenant, bytes: Some(1) }), &mut Vec::new());
+        }
+        assert_eq!(
+            (0..200).filter(|&round| census.begin_if_due(Time(super::ROUND * round), &catalog)).count(),
+            in_ten_seconds
+        );
+    }
+}

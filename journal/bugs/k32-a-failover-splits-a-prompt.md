@@ -1,0 +1,15 @@
+# K32: a failover during a save left the prompt in two racks
+
+**Found by** a model's reading of the code.
+
+**How it showed.** In a story, a prompt's later blocks committed before a failover, and its head was saved again after it, in another rack.
+
+**Cause.** A block took its rack from those before it, and a head has none.
+
+**Fix.** It goes to the rack of the block that was stored after it. Every master learns of such blocks from the log.
+
+**Test.** `a_prompt_whose_save_meets_a_failover_lies_in_one_rack`.
+
+**Cost.** With racks, a chain with no stored parent costs a lookup for each run.
+
+**What is left.** Masters that start from a snapshot do not know those blocks. Under SGLang, a later turn's window may still lie in another rack.
