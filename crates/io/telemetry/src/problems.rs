@@ -10,16 +10,24 @@ pub fn add_evident_problems(status: &mut ClusterStatus) {
     let mut evident: Vec<_> = status.masters.iter().filter_map(of_master).collect();
     evident.extend(status.namespaces.iter().filter_map(of_disk));
     evident.extend(status.witnesses.iter().filter_map(of_witness));
-    if status.namespaces.iter().all(|disk| disk.draining || disk.departed) {
-        evident.push(Problem::new(
-            "no_disks",
-            "",
-            "No disk takes puts, so nothing can be saved. If nodes are running, read their logs.",
-        ));
-    }
+    evident.extend(of_all_disks(&status.namespaces));
     status.problems.append(&mut evident);
     racks::add_problems(status);
     status.saturated = saturation::find(status);
+}
+
+/// A lent disk takes only its own tenant's puts, which is enough only where there are no nodes.
+fn of_all_disks(disks: &[NamespaceStatus]) -> Option<Problem> {
+    let is_out = |disk: &NamespaceStatus| disk.draining || disk.departed;
+    let mut of_nodes = disks.iter().filter(|disk| disk.owner.is_none()).peekable();
+    let message = if disks.iter().all(is_out) {
+        "No disk takes puts, so nothing can be saved. If nodes are running, read their logs."
+    } else if of_nodes.peek().is_some() && of_nodes.all(is_out) {
+        "No node's disk takes puts, so only tenants that lend a disk can save. If that is meant, forget the nodes' disks."
+    } else {
+        return None;
+    };
+    Some(Problem::new("no_disks", "", message))
 }
 
 fn of_master(MasterStatus { address, role, .. }: &MasterStatus) -> Option<Problem> {
@@ -65,4 +73,18 @@ fn a_dead_witness_is_a_problem_for_as_long_as_it_has_a_seat() {
     };
     assert_eq!([kind(true, false, false), kind(true, true, true)], [0; 2].map(|_| Some("witness_silent".into())));
     assert_eq!([kind(false, false, true), kind(true, true, false)], [None, None]);
+}
+
+/// B1676.
+#[test]
+fn a_lent_disk_does_not_make_up_for_drained_nodes() {
+    use kvkeep_protocol::{Extent, Geometry, mount::Disk};
+
+    let geometry = Geometry { data: Extent { offset: 0, length: 4096 }, max_extents: 1 };
+    let disk = Disk { address: "host:1".into(), host: "host".into(), geometry, write_budget: None };
+    let node = NamespaceStatus::unmounted(1.into(), &disk);
+    let (lent, drained) =
+        (NamespaceStatus { owner: Some(1.into()), ..node.clone() }, NamespaceStatus { draining: true, ..node.clone() });
+    let disks = [lent, drained, node];
+    assert_eq!([1, 2, 3].map(|count| of_all_disks(&disks[..count]).is_some()), [false, true, false]);
 }
