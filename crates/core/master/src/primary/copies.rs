@@ -362,6 +362,7 @@ impl Copies {
                     self.hostless.extend(draining.into_iter().map(|disk| (disk, cx.now)));
                     self.failed(cx.now, NoRoom::TooFewHosts.to_string());
                 }
+                Err(NotAdmitted::TooLarge) => self.failed(cx.now, NoRoom::LargerThanDisks.to_string()),
                 Err(NotAdmitted::Stuck(why)) => self.failed(cx.now, why),
             }
         }
@@ -447,7 +448,15 @@ impl Copies {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
         let is_trial = self.is_trial(cx, &found)?;
-        let room = self.gate.admit(cx, parts, name, &found)?;
+        let room = match self.gate.admit(cx, parts, name, &found) {
+            Err(NotAdmitted::TooLarge)
+                if !record.is_pinned() && fits_no_staying_disk(catalog, name, record.footprint()) =>
+            {
+                found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
+                return Ok(());
+            }
+            admitted => admitted?,
+        };
         self.awaits_disks_since = None;
         if self.order(cx, parts, name, found.sources, room) && is_trial {
             self.errands.insert(name, Errand::Trial);
@@ -688,4 +697,11 @@ fn draining_copy(catalog: &Catalog, name: Name, near: NamespaceNumber) -> Option
 fn propose_drop(cx: &mut Context, slot: Slot, cause: Cause) {
     let copies = vec![CopyName { name: cx.catalog.name_of(slot), copy: cx.catalog.record(slot).copy_id() }];
     cx.out.propose(&Command::Object(ObjectCommand::Drop { namespace: disk_of(cx.catalog, slot).id, cause, copies }));
+}
+
+/// A disk that is away counts too, until it is forgotten.
+fn fits_no_staying_disk(catalog: &Catalog, name: Name, bytes: u64) -> bool {
+    let disks = catalog.namespaces().map(|(_, it)| &it.mounted);
+    let mut staying = disks.filter(|it| !it.draining && it.owner.is_none_or(|owner| owner == name.tenant));
+    staying.all(|it| it.disk.geometry.data.length < bytes)
 }

@@ -522,6 +522,26 @@ fn a_drain_does_not_wait_for_room_that_evictions_free_on_a_stopped_node() {
     assert_eq!(stage.namespace(1).objects, 0);
 }
 
+/// B1677.
+#[test]
+fn a_drain_evicts_an_unpinned_object_once_no_disk_is_left_that_could_hold_it() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 1 << 24, 1000);
+    for (key, pin) in [(0, false), (1, true)] {
+        let large = Reserve { pin, ..stage.wanted(key, 1 << 20) };
+        stage.save(CLIENT, &large);
+    }
+    stage.add_disk(1.into(), 1 << 24, 1000);
+    (2..20u128).for_each(|disk| stage.add_node(disk.into()));
+    stop(&mut stage, 1);
+    drain(&mut stage, 0);
+    stage.pass_ms(20_000);
+    assert_eq!(stage.hits(0..2), 2);
+    stage.admin(AdminRequest::Forget(1.into()));
+    stage.pass_ms(20_000);
+    assert_eq!((stage.hits(0..1), stage.hits(1..2)), (0, 1));
+}
+
 /// Keys 0 to 29 are pinned with two copies, in nearly all that pins may hold of a quota. Disk 0 is away, and they are repaired.
 fn pinned_with_one_away(configure: fn(&mut Config)) -> Stage {
     let mut stage = Stage::new(0, configure);

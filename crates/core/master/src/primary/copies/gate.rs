@@ -70,6 +70,8 @@ pub(super) enum NotAdmitted {
     DisksAreAway,
     /// It is on these draining disks, and no other host can take it.
     TooFewHosts(Vec<NamespaceNumber>),
+    /// It is larger than each disk that could take it now.
+    TooLarge,
     Stuck(String),
     /// The missing copy was evicted, and there is no room for another.
     Displaced,
@@ -79,6 +81,7 @@ impl From<Reserved> for NotAdmitted {
     fn from(answer: Reserved) -> Self {
         match answer {
             Reserved::Later => Self::RoomIsComing,
+            Reserved::Refused(NoRoom::LargerThanDisks) => Self::TooLarge,
             Reserved::Refused(why) => Self::Stuck(why.to_string()),
             _ => Self::Stuck("no disk can make room for the object within its write budget".into()),
         }
