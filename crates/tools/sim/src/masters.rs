@@ -202,7 +202,8 @@ impl World {
             running.is_unchecked = false;
         }
         if running.is_unchecked {
-            running.is_unchecked = !self.oracle.compare(&running.master.catalog());
+            running.is_unchecked =
+                !self.oracle.compare(&running.master.catalog(), running.master.consensus().applied());
         }
         self.check_masters_level(host);
         effects.into_iter().for_each(|effect| self.carry_out(host, effect));

@@ -365,8 +365,10 @@ impl Oracle {
     }
 
     /// Requires a master's catalog to be what the log built. Returns false if it is at another position, or that is unknown.
-    pub fn compare(&mut self, catalog: &Catalog) -> bool {
-        if self.is_blind() || catalog.mark() != self.catalog.mark() {
+    pub fn compare(&mut self, catalog: &Catalog, applied: u64) -> bool {
+        // A doubt moves no mark.
+        let is_behind = self.log.last_key_value().is_some_and(|(&last, _)| applied < last);
+        if self.is_blind() || is_behind || catalog.mark() != self.catalog.mark() {
             return false;
         }
         let contents = |catalog: &Catalog| {
@@ -375,17 +377,16 @@ impl Oracle {
             let disks = Vec::from_iter(catalog.namespaces().map(|(_, disk)| (disk.mounted.clone(), disk.usage)));
             let pinned =
                 Vec::from_iter(self.tenures.keys().map(|&name| catalog.pins().get(catalog.object_name(name)).copied()));
-            (
-                extents,
-                disks,
-                pinned,
-                catalog.tenants().to_vec(),
-                catalog.objects(),
-                catalog.level(),
-                Vec::from_iter(catalog.spares()),
-            )
+            let run_of = |&name| Some(catalog.table(catalog.holder(name)?)?.live_keys().collect::<Vec<_>>());
+            let rest =
+                (Vec::from_iter(self.tenures.keys().map(run_of)), catalog.level(), Vec::from_iter(catalog.spares()));
+            (rest, extents, disks, pinned, catalog.tenants().to_vec(), catalog.objects())
         };
         let is_same = contents(catalog) == contents(&self.catalog);
+        let (loaded, built) = (catalog.doubts(), self.catalog.doubts().clone());
+        self.require(*loaded == built, Promise::OneHistory, || {
+            format!("a catalog has loaded {loaded:?} for {built:?}")
+        });
         self.require(is_same, Promise::OneHistory, || format!("a loaded catalog differs at {:?}", catalog.mark()));
         true
     }

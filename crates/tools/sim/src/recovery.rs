@@ -186,6 +186,7 @@ impl World {
     /// What `status` tells an operator to do, about witnesses whose disks a fault has destroyed.
     fn forget_missing_witnesses(&mut self) {
         let problems = self.primary().map(|(_, master)| master.status().problems).unwrap_or_default();
+        let epoch = self.primary().map(|(_, master)| master.catalog().epoch()).unwrap_or_default();
         let advice = Vec::from_iter(problems.iter().filter(|it| it.message.contains("gone for good, `kvkeep forget`")));
         let known =
             self.primary().map(|(_, it)| Vec::from_iter(it.catalog().namespaces().map(|(_, it)| it.mounted.id)));
@@ -194,14 +195,14 @@ impl World {
             if is_named && self.live_disks().iter().all(|&(_, live)| live != disk) {
                 probe::reached("sim: forgot a missing witness");
                 self.oracle.may_forget(disk);
-                self.oracle.operator_chose(Choice::DropHidden);
+                self.oracle.operator_chose(Choice::DropHidden, epoch);
                 self.ask_primary(AdminRequest::ForgetAnd(disk, Choice::DropHidden));
             }
         }
         if advice.is_empty() && problems.iter().any(|it| it.message.contains("`kvkeep resume`")) {
             probe::reached("sim: resumed where no witness could vouch");
             let choice = if self.oracle.has_lost_history() { Choice::DropHidden } else { Choice::MastersAreCurrent };
-            self.oracle.operator_chose(choice);
+            self.oracle.operator_chose(choice, epoch);
             self.ask_primary(AdminRequest::Resume(choice));
         }
         if problems.iter().any(|it| it.message.contains("Start a node")) {

@@ -27,8 +27,8 @@ pub(super) struct Witnesses {
     displaced: BTreeSet<NamespaceId>,
     /// Witnesses whose seats were given up without them. They count as having stored that, and as rolled back if they return.
     written_off: BTreeSet<NamespaceId>,
-    /// What an operator has chosen for hidden objects.
-    choices: Vec<Choice>,
+    /// What an operator has chosen for hidden objects, and in which epoch.
+    choices: Vec<(Choice, Epoch)>,
     fork: Option<Fork>,
 }
 
@@ -109,8 +109,8 @@ impl Oracle {
         self.witnesses.forgotten.insert(disk);
     }
 
-    pub fn operator_chose(&mut self, choice: Choice) {
-        self.witnesses.choices.push(choice);
+    pub fn operator_chose(&mut self, choice: Choice, epoch: Epoch) {
+        self.witnesses.choices.push((choice, epoch));
     }
 
     /// Vacant seats excuse much, so each must be a forgotten disk's.
@@ -145,15 +145,18 @@ impl Oracle {
 
     pub(super) fn check_called(&mut self, through: Epoch, outcome: CallOutcome) {
         let Some(call) = self.catalog.doubts().calls.iter().find(|call| call.through == through) else { return };
-        let has_chosen = |choice| self.witnesses.choices.contains(&choice);
+        let has_chosen = |choice| self.witnesses.choices.iter().any(|&(it, epoch)| it == choice && through < epoch);
         let is_emptied = || {
             let is_left = |disk, generation| self.catalog.kept_disk(disk).is_some() && call.is_about(generation);
             !self.copies.values().flatten().any(|(&(disk, copy), &kept)| kept && is_left(disk, copy.generation))
         };
         let (has_cause, promise) = match outcome {
             CallOutcome::Stalled => return,
-            // A witness may have been heard and then forgotten, but not one that was forgotten before the call.
-            CallOutcome::Heard => (call.is_heard(|_| true), Promise::RightBytes),
+            // A witness that shows lost history is heard with no fence.
+            CallOutcome::Heard if self.catalog.doubts().lost.contains_key(&None) => {
+                (call.is_heard(|_| true), Promise::RightBytes)
+            }
+            CallOutcome::Heard => (call.is_heard(|disk| self.has_been_fenced(disk)), Promise::RightBytes),
             CallOutcome::Vouched => (has_chosen(Choice::MastersAreCurrent), Promise::RightBytes),
             CallOutcome::Abandoned => (has_chosen(Choice::DropHidden), Promise::NoLoss),
             CallOutcome::Emptied => (is_emptied(), Promise::RightBytes),
@@ -376,7 +379,7 @@ mod tests {
                 apply(&mut oracle, Command::Disk(DiskCommand::Forget { namespace, mount: MountGeneration(number) }));
             }
             assert_eq!(oracle.violation, None);
-            is_ordered.then(|| oracle.operator_chose(Choice::DropHidden));
+            is_ordered.then(|| oracle.operator_chose(Choice::DropHidden, Epoch(2)));
             let abandoned = WitnessCommand::Called { through: Epoch(1), outcome: CallOutcome::Abandoned };
             apply(&mut oracle, Command::Witness(abandoned));
 

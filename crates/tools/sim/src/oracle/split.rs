@@ -89,6 +89,11 @@ impl Oracle {
         self.split.fenced.insert((disk, by), file);
     }
 
+    /// Whether the present primary has accepted a mount of the disk, and so has seen its mark.
+    pub(super) fn has_been_fenced(&self, disk: NamespaceId) -> bool {
+        self.split.fenced.contains_key(&(disk, self.catalog.mark().nonce))
+    }
+
     /// Grants on a namespace must rise, across remounts too. Only the two sides of a split may share an epoch, and then
     /// never on one file.
     pub(super) fn check_generation(&mut self, grant: &Grant, by: Nonce) {
