@@ -12,3 +12,6 @@ A limit on the handshakes under way was not built, since paused clients could ha
 **Test.** `the_newest_handshakes_end_before_most_begin_and_none_begins_for_a_client_that_has_left`.
 
 **Cost.** One more pass through the thread's scheduler for each new connection.
+
+**Tried and dropped.** A client may drop a new session at its next probe. Sparing it for three seconds slowed the return of a path that had dropped large packets, which a story forbids.
+The node now answers that ping before it begins more handshakes. The causes were found by reading, and the test shows only those.
