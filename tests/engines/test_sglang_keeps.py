@@ -14,8 +14,11 @@ def test_a_prefix_that_only_sglang_still_holds_is_saved_again(cluster, options, 
     tiny_model().save_pretrained(model := tmp_path / "model")
     system, flags = tokens(0, 10 * PAGE), ("--hicache-host-memory-mode", mode, "--tp-size", str(ranks))
     with running(Sglang(tmp_path / "log", model, options | {"keep": 600, "ttl": 600}, *flags)) as (server,):
+        # Nobody could load this one's pages.
+        server.ask(tokens(2, 3 * PAGE), multi_item_delimiter_indices=[10, 20])
         server.fill([*system, 5], pages=10 * ranks)
         wait_for_kept(10)
+        assert server.count("saved_objects") == 10 * ranks
         assert cluster.ask("purge", options["tenant"]).returncode == 0
         wait_for(lambda: not cluster.kept_bytes(options["tenant"]), "the purge to show")
         _, expected = server.ask(talk := system + tokens(1, 10 * PAGE + 1))

@@ -114,6 +114,18 @@ def test_state_that_a_nan_has_spread_through_is_not_saved(tmp_path, options, mod
         assert engine.ask(prompt) == (score.expected, 4)
 
 
+@pytest.mark.parametrize("is_handed_over", [False, True])
+def test_nothing_is_saved_on_a_head_that_another_connector_may_have_written_over(tmp_path, named, is_handed_over):
+    with started(models.llama(tmp_path / "model"), named, kv_transfer_config=before_hand_over(named)) as engine:
+        head = prompt_of(1)
+        for loaded in 0, 32 * is_handed_over, 0:
+            with mock.patch.object(HandOver, "get_num_new_matched_tokens", return_value=(loaded, False)):
+                engine.add(prompt := head + prompt_of(1))
+                engine.step_until(lambda: not engine.scheduler.has_requests())
+        assert engine.llm.reset_prefix_cache()
+        assert engine.ask(prompt)[1] == (1 if is_handed_over else 2)
+
+
 def test_the_base_models_state_is_saved_only_if_no_adapter_has_leaked_into_it(tmp_path, options):
     lora = LoRARequest("private", 1, str(models.adapter(tmp_path / "adapter", seed=1)))
     with started(models.llama(tmp_path / "model"), options, enable_lora=True, max_lora_rank=8) as engine:
@@ -180,6 +192,18 @@ def test_a_servers_keep_covers_the_answer_and_later_turns_though_it_equals_the_t
         assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == CHUNK
         assert engine.ask([*prompt, *engine.ended[name].outputs[0].token_ids, *prompt_of(2)])[1] == 2
         wait_for(lambda: are_all_kept(4), "the second turn to be kept", 30)
+
+
+def test_a_servers_keep_covers_a_loaded_head_before_the_answer_ends(tmp_path, options, cluster):
+    before = {extent["object"] for extent in cluster.extents()}
+    with started(model := models.llama(tmp_path / "model"), options) as engine:
+        engine.ask(head := prompt_of(3))
+    head_bytes = sum(extent["length"] for extent in cluster.extents() if extent["object"] not in before)
+    assert head_bytes
+    with started(model, options | {"keep": 600}) as engine:
+        engine.add(head + prompt_of(1), max_tokens=30)
+        engine.step_until(lambda: any(it.num_output_tokens > 1 for it in engine.scheduler.running), steps=1)
+        wait_for(lambda: cluster.kept_bytes(options["tenant"]) > head_bytes, "all four chunks to be kept", 30)
 
 
 def test_a_server_whose_keys_hold_a_secret_promises_no_keep(tmp_path, options, cluster):

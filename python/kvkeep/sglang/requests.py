@@ -17,6 +17,7 @@ from .causality import why_media_are_unknown, why_prefixes_differ
 #: Inputs that change the state of a request's tokens, and that SGLang's hashes leave out.
 #: tests/engines/inputs/sglang.txt lists all that a request can bring, with why each is safe.
 _UNHASHED_INPUTS = ("input_embeds", "token_type_ids", "multi_item_delimiter_indices", "decision_layout")
+_ALONE = "|alone="
 
 
 class Requests:
@@ -87,7 +88,12 @@ class Requests:
 
     def _set_apart(self, request: Any) -> None:
         self._alone.add(request)
-        request.extra_key = f"{request.extra_key or ''}|alone={secrets.token_hex(16)}"
+        request.extra_key = f"{request.extra_key or ''}{_ALONE}{secrets.token_hex(16)}"
+
+    def on_backup(self, write: Callable[[Any], None], node: Any) -> None:
+        """Nobody could load the pages of a request that was set apart, and they would use up the room for keeps."""
+        if _ALONE not in (self._scheduler.tree_cache.tree_core.prefetch_anchor_info(node)[0] or ""):
+            write(node)
 
     def on_prefetch(self, prefetch: Callable[..., Any], request: Any, *args: Any, **kwargs: Any) -> Any:
         # A retracted request could find a part of its own state. A streaming session's later turn has its state

@@ -170,6 +170,9 @@ class Server:
             self._watches_flushes = True
             self._wrap(self._scheduler.tree_cache, "reset", self._on_flush)
             self._wrap(self._scheduler.tree_cache, "_finish_backup_ack", self._on_saved)
+            self._wrap(self._scheduler.tree_cache, "write_backup_storage", self._requests.on_backup)
+            if (pipeline := self._scheduler.tree_cache.buffer_pipeline) is not None:
+                self._wrap(pipeline, "enqueue_backup_intent", self._requests.on_backup)
         kind = type(message).__name__
         self._changing |= kind not in _HARMLESS
         # A flush with a timeout waits for the saves by itself, but a paused scheduler does not collect them.

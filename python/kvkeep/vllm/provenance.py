@@ -82,9 +82,9 @@ class Provenance:
         own_tokens = tracked.local_tokens + tracked.loaded_tokens
         # Where vLLM hashes less than a block at a time, its own hit can run on into a block that it does not mention.
         rest = request.num_computed_tokens - own_tokens
-        is_foreign = tracked.external_tokens > tracked.loaded_tokens
-        if is_foreign or rest > self._block_tokens - hash_tokens or rest % hash_tokens:
-            self._disown(tracked, own_tokens)
+        if tracked.has_foreign_load or rest > self._block_tokens - hash_tokens or rest % hash_tokens:
+            # That connector may also write over the blocks that came from vLLM's own cache.
+            self._disown(tracked, 0)
         elif local_tokens := tracked.local_tokens + rest:
             if any(map(self._prefix_cache.is_ambiguous, ("model", label))):
                 tracked.may_save = False
@@ -95,6 +95,11 @@ class Provenance:
         for position, is_token in enumerate(request.prompt_is_token_ids or ()):
             if is_token and not request.all_token_ids[position]:
                 self._disown(tracked, position)
+
+    def note_foreign_load(self, loading: Tracked, running: Iterable[Tracked]) -> None:
+        """Those that begin as it does may share the blocks that the other connector writes over."""
+        for tracked in running:
+            tracked.may_save &= tracked.request.block_hashes[:1] != loading.request.block_hashes[:1]
 
     def admit_unknown(self, request: Any) -> None:
         """For a request that has no record."""

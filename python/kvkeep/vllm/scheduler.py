@@ -318,7 +318,8 @@ class Scheduler:
             if self._is_state_of(tracked, block, tokens)
             and not tracked.is_saved(group, tokens // self._chunk_tokens - 1)
         }
-        transfers = tracked.gather(objects, self._holds.spare_blocks if self._store.takes_saves else 0, self._groups)
+        most_blocks = self._holds.spare_blocks if self._store.takes_saves else 0
+        transfers = tracked.gather(objects, most_blocks, self._groups, bool(self._store.settings.keep or tracked.keep))
         if transfers:
             save = Save(tracked.keyspace, transfers, tracked.assumed_adapter)
             number, ended = self._holds.take(save)

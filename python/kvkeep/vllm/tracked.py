@@ -67,6 +67,10 @@ class Tracked:
         return self.names.count(min(tokens, self.request.num_tokens, self.most_saved_tokens))
 
     @property
+    def has_foreign_load(self) -> bool:
+        return self.external_tokens > self.loaded_tokens
+
+    @property
     def found(self) -> Found | None:
         return self.lookup.found.result() if self.lookup and self.lookup.found.done() else None
 
@@ -96,7 +100,7 @@ class Tracked:
         return [chunk for chunk in wanted if not self.is_saved(group.number, chunk)]
 
     def gather(
-        self, objects: dict[tuple[int, int], list[int]], most_blocks: int, groups: list[Group]
+        self, objects: dict[tuple[int, int], list[int]], most_blocks: int, groups: list[Group], keeps: bool = False
     ) -> list[Transfer]:
         """Takes the earliest `objects`, by group and chunk, that fit `most_blocks`. Each unbroken run is a transfer."""
         transfers: list[Transfer] = []
@@ -109,9 +113,11 @@ class Tracked:
                 break
             if (run := runs.pop((group, chunk), None)) is None:
                 # The cluster keeps a chain's head for as long as its tail, which only full attention needs.
-                parent = [self.names.of(chunk - 1)] if chunk and group in full else []
-                options = SaveOptions(chunk - 1 if parent else 0, self.ttl, beside, bool(self.keep))
-                run = Transfer(group, parent, [], options)
+                # The server's keep covers only the chunks that are named.
+                skipped = 0 if keeps or group not in full else max(0, chunk - 1)
+                earlier = list(map(self.names.of, range(skipped, chunk))) if group in full else []
+                options = SaveOptions(skipped, self.ttl, beside, bool(self.keep))
+                run = Transfer(group, earlier, [], options)
                 transfers.append(run)
             run.names.append(self.names.of(chunk))
             run.blocks.append(blocks)

@@ -215,6 +215,8 @@ class Tracker:
     @never_raises(False)
     def _note_admission(self, tracked: Tracked) -> bool:
         self._provenance.admit(tracked, self.weights.keyspace if self.weights.settled else None)
+        if tracked.has_foreign_load and tracked.local_tokens:
+            self._provenance.note_foreign_load(tracked, self._running())
         return True
 
     def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
