@@ -28,7 +28,8 @@ Independent tests of vLLM, SGLang, transformers and the manual (model-run) each 
 | `load` in a forked child | Tried. It misses, since B1630 did away with the note |
 | `load` after the main thread has ended | Fixed: B1522 |
 | A tail that comes as embeddings with no mask | Fixed: B1732 |
-| With `keep`, SGLang does not offer a prompt again if its first save falls short, or if another server that was sending its head dies | True by reading, and open. It costs a miss |
+| With `keep`, SGLang does not offer a prompt again if its first save falls short | Fixed: B1697 |
+| Nor does it if another server that was sending its head dies | True by reading, and open. It costs a miss |
 | Tensor parallelism and MLA under faults, `bidir_prefix_len`, beam search, DP attention, GPUs | Not tried |
 
 ## The manual

@@ -1,7 +1,9 @@
 """A whole SGLang server with `keep`, whose conversations begin with a prompt that the cluster has lost."""
 
+import signal
+
 import pytest
-from harness import tiny_model, tokens, wait_for
+from harness import PATIENT, Cluster, tiny_model, tokens, wait_for
 from sglang_harness import PAGE, Sglang, running
 
 
@@ -34,3 +36,20 @@ def test_a_prefix_that_only_sglang_still_holds_is_saved_again(cluster, options, 
         server.flush()
         server.assert_hit(talk, expected, 20 * PAGE)
         assert server.count("declined_keeps") == 0
+
+
+def test_a_prompt_whose_save_failed_is_saved_when_it_is_repeated(tmp_path):
+    tiny_model().save_pretrained(model := tmp_path / "model")
+    with Cluster(tmp_path, nodes=1, disk_size="64MiB") as cluster:
+        options = {"masters": cluster.masters, **PATIENT, "keep": 600}
+        with running(Sglang(tmp_path / "log", model, options, "--tp-size", "2")) as (server,):
+            cluster.signal(node := cluster.status()["namespaces"][0]["address"], signal.SIGSTOP)
+            try:
+                _, expected = server.ask(prompt := tokens(0, 10 * PAGE + 1))
+                wait_for(lambda: server.count("dropped_saves") >= 20, "the save to fail")
+            finally:
+                cluster.signal(node, signal.SIGCONT)
+            cluster.wait_for_nodes()
+            wait_for(lambda: server.ask(prompt) and server.count("saved_objects") >= 20, "it to be saved", 60)
+            server.flush()
+            server.assert_hit(prompt, expected, 10 * PAGE)

@@ -196,11 +196,14 @@ def test_a_servers_keep_covers_the_answer_and_later_turns_though_it_equals_the_t
 
 def test_a_servers_keep_covers_a_loaded_head_before_the_answer_ends(tmp_path, options, cluster):
     before = {extent["object"] for extent in cluster.extents()}
-    with started(model := models.llama(tmp_path / "model"), options) as engine:
-        engine.ask(head := prompt_of(3))
-    head_bytes = sum(extent["length"] for extent in cluster.extents() if extent["object"] not in before)
-    assert head_bytes
-    with started(model, options | {"keep": 600}) as engine:
+    with started(
+        models.llama(tmp_path / "model"), options | {"keep": 600}, max_num_batched_tokens=CHUNK, max_num_seqs=4
+    ) as engine:
+        # As if its keeps had ended. Each chunk is saved by itself, or one keep would cover their whole run.
+        with mock.patch("kvkeep.adapter.store.Store._ask_to_keep") as ask:
+            engine.ask(head := prompt_of(3))
+            wait_for(lambda: ask.call_count == 4, "the worker's keeps and the scheduler's", 30)
+        head_bytes = sum(extent["length"] for extent in cluster.extents() if extent["object"] not in before)
         engine.add(head + prompt_of(1), max_tokens=30)
         engine.step_until(lambda: any(it.num_output_tokens > 1 for it in engine.scheduler.running), steps=1)
         wait_for(lambda: cluster.kept_bytes(options["tenant"]) > head_bytes, "all four chunks to be kept", 30)

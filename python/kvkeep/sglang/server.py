@@ -252,6 +252,8 @@ class Server:
     def _note_prefill(self, batch: Any) -> None:
         if batch.forward_mode.is_extend_without_speculative() and batch.extend_num_tokens:
             self._prefills[batch.launch_ts] = batch.extend_num_tokens
+            if self.resending:
+                self.resending.note_prefill(self._scheduler.tree_cache, batch.reqs)
 
     @never_raises(None)
     def _time_prefill(self, batch: Any) -> None:
