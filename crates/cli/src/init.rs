@@ -20,6 +20,8 @@ use crate::{
 };
 
 const POLL: Duration = Duration::from_millis(25);
+/// Nodes take up to this long to show their disks to masters that have just started.
+const NODES_SPEAK_WITHIN: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,13 +34,13 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let OperatorArgs { connect, timeout } = &args.operator;
-    let deadline = Instant::now() + *timeout;
+    let mut deadline = Instant::now() + *timeout;
     // Each address is asked by itself, since a list as a whole ignores a cluster that has only a few of them.
     let mut masters = Vec::new();
     for address in connect.masters()?.addresses {
         masters.push((connect.admin_at(slice::from_ref(&address))?, address));
     }
-    let mut was_ordered = false;
+    let (mut has_listened, mut was_ordered) = (false, false);
     loop {
         let (views, silence) = ask_each(&mut masters)?;
         let found = BTreeSet::from_iter(views.iter().filter_map(|view| view.cluster));
@@ -49,9 +51,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             (None, None) if views.iter().any(|view| view.masters.iter().all(|it| !it.voter)) => {
                 "a master that was started with --join makes no cluster".into()
             }
+            (None, None) if !has_listened => {
+                thread::sleep(NODES_SPEAK_WITHIN);
+                (has_listened, deadline) = (true, deadline + NODES_SPEAK_WITHIN);
+                continue;
+            }
             (None, None) => {
                 let lists = views.iter().map(|view| Vec::from_iter(view.masters.iter().map(|it| &it.address)));
                 ensure!(BTreeSet::from_iter(lists).len() == 1, "these masters were started with different --masters");
+                // Each master refuses for the disks that it has heard, but one that has heard none would do for all.
+                if let (Some(used), None) =
+                    (views.iter().flat_map(|it| &it.problems).find(|it| it.subject == "disks"), args.succeeds)
+                {
+                    bail!("{}", used.message);
+                }
                 // An empty master leads to all that it lists.
                 match masters[0].0.init(args.succeeds) {
                     Ok(AdminReply::Busy(why)) => why,

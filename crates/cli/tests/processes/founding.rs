@@ -4,6 +4,7 @@ use std::fs;
 
 use kvkeep::Client;
 use kvkeep_cluster::{Cluster, Process};
+use kvkeep_protocol::admin::AdminRequest;
 
 use crate::support::*;
 
@@ -127,4 +128,26 @@ fn a_running_client_moves_to_a_successor_and_never_back() -> Result<()> {
     reboot(&mut cluster, mount)?;
     cluster.wait_ready()?;
     confirms_nothing(&client, &objects.version(7))
+}
+
+#[test]
+fn beside_used_disks_init_must_name_their_cluster_which_status_shows() -> Result<()> {
+    let mut cluster = first_start(3)?;
+    run(&cluster, "init --timeout=60s").succeeds();
+    cluster.wait_ready()?;
+    let old = cluster.status()?.cluster.unwrap();
+    reboot(&mut cluster, |process| if process.data.is_dir() { unmount(process) } else { Ok(()) })?;
+    let mut admin = cluster.admin()?;
+    for master in cluster.addresses() {
+        eventually("the advice", || {
+            let reply = admin.request_at(&master, AdminRequest::Status, BRIEFLY);
+            Ok(format!("{reply:?}").contains(&format!("`kvkeep init --succeeds {old}`")))
+        })?;
+    }
+    run(&cluster, "init --timeout=60s").fails(1, &old.to_string());
+    run(&cluster, &format!("init --timeout=60s --succeeds={}", old.successor([0; 4]))).fails(1, &old.to_string());
+    assert_eq!(cluster.status()?.cluster, None);
+    run(&cluster, &format!("init --timeout=60s --succeeds={old}")).succeeds();
+    assert!(cluster.wait_for("a primary", |_| true)?.cluster.unwrap().succeeds(old));
+    Ok(())
 }

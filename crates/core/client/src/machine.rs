@@ -6,7 +6,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, NamespaceId, RackId, Time,
+    Address, ClusterId, ConnectionId, ExtentGeneration, NamespaceId, RackId, Time,
     control::FromMaster,
     data::{Backlog, Holder, HolderNews, MAX_PEERS, Refusal, TransferId},
     key_spaces::{KeySpace, Matches},
@@ -49,6 +49,8 @@ pub struct Machine {
     timers: BTreeSet<(Time, CallId)>,
     last_call: u64,
     refusal: Option<CallError>,
+    /// Masters that may yet join another cluster, each with the purge that it has told of before naming its own.
+    empty_masters: BTreeMap<ConnectionId, Option<ExtentGeneration>>,
     is_disputed: bool,
 }
 
@@ -87,7 +89,15 @@ impl Machine {
             has_local_cache: false,
             fill_random: Box::new(fill_random),
         };
-        Self { cx, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0, refusal: None, is_disputed: false }
+        Self {
+            cx,
+            calls: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            last_call: 0,
+            refusal: None,
+            empty_masters: BTreeMap::new(),
+            is_disputed: false,
+        }
     }
 
     /// Names the disk that this client lends, which then takes its puts.
@@ -241,6 +251,11 @@ impl Machine {
                     self.cx.cluster = announce.cluster;
                     Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|call| self.end_if_foreign(call));
                 }
+                if announce.cluster.is_none() {
+                    self.empty_masters.entry(connection).or_default();
+                } else if let Some(purge) = self.empty_masters.remove(&connection).flatten() {
+                    self.received(now, connection, FromMaster::Purged(purge));
+                }
                 self.cx.effects.extend(announce.purged.map(Effect::PurgeLocalCache));
                 self.cx.masters.announced(now, connection, announce, &mut self.cx.effects)
             }
@@ -263,6 +278,9 @@ impl Machine {
                     Err(error) => self.give_up(answered.call, None, Some(error)),
                 }
             }
+            FromMaster::Purged(purge) if self.empty_masters.contains_key(&connection) => {
+                self.empty_masters.insert(connection, Some(purge));
+            }
             FromMaster::Purged(purge) => self.cx.effects.push(Effect::PurgeLocalCache(purge)),
             FromMaster::TryToReach(disk, node) => {
                 self.cx.transfers.nodes.try_to_reach(disk, &node);
@@ -275,6 +293,7 @@ impl Machine {
     /// A connection to a master has closed.
     pub fn closed(&mut self, now: Time, connection: ConnectionId) {
         self.cx.now = now;
+        self.empty_masters.remove(&connection);
         self.cx.masters.closed(now, connection, &mut self.cx.effects);
     }
 

@@ -14,6 +14,7 @@ mod context;
 mod counts;
 mod departures;
 mod effect;
+mod founding;
 pub mod inbox;
 mod increments;
 mod job;

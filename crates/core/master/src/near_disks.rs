@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kvkeep_catalog::{Catalog, Panel};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, NamespaceId, Time,
+    ClusterId, ConnectionId, Epoch, NamespaceId, Time,
     limits::SILENT_AFTER,
     mount::{Mark, Recovery},
 };
@@ -45,6 +45,8 @@ pub(crate) struct NearDisk {
     pub stored: Recovery,
     /// The last mark that it has shown.
     pub seen: Option<Mark>,
+    /// The cluster that it last named while it had no primary.
+    pub cluster: Option<ClusterId>,
     heard: Time,
 }
 

@@ -113,9 +113,9 @@ impl Master {
             {
                 self.near_disks.heard(now, link, disk, false).is_false = true;
             }
-            NodeMessage::Leaderless { latest, seen, is_copy } => {
+            NodeMessage::Leaderless { latest, seen, is_copy, cluster } => {
                 let near = self.near_disks.heard(now, link, disk, is_lent);
-                (near.latest, near.seen, near.is_copy) = (latest, seen, is_copy);
+                (near.latest, near.seen, near.is_copy, near.cluster) = (latest, seen, is_copy, cluster);
             }
             NodeMessage::Heartbeat(..) if is_primary && !is_lent => {
                 let stored = self.near_disks.heard(now, link, disk, false).stored;

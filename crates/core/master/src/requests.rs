@@ -192,7 +192,7 @@ impl Master {
                 self.review_tenants();
                 Ok(())
             }
-            (AdminRequest::Init { succeeds }, _) => self.consensus.init(succeeds),
+            (AdminRequest::Init { succeeds }, _) => self.init(succeeds),
             (AdminRequest::AddMaster(address), _) => self.consensus.add_master(&address),
             (AdminRequest::RemoveMaster(address), _) => self.consensus.remove_master(&address),
             (AdminRequest::CanRecover { nodes_lost }, _) => {

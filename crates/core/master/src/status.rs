@@ -28,6 +28,7 @@ impl Master {
     /// Worked out from the present state each time, so a problem that is over needs no clearing.
     fn problems(&self, catalog: &Catalog) -> Vec<Problem> {
         let mut problems = self.consensus.status().problems;
+        problems.extend(self.word_of_used_disks().map(|word| Problem::new("masters_stuck", "disks", word)));
         if let Role::Primary(primary) = &self.role {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));

@@ -83,6 +83,8 @@ pub enum NodeMessage {
         /// As in [`Newest`].
         #[wire(added)]
         is_copy: bool,
+        #[wire(added)]
+        cluster: Option<ClusterId>,
     },
     /// The disk's latest recovery. It answers a [`NodeOrder::Recover`], and every master that says it leads.
     Recovered {

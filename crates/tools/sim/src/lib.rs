@@ -32,6 +32,7 @@ mod speeds;
 mod transfers;
 mod turning_back;
 mod upgrades;
+mod volumes;
 mod world;
 
 use std::{

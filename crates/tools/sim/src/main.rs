@@ -33,6 +33,9 @@ struct Args {
     /// Runs a second cluster too, to which some of the masters' addresses lead now and then.
     #[arg(long, conflicts_with_all = ["turn_back", "emptied"])]
     neighbour: bool,
+    /// Boots every master once without its volume.
+    #[arg(long, conflicts_with_all = ["turn_back", "emptied", "neighbour", "upgrades"])]
+    without_volumes: bool,
     /// Pins half of the puts.
     #[arg(long)]
     pins: bool,
@@ -96,6 +99,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let plan = if args.racks { plan.in_racks() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };
         let plan = if args.neighbour { plan.with_neighbour() } else { plan };
+        let plan = if args.without_volumes { plan.without_volumes() } else { plan };
         if args.turn_back { plan.turning_back() } else { plan }
     };
     if let Some(seed) = args.replay {

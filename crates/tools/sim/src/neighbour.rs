@@ -61,7 +61,8 @@ pub fn next_door(id: ConnectionId) -> Option<ConnectionId> {
 impl World {
     /// The name that our processes are given.
     pub fn cluster_name(&self) -> Option<ClusterName> {
-        (self.plan.has_neighbour && self.plan.seed % 2 == 1).then_some(ClusterName(*b"our name"))
+        (self.plan.loses_volumes || self.plan.has_neighbour && self.plan.seed % 2 == 1)
+            .then_some(ClusterName(*b"our name"))
     }
 
     pub fn found_neighbour(&mut self) {

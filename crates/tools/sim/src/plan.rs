@@ -79,6 +79,8 @@ pub struct Plan {
     pub copies_files: bool,
     /// A second cluster serves too, and some of the masters' addresses lead to it now and then.
     pub has_neighbour: bool,
+    /// The cluster has a name, and all its masters once boot on empty folders.
+    pub loses_volumes: bool,
     pub has_false_marks: bool,
     /// Whether half of the puts pin, where else few do, and a prefix may leave its head to be pinned by name.
     pub pins_often: bool,
@@ -132,6 +134,7 @@ impl Plan {
             copies_files: false,
             has_witness: false,
             has_neighbour: false,
+            loses_volumes: false,
             has_false_marks: false,
             pins_often: false,
             keeps: false,
@@ -230,6 +233,13 @@ impl Plan {
             self.demote_silent = Duration::from_secs(30);
         }
         Self { masters: self.masters.max(3), has_neighbour: true, ..self }
+    }
+
+    /// The same, but the masters once boot without their volumes, and nothing else spoils their folders.
+    pub fn without_volumes(mut self) -> Self {
+        let left_out = [Fault::LoseHistory, Fault::TurnBack, Fault::EmptyMaster, Fault::OldMaster, Fault::RottenMaster];
+        self.faults.retain(|fault| !left_out.contains(fault));
+        Self { loses_volumes: true, ..self }
     }
 
     /// The same, with [`Fault::TurnBack`] as one fault in five.

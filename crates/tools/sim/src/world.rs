@@ -184,6 +184,9 @@ impl World {
         if self.cluster_name().is_some() {
             self.init_if_wanted();
         }
+        if self.plan.loses_volumes {
+            self.lose_volumes_soon();
+        }
         self.later(calm, World::strike);
         if self.plan.upgrades {
             self.later(calm, World::roll_out);

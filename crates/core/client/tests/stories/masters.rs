@@ -534,3 +534,21 @@ fn a_path_that_has_grown_longer_brings_rests_only_until_the_primary_says_that_al
         "a queue on top of it still counts"
     );
 }
+
+#[test]
+fn word_of_a_purge_counts_only_once_its_master_has_named_its_cluster() {
+    let mut stage = group(false);
+    let (now, purge) = (stage.now, kvkeep_protocol::ExtentGeneration(9));
+    let mut purges_on = |master, message| {
+        stage.machine.received(now, ConnectionId(master), message);
+        stage
+            .machine
+            .take_effects()
+            .into_iter()
+            .any(|it| matches!(it, Effect::PurgeLocalCache(named) if named == purge))
+    };
+    let announce = |cluster| FromMaster::Announce(Announce { cluster, ..announcement(3, false) });
+    assert!(!purges_on(3, announce(None)) && !purges_on(3, FromMaster::Purged(purge)) && !purges_on(3, announce(None)));
+    assert!(purges_on(3, announce(Some(1.into()))));
+    assert!(purges_on(3, FromMaster::Purged(purge)));
+}

@@ -486,7 +486,10 @@ fn a_recovery_that_an_empty_master_began_and_never_finished_costs_no_disk() {
     empty.receive(
         now,
         link,
-        ToMaster::Node(disk, NodeMessage::Leaderless { latest: Recovery::default(), seen, is_copy: false }),
+        ToMaster::Node(
+            disk,
+            NodeMessage::Leaderless { latest: Recovery::default(), seen, is_copy: false, cluster: None },
+        ),
     );
     empty.receive(now, OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Recover { nodes_lost: false }));
     let (mut stored, mut answer) = (None, None);

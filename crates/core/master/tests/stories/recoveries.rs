@@ -107,7 +107,10 @@ impl Group {
 
     fn say_leaderless(&mut self, nth: usize) {
         self.master(nth).connected(NODE, Principal::Node);
-        self.say(nth, NodeMessage::Leaderless { latest: self.stored, seen: self.mount.seen, is_copy: false });
+        self.say(
+            nth,
+            NodeMessage::Leaderless { latest: self.stored, seen: self.mount.seen, is_copy: false, cluster: None },
+        );
     }
 
     fn recovered(&self) -> NodeMessage {
