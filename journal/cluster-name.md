@@ -39,7 +39,7 @@ the old id. A field in `Announce` would have done too, but the log would have ha
 
 At first a running process without a name still followed a majority of its voters' addresses to any new cluster, as it used to. That is
 B1 whenever the new cluster is someone else's, and it can be prevented. So such a process now keeps to the first name that it was sure of.
-It still follows a cluster made anew by `up`'s command lines or with credentials, since those keep the name.
+It went on following a cluster that was made anew under that name, until [B1003](bugs/b1003-a-boot-without-the-volumes.md). It now follows only a successor.
 
 ## What is left, and why
 

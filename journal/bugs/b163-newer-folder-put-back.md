@@ -32,3 +32,10 @@ for good, each restart would cost its objects, which was [B83](b83-early-lender.
 [docs/limits.md](../../docs/limits.md#what-no-rule-prevents) says.
 
 **Test.** `a_copy_from_before_the_first_node_takes_no_put_though_the_original_would`
+
+## Later: one boot without the volume
+
+An independent test of the documented limits (model-run) showed the same with no snapshot. That is [B1003](b1003-a-boot-without-the-volumes.md), and `kvkeep init` ends it.
+
+The drive snapshot from between `init` and the first node is still open, and its script still shows it. It could now be closed by asking an operator after every restart of the masters
+that comes before their first node. That was not built. It would stop a first trial in which a master is restarted, with or without a name, and a snapshot of the node's drive too would still pass.

@@ -22,3 +22,6 @@ That takes two clusters which have swapped addresses, so it is rarer. But the ru
 
 **A changed fault test.** `every_master_is_replaced_whether_alive_or_dead` required a new client that lists three old and three new masters to work. B1's fix gave that up, so the test now
 requires `UNAVAILABLE` there. A review (model-run) judged that weaker. It was kept, since accepting such a list gives wrong bytes.
+
+**After `kvkeep init`.** No cluster now [gets a name by itself](b1003-a-boot-without-the-volumes.md), but an operator can still make two from one folder of credentials.
+A new client holds only the name, so it hears the same in both cases above, and the argument stands.

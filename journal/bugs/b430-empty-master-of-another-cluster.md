@@ -14,4 +14,5 @@ but announces its cluster at a tick, to 128 connections at a time.
 
 **Cost.** None that is known: an empty master could only hold a lookup.
 
-**Left.** Such a master, once it leads, can still tell the client of a purge before it names its cluster. That erases the local cache once, and no more.
+**The second fix.** By reading, such a master could still tell the client of a purge before it named its cluster, which erased the local cache once. The client now holds that word until the cluster is named.
+To drop it would lose a purge of the client's own cluster. `word_of_a_purge_counts_only_once_its_master_has_named_its_cluster` shows it.
