@@ -151,3 +151,24 @@ fn beside_used_disks_init_must_name_their_cluster_which_status_shows() -> Result
     assert!(cluster.wait_for("a primary", |_| true)?.cluster.unwrap().succeeds(old));
     Ok(())
 }
+
+#[test]
+fn the_first_master_of_a_grown_cluster_catches_up_from_a_folder_and_a_list_of_its_time_alone() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(1, 1))?;
+    let (objects, old) = (rig.put("kept", 20, &[KB])?, rig.path("old"));
+    rig.masters[0].freeze();
+    rig.masters[0].save_copy(&old)?;
+    rig.masters[0].wake();
+    for _ in 0..2 {
+        let new = rig.plan_master()?;
+        rig.masters[new].start()?;
+        rig.run(&["masters", "add", rig.masters[new].address.as_str()]).succeeds();
+    }
+    let later = rig.put("later", 20, &[KB])?;
+    rig.masters[0].kill();
+    rig.masters[0].restore_copy(&old)?;
+    rig.revive()?;
+    rig.all_hit(&objects)?;
+    rig.all_hit(&later)?;
+    rig.finish()
+}

@@ -23,6 +23,9 @@ pub struct Config {
     /// Never create a cluster: wait to be added to one.
     pub join: bool,
     pub timings: Timings,
+    /// How long other masters may take to connect to this one after its start. A sole voter stands no sooner, since its
+    /// folder may be from before its group grew.
+    pub dialled_within: Duration,
     /// A snapshot is taken after this many bytes of log, or half of the last snapshot's size if that is more.
     /// The disk holds the log from the last snapshot but one.
     pub snapshot_after_bytes: u64,
@@ -47,6 +50,7 @@ impl Config {
             name: None,
             join: false,
             timings: Timings::default(),
+            dialled_within: Duration::ZERO,
             snapshot_after_bytes: 64 << 20,
             log_memory_bytes: LOG_MEMORY_BYTES,
             doubt: None,

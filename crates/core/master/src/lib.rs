@@ -40,6 +40,7 @@ mod slow_disks;
 mod snapshot;
 mod snapshotting;
 mod status;
+mod status_reads;
 mod succession;
 mod tenants;
 mod traffic;
@@ -94,6 +95,7 @@ pub struct Master {
     prefetch: Prefetch,
     changes: Vec<Change>,
     problem_log: status::ProblemLog,
+    status_reads: status_reads::StatusReads,
     slow_disks: slow_disks::SlowDisks,
     reports: reports::Reports,
     key_spaces: key_spaces::KeySpaces,
@@ -149,6 +151,7 @@ impl Master {
             prefetch: Prefetch::default(),
             changes: Vec::new(),
             problem_log: Default::default(),
+            status_reads: Default::default(),
             slow_disks: Default::default(),
             reports: Default::default(),
             key_spaces: Default::default(),
@@ -260,6 +263,7 @@ impl Master {
         if mem::replace(&mut self.time, time).unix_s != time.unix_s {
             self.review_tenants();
         }
+        self.share_record_limit(now);
         self.record_limit.review(&mut self.config, &self.lookups.read(), self.out.totals.saved);
         self.news = true;
         self.consensus.tick(now);
@@ -311,6 +315,7 @@ impl Master {
         while self.feed_consensus(now) || self.begin_due_handover(now) {
             self.drain_consensus(now, watch)?;
         }
+        self.answer_due_statuses(now);
         self.continue_freezing();
         self.write_increment_if_due();
         self.brief_standbys(now, false);

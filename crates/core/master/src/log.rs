@@ -47,6 +47,7 @@ impl Master {
                     self.out.discard_entries();
                 }
                 Output::ReadsConfirmed { up_to } => {
+                    self.status_reads.confirmed = up_to;
                     self.as_primary(now, |primary, cx| primary.confirmed(cx, up_to));
                 }
                 Output::TakeSnapshot(meta) => self.begin_snapshot(meta),
@@ -128,7 +129,7 @@ impl Master {
                     let secret = derive(&self.seed, &format!("nonce {nonce}"));
                     catalog.upgrade().into_iter().for_each(|it| self.out.propose(&Command::Witness(it)));
                     self.take_over_clock(now, catalog);
-                    self.record_limit.promoted(&mut self.config, catalog);
+                    self.record_limit.start_from_what_is_there(&mut self.config, catalog);
                     self.succession.promoted(self.time.latest_unix_s);
                     let spares = self.briefed.as_ref().and_then(|it| it.take_spares(last_nonce)).unwrap_or_default();
                     let Self { time, config, ranking, out, .. } = self;

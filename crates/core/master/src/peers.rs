@@ -24,6 +24,8 @@ pub enum ToPeer {
     Rack(Option<String>),
     /// Ahead of an order to recover: the marks of the disks that the sender has within reach.
     Shown(Recovery, Vec<Mark>),
+    /// How many records fit in the sender's memory.
+    DefaultRecordLimit(u64),
 }
 
 impl Master {
@@ -35,6 +37,7 @@ impl Master {
             ToPeer::Uses(uses) => self.lookups.add_uses(uses),
             ToPeer::Rack(rack) => self.master_racks.heard(from, rack),
             ToPeer::Shown(recovery, marks) => self.near_disks.note_order(recovery, marks),
+            ToPeer::DefaultRecordLimit(records) => self.record_limit.heard(from, records),
             ToPeer::Busy(busy) => self.slack.heard(now, from, busy),
         }
         self.drop_stale_briefings();

@@ -185,7 +185,7 @@ impl Master {
             }
         }
         let begun = match (body, &self.role) {
-            (AdminRequest::Status, _) => return self.out.answer(caller, AdminReply::Status(Box::new(self.status()))),
+            (AdminRequest::Status, _) => return self.read_status(now, caller),
             (AdminRequest::Unknown(why), _) => return self.out.answer(caller, AdminReply::Refused(why)),
             (AdminRequest::NameTenant(name), _) => {
                 self.learn_tenant_name(name);

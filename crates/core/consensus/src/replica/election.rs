@@ -149,6 +149,10 @@ impl Consensus {
         self.clock >= self.election.awaits_all_until && self.is_majority(votes)
     }
 
+    pub(super) fn poll_no_sooner_than(&mut self, clock: Duration) {
+        self.election.due = self.election.due.max(clock);
+    }
+
     pub(super) fn poll_now(&mut self) {
         self.election.due = self.clock;
     }

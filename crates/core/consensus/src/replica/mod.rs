@@ -191,6 +191,9 @@ impl Consensus {
             // A sole voter asks no one, so give a primary that knows better the time to speak.
             this.postpone_election();
         }
+        if this.members.voters.len() == 1 {
+            this.poll_no_sooner_than(this.config.dialled_within);
+        }
         this
     }
 

@@ -24,6 +24,10 @@ impl Consensus {
         }
     }
 
+    pub fn is_member(&self, who: &Address) -> bool {
+        self.members.is_member(who)
+    }
+
     /// Whether it leads, or it and the primary hear each other and it keeps up.
     pub fn is_in_touch(&self) -> bool {
         let hears_me = |who| self.peers.get(who).is_none_or(|peer| !peer.unheard.contains(&self.config.me));

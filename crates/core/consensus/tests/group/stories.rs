@@ -339,6 +339,21 @@ fn a_disk_from_when_its_master_was_the_sole_voter_gives_way_to_the_grown_group()
 }
 
 #[test]
+fn and_gives_way_though_its_list_names_only_itself() {
+    for seed in 0..20 {
+        let (mut world, old_disk) = grown(seed);
+        world.listed = vec![address(0)];
+        world.masters[0].dialled_within = std::time::Duration::from_millis(300);
+        world.restart_with(0, if seed % 2 == 0 { old_disk } else { BTreeMap::new() });
+        world.isolate(0);
+        world.run(150);
+        assert!(!world.process(0).primary);
+        world.cut.clear();
+        world.wait_until_healthy();
+    }
+}
+
+#[test]
 fn and_does_not_lead_alone_when_it_is_cut_off_before_it_has_caught_up() {
     for seed in 0..20 {
         let (mut world, old_disk) = grown(seed);

@@ -47,6 +47,7 @@ pub struct Master {
     pub process: Option<Process>,
     pub frozen: bool,
     pub joins: bool,
+    pub dialled_within: Duration,
     pub name: Option<ClusterName>,
     /// The story says when a snapshot has loaded.
     pub loads_slowly: bool,
@@ -133,6 +134,7 @@ impl World {
         let mut config = Config::new(address(master), self.listed.clone());
         (config.join, config.snapshot_after_bytes) = (self.masters[master].joins, self.snapshot_after_bytes);
         (config.timings, config.name) = (self.timings, self.masters[master].name);
+        config.dialled_within = self.masters[master].dialled_within;
         config.lossless = Some(|_| LOSSLESS.into());
         config.log_memory_bytes = self.snapshot_after_bytes / 4;
         self.masters[master].frozen = false;

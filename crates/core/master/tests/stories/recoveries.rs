@@ -362,3 +362,24 @@ fn a_log_that_neither_folders_nor_witnesses_vouch_for_is_not_left_to_an_operator
         }
     }
 }
+
+#[test]
+fn a_status_names_its_own_master_as_the_primary_only_once_a_majority_agrees() {
+    let mut group = Group::new();
+    let old = group.primary();
+    let named = |reply| match reply {
+        Some(AdminReply::Status(status)) => status.primary,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(named(group.ask(old, AdminRequest::Status)), Some(address(old)));
+
+    // It is frozen through a failover, and wakes alone.
+    let frozen = group.running[old].take();
+    group.pass_ms(2000);
+    assert_ne!(group.primary(), old);
+    group.running = Default::default();
+    group.running[old] = frozen;
+    group.post(old, AdminRequest::Status);
+    group.pass_ms(900);
+    assert_eq!(named(group.reply.take()), None);
+}

@@ -25,3 +25,24 @@ fn a_cache_over_the_default_limit_opens_whole_takes_puts_and_shrinks_as_they_com
     }
     assert_eq!(stage.master.status().objects, 500);
 }
+
+#[test]
+fn the_default_limit_is_that_of_the_master_with_the_least_memory() {
+    let mut stage =
+        one_disk(100_000, 1 << 16, |config| (config.max_records, config.spares_found_records) = (9000, true));
+    let (small, mut keys) = (Address::from("small:1"), 0..);
+    let mut objects_after = |stage: &mut Stage, puts| {
+        stage.master.peer_message(Time(stage.now), &small, kvkeep_master::ToPeer::DefaultRecordLimit(500));
+        for key in keys.by_ref().take(puts) {
+            stage.pass_ms(10);
+            stage.put(key);
+        }
+        stage.master.status().objects
+    };
+    assert_eq!(objects_after(&mut stage, 600), 600, "it is no member yet");
+    assert_eq!(stage.admin(AdminRequest::AddMaster(small.clone())), AdminReply::Done);
+    assert!(objects_after(&mut stage, 10) >= 590, "nothing goes at once");
+    assert_eq!(objects_after(&mut stage, 1500), 500);
+    assert_eq!(stage.admin(AdminRequest::RemoveMaster(small.clone())), AdminReply::Done);
+    assert_eq!(objects_after(&mut stage, 100), 600);
+}
