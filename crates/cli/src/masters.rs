@@ -5,9 +5,10 @@ use std::{fmt::Display, slice, thread, time::Instant};
 use anyhow::{Context, anyhow, bail};
 use kvkeep_net::{AdminError, Error, Rejection};
 use kvkeep_protocol::{
-    Address,
+    Address, Level,
     admin::{AdminRequest, ClusterStatus, MasterStatus, Role},
     limits::HEARTBEAT,
+    release::{ServerRole, UpgradeStatus},
 };
 
 use crate::{
@@ -138,16 +139,16 @@ fn see_off(operator: &mut Operator, address: &Address) -> anyhow::Result<Cluster
 fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterStatus> {
     let mut operator = Operator { admin: operator.connect.admin_for_growth()?, timeout: operator.timeout };
     let request = AdminRequest::AddMaster(address.clone());
-    if entry(&operator.status()?, address).is_none() {
-        check_newcomer(&mut operator, address)?;
+    let UpgradeStatus { servers, level, .. } = upgrade::status(&mut operator)?;
+    if !servers.iter().any(|it| it.role == ServerRole::Master && it.address == *address) {
+        check_newcomer(&operator, address, level)?;
         operator.begin(request.clone())?;
     }
     operator.insist_until(&format!("{address} to catch up and vote"), Some(request), |status| votes(status, address))
 }
 
 /// One that does not answer passes, since it may still be starting.
-fn check_newcomer(operator: &mut Operator, address: &Address) -> anyhow::Result<()> {
-    let level = upgrade::status(operator)?.level;
+fn check_newcomer(operator: &Operator, address: &Address, level: Level) -> anyhow::Result<()> {
     match operator.admin.release_at(address) {
         Ok(Some(release)) if release.level < level => bail!(
             "{address} runs {}, and the cluster is at {level}. Nothing was changed: install the later release there",

@@ -134,8 +134,8 @@ impl Admin {
     pub fn status(&mut self, timeout: Duration) -> Result<ClusterStatus, AdminError> {
         let deadline = Instant::now() + timeout;
         loop {
-            match self.request(AdminRequest::Status, deadline.saturating_duration_since(Instant::now())) {
-                Ok(AdminReply::Status(status)) if status.primary.is_some() => return Ok(*status),
+            match self.primarys_own_view(deadline) {
+                Ok(status) => return Ok(status),
                 Err(error @ (AdminError::Rejected(..) | AdminError::Disputed(_) | AdminError::Refused(_))) => {
                     return Err(error);
                 }
@@ -156,6 +156,17 @@ impl Admin {
             return self.status(STATUS_TIMEOUT);
         }
         Ok(ClusterStatus { primary: None, ..view })
+    }
+
+    /// The master that last announced itself may since have learned of its successor, and not yet of what that has done.
+    fn primarys_own_view(&mut self, deadline: Instant) -> Result<ClusterStatus, AdminError> {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let connection = self.find(deadline, |finder| Some(finder.primary()?.0))?;
+        let asked = self.finder.masters().find(|(it, _)| *it == connection).map(|(_, heard)| heard.sender.clone());
+        match self.exchange(connection, &AdminRequest::Status, timeout, &mut |_| {})? {
+            AdminReply::Status(status) if status.primary == asked => Ok(*status),
+            _ => Err(AdminError::NoPrimary),
+        }
     }
 
     /// Asks the primary, and gives its last reply.

@@ -8,7 +8,7 @@ use std::{
 use kvkeep_net::{Link, LinkEvent, MasterLinks, RotationStep};
 use kvkeep_protocol::{
     ConnectionId, Epoch, Principal, RequestId,
-    admin::AdminRequest,
+    admin::{AdminReply, AdminRequest, ClusterStatus},
     control::{Announce, FromMaster, ToMaster},
     frame,
     wire::Wire,
@@ -334,4 +334,24 @@ async fn a_new_kind_of_notice_is_ignored_unless_it_sets_a_required_field() {
     assert_eq!(link.reader.next::<ToMaster>().await.unwrap(), known);
     let error = link.reader.next::<ToMaster>().await.unwrap_err().to_string();
     assert!(error.contains("does not know ToMaster::100::must_be_obeyed"), "{error}");
+}
+
+#[tokio::test]
+async fn a_replaced_primarys_view_does_not_pass_for_its_successors() {
+    let old = Master::new(&Security::default());
+    let mut admin = kvkeep_net::Admin::connect(&Security::default(), std::slice::from_ref(&old.address)).unwrap();
+    let mut link = old.accept().await.unwrap();
+    old.announce(&link, 1, &[&old]);
+    let view = tokio::task::spawn_blocking(move || {
+        loop {
+            if let Ok(view) = admin.status(std::time::Duration::from_secs(1)) {
+                break view;
+            }
+        }
+    });
+    while let Ok(ToMaster::AdminOf(_, id, _)) = link.reader.next().await {
+        let status = ClusterStatus { primary: Some("successor:1".into()), ..ClusterStatus::default() };
+        link.sender.send(&FromMaster::Admin(id, AdminReply::Status(status.into())));
+    }
+    assert_eq!(view.await.unwrap().primary, None);
 }
