@@ -247,6 +247,9 @@ impl RollCall {
             };
             problems.extend(unheard.keys().next().map(|first| Problem::new("history_unconfirmed", first, message)));
         }
+        // `resume` decides for every call, so it would drop objects that a witness is about to vouch for.
+        let may_yet_end = |it: &Calling| it.call.state == CallState::Listening && can_be_heard(catalog, &it.call, None);
+        needs_operator &= !self.calls.iter().any(may_yet_end);
         problems.extend(needs_operator.then(|| Problem::new("history_unconfirmed", "masters", no_witnesses)));
     }
 }
