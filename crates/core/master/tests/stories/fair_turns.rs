@@ -57,3 +57,33 @@ fn a_prompt_does_not_starve_behind_younger_puts_and_holds_none_up_once_it_has_go
         assert_eq!(stage.hits(0..8), if tries == 40 { 8 } else { 0 });
     }
 }
+
+/// B1674. The slow worker asks for more all the time, and finishes nothing.
+#[test]
+fn a_tenant_whose_puts_are_slow_holds_up_no_other_on_full_disks() {
+    let (mut stage, slow) = (Stage::with_nodes(0), ConnectionId(3));
+    stage.add_disk(0.into(), 400 * 4096, 1 << 18);
+    stage.master.connected(slow, Principal::Tenant(TenantId::of("slow")));
+    stage.flood(1000);
+    for round in 0..100 {
+        stage.pass_ms(200);
+        for _ in 0..30 {
+            let key = stage.fresh().into();
+            let put = Reserve { hold_ms: 30_000, ..stage.wanted(key, SMALL) };
+            stage.try_ask(slow, Request::Reserve(put));
+        }
+        if round >= 8 {
+            let keys = 1_000_000 + 3 * round..1_000_003 + 3 * round;
+            let mut prompt = stage.prompt(keys.clone(), 1, SMALL);
+            for _ in 0..3 {
+                let mut answers = stage.offer(&prompt).into_iter();
+                prompt.objects.retain(|_| answers.next() == Some(Reserved::Later));
+                if prompt.objects.is_empty() {
+                    break;
+                }
+            }
+            assert_eq!(stage.hits(keys), 3, "{round}");
+        }
+        assert!(stage.namespace(0).objects >= 330, "{round}");
+    }
+}

@@ -47,6 +47,8 @@ impl Ticket {
 pub(in crate::primary) enum Line {
     /// The nodes' disks, or a tenant's lent ones.
     Pool(Option<TenantId>),
+    /// The nodes' disks, for [slow tenants](super::stalls).
+    Slow,
     Disk(NamespaceNumber),
     Index(NamespaceNumber),
     /// A disk joins its holes for one put at a time.

@@ -197,6 +197,7 @@ impl Reservations {
     /// Gives the puts that must start over. The record limit is a bound on memory, so it excuses no stalled put. While it keeps
     /// others waiting, the stalled ones keep half of what may be under way, the oldest first, so that slow ones still end.
     pub fn review_stalls(&self, cx: &Context, evictions: &mut Evictions, stalls: &mut Stalls) -> BTreeSet<Name> {
+        stalls.find_slow_tenants(cx.now, self.iter().map(|put| (put.save.tenant, put.granted, put.footprint())));
         let mut stalled = Vec::from_iter(self.iter().filter(|put| put.granted + STALL <= cx.now));
         stalls.recount(stalled.iter().flat_map(|put| {
             let on_disk = |home| [(Line::Disk(home), put.footprint()), (Line::Index(home), 1)];

@@ -129,8 +129,9 @@ impl DiskRoom<'_> {
         let granted_extents = geometry.max_extents.saturating_sub(serving.index_room(logged) + logged.usage.extents);
         let planned_extents = held.div_ceil(bytes.max(mean_footprint(logged)));
 
+        let allowances = search.need.allowances() + self.stalls.further_allowances(search.need.name.tenant);
         let mut must_wait = |line, capacity: u64, under_way, more| {
-            self.stalls.must_wait(cx.now, line, capacity * search.need.allowances(), under_way, more)
+            self.stalls.must_wait(cx.now, line, capacity * allowances, under_way, more)
         };
         if !(self.waiter.has_plan && earlier.is_some())
             && (must_wait(Line::Disk(home), geometry.data.length, being_written + held, bytes)

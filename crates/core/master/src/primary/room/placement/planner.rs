@@ -97,7 +97,10 @@ impl Placement {
         if matches!(placed, Err(Unplaced::Waits(_) | Unplaced::Answer(Reserved::Later))) {
             self.queue.keep(cx.now, name, waiter, put.time_left);
         }
-        placed
+        match placed {
+            Err(Unplaced::Waits(Wait::Turn(line))) => Err(Wait::Turn(self.stalls.line_for(name.tenant, line)).into()),
+            placed => placed,
+        }
     }
 
     fn place(
@@ -195,7 +198,9 @@ impl Placement {
             return Err(Reserved::Refused(NoRoom::LargerThanQuota).into());
         }
         let on_disks = if put.need.is_own(home) { Line::Disk(home) } else { self.pools.line(home) };
-        let mut lines = [on_disks, Line::Records].into_iter().chain(waiter.in_quota.map(|(line, _)| line));
+        let mut lines = [on_disks, self.stalls.line_for(put.need.name.tenant, on_disks), Line::Records]
+            .into_iter()
+            .chain(waiter.in_quota.map(|(line, _)| line));
         let is_behind = |line| self.parked.is_behind(line, waiter.ticket) || self.queue.is_behind(line, waiter.ticket);
         if let Some(line) = lines.find(|&line| !waiter.has_plan && is_behind(line)) {
             return Err(Wait::Turn(line).into());
@@ -237,13 +242,13 @@ impl Placement {
         if put.need.is_own(home) || !pool.is_full {
             return Ok(());
         }
-        let (mut allowed, mut under_way) = (0, 0);
+        let (allowances, mut allowed, mut under_way) = (1 + self.stalls.further_allowances(put.need.name.tenant), 0, 0);
         for (disk, serving) in pool.in_turn().filter_map(|disk| Some((disk, namespaces.get(disk)?.serving()?))) {
             let (logged, line) = (cx.catalog.namespace(disk), Line::Disk(disk));
             let capacity = logged.mounted.disk.geometry.data.length;
             let held = capacity.saturating_sub(serving.free_bytes() + logged.usage.bytes) + self.queue.planned(line);
-            allowed += allowance(capacity);
-            under_way += self.stalls.counted(cx.now, line, capacity, held).min(allowance(capacity));
+            allowed += allowances * allowance(capacity);
+            under_way += self.stalls.counted(cx.now, line, capacity, held).min(allowances * allowance(capacity));
         }
         if admits(allowed, under_way) { Ok(()) } else { Err(self.pools.line(home)) }
     }
