@@ -10,11 +10,14 @@
 //!
 //! Invariant: once bound, only that cluster's masters add or take away an address.
 
+mod outsiders;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
 };
 
+use self::outsiders::Outsiders;
 use crate::{
     Address, ClusterId, ClusterName, Epoch,
     control::Announce,
@@ -74,6 +77,7 @@ pub struct Binding {
     is_growing: bool,
     /// What host names have resolved to, since a seed may be another name for a member.
     places: BTreeMap<Address, Vec<SocketAddr>>,
+    outsiders: Outsiders,
 }
 
 impl Binding {
@@ -92,6 +96,11 @@ impl Binding {
         self.chosen.filter(|_| !self.has_rival)
     }
 
+    /// Whether the master there has that cluster's id and is none of its masters. Hang up on it.
+    pub fn shuns(&self, dialled: &Address) -> bool {
+        self.outsiders.contains(dialled)
+    }
+
     /// The seeds, for ever, and the members that no seed reaches.
     pub fn to_dial(&self) -> BTreeSet<&Address> {
         let leads_elsewhere = |seed| match self.word(seed) {
@@ -105,12 +114,14 @@ impl Binding {
     /// Call [`Self::review`] next.
     pub fn heard(&mut self, dialled: &Address, word: Word) {
         self.words.insert(dialled.clone(), word);
+        self.outsiders.leads_to(dialled, if let Word::Names(cluster) = word { Some(cluster) } else { None });
     }
 
     /// As [`Self::heard`].
     pub fn announced(&mut self, dialled: &Address, announce: &Announce) {
         let empty = if announce.voters.is_empty() { Word::Joining } else { Word::Empty };
         self.heard(dialled, announce.cluster.map_or(empty, Word::Names));
+        self.outsiders.announced(dialled, announce);
         // Without a name, this is too weak a sign: those addresses may have gone to the cluster that is meant.
         let left_behind = announce.left_behind.iter().filter(|_| self.name.is_some());
         let roster = announce.masters.iter().chain(left_behind).take(MAX_MEMBERS);
@@ -191,6 +202,7 @@ impl Binding {
             (self.chosen, self.members_epoch) = (chosen, Epoch::default());
         }
         let Some(ours) = chosen else { return };
+        self.outsiders.review(ours, &Vec::from_iter(self.seeds.keys()));
         self.is_firm |= [only_own, most].contains(&chosen);
         let is_rival = |&other: &ClusterId| other.name() == ours.name() || !self.is_firm && most == Some(other);
         self.has_rival = only_own.is_none() && answering.iter().filter(|&&other| other != ours).any(is_rival);

@@ -362,3 +362,28 @@ fn a_disk_finds_its_own_cluster_at_any_one_address_and_only_a_majority_speaks_ag
     let mut node = Process::with_disk("abc");
     node.meets("ab", THEIRS, "abc").hears("c", Word::Nothing).is_in(THEIRS).meets("c", OURS, "abc").is_in(OURS);
 }
+
+impl Process {
+    #[track_caller]
+    fn shuns(&mut self, masters: &str) -> &mut Self {
+        let shunned = self.binding.to_dial().into_iter().filter(|it| self.binding.shuns(it));
+        assert_eq!(Vec::from_iter(shunned.cloned()), addresses(masters));
+        self
+    }
+}
+
+#[test]
+fn a_trial_of_a_backup_at_listed_addresses_is_shunned_even_while_the_real_masters_restart() {
+    // The real masters have left every address that the node lists.
+    let mut node = Process::with_disk("abc");
+    node.meets("abc", OURS, "abcdef").meets("def", OURS, "def").hears("abc", Word::Nothing).shuns("");
+    node.meets("abc", OURS, "abc").shuns("abc").hears("def", Word::Nothing).shuns("abc");
+    // A real restore begins with a start of its masters.
+    node.hears("abc", Word::Nothing).meets("abc", OURS, "abc").shuns("");
+}
+
+#[test]
+fn a_new_process_keeps_to_the_masters_that_have_most_of_its_addresses() {
+    Process::with_disk("abc").meets("a", OURS, "axy").meets("bc", OURS, "bcd").is_in(OURS).shuns("a");
+    Process::given("abc").meets("bc", OURS, "bcd").meets("a", OURS, "axy").is_in(OURS).shuns("a");
+}

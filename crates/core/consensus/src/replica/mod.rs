@@ -324,7 +324,10 @@ impl Consensus {
         (peer.hung_up, peer.cluster) = (false, message.cluster);
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = Heard { stamp, arrived: self.last_now };
-        self.stand_down_for(message.sender.prevailing);
+        // A backup's trial greets any master that dials it, and neither counts the other as a member.
+        if self.members.is_member(from) || !matches!(message.body, Body::Hello { .. }) {
+            self.stand_down_for(message.sender.prevailing);
+        }
         if restarted {
             self.leader_gone(from);
         }

@@ -75,3 +75,21 @@ fn a_master_that_knows_no_members_has_not_reached_them_all() {
     world.run(1000);
     assert!(!world.consensus(joining).reaches_every_member());
 }
+
+#[test]
+fn a_master_that_restarts_with_a_spare_on_its_list_does_not_stand_down_for_the_trial() {
+    let (mut world, [primary, standby, _], _) = serving();
+    world.listed = vec![address(3)];
+    let folder = MemoryFolder::with_files(world.masters[primary].folder.files());
+    world.masters.push(Master { folder, sync_ms: 1, ..Master::default() });
+    world.start(3);
+    world.run(2000);
+    world.force(3, Keeps::IfWitnessed).unwrap();
+    world.run(1000);
+    world.listed = (0..4).map(address).collect();
+    world.kill(standby);
+    world.start(standby);
+    world.run(3000);
+    assert_eq!(world.consensus(standby).primary(), Some(&address(primary)));
+    assert_eq!(world.consensus(3).primary(), Some(&address(3)));
+}

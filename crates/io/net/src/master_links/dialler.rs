@@ -195,6 +195,10 @@ impl Dialler {
                 }
                 let State { binding, cluster, .. } = &*self.state.borrow();
                 match binding.word(address) {
+                    word if binding.shuns(address) => {
+                        *backoff = REJECTED_BACKOFF;
+                        word
+                    }
                     Word::Names(named) if Some(named) == *cluster => Word::Awaited,
                     Word::Names(other) => Word::Names(other),
                     _ => Word::Nothing,
@@ -350,6 +354,7 @@ impl Dialler {
         // With no cluster yet, any link may turn out to be the right one.
         let must_go = |link: &Open| {
             link.held.len() > MAX_HELD
+                || link.announce.is_some() && state.binding.shuns(&link.address)
                 || link.cluster().is_some_and(|its| cluster.map_or(earlier == Some(its), |ours| its != ours))
         };
         let going: Vec<_> = state.open.iter().filter(|(_, link)| must_go(link)).map(|(&id, _)| id).collect();
