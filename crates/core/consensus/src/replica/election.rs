@@ -26,6 +26,8 @@ const FORCED_TERM_LEAP: u64 = 1 << 40;
 const RANDOM_TERM_LEAP: u64 = 1 << 20;
 /// An operator's order lapses if it elects no one in this many election timeouts.
 const FORCE_LASTS: u32 = 30;
+/// A learner whose log has kept the voters from electing anyone stands after this many.
+const LEARNER_WAITS: u32 = 8;
 
 type Votes = BTreeMap<Address, Standing>;
 
@@ -41,6 +43,8 @@ pub(super) struct Election {
     may_defer_again: Duration,
     /// Until then this master stands only with every voter behind it, though a majority would do.
     awaits_all_until: Duration,
+    /// When this master first refused a poll for its later log, since it last knew a leader.
+    in_the_way_since: Option<Duration>,
     rounds: u64,
     /// Ballots that this master has seen since it last knew a leader.
     ballots_seen: u32,
@@ -86,7 +90,7 @@ impl Consensus {
     pub(super) fn on_force(&mut self, survivors: BTreeSet<Address>, order: Order, on_loss: Option<Bytes>) {
         // A repeat may come after its order has been carried out.
         let is_new = order.recovery > self.me.forced;
-        let leaderless = self.lead.is_none() && self.election.leader.is_none();
+        let leaderless = self.lead.is_none() && self.check_that_none_serves().is_ok();
         if is_new && leaderless && survivors.contains(&self.config.me) && self.election.forced.is_none() {
             self.begin_force(survivors, order, on_loss, false);
         }
@@ -160,6 +164,7 @@ impl Consensus {
     pub(super) fn leader_spoke(&mut self, leader: &Address) {
         (self.election.leader, self.election.ballots_seen) = (Some((leader.clone(), self.clock)), 0);
         self.peers.values_mut().for_each(|peer| peer.has_diverged = false);
+        self.election.in_the_way_since = None;
         self.postpone_election();
         self.end_force();
     }
@@ -186,12 +191,18 @@ impl Consensus {
     }
 
     /// A master that the latest membership drops may hold the only copy of it, so it stands until that commits.
+    /// So may a learner hold the latest log, while a voter's says that it votes. It then stands too, with no vote of its own.
     fn may_stand(&self) -> bool {
         let me = &self.config.me;
         let was_voter = self.log().membership_at(self.committed()).is_some_and(|(_, old)| old.is_voter(me));
         let may_lead = !self.is_superseded() || self.election.forced.is_some();
         let lacks_an_order = self.needs_an_order() && self.ordered_cluster().is_none();
-        (self.members.is_voter(me) || was_voter) && !self.snapshots.is_loading() && may_lead && !lacks_an_order
+        let waited = self.election.in_the_way_since.map(|since| self.clock - since);
+        let is_in_the_way = self.members.is_member(me) && waited >= Some(LEARNER_WAITS * self.config.timings.election);
+        (self.members.is_voter(me) || was_voter || is_in_the_way)
+            && !self.snapshots.is_loading()
+            && may_lead
+            && !lacks_an_order
     }
 
     pub(super) fn run_election(&mut self) {
@@ -338,6 +349,9 @@ impl Consensus {
         let timings = self.config.timings;
         let led =
             self.election.leader.as_ref().is_some_and(|(_, spoke)| self.clock - *spoke < timings.election * 3 / 4);
+        if !led && self.lead.is_none() && last < self.log().last() {
+            self.election.in_the_way_since.get_or_insert(self.clock);
+        }
         let founds_unasked = last.index == 0 && !self.backs_an_empty_log(founds);
         if led || self.lead.is_some() || self.is_quiet() || last < self.log().last() || founds_unasked {
             return;
@@ -424,7 +438,7 @@ impl Consensus {
         if every_voter && !voted.is_empty() {
             probe::reached("consensus: every-voter election");
         }
-        (self.election.poll, self.election.ballots_seen) = (None, 0);
+        (self.election.poll, self.election.ballots_seen, self.election.in_the_way_since) = (None, 0, None);
         let forced = self.election.forced.take();
         let outcome = forced.as_ref().and_then(|&Forced { order, ref on_loss, .. }| {
             if self.may_keep(order) && (order.keeps == Keeps::IfWitnessed || self.hold_every_commit(&ballot.votes)) {

@@ -788,17 +788,9 @@ fn with_the_best_log_on_a_learner() -> World {
 }
 
 #[test]
-#[ignore = "B812 is open"]
 fn masters_elect_a_primary_though_a_learner_has_the_best_log() {
-    assert!(with_the_best_log_on_a_learner().primary().is_some(), "no primary after 10 s");
-}
-
-#[test]
-fn an_operator_can_go_on_with_no_loss_when_a_learner_has_the_best_log() {
     let mut world = with_the_best_log_on_a_learner();
-    if world.primary().is_none() {
-        world.force(0, Keeps::IfWitnessed).unwrap();
-    }
+    assert!(world.primary().is_some(), "no primary after 10 s");
     world.wait_until_healthy();
 }
 
