@@ -137,6 +137,7 @@ impl Driver {
             self.identity.caught_up(self.master.catalog().doubts().names_witnesses());
         }
         self.peers.keep_only(self.master.consensus().peers());
+        self.peers.note_lag(|master| self.master.consensus().lags(master));
         if let Some(cluster) = self.master.announced().cluster {
             self.endpoint.set_cluster(cluster);
         }

@@ -4,7 +4,16 @@
 
 mod lifeline;
 
-use std::{collections::BTreeMap, convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 
 use kvkeep_consensus::{PollReply, Round};
 use kvkeep_master::ToPeer;
@@ -42,6 +51,8 @@ const WINDOW: usize = 256;
 /// More than one packet holds, with jumbo frames too.
 const PADDING_BYTES: usize = 10_000;
 const PAD_EVERY: Duration = Duration::from_millis(250);
+/// Toward a master that lags. Padding waits for no window, so it alone would fill a link of under 1 Mbit/s.
+const PAD_LAGGING_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Wire)]
 #[wire(ignore_unknown)]
@@ -78,6 +89,10 @@ impl Peers {
         if self.links.read().keys().any(|address| !peers.contains(address)) {
             self.links.write().retain(|address, _| peers.contains(address));
         }
+    }
+
+    pub fn note_lag(&self, lags: impl Fn(&Address) -> bool) {
+        self.links.read().iter().for_each(|(master, link)| link.lags.store(lags(master), Relaxed));
     }
 
     /// For the core thread. It dials the master if need be, and leaves the system call to the link's own task.
@@ -135,19 +150,21 @@ impl Peers {
 struct Dialled {
     sender: watch::Receiver<Option<FrameSender>>,
     pulse: Pulse,
+    lags: Arc<AtomicBool>,
 }
 
 impl Dialled {
     fn start(runtime: &Handle, endpoint: &Endpoint, to: &Address, pulse: Pulse) -> Self {
         let (current, sender) = watch::channel(None);
-        let (endpoint, to) = (endpoint.clone(), to.clone());
+        let dialled = Self { sender, pulse, lags: Arc::default() };
+        let (endpoint, to, lags) = (endpoint.clone(), to.clone(), dialled.lags.clone());
         runtime.spawn(async move {
             tokio::select! {
-                never = keep(&endpoint, &to, &current) => match never {},
+                never = keep(&endpoint, &to, &current, &lags) => match never {},
                 () = current.closed() => {}
             }
         });
-        Self { sender, pulse }
+        dialled
     }
 
     fn send(&self, message: ToPeer) {
@@ -170,13 +187,18 @@ fn queue(sender: &FrameSender, frame: &Frame) {
     }
 }
 
-async fn keep(endpoint: &Endpoint, to: &Address, current: &watch::Sender<Option<FrameSender>>) -> Infallible {
+async fn keep(
+    endpoint: &Endpoint,
+    to: &Address,
+    current: &watch::Sender<Option<FrameSender>>,
+    lags: &AtomicBool,
+) -> Infallible {
     loop {
         let mut link = dial(endpoint, to).await;
         tracing::info!(master = %to, "connected to a master");
         current.send_replace(Some(link.sender.clone()));
         let error = tokio::select! {
-            error = keep_alive(&mut link) => error,
+            error = keep_alive(&mut link, lags) => error,
             never = async { lifeline::hold(dial(endpoint, to).await).await } => match never {},
         };
         current.send_replace(None);
@@ -184,11 +206,16 @@ async fn keep(endpoint: &Endpoint, to: &Address, current: &watch::Sender<Option<
     }
 }
 
-async fn keep_alive(link: &mut Link) -> io::Error {
-    let mut paddings = every(PAD_EVERY);
+async fn keep_alive(link: &mut Link, lags: &AtomicBool) -> io::Error {
+    let (mut paddings, mut padded) = (every(PAD_EVERY), Instant::now());
     loop {
         tokio::select! {
-            _ = paddings.tick() => queue(&link.sender, &Frame::Padding(vec![0; PADDING_BYTES])),
+            _ = paddings.tick() => {
+                if !lags.load(Relaxed) || padded.elapsed() >= PAD_LAGGING_EVERY {
+                    padded = Instant::now();
+                    queue(&link.sender, &Frame::Padding(vec![0; PADDING_BYTES]));
+                }
+            }
             // Nothing comes this way but the echoes that show the link to be alive.
             echo = link.reader.next::<()>() => {
                 if let Err(error) = echo {
