@@ -2,7 +2,7 @@
 
 use std::{fmt::Display, slice, thread, time::Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use kvkeep_net::{AdminError, Error, Rejection};
 use kvkeep_protocol::{
     Address, Level,
@@ -144,7 +144,19 @@ fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterS
         check_newcomer(&operator, address, level)?;
         operator.begin(request.clone())?;
     }
-    operator.insist_until(&format!("{address} to catch up and vote"), Some(request), |status| votes(status, address))
+    // Only a failover can lose the change, and only until it has committed. After that, a repeat would undo a `remove`.
+    let (what, is_listed) =
+        (format!("{address} to catch up and vote"), |status: &ClusterStatus| entry(status, address).is_some());
+    let has_committed = |operator: &mut Operator| -> anyhow::Result<bool> {
+        let epoch = operator.insist_until(&what, Some(request.clone()), is_listed)?.epoch;
+        // A ticket goes through the log. A primary of 0.4.0 gives none.
+        drop(operator.request(AdminRequest::TakeTicket));
+        Ok(operator.status()?.epoch == epoch)
+    };
+    while !has_committed(&mut operator)? {}
+    let status = operator.wait_until(&what, |status| votes(status, address) || !is_listed(status))?;
+    ensure!(is_listed(&status), "{address} was removed before it had caught up");
+    Ok(status)
 }
 
 /// One that does not answer passes, since it may still be starting.

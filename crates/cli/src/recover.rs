@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use kvkeep_net::AdminError;
 use kvkeep_protocol::{
     Address, ClusterId, NamespaceId, TenantId,
-    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus},
+    admin::{AdminReply, AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus, Role},
     limits::{HEARTBEAT, LEASE},
 };
 
@@ -27,6 +27,8 @@ const TRIES: u32 = 5;
 const LEAST_WAIT_FOR_LOST_NODES: Duration = LEASE;
 /// How long a master may take to load its state.
 const LONGEST_LOAD: Duration = Duration::from_secs(600);
+/// A primary of 0.4.0 gives no tickets. By default it notices silent standbys well within this.
+const WATCH_WITHOUT_TICKET: Duration = Duration::from_secs(2);
 /// The catalog skips this many epochs when it empties the cache.
 const EMPTYING_LEAP: u32 = 1024;
 
@@ -55,13 +57,30 @@ fn is_well(status: &ClusterStatus) -> bool {
     status.primary.is_some() && ahead(status) == 0 && !is_unfinished(status)
 }
 
+/// A primary takes a moment to find that it has lost its standbys, so its word that all is well needs theirs too.
+fn confirmed_status(operator: &mut Operator) -> anyhow::Result<ClusterStatus> {
+    let began = Instant::now();
+    loop {
+        let status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
+        if !is_well(&status) {
+            return Ok(status);
+        }
+        let voters = || status.masters.iter().filter(|it| it.voter);
+        let hears_most = 2 * voters().filter(|it| it.role != Role::Unreachable).count() > voters().count();
+        match operator.admin.request(AdminRequest::TakeTicket, operator.timeout / 4) {
+            Ok(_) => return Ok(status),
+            Err(AdminError::Refused(_)) if hears_most && began.elapsed() >= WATCH_WITHOUT_TICKET => return Ok(status),
+            Err(_) if began.elapsed() < operator.timeout.max(LEASE) => thread::sleep(HEARTBEAT),
+            Err(_) => bail!(Failure::Unavailable(
+                "the primary commits nothing, and has yet to step down; run `kvkeep recover` again".into()
+            )),
+        }
+    }
+}
+
 pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
-    let mut status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
-    // A primary takes a moment to find that it has lost its standbys. It gives a ticket only once they have answered.
-    if is_well(&status) && operator.admin.request(AdminRequest::TakeTicket, operator.timeout / 4).is_err() {
-        status = operator.admin.status(operator.timeout / 4).map_err(explain)?;
-    }
+    let mut status = confirmed_status(&mut operator)?;
     if is_well(&status) {
         return Ok(output::line("there is a primary, and no disk is waiting: nothing to recover")?);
     }
@@ -105,7 +124,7 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
     bail!(Failure::Unavailable("the recovery has not ended; watch `kvkeep status`".into()))
 }
 
-/// Emptying the cache forgets every disk, and so its drain.
+/// Emptying the cache forgets every disk, and so its drain. The masters resume those, unless they are of 0.4.0 or restart first.
 fn resume_drains(operator: &mut Operator, status: &ClusterStatus, drains: &[NamespaceId]) {
     for &namespace in drains.iter().filter(|&&id| !status.namespaces.iter().any(|it| it.id == id && it.draining)) {
         if operator.request(AdminRequest::Drain { namespace, on: true }).is_err() {
@@ -187,7 +206,7 @@ fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatu
     };
     ask_consent(args, &consequence)?;
     let view = view_of(operator, &master, operator.timeout).ok_or_else(|| explain(AdminError::Unreachable))?;
-    if let AdminReply::Busy(why) = insist(operator, &master, &order, operator.timeout)? {
+    if let AdminReply::Busy(why) = insist(operator, &master, &order, operator.timeout.max(LEASE))? {
         bail!(Failure::Unavailable(format!("{why}; run `kvkeep recover` again")));
     }
     if order != AdminRequest::StartNewCluster {

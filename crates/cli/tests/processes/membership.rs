@@ -250,3 +250,31 @@ fn a_change_of_masters_that_a_failover_discards_is_made_again() -> Result<()> {
     assert_eq!(rig.status()?.masters.len(), 4);
     Ok(())
 }
+
+#[test]
+fn a_waiting_add_does_not_undo_a_remove() -> Result<()> {
+    let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
+    let absent = rig.plan_master()?;
+    let (absent, masters) = (rig.masters[absent].address.as_str(), rig.masters_flag());
+    thread::scope(|scope| {
+        let add = scope.spawn(|| kvkeep(["masters", "add", absent, "--masters", &masters, "--timeout", "60s"]));
+        rig.wait_for("the learner", |status| status.masters.len() == 2).unwrap();
+        // The command must have seen it too.
+        thread::sleep(Duration::from_secs(3));
+        rig.run(&["masters", "remove", absent]).succeeds();
+        add.join().unwrap().fails(1, "was removed");
+    });
+    assert_eq!(rig.status()?.masters.len(), 1);
+    rig.finish()
+}
+
+#[test]
+fn recover_waits_for_a_slow_primary_to_find_that_it_is_alone() -> Result<()> {
+    let mut rig = Rig::with(Spec { master_args: vec!["--election-timeout=4s".into()], ..as_shipped(3, 1) })?;
+    let (objects, [_, standbys @ ..]) = (rig.put("kept", 5, &[KB])?, rig.roles()?);
+    standbys.into_iter().for_each(|master| rig.masters[master].kill());
+    rig.recover();
+    rig.all_hit(&objects)?;
+    rig.kill_all();
+    Ok(())
+}

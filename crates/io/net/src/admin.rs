@@ -202,9 +202,18 @@ impl Admin {
                 | AdminRequest::FinishUpgrade { .. }
         );
         let is_purge = matches!(request, AdminRequest::Purge(_) | AdminRequest::PurgeOnce(..));
+        let mut may_have_run = false;
         loop {
-            let primary = self.find(deadline, |finder| Some(finder.primary()?.0))?;
-            match self.exchange(primary, &request, timeout, &mut page) {
+            let primary = self.find(deadline, |finder| Some(finder.primary()?.0));
+            let primary =
+                primary.map_err(|it| if may_have_run { AdminError::Unconfirmed(it.to_string()) } else { it })?;
+            let result = self.exchange(primary, &request, timeout, &mut page);
+            // A primary that steps down turns away the purges that it has logged too.
+            may_have_run |= is_purge && !matches!(result, Err(AdminError::Refused(_)));
+            match result {
+                Err(AdminError::Refused(why)) if may_have_run => {
+                    return Err(AdminError::Unconfirmed(format!("the purge was not confirmed ({why})")));
+                }
                 Err(AdminError::NoPrimary) if Instant::now() < deadline => self.pause(deadline),
                 Err(AdminError::Interrupted) if may_repeat && Instant::now() < deadline => self.pause(deadline),
                 Ok(AdminReply::Busy(_)) if Instant::now() + RETRY_AFTER < deadline => self.pause(deadline),

@@ -5,7 +5,7 @@ use std::{
     sync::mpsc,
 };
 
-use kvkeep_net::{Link, LinkEvent, MasterLinks, RotationStep};
+use kvkeep_net::{Admin, AdminError, Link, LinkEvent, MasterLinks, RotationStep};
 use kvkeep_protocol::{
     ConnectionId, Epoch, Principal, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
@@ -354,4 +354,23 @@ async fn a_replaced_primarys_view_does_not_pass_for_its_successors() {
         link.sender.send(&FromMaster::Admin(id, AdminReply::Status(status.into())));
     }
     assert_eq!(view.await.unwrap().primary, None);
+}
+
+#[tokio::test]
+async fn a_purge_that_is_refused_after_a_lost_answer_is_unconfirmed() {
+    let master = Master::new(&Security::default());
+    let address = master.address.clone();
+    let purge = tokio::task::spawn_blocking(move || {
+        Admin::connect(&Security::default(), &[address]).unwrap().request(AdminRequest::Purge(1.into()), PATIENCE)
+    });
+    let mut link = master.accept().await.unwrap();
+    master.announce(&link, 1, &[&master]);
+    for reply in [AdminReply::Ticket(Default::default()), AdminReply::NotPrimary, AdminReply::Refused("too new".into())]
+    {
+        let (ToMaster::Admin(id, _) | ToMaster::AdminOf(_, id, _)) = link.reader.next().await.unwrap() else {
+            panic!()
+        };
+        assert!(link.sender.send(&FromMaster::Admin(id, reply)));
+    }
+    assert!(matches!(purge.await.unwrap(), Err(AdminError::Unconfirmed(_))));
 }
