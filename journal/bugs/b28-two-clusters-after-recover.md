@@ -48,3 +48,20 @@ said that it had served since. The frame now also says in which history.
   A rule that may work, and was not built: each order and grant echoes the node's clock, the disk stores the latest echo, and a mount reports it. That takes a new disk format and a new wire protocol, and a node's clock could then empty the cache.
 - A history that ended just before the recovery and one that ended just after it have the same entries, and no message passed between the sides. Only clocks can order them. So a wall clock that
   is set while its master is down can hide the overlap, or, set back by less than the time that it was down, feign one. Raising the alarm for every master that returns would stop the cluster after nearly every recovery.
+
+## The lease
+
+An independent test of the documented limits (model-run) showed that two cut-off masters and one lender went on serving removed values and saving new keys.
+
+**Fix.** A recovery needs a member and most witnesses that have left the primary. So a primary serves for 2 s from a heartbeat that every member answered,
+or from a ping that half of the witnesses answered (`history/tenure.rs`). Once that lapses it withholds every disk from lookups, the standbys' too, and confirms no put.
+`recover` waits 2.2 s after the witnesses have stored it, unless every member or every commit is within reach.
+
+**Test.** `serving_on_without_a_member_and_most_witnesses_is_caught`.
+
+**Cost.** With one master and over half of the witnesses away together, gets and puts are `UNAVAILABLE`, where only removes were.
+A failover adds no round trip, since the ping goes out ahead of each witness's fence. But no disk serves until half of the witnesses have found the new primary.
+
+**What is left.** A master answers lookups from what its core last published. If the whole far side is frozen and thaws, it can answer some before its next tick.
+Masters of 0.4.0 have no lease. Nor does one stop a primary that has all of its members, beside a backup that is restored with its nodes at other addresses:
+only needing the witnesses at all times would, and then the loss of most nodes would stop the rest.

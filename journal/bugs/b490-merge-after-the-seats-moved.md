@@ -33,3 +33,16 @@ entry is applied, since the master that proposes it may not have applied its who
 the log did not know, since `recover` waits for the others.
 
 **Tests.** `a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm`, and `a_recovery_without_some_masters_forgives_only_what_its_disks_saw` through a snapshot.
+
+## A panel that leaves without its own marks
+
+An independent test of the documented limits (model-run) needed no `forget`. A sole node booted once without its drive while a master was away, and the new file took the seat.
+
+**Fix.** Such a panel leaves only once every member has stored its replacement. A roll call on any member then needs the new witnesses too.
+
+**Test.** `a_replaced_witness_keeps_its_seat_until_every_master_has_stored_that`. The model fails without the rule.
+
+**Cost.** With a master away and most witnesses replaced, removes are `UNAVAILABLE` until it returns or is removed. `status` says so.
+
+**What no rule closes.** A backup, or a removed master's folder, is recovered beside the old files alone. Neither was running when the seats moved, so both hold the same bytes
+as if everything had been lost just then, when the values must be served. Only a `recover` that never keeps a minority's or a backup's cache would be safe in both.

@@ -13,5 +13,6 @@ With every master within reach the order gives up nothing, so that master now ca
 **Test.** `a_recovery_that_another_masters_election_overtakes_is_finished_unaided_with_every_object`, and
 `an_interrupted_recovery_is_finished_unaided_though_another_master_wins`.
 
-**What is left.** If that master has restarted, or another is away, the masters serve nothing until the command is run again. In both seeds a request to a standby had made it stand down, by [B521](b521-election-overtakes-a-recovery.md)'s rule,
-just before it was cut off. It stopped the others when it returned.
+**If that master has restarted or is away,** the first of the others gives the order again after 5 s. It does so only if their own folders hold every commit,
+and most witnesses are within reach and show no lost mark (`an_order_whose_master_is_gone_is_given_again_unaided_unless_history_was_lost`).
+Otherwise the absent master may have gone on, or the cache would be emptied, and that is the operator's to decide.

@@ -9,7 +9,6 @@ Its disk was refused as damaged, no alarm rose, and 174 of 174 gets of removed k
 
 **Fix.** A log that had disks before it had a secret believes every lender's mark. A false one stops only the lender's own tenant, which could remove its objects anyway.
 
-**Left.** A node that was added after such a backup, and starts after all the restored ones, is still refused with no alarm. It looks just like a node that lies.
-That takes a backup from before the upgrade with every witness restored beside it, which docs/recovery.md forbids.
+**Left.** A node that was added after such a backup, and starts after all the restored ones, was still refused with no alarm: see [K6](k6-false-mark-after-an-old-backup.md).
 
 **Test.** `an_upgraded_log_believes_a_lender_whose_history_had_another_key`.

@@ -352,3 +352,25 @@ fn a_cluster_that_an_earlier_release_recovered_opens_whole_and_can_be_recovered_
     site.run(&["recover", "--accept-loss"]).succeeds();
     assert_whole(&site);
 }
+
+#[test]
+fn a_node_that_joined_after_the_upgrade_raises_the_alarm_when_all_else_is_put_back() {
+    let mut site = open_stored(7);
+    let (added, dir) = (site.cluster.plan_node().unwrap(), site.cluster.dir().to_owned());
+    site.cluster.nodes[added].start().unwrap();
+    site.cluster.wait_ready().unwrap();
+    eventually("a remove", || site.client("acme").remove("log byte").unwrap().status != Status::Unavailable);
+
+    site.cluster.kill_all();
+    fs::remove_dir_all(&site.cluster.masters[0].data).unwrap();
+    unpack("version-7", &dir);
+    fs::rename(dir.join("master"), &site.cluster.masters[0].data).unwrap();
+    site.cluster.masters[0].start().unwrap();
+    site.cluster.nodes[..added].iter_mut().for_each(|node| node.start().unwrap());
+    site.cluster.wait_ready().unwrap();
+    site.cluster.nodes[added].start().unwrap();
+    site.cluster.wait_for("the alarm", |it| it.problems.iter().any(|it| it.kind == "history_lost")).unwrap();
+    site.run(&["recover", "--accept-loss"]).succeeds();
+    site.cluster.wait_ready().unwrap();
+    assert_eq!(site.client("acme").get("log byte").unwrap(), None);
+}

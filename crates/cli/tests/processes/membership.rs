@@ -253,18 +253,18 @@ fn a_change_of_masters_that_a_failover_discards_is_made_again() -> Result<()> {
 
 #[test]
 fn a_waiting_add_does_not_undo_a_remove() -> Result<()> {
-    let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
+    let mut rig = Rig::new(1)?;
     let absent = rig.plan_master()?;
     let (absent, masters) = (rig.masters[absent].address.as_str(), rig.masters_flag());
     thread::scope(|scope| {
         let add = scope.spawn(|| kvkeep(["masters", "add", absent, "--masters", &masters, "--timeout", "60s"]));
-        rig.wait_for("the learner", |status| status.masters.len() == 2).unwrap();
+        rig.wait_for("the learner", |status| status.masters.len() == 4).unwrap();
         // The command must have seen it too.
         thread::sleep(Duration::from_secs(3));
         rig.run(&["masters", "remove", absent]).succeeds();
         add.join().unwrap().fails(1, "was removed");
     });
-    assert_eq!(rig.status()?.masters.len(), 1);
+    assert_eq!(rig.status()?.masters.len(), 3);
     rig.finish()
 }
 

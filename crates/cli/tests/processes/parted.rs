@@ -445,6 +445,7 @@ fn a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm() -
         is_in(NamespaceState::Open) && is_in(NamespaceState::Dormant)
     })?;
     rig.run(&["forget", &forgotten.to_string()]).succeeds();
+    rig.run(&["masters", "remove", rig.masters[lone].address.as_str()]).succeeds();
     rig.wait_for("one disk", |status| status.namespaces.len() == 1)?;
 
     let far_side = |rig: &mut Rig, act: fn(&mut Process)| {

@@ -43,6 +43,10 @@ impl History {
         self.starts.last().copied().unwrap_or_default()
     }
 
+    pub fn starts(&self) -> &[Start] {
+        &self.starts
+    }
+
     pub fn begin(&mut self, start: Start) {
         if self.starts.len() == REMEMBERED_EPOCHS {
             self.forgiven.remove(&self.starts.remove(0).epoch);

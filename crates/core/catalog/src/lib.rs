@@ -15,6 +15,7 @@ mod extra;
 mod former_tenants;
 mod freezing;
 mod history;
+mod history_notes;
 mod holdings;
 mod image;
 mod increment;

@@ -3,6 +3,7 @@
 //! A mark that the log lacks is believed if its signature is right. History that was lost shares the secret, unless it
 //! parted from this log before the secret was made. So any mark is believed until the disks from before then have all
 //! mounted again, each with a mark that the log has. A lender's stays believed there, since it can stop only its own tenant.
+//! So does that of a disk which the log does not know, since it may have joined in the history that was lost.
 //!
 //! Disbelieving a mark is always safe, since its disk is refused and then counts as silent, as a dead one does.
 //!
@@ -13,7 +14,7 @@ use std::hash::Hasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    MountGeneration, TenantId,
+    MountGeneration, NamespaceId, TenantId,
     mount::Mark,
     probe::{self, Guard},
 };
@@ -22,7 +23,7 @@ use siphasher::sip::SipHasher24;
 use crate::{Catalog, Panel};
 
 /// The bits of a signature that hold the digest of the seats. They are zero in a mark from a release that had none.
-const SEATS: u64 = u64::MAX << 40;
+pub(crate) const SEATS: u64 = u64::MAX << 40;
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct MarkKey(pub [u8; 16]);
@@ -73,6 +74,11 @@ impl Catalog {
         ![0, self.digest_of_seats(), digest(sitting), digest([near])].contains(&(mark.signature & SEATS))
             && self.has_lost(mark, None)
             && self.may_be_genuine(mark, None)
+    }
+
+    /// Whether this disk may have joined in lost history that drew another secret, so that no signature could vouch for it.
+    pub fn may_know_another_key(&self, disk: NamespaceId) -> bool {
+        self.history.signing.is_some_and(|it| it.since > MountGeneration(0)) && self.namespace_number(disk).is_none()
     }
 
     /// Whether masters may have made this mark, which a disk of this owner shows.

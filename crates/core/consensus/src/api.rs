@@ -171,3 +171,15 @@ pub struct Status {
     /// What an operator should know.
     pub problems: Vec<Problem>,
 }
+
+/// What a leader knows of all the other members, learners too.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Attendance {
+    /// How long this process has been awake.
+    pub clock: std::time::Duration,
+    /// Each has answered a heartbeat that was sent then or later, by that clock. `None` if there are no others.
+    pub answered: Option<std::time::Duration>,
+    /// Each has stored the log this far.
+    pub stored: LogIndex,
+    pub is_anyone_away: bool,
+}

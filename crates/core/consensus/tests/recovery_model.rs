@@ -13,6 +13,8 @@ const DISKS: usize = 4;
 const FIRST_PANEL: Set = 0b0111;
 /// The first history may add a disk, and give it a seat.
 const SECOND_PANEL: Set = 0b1110;
+/// A history that empties the cache with its election seats whichever disks mount, and asks none of the old ones.
+const PANEL_AFRESH: Set = 0b1000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shortcut {
@@ -26,6 +28,12 @@ enum Shortcut {
     NoStandingDown,
     /// A log that has lost history trusts a majority of the witnesses that it names.
     StalePanelSuffices,
+    /// A log keeps its value though it skips the number of a recovery that may have emptied the cache.
+    SkipsAnEmptying,
+    /// A disk that the recovery went on without is forgiven its lost mark before the roll call has ended.
+    ForgivesDuringCall,
+    /// A panel leaves without its own marks, though some master has yet to store that.
+    WritesOffUnknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +43,8 @@ enum Entry {
     Reseat,
     /// Empties the cache, so nothing before it matters to that history.
     Empty(u8),
+    /// The same, with an election.
+    Afresh(u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -73,12 +83,16 @@ struct State {
     histories: Vec<History>,
     disks: [Disk; DISKS],
     is_removed: bool,
+    /// The recoveries whose numbers say that they may empty the cache, one bit each.
+    may_empty: u8,
+    /// How many entries of the first history every one of its masters has stored.
+    stored_by_all: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    /// From this many of that history's entries.
-    Begin(usize, usize),
+    /// From this many of that history's entries, and whether to empty the cache.
+    Begin(usize, usize, bool),
     Store(usize, usize),
     Elect(usize),
     Mount(usize, usize),
@@ -88,12 +102,15 @@ enum Action {
     Append(usize, Entry),
     Witness(usize, usize),
     Retire(usize),
+    /// Retires a panel whose disks are taken to be gone for good.
+    WriteOff(usize),
     Confirm(usize),
 }
 
 struct Rules {
     recoveries: usize,
     may_reseat: bool,
+    may_begin_afresh: bool,
     shortcut: Option<Shortcut>,
 }
 
@@ -117,6 +134,7 @@ impl History {
 
     fn panels(&self) -> &'static [Set] {
         match (self.log.contains(&Entry::Reseat), self.has_retired_first_panel) {
+            _ if self.log.iter().any(|entry| matches!(entry, Entry::Afresh(_))) => &[PANEL_AFRESH],
             (false, _) => &[FIRST_PANEL],
             (true, false) => &[FIRST_PANEL, SECOND_PANEL],
             (true, true) => &[SECOND_PANEL],
@@ -125,7 +143,7 @@ impl History {
 
     /// Half of three is a majority too.
     fn has_majority(&self, disks: Set) -> bool {
-        self.panels().iter().all(|panel| (panel & disks).count_ones() >= 2)
+        self.panels().iter().all(|panel| 2 * (panel & disks).count_ones() > panel.count_ones())
     }
 
     fn known_disks(&self) -> Set {
@@ -133,11 +151,11 @@ impl History {
     }
 
     fn has_emptied(&self) -> bool {
-        self.log.iter().any(|entry| matches!(entry, Entry::Empty(_)))
+        self.log.iter().any(|entry| matches!(entry, Entry::Empty(_) | Entry::Afresh(_)))
     }
 
     fn has_seen(&self, mark: &[Entry]) -> bool {
-        let gave_it_up = |entry: &Entry| matches!(entry, Entry::Empty(_)) && !mark.contains(entry);
+        let gave_it_up = |entry: &Entry| matches!(entry, Entry::Empty(_) | Entry::Afresh(_)) && !mark.contains(entry);
         self.log.starts_with(mark) || self.log.iter().any(gave_it_up)
     }
 
@@ -170,18 +188,24 @@ impl Model for Rules {
             histories: vec![History::new(0, &[], Phase::Serving)],
             disks: Default::default(),
             is_removed: false,
+            may_empty: 0,
+            stored_by_all: 0,
         }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (at, history) in state.histories.iter().enumerate() {
             if state.histories.len() <= self.recoveries && history.phase != Phase::Storing {
-                actions.extend((0..=history.log.len()).map(|length| Action::Begin(at, length)));
+                actions
+                    .extend((state.stored_by_all..=history.log.len()).map(|length| Action::Begin(at, length, false)));
+                actions.extend((self.may_begin_afresh && at == 0).then_some(Action::Begin(at, 0, true)));
             }
             for disk in (0..DISKS).filter(|disk| history.known_disks() >> disk & 1 == 1) {
                 actions.extend([Action::Store(at, disk), Action::Mount(at, disk), Action::Witness(at, disk)]);
             }
-            actions.extend([Action::Elect, Action::EndCall, Action::Retire, Action::Confirm].map(|it| it(at)));
+            actions.extend(
+                [Action::Elect, Action::EndCall, Action::Retire, Action::WriteOff, Action::Confirm].map(|it| it(at)),
+            );
             actions.extend((0..1 << DISKS).map(|near| Action::EmptyCache(at, near)));
             actions.push(Action::Append(at, Entry::Remove(at as u8)));
             actions.extend((self.may_reseat && at == 0).then_some(Action::Append(at, Entry::Reseat)));
@@ -190,12 +214,13 @@ impl Model for Rules {
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
-        let State { histories, disks, is_removed } = &mut next;
+        let State { histories, disks, is_removed, may_empty, stored_by_all } = &mut next;
         let require = |holds: bool| holds.then_some(());
         match action {
             // A recovery that takes too low a number is stored by too few, so only the next one matters.
-            Action::Begin(from, length) => {
+            Action::Begin(from, length, empties) => {
                 let number = histories.len() as u8;
+                *may_empty |= u8::from(empties) << number;
                 let new = History::new(number, &histories[from].log[..length], Phase::Storing);
                 histories
                     .push(History { has_fresh_value: new.has_emptied() && histories[from].has_fresh_value, ..new });
@@ -212,10 +237,21 @@ impl Model for Rules {
                 let history = &mut histories[at];
                 require(history.phase == Phase::Storing && self.has_enough(history))?;
                 (history.phase, history.counted) = (Phase::Calling, 0);
+                let first = if self.takes(Shortcut::SkipsAnEmptying) { history.number } else { 1 };
+                if (first..=history.number)
+                    .any(|it| *may_empty >> it & 1 == 1 && !history.log.contains(&Entry::Afresh(it)))
+                {
+                    history.log.push(Entry::Afresh(at as u8));
+                }
             }
             Action::Mount(at, disk) => {
                 let (history, it) = (&mut histories[at], &mut disks[disk]);
                 require(history.phase != Phase::Storing && self.may_use(history, it))?;
+                let is_over = history.phase == Phase::Serving || self.takes(Shortcut::ForgivesDuringCall);
+                let has_same_seats = it.mark.contains(&Entry::Reseat) == history.log.contains(&Entry::Reseat);
+                if !history.has_seen(&it.mark) && it.number < history.number && is_over && has_same_seats {
+                    *it = Disk { number: history.number, mark: history.log.clone() };
+                }
                 if !history.has_seen(&it.mark) {
                     history.phase = Phase::Alarmed;
                 } else if history.phase == Phase::Calling {
@@ -229,6 +265,7 @@ impl Model for Rules {
                 let history = &mut histories[at];
                 require(history.phase == Phase::Calling && self.has_enough(history))?;
                 (history.phase, history.counted) = (Phase::Serving, 0);
+                history.has_fresh_value |= history.log.contains(&Entry::Afresh(at as u8));
             }
             // The disks store it as they stored the recovery before it, so the model takes that as one step.
             Action::EmptyCache(at, near) => {
@@ -264,6 +301,15 @@ impl Model for Rules {
                 let history = &mut histories[at];
                 require(history.panels().len() == 2 && (history.witnessed & FIRST_PANEL).count_ones() >= 2)?;
                 history.has_retired_first_panel = true;
+            }
+            // A master that has begun a recovery stores nothing more.
+            Action::WriteOff(at) => {
+                require(histories[at].panels().len() == 2)?;
+                if !self.takes(Shortcut::WritesOffUnknown) {
+                    require(histories.iter().all(|it| it.log.contains(&Entry::Reseat)))?;
+                    *stored_by_all = 1 + histories[at].log.iter().position(|it| *it == Entry::Reseat)?;
+                }
+                histories[at].has_retired_first_panel = true;
             }
             Action::Confirm(at) => {
                 let history = &mut histories[at];
@@ -310,18 +356,30 @@ fn fails(rules: Rules) -> bool {
 
 #[test]
 fn no_removed_value_returns_after_two_recoveries() {
-    assert!(!fails(Rules { recoveries: 2, may_reseat: false, shortcut: None }));
+    assert!(!fails(Rules { recoveries: 2, may_reseat: false, may_begin_afresh: true, shortcut: None }));
 }
 
 #[test]
 fn nor_if_the_absent_masters_have_changed_the_witnesses() {
-    assert!(!fails(Rules { recoveries: 1, may_reseat: true, shortcut: None }));
+    assert!(!fails(Rules { recoveries: 1, may_reseat: true, may_begin_afresh: false, shortcut: None }));
 }
 
 #[test]
 fn each_shortcut_lets_one_return() {
     use Shortcut::*;
-    for shortcut in [NothingStored, MinoritySuffices, CallHearsAnyDisk, NoStandingDown, StalePanelSuffices] {
-        assert!(fails(Rules { recoveries: 1, may_reseat: true, shortcut: Some(shortcut) }), "{shortcut:?}");
+    for shortcut in [
+        NothingStored,
+        MinoritySuffices,
+        CallHearsAnyDisk,
+        NoStandingDown,
+        StalePanelSuffices,
+        ForgivesDuringCall,
+        WritesOffUnknown,
+    ] {
+        assert!(
+            fails(Rules { recoveries: 1, may_reseat: true, may_begin_afresh: false, shortcut: Some(shortcut) }),
+            "{shortcut:?}"
+        );
     }
+    assert!(fails(Rules { recoveries: 2, may_reseat: false, may_begin_afresh: true, shortcut: Some(SkipsAnEmptying) }));
 }

@@ -6,6 +6,7 @@
 //! A driver passes in a batch of events, calls [`Master::flush`], and carries out the effects in order. It also has the
 //! duties that [`kvkeep_consensus`] lists.
 
+mod aftermath;
 mod announcer;
 mod briefing;
 mod clock;
@@ -102,6 +103,11 @@ pub struct Master {
     near_disks: near_disks::NearDisks,
     /// The one that the witnesses are being asked to store.
     begun_recovery: Option<Recovery>,
+    /// When enough of them were first seen to hold it.
+    fenced_at: Option<(Recovery, Time)>,
+    /// Since when this master has stood down for a recovery that no log within reach holds.
+    abandoned_since: Option<(Recovery, Time)>,
+    aftermath: aftermath::Aftermath,
     slack: slack::Slack,
     master_racks: master_racks::MasterRacks,
     releases: upgrade::Releases,
@@ -157,6 +163,9 @@ impl Master {
             key_spaces: Default::default(),
             near_disks: Default::default(),
             begun_recovery: None,
+            fenced_at: None,
+            abandoned_since: None,
+            aftermath: Default::default(),
             slack: Default::default(),
             master_racks: Default::default(),
             releases: Default::default(),
@@ -198,6 +207,7 @@ impl Master {
         self.connections.remove(&connection);
         self.announcer.closed(connection);
         self.clock.closed(connection);
+        self.near_disks.closed(connection);
         self.key_spaces.closed(connection);
         self.releases.closed(connection);
         if let Role::Primary(primary) = &mut self.role {
@@ -274,7 +284,7 @@ impl Master {
         });
         self.connections = connections;
         self.purge_after_leap(now);
-        self.finish_recovery(now);
+        self.tick_recovery(now);
         self.brief_standbys(now, true);
         self.pass_on_uses();
         self.slow_disks.tick(now);
@@ -309,6 +319,8 @@ impl Master {
         }
         self.serve_group(now);
         self.drain_consensus(now, watch)?;
+        let members = self.consensus.attendance();
+        self.as_primary(now, |primary, cx| primary.hear_members(cx, members));
         if self.as_primary(now, |primary, cx| primary.flush(cx)).is_none() {
             self.ranking.begin_turn(now, self.config.least_policy_turn, &mut self.out.effects);
         }

@@ -115,6 +115,7 @@ impl Master {
             self.ranking.told(catalog, tenant, chain);
         }
         let (mut changes, last_nonce) = (mem::take(&mut self.changes), catalog.nonce());
+        self.aftermath.observe(catalog, command);
         catalog.apply(position, command, &mut changes);
         for change in &changes {
             if let Change::Removed(removal) = change {

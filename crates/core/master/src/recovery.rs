@@ -3,18 +3,19 @@
 //! **A recovery first stores a higher number on a majority of the witnesses, and a master that finds a higher number on a
 //! node's disk stands down.** A removal needs half of the witnesses, so the absent masters can confirm none from then on,
 //! and the roll call that follows hears of every one that they did confirm. Where no such majority can be had, or lost
-//! history has changed the witnesses, the only way on is a new, empty cluster with a new id. No clock has a say.
+//! history has changed the witnesses, the only way on is a new, empty cluster with a new id. No clock has a say in that.
+//! Gets and puts of new keys need no witness, so the recovery also waits until the absent masters' tenure has lapsed.
 //!
 //! Whatever ends an alarm first moves the epoch past the lost ones, so that the marks which raised it never count again.
 
-use std::{collections::BTreeSet, mem, ops::RangeInclusive};
+use std::{collections::BTreeSet, mem, ops::RangeInclusive, time::Duration};
 
 use kvkeep_catalog::{Catalog, Command, Mounted, TermCommand, WitnessCommand};
 use kvkeep_consensus::{Bytes, Consensus, Keeps, Order, Refused};
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
-    mount::{NodeMessage, NodeOrder, Recovery},
+    mount::{Mark, NodeMessage, NodeOrder, Recovery},
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -24,6 +25,7 @@ use crate::{
     context::Caller,
     departures::{departed, location},
     near_disks::{may_be_genuine, sign},
+    primary::RECOVERY_WAIT,
     requests::reply_to_begun,
     role::Role,
 };
@@ -32,6 +34,8 @@ use crate::{
 const MAX_RECOVERIES_AHEAD: u32 = 1 << 16;
 /// More failovers than a lost stretch of history is likely to hold.
 const PURGE_LEAP: u32 = 1024;
+/// Longer than a command that is still running takes to carry its recovery out.
+const ABANDONED_AFTER: Duration = Duration::from_secs(5);
 const BEYOND_PURGE: &str = "a lent disk has seen lost history, and no majority of the witnesses is within reach";
 const BEYOND_PROOF: &str =
     "most masters' folders are restored, empty or damaged, and no majority of the witnesses is within reach";
@@ -78,6 +82,16 @@ impl Master {
         TermCommand::ForcedApart { times, at_start, shown }
     }
 
+    /// What a promotion logs before its own epoch, after a recovery or on copied folders.
+    pub(crate) fn note_for_next_epoch(&self) -> Option<TermCommand> {
+        let (catalog, number) = (self.catalog(), self.consensus.forced_recoveries());
+        let is_recovery = number > catalog.times_forced().unwrap_or(0) || self.aftermath.is_recovery();
+        let has_witnesses = are_most_witnesses(&catalog, |disk| self.near_disks.of_node(disk).is_some()) == Some(true);
+        let nonce = catalog.nonce_of_note((is_recovery && has_witnesses).then_some(number));
+        (is_recovery || self.aftermath.needs_note(&catalog))
+            .then_some(TermCommand::Promote { nonce, at_least: Epoch(0) })
+    }
+
     fn force_recovery(&mut self, order: Order) -> Result<(), Refused> {
         let marks = self.near_disks.marks();
         for to in self.consensus.peers() {
@@ -102,10 +116,21 @@ impl Master {
         link: ConnectionId,
         from: &Principal,
         disk: NamespaceId,
-        message: &NodeMessage,
+        message: &mut NodeMessage,
     ) -> bool {
         let is_lent = *from != Principal::Node;
         let is_primary = matches!(self.role, Role::Primary(_));
+        if let NodeMessage::Mount(mount) = message
+            && let Some(mark) = mount.seen.take_if(|mark| is_primary && self.is_forgiven(link, from, disk, *mark))
+        {
+            probe::reached("master: forgave a disk that a recovery had gone on without");
+            // Its fence and its grants must lie above all that it has seen. It mounts again in the new epoch.
+            let is_below = mark.epoch < self.catalog().epoch();
+            if !is_below {
+                self.promote(now, Epoch(mark.epoch.0.saturating_add(1)));
+            }
+            return is_below;
+        }
         match *message {
             NodeMessage::Leaderless { .. } if is_lent && !self.is_lender(from, disk) => {}
             NodeMessage::Leaderless { latest, .. } | NodeMessage::Recovered { latest, .. }
@@ -114,6 +139,7 @@ impl Master {
                 self.near_disks.heard(now, link, disk, false).is_false = true;
             }
             NodeMessage::Leaderless { latest, seen, is_copy, cluster } => {
+                let seen = self.countersigned(disk, seen);
                 let near = self.near_disks.heard(now, link, disk, is_lent);
                 (near.latest, near.seen, near.is_copy, near.cluster) = (latest, seen, is_copy, cluster);
             }
@@ -126,9 +152,9 @@ impl Master {
                 }
             }
             NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
-                let recovery = self.consensus.committed_recovery();
+                let (recovery, seen) = (self.consensus.committed_recovery(), self.countersigned(disk, mount.seen));
                 let near = self.near_disks.heard(now, link, disk, false);
-                (near.seen, near.is_copy) = (mount.seen, mount.newest.is_copy);
+                (near.seen, near.is_copy) = (seen, mount.newest.is_copy);
                 let (is_false, lacks_it) = (near.is_false, near.stored.number < recovery.number);
                 // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
                 let must_store = lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty();
@@ -149,18 +175,42 @@ impl Master {
                 if Some(latest) != self.begun_recovery {
                     self.stand_down_for(latest);
                 }
+                self.near_disks.named(link, disk, latest.number);
                 if is_durable && (is_primary || Some(latest) == self.begun_recovery) {
+                    let seen = self.countersigned(disk, seen);
                     let near = self.near_disks.heard(now, link, disk, false);
                     (near.stored, near.seen) = (latest, seen);
                 }
             }
+            // A disk that lacks a recovery's number is taken to have witnessed nothing since. It is asked again each round.
+            NodeMessage::Witnessed(_) if is_primary && !is_lent && self.consensus.forced_recoveries() > 0 => {
+                let recovery = self.consensus.committed_recovery();
+                if self.near_disks.heard(now, link, disk, false).stored.number < recovery.number {
+                    self.out.order(link, disk, NodeOrder::Recover(recovery));
+                    return false;
+                }
+            }
             // Any disk may come to be a witness, or be the first to meet a master that returns.
-            NodeMessage::Fenced { .. } if is_primary && !is_lent && self.consensus.forced_recoveries() > 0 => {
-                self.out.order(link, disk, NodeOrder::Recover(self.consensus.committed_recovery()));
+            NodeMessage::Fenced { .. } if is_primary && self.consensus.forced_recoveries() > 0 => {
+                if !is_lent {
+                    self.out.order(link, disk, NodeOrder::Recover(self.consensus.committed_recovery()));
+                }
+                self.aftermath.drain_of(disk).iter().for_each(|drain| self.out.propose(drain));
             }
             _ => {}
         }
         true
+    }
+
+    fn is_forgiven(&self, link: ConnectionId, from: &Principal, disk: NamespaceId, mark: Mark) -> bool {
+        let owner = if let Principal::Tenant(tenant) = *from { Some(tenant) } else { None };
+        self.catalog().was_recovered_without(mark, owner, self.near_disks.number_of(disk, link))
+    }
+
+    /// A recovery forgives only the marks that its log has signed.
+    fn countersigned(&self, disk: NamespaceId, seen: Option<Mark>) -> Option<Mark> {
+        let catalog = self.catalog();
+        seen.map(|mark| if catalog.may_know_another_key(disk) { catalog.sign(mark) } else { mark })
     }
 
     fn is_false(&self, named: Recovery) -> bool {
@@ -315,9 +365,16 @@ impl Master {
         (!tenants.is_empty() && !self.has_a_master_diverged()).then(|| tenants.into_iter().collect())
     }
 
+    pub(crate) fn tick_recovery(&mut self, now: Time) {
+        // A master that follows another for a moment renews that one's tenure.
+        self.fenced_at.take_if(|_| self.consensus.check_that_none_serves().is_err());
+        self.finish_recovery(now);
+        self.resume_abandoned_recovery(now);
+    }
+
     /// A primary whose history is in no doubt logs such a number by itself, which drops no master and no object. Most
     /// witnesses must hold it, so that no other recovery can have been carried out under the same one.
-    pub(crate) fn finish_recovery(&mut self, now: Time) {
+    fn finish_recovery(&mut self, now: Time) {
         let Some(begun) = self.unfinished_recovery() else { return };
         if !matches!(self.role, Role::Primary(_)) {
             // Another master won, and all have stood down for this number. With all of them here, the order gives up nothing.
@@ -348,6 +405,32 @@ impl Master {
         }
     }
 
+    /// An order was stored on the witnesses, and its command ended or its master restarted. The masters have stood down for
+    /// it, so the first of them gives it again, if most of their folders and most of the witnesses show that it costs nothing.
+    fn resume_abandoned_recovery(&mut self, now: Time) {
+        let abandoned = self.consensus.abandoned_recovery().filter(|_| {
+            let catalog = self.catalog();
+            are_most_witnesses(&catalog, |disk| self.near_disks.of_node(disk).is_some()) == Some(true)
+                && catalog.doubts().lost.is_empty()
+                && !self.near_disks.marks().into_iter().any(|mark| catalog.has_lost(mark, None))
+                && !self.lacks_history(&catalog)
+        });
+        self.abandoned_since.take_if(|(it, _)| Some(*it) != abandoned);
+        if let Some(abandoned) = abandoned
+            && now - self.abandoned_since.get_or_insert((abandoned, now)).1 >= ABANDONED_AFTER
+        {
+            probe::reached("master: gave an abandoned order again");
+            self.recover(now, false);
+        }
+    }
+
+    /// Whether the absent masters may still be serving, as they may for a while after the witnesses have left them.
+    fn must_outwait_others(&mut self, now: Time, recovery: Recovery) -> bool {
+        self.fenced_at.take_if(|(it, _)| *it != recovery);
+        let (_, since) = *self.fenced_at.get_or_insert((recovery, now));
+        now - since < RECOVERY_WAIT && !self.consensus.reaches_every_member() && !self.consensus.reaches_every_commit()
+    }
+
     /// Takes the next step. The operator's command repeats it for as long as it is busy.
     pub(crate) fn recover(&mut self, now: Time, nodes_lost: bool) -> AdminReply {
         let lost = self.alarm(now);
@@ -375,6 +458,9 @@ impl Master {
             Ok(recovery) => recovery,
             Err(why) => return AdminReply::Busy(why),
         };
+        if self.must_outwait_others(now, recovery) {
+            return AdminReply::Busy("the absent masters may not have stopped serving yet".into());
+        }
         let begun = match lost.filter(|_| matches!(self.role, Role::Primary(_))) {
             Some(lost) => self.accept_loss(now, recovery, lost),
             None => {

@@ -67,6 +67,7 @@ impl Master {
         let nonce = self.out.rng.random();
         self.out.propose(&Command::Term(self.count_of_recoveries()));
         self.out.propose(&Command::Term(TermCommand::Sign(MarkKey(derive(&self.seed, "marks")))));
+        self.note_for_next_epoch().into_iter().for_each(|note| self.out.propose(&Command::Term(note)));
         self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least }));
         self.founding_level().into_iter().for_each(|raise| self.out.propose(&Command::Term(raise)));
         self.role = Role::Promoting { nonce };

@@ -43,6 +43,16 @@ impl Directory {
         Self { entries: namespaces.iter().map(|namespace| namespace.as_ref().map_or(Entry::Hidden, entry)).collect() }
     }
 
+    /// The same, with no disk open.
+    pub fn withheld(&self, for_long: bool) -> Self {
+        let entry = |entry: &Entry| match *entry {
+            Entry::Open(_) | Entry::Soon if !for_long => Entry::Soon,
+            Entry::Unmounted(id) => Entry::Unmounted(id),
+            _ => Entry::Hidden,
+        };
+        Self { entries: self.entries.iter().map(entry).collect() }
+    }
+
     /// The primary's answer for a key with these copies.
     pub fn look_up(&self, catalog: &Catalog, copies: &[Slot]) -> Found {
         answer(catalog, copies, |home| self.access(home))

@@ -71,6 +71,8 @@ pub enum Guard {
     RecoveryFences,
     /// Broken: a master that finds a later recovery on a disk goes on leading.
     StandDown,
+    /// Broken: a primary serves on, though a member and most witnesses have long been out of its reach.
+    Tenure,
     /// Broken: a mount takes over from an instance that still answers.
     HolderAnswers,
     /// Broken: a file that is behind keeps its id.

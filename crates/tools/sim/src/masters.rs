@@ -349,6 +349,7 @@ impl World {
 
     /// A reply from beyond a split need not fit the log that the oracle follows.
     pub fn note_side(&mut self, host: HostId, to: ConnectionId, message: &FromMaster) {
+        self.check_tenure(host, message);
         let master = &self.masters[&host].running.as_ref().expect("it is sending").master;
         if matches!(message, FromMaster::Reply(..)) && self.oracle.is_beyond_split(master) {
             let client = self.dialler_of(to);

@@ -30,3 +30,8 @@ fn recovering_without_the_witnesses_is_caught() {
 fn leading_on_beside_a_recovered_disk_is_caught() {
     caught(Guard::StandDown, "leads on");
 }
+
+#[test]
+fn serving_on_without_a_member_and_most_witnesses_is_caught() {
+    caught(Guard::Tenure, "serves beside a recovered one");
+}

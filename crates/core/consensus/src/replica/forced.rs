@@ -63,6 +63,20 @@ impl Consensus {
         self.memo.superseded_by
     }
 
+    /// One that this master has stood down for, that no log within reach holds, and that can't have emptied the state. Only
+    /// the first of the members within reach is told, and only if their own folders hold every commit.
+    pub fn abandoned_recovery(&self) -> Option<Recovery> {
+        let (recovery, me) = (self.memo.superseded_by, &self.config.me);
+        let near = || self.members.members().into_iter().filter_map(|who| Some((who, self.standing(who)?)));
+        let is_abandoned = recovery.number > self.latest_recovery_in_reach().number
+            && !self.has_missed_an_emptying(recovery)
+            && !self.has_left_its_cluster()
+            && near().next().is_some_and(|(first, _)| first == me)
+            && near().all(|(_, it)| !it.is_copied && !it.loading)
+            && self.reaches_every_commit();
+        is_abandoned.then_some(recovery)
+    }
+
     pub fn committed_recovery(&self) -> Recovery {
         self.log().recovery_at(self.applied)
     }

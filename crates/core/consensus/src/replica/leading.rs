@@ -13,7 +13,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::{Consensus, library::message, transfer::Outgoing};
 use crate::{
-    Bytes, LogIndex, MAX_ENTRY_BYTES, Output, Refused,
+    Attendance, Bytes, LogIndex, MAX_ENTRY_BYTES, Output, Refused,
     entry::{BootId, Payload, Position},
     membership::Membership,
     message::{Body, Standing},
@@ -47,6 +47,8 @@ pub(super) struct Follower {
     pub boot: Option<BootId>,
     pub counts: bool,
     pub heard: Duration,
+    /// When the last heartbeat that it has answered was sent.
+    answered: Duration,
     /// Since when it has said that its log is stuck.
     pub stuck_since: Option<Duration>,
     pub confirmed_round: u64,
@@ -176,6 +178,16 @@ impl Consensus {
     /// Whether that master last said that it can't keep up with the log.
     pub fn lags(&self, who: &Address) -> bool {
         self.peers.get(who).is_some_and(|peer| peer.standing.lagging)
+    }
+
+    pub fn attendance(&self) -> Attendance {
+        let followers = || self.lead.iter().flat_map(|lead| &lead.followers);
+        Attendance {
+            clock: self.clock,
+            answered: followers().map(|(_, it)| it.answered).min(),
+            stored: followers().map(|(who, _)| self.matched(who)).min().unwrap_or(LogIndex::MAX),
+            is_anyone_away: followers().any(|(who, _)| !self.is_reachable(who)),
+        }
     }
 
     pub(super) fn matched(&self, who: &Address) -> LogIndex {
@@ -313,6 +325,7 @@ impl Consensus {
     }
 
     fn on_heartbeat_reply(&mut self, from: &Address, sent: Duration) {
+        self.follower_mut(from).into_iter().for_each(|it| it.answered = it.answered.max(sent));
         let appends = self.progress(from).map_or(0, |progress| progress.ins.count());
         let chunks = self.follower(from).and_then(|it| it.transfer.as_ref()).map_or(0, Outgoing::pieces_in_flight);
         let (clock, target) = (self.clock, self.config.timings.election / 4);

@@ -84,7 +84,7 @@ impl Admin {
         }
         match roll_call.resume(cx, choice) {
             Ok(()) => self.apply(cx, caller, &Command::Witness(WitnessCommand::Resume)),
-            Err(reason) => cx.out.answer(caller, AdminReply::Busy(reason)),
+            Err(obstacle) => cx.out.answer(caller, obstacle),
         }
     }
 
@@ -179,10 +179,13 @@ impl Admin {
     ) {
         let catalog = cx.catalog;
         let seating = Seating { catalog, namespaces };
+        let is_held_up = witnesses.await_absent_master();
         let is_due = |(_, until): &mut (Caller, Until)| match *until {
             Until::Applied | Until::Enrolled(_) | Until::Raised(_) | Until::Ticket(_) => true,
             // The masters may be stopped as soon as this is answered, and vacant seats would then need an operator.
-            Until::Forgotten(id) => is_condemned(catalog, id) != Some(true) && !seating.is_filling_seats(),
+            Until::Forgotten(id) => {
+                is_condemned(catalog, id) != Some(true) && (is_held_up || !seating.is_filling_seats())
+            }
             Until::Purged(_, below) => purges.is_done(catalog, namespaces, below),
         };
         for (caller, until) in self.waiting.extract_if(.., is_due) {

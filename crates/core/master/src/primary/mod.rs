@@ -25,17 +25,17 @@ mod sweeps;
 use std::{collections::BTreeSet, time::Duration};
 
 use kvkeep_catalog::Catalog;
+use kvkeep_consensus::Attendance;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ConnectionId, Time, admin::AdminReply};
 
-pub(crate) use self::pinning::keep_limits;
 use self::{
     admin::Admin,
     census::Census,
     copies::{Copies, relief::Relief},
     disks::{drives::Drives, leases::Leases, mounts::Mounts, opening::Openings},
     handover::Handover,
-    history::{removals::Removals, roll_call::RollCall, witnesses::Witnesses},
+    history::{removals::Removals, roll_call::RollCall, seating::Seating, witnesses::Witnesses},
     pinning::Pins,
     purges::Purges,
     reads::Reads,
@@ -47,6 +47,7 @@ use self::{
     },
     sweeps::Sweeps,
 };
+pub(crate) use self::{history::tenure::RECOVERY_WAIT, pinning::keep_limits};
 use crate::{
     briefing::{Briefer, Briefing, KnownSpares},
     context::Context,
@@ -138,12 +139,17 @@ impl Primary {
         }
     }
 
+    pub fn hear_members(&mut self, cx: &Context, members: Attendance) {
+        self.witnesses.hear_members(cx.now, members, &Seating { catalog: cx.catalog, namespaces: &self.namespaces });
+    }
+
     pub fn source(&mut self) -> Source {
-        Source::Primary { directory: self.namespaces.directory(), saving: self.reservations.saving.hints.clone() }
+        let directory = self.witnesses.tenure.veil(self.namespaces.directory());
+        Source::Primary { directory, saving: self.reservations.saving.hints.clone() }
     }
 
     pub fn briefing(&mut self, now: Time, catalog: &Catalog, is_tick: bool) -> Option<Briefing> {
-        let directory = self.namespaces.directory();
+        let directory = self.witnesses.tenure.veil(self.namespaces.directory());
         if !is_tick && !self.briefer.has_news(&directory) {
             return None;
         }

@@ -1,6 +1,7 @@
 //! Known failures, each told as a story against the real master.
 
 mod absent_copies;
+mod after_recovery;
 mod chain_sizes;
 mod clocks;
 mod copies;

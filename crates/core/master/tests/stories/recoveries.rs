@@ -25,6 +25,7 @@ struct Group {
     stored: Recovery,
     mounted_on: Option<usize>,
     reply: Option<AdminReply>,
+    disk: NamespaceId,
     loads_for_ever: bool,
 }
 
@@ -46,6 +47,7 @@ impl Group {
             stored,
             mounted_on: None,
             reply: None,
+            disk: 0.into(),
             loads_for_ever: false,
         };
         (0..3).for_each(|master| group.start(master));
@@ -101,8 +103,8 @@ impl Group {
     }
 
     fn say(&mut self, nth: usize, message: NodeMessage) {
-        let now = Time(self.now);
-        self.master(nth).receive(now, NODE, ToMaster::Node(0.into(), message));
+        let (now, disk) = (Time(self.now), self.disk);
+        self.master(nth).receive(now, NODE, ToMaster::Node(disk, message));
     }
 
     fn say_leaderless(&mut self, nth: usize) {
@@ -265,7 +267,7 @@ fn a_primary_finishes_a_recovery_that_its_election_overtook_unless_history_was_l
             group.pass_ms(2000);
             let status = group.mount();
             // A recovery that empties the cache leaps over a thousand epochs.
-            assert_eq!((status.epoch, status.namespaces[0].state), (Epoch(4), NamespaceState::Open));
+            assert_eq!((status.epoch, status.namespaces[0].state), (Epoch(5), NamespaceState::Open));
             assert!(status.primary.is_some());
         }
     }
@@ -382,4 +384,55 @@ fn a_status_names_its_own_master_as_the_primary_only_once_a_majority_agrees() {
     group.post(old, AdminRequest::Status);
     group.pass_ms(900);
     assert_eq!(named(group.reply.take()), None);
+}
+
+#[test]
+fn a_replaced_witness_keeps_its_seat_until_every_master_has_stored_that() {
+    for returns in [true, false] {
+        let mut group = Group::new();
+        let (primary, absent) = (group.primary(), (group.primary() + 1) % 3);
+        group.running[absent] = None;
+        group.master(primary).closed(NODE);
+        group.pass_ms(2000);
+        (group.disk, group.mount.seen, group.mount.replaces) = (1.into(), None, None);
+        let status = group.mount();
+        assert!(status.problems.iter().any(|it| it.message.contains("masters remove")), "{status:?}");
+        assert!(status.namespaces.iter().all(|disk| disk.seated));
+        if returns {
+            group.start(absent);
+        } else {
+            group.ask(primary, AdminRequest::RemoveMaster(address(absent)));
+        }
+        group.mount();
+        assert_eq!(Vec::from_iter(group.mount().namespaces.iter().map(|disk| disk.seated)), [false, true]);
+    }
+}
+
+#[test]
+fn an_order_whose_master_is_gone_is_given_again_unaided_unless_history_was_lost() {
+    for is_lost in [false, true] {
+        let mut group = Group::new();
+        let primary = group.primary();
+        let lost = group.master(primary).catalog().sign(Mark { epoch: Epoch(7), position: 9, nonce: 7, signature: 0 });
+        let [ahead, behind, absent] = group.restart_two();
+        group.say_leaderless(behind);
+        group.ask(behind, RECOVER);
+        [behind, absent].into_iter().for_each(|master| group.start(master));
+        group.pass_ms(2000);
+        group.mount();
+        group.running[behind] = None;
+        group.mount.seen = if is_lost { Some(lost) } else { group.mount.seen };
+        let is_led = |group: &mut Group| group.master(ahead).consensus().primary().is_some();
+        assert!(!is_led(&mut group));
+        for _ in 0..50 {
+            if !is_led(&mut group) {
+                [ahead, absent].into_iter().for_each(|master| group.say_leaderless(master));
+            }
+            group.pass_ms(200);
+        }
+        assert_eq!(is_led(&mut group), !is_lost);
+        if !is_lost {
+            group.assert_cache_was_kept();
+        }
+    }
 }

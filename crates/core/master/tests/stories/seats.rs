@@ -10,16 +10,16 @@ use crate::{
     witnesses::{add_witness, holder, problem, remove, seated},
 };
 
-const LEASE_MS: u64 = 10_500;
+pub const LEASE_MS: u64 = 10_500;
 
-fn stop(stage: &mut Stage, disk: u128) -> FakeNode {
+pub fn stop(stage: &mut Stage, disk: u128) -> FakeNode {
     let node = stage.nodes.remove(&disk.into()).unwrap();
     stage.master.closed(node.link);
     stage.pass_ms(100);
     node
 }
 
-fn start(stage: &mut Stage, disk: u128, node: FakeNode) {
+pub fn start(stage: &mut Stage, disk: u128, node: FakeNode) {
     stage.nodes.insert(disk.into(), node);
     stage.restart_node(disk.into());
     stage.pass_ms(100);

@@ -50,6 +50,7 @@ pub struct FakeNode {
     /// While set, it gives up each order to copy.
     pub refuses_copies: bool,
     pub refusal: Option<MountRefusal>,
+    pub recovery: Recovery,
 }
 
 impl FakeNode {
@@ -167,9 +168,17 @@ impl Stage {
 
     /// Starts the master again on whatever `folder` holds. The nodes mount once it leads.
     pub fn restart(&mut self) {
+        self.reopen();
+        self.mount_once_it_leads();
+    }
+
+    pub fn reopen(&mut self) {
         let seed = self.fresh();
         (self.master, self.log, self.snapshots) = open(&self.folder, self.configure, self.now, seed);
         self.boot.into_iter().for_each(|boot| self.master.set_boot(boot));
+    }
+
+    pub fn mount_once_it_leads(&mut self) {
         while self.master.announced().leads.is_none() {
             self.pass_ms(10);
         }
@@ -218,6 +227,7 @@ impl Stage {
                 slow_copies: None,
                 refuses_copies: false,
                 refusal: None,
+                recovery: Recovery::default(),
             },
         );
         self.restart_node(id);
@@ -239,7 +249,10 @@ impl Stage {
             .connected(link, if self.lent.contains(&id) { Principal::Tenant(tenant()) } else { Principal::Node });
         let node = self.nodes.get_mut(&id).unwrap();
         (node.link, node.refusal) = (link, None);
-        let mount = node.mount.clone();
+        let (mount, latest) = (node.mount.clone(), node.recovery);
+        if latest.number > 0 {
+            self.send(link, ToMaster::Node(id, NodeMessage::Recovered { latest, is_durable: true, seen: mount.seen }));
+        }
         let wall = Duration::from_secs(1 + u64::from(self.nodes_wall_skew_s)) + self.now;
         self.send(link, ToMaster::Node(id, NodeMessage::WallClock(wall.as_millis() as i64)));
         self.send(link, ToMaster::Node(id, NodeMessage::Mount(mount)));
@@ -403,6 +416,10 @@ impl Stage {
             NodeOrder::Erase { below, .. } if node.erases => {
                 node.mount.erased_below = below;
                 NodeMessage::Erased(below)
+            }
+            NodeOrder::Recover(recovery) => {
+                node.recovery = node.recovery.max(recovery);
+                NodeMessage::Recovered { latest: node.recovery, is_durable: true, seen: node.mount.seen }
             }
             NodeOrder::Remount => NodeMessage::Mount(node.mount.clone()),
             NodeOrder::Alive { mark, .. } => return node.mount.seen = Some(mark),

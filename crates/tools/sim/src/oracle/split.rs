@@ -53,6 +53,10 @@ impl Oracle {
         self.split.has_happened = true;
     }
 
+    pub fn has_split(&self) -> bool {
+        self.split.has_happened
+    }
+
     /// A file that holds this recovery sends this message.
     pub fn file_says(
         &mut self,

@@ -366,7 +366,9 @@ pub(crate) fn check(catalog: &Catalog, request: &MountRequest) -> Result<(), Mou
     {
         return Err(MountRefusal::Invalid);
     }
-    if request.has_seen_lost_history(catalog) && seen.is_some_and(|mark| !catalog.may_be_genuine(mark, request.owner)) {
+    let is_false =
+        |mark| !catalog.may_be_genuine(mark, request.owner) && !catalog.may_know_another_key(request.namespace);
+    if request.has_seen_lost_history(catalog) && seen.is_some_and(is_false) {
         probe::reached("master: refused a false mark");
         return Err(MountRefusal::FalseMark);
     }

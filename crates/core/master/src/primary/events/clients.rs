@@ -115,7 +115,7 @@ impl Primary {
         let seating = Seating { catalog: cx.catalog, namespaces: &self.namespaces };
         let own_disk = if cx.catalog.doubts().is_lost_for(tenant) {
             Err(Reserved::Refused(NoRoom::HistoryLost))
-        } else if let Some(answer) = seating.holds_up_puts() {
+        } else if let Some(answer) = seating.holds_up_puts().or_else(|| self.witnesses.tenure.holds_up_puts(cx.now)) {
             Err(answer)
         } else if cx.now < self.handover.no_grants_until {
             Err(Reserved::Later)

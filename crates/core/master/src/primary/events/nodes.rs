@@ -39,6 +39,12 @@ impl Primary {
         {
             self.drives.heard(cx.now, id, *health, load);
         }
+        match message {
+            _ if owner.is_some() => {}
+            NodeMessage::Mount(_) | NodeMessage::Heartbeat(..) => self.witnesses.tenure.heard(cx, link, id),
+            NodeMessage::Pong(ping) => self.witnesses.tenure.ponged(cx.now, id, ping),
+            _ => {}
+        }
         match (message, linked) {
             (NodeMessage::Mount(mount), _) => {
                 let request = MountRequest { connection: link, owner, namespace: id, mount };

@@ -115,6 +115,7 @@ impl Primary {
         problems.extend(clashes::problems(catalog, &self.namespaces));
         self.roll_call.problems(catalog, problems);
         Seating { catalog, namespaces: &self.namespaces }.problems(problems);
+        problems.extend(self.witnesses.problem());
         self.drives.problems(catalog, problems);
         self.copies.problems(catalog, &self.namespaces, problems);
         problems.extend(self.placement.reachability.problems(catalog));

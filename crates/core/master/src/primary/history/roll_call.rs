@@ -13,7 +13,7 @@ use kvkeep_catalog::{Call, CallOutcome, CallState, Catalog, Command, Mounted, Wi
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     NamespaceId, TenantId,
-    admin::{Choice, Problem},
+    admin::{AdminReply, Choice, Problem},
     limits::SILENT_AFTER,
     probe::{self, Guard},
 };
@@ -31,12 +31,16 @@ use crate::{
 const STILL_LISTENING: &str = "the masters are still hearing the disks: try again in a lease";
 const CHOICES: &str = "`--masters-are-current` keeps them, if no master's folder is from a backup or was damaged. `--drop-hidden` drops them";
 
+const ONLY_DROP: &str = "`--drop-hidden` drops them. Only the witnesses can keep them, since the masters were recovered or their folders are copies";
+
 pub(crate) struct RollCall {
     calls: Vec<Calling>,
     /// Leaves out the primary's own stalls, during which it could hear no one.
     waited: Duration,
     /// The disks that have asked to mount, and may not yet. Their heartbeats hold no call open.
     put_off: BTreeSet<NamespaceId>,
+    /// The witnesses of which a copy has asked to mount, and has shown no lost history.
+    copied: BTreeSet<NamespaceId>,
 }
 
 struct Calling {
@@ -106,7 +110,7 @@ impl RollCall {
         let calls =
             if let Some(WitnessCommand::Upgrade { calls, .. }) = &upgrade { calls } else { &catalog.doubts().calls };
         let calls = calls.iter().map(|call| Calling::new(catalog, call)).collect();
-        Self { calls, waited: Duration::ZERO, put_off: BTreeSet::new() }
+        Self { calls, waited: Duration::ZERO, put_off: BTreeSet::new(), copied: BTreeSet::new() }
     }
 
     pub fn is_over(&self) -> bool {
@@ -122,7 +126,14 @@ impl RollCall {
 
     /// Needs no quorum check: a deposed primary, to which every later mark looks lost, can commit nothing.
     pub fn shown(&mut self, cx: &mut Context, request: &MountRequest) {
-        if mounts::check(cx.catalog, request).is_err() || !request.has_seen_lost_history(cx.catalog) {
+        if mounts::check(cx.catalog, request).is_err() {
+            return;
+        }
+        if !request.has_seen_lost_history(cx.catalog) {
+            let former = request.mount.newest.former;
+            if request.owner.is_none() && self.calls.iter().any(|it| it.call.names(former)) {
+                self.copied.insert(former);
+            }
             return;
         }
         let &MountRequest { owner, namespace, .. } = request;
@@ -186,10 +197,25 @@ impl RollCall {
             Some(Choice::MastersAreCurrent) => self.decide(cx, Choice::MastersAreCurrent, |call| call.names(disk)),
             Some(Choice::DropHidden) => self.decide(cx, Choice::DropHidden, needs_it),
             None if !self.calls.iter().any(|calling| needs_it(&calling.call)) => Ok(()),
-            None => {
-                Err(format!("other disks' objects are hidden until {disk} is heard. Start it, or choose: {CHOICES}"))
-            }
+            None => Err(format!(
+                "other disks' objects are hidden until {disk} is heard. Start it, or choose: {}",
+                self.choices(catalog)
+            )),
         }
+    }
+
+    /// No operator can know that a recovered or copied log is current, unless its witnesses were moved with it.
+    fn refusal_to_vouch(&self, catalog: &Catalog) -> Option<String> {
+        let has_moved = |Calling { call, unheard }: &Calling| {
+            call.panels.iter().all(|panel| panel.is_heard(|it| !unheard.contains_key(&it) || self.copied.contains(&it)))
+        };
+        let mut open = self.calls.iter().filter(|it| it.call.state != CallState::Abandoned);
+        (catalog.follows_a_note() && !open.all(has_moved))
+            .then(|| format!("objects are hidden until more witnesses are heard. Start those, or else {ONLY_DROP}"))
+    }
+
+    fn choices(&self, catalog: &Catalog) -> &'static str {
+        if self.refusal_to_vouch(catalog).is_some() { ONLY_DROP } else { CHOICES }
     }
 
     /// Ends the calls as an operator says. Vouching is refused while disks still have their lease to say otherwise.
@@ -203,6 +229,8 @@ impl RollCall {
             }
         } else if self.calls.iter().any(|calling| is_meant(calling) && calling.is_listening(waited, lease)) {
             return Err(STILL_LISTENING.into());
+        } else if let Some(refusal) = self.refusal_to_vouch(cx.catalog).filter(|_| self.calls.iter().any(is_meant)) {
+            return Err(refusal);
         } else {
             for calling in self.calls.extract_if(.., |calling| is_meant(calling)) {
                 tracing::warn!("serving restored records, on an operator's word that the masters have lost no history");
@@ -213,19 +241,20 @@ impl RollCall {
     }
 
     /// An operator's answer to the whole of `history_unconfirmed`.
-    pub fn resume(&mut self, cx: &mut Context, choice: Choice) -> Result<(), String> {
+    pub fn resume(&mut self, cx: &mut Context, choice: Choice) -> Result<(), AdminReply> {
         let (waited, lease) = (self.waited, cx.config.lease);
         // A call that ended by itself meanwhile would serve what is to be dropped.
         let is_urgent = choice == Choice::DropHidden && self.calls.iter().any(|it| it.call.is_heard(|_| true));
         if !is_urgent && self.calls.iter().any(|calling| calling.is_listening(waited, lease)) {
-            return Err(STILL_LISTENING.into());
+            return Err(AdminReply::Busy(STILL_LISTENING.into()));
         }
-        self.decide(cx, choice, |_| true)
+        self.decide(cx, choice, |_| true).map_err(AdminReply::Refused)
     }
 
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
+        let choices = self.choices(catalog);
         let no_witnesses = format!(
-            "The masters have restarted, and too few witnesses are named in their folders to show that no history was lost. So earlier objects are hidden. Put back the current folders, or run `kvkeep resume`: {CHOICES}."
+            "The masters have restarted, and too few witnesses are named in their folders to show that no history was lost. So earlier objects are hidden. Put back the current folders, or run `kvkeep resume`: {choices}."
         );
         let mut needs_operator = catalog.doubts().awaits_operator;
         for Calling { call, unheard } in &self.calls {
@@ -236,7 +265,7 @@ impl RollCall {
                     continue;
                 }
                 CallState::Stalled => format!(
-                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, and choose for the objects: {CHOICES}.",
+                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, and choose for the objects: {choices}.",
                     list(catalog, unheard.keys().copied().filter(|&disk| call.names(disk)))
                 ),
                 CallState::Listening if self.waited <= SILENT_AFTER => continue,

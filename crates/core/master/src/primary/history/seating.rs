@@ -117,7 +117,7 @@ impl<'a> Seating<'a> {
 
     /// Whether an operator has forgotten the disk, or has put a new one in its very place. It could come back from
     /// there only by rolling that place back.
-    fn is_gone(&self, disk: NamespaceId) -> bool {
+    pub fn is_gone(&self, disk: NamespaceId) -> bool {
         let Some(old) = self.catalog.kept_disk(disk) else { return true };
         // Machines may share a host label and a path.
         let place = |it: &'a Mounted| (&it.disk.host, &it.disk.address, &it.path);

@@ -9,17 +9,18 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Command, Name, WitnessCommand};
+use kvkeep_catalog::{Catalog, Command, Name, Panel, WitnessCommand};
+use kvkeep_consensus::Attendance;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     NamespaceId, Time,
-    admin::AdminReply,
+    admin::{AdminReply, Problem},
     mount::{Mark, NodeOrder},
     objects::{Committed, Removed, Reply},
     probe::{self, Guard},
 };
 
-use super::seating::Seating;
+use super::{seating::Seating, tenure::Tenure};
 use crate::{
     context::{Caller, Context},
     primary::barriers::Barriers,
@@ -57,6 +58,10 @@ struct Progress {
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
+    pub tenure: Tenure,
+    members: Attendance,
+    /// A panel would have left by now, if every master had stored its replacement.
+    awaits_members: bool,
     disks: BTreeMap<NamespaceId, Progress>,
     /// Oldest first.
     held: VecDeque<Held>,
@@ -78,7 +83,7 @@ impl Witnesses {
             return answer.give(cx, caller);
         }
         if self.held.len() >= MAX_HELD {
-            return answer.give_unwitnessed(cx, caller);
+            return answer.give_unwitnessed(cx, caller, self.tenure.holds(cx.now));
         }
         self.held.push_back(Held { caller, answer, position: cx.catalog.mark().position });
         self.changed = true;
@@ -88,7 +93,7 @@ impl Witnesses {
     /// have not gone to a recovered master.
     pub fn hold_after_new_entry(&mut self, cx: &mut Context, caller: Caller, answer: Answer) {
         if self.awaiting_entry.len() >= MAX_HELD {
-            return answer.give_unwitnessed(cx, caller);
+            return answer.give_unwitnessed(cx, caller, self.tenure.holds(cx.now));
         }
         self.awaiting_entry.push(cx, (caller, answer));
     }
@@ -122,6 +127,30 @@ impl Witnesses {
         if let Some((caller, answer)) = self.awaiting_entry.passed(token) {
             self.hold(cx, caller, answer);
         }
+    }
+
+    /// Call before each flush.
+    pub fn hear_members(&mut self, now: Time, members: Attendance, seating: &Seating) {
+        let held = self.tenure.holds(now);
+        self.members = members;
+        self.tenure.review(now, members, seating);
+        self.changed |= held != self.tenure.holds(now);
+    }
+
+    /// Whether the seats can't be filled until a master returns or is removed.
+    pub fn await_absent_master(&self) -> bool {
+        self.awaits_members && self.members.is_anyone_away
+    }
+
+    pub fn problem(&self) -> Option<Problem> {
+        let message = if self.tenure.has_long_lapsed() && self.members.is_anyone_away {
+            "A master and most of the witnesses are out of reach, and may have been recovered without this one. So gets and puts are unavailable. Start either, or if the master is gone for good, run `kvkeep masters remove`."
+        } else if self.await_absent_master() {
+            "Witnesses were forgotten or replaced while a master is away, which must learn of that before others take their seats. Removes may be unavailable until then. Start it, or if it is gone for good, run `kvkeep masters remove`."
+        } else {
+            return None;
+        };
+        Some(Problem::new("witnesses_missing", "masters", message))
     }
 
     /// Call once a round.
@@ -166,8 +195,11 @@ impl Witnesses {
     /// Gives the answers that have been witnessed, and asks about the rest.
     fn advance(&mut self, cx: &mut Context, seating: &Seating) {
         let (catalog, witnessed) = (cx.catalog, self.position(cx.catalog));
+        let may_serve = self.tenure.holds(cx.now);
         let is_due = |held: &mut Held| match &held.answer {
-            Answer::Committed(_, names) => !names.iter().any(|&(_, name)| catalog.doubts().withholds(name)),
+            Answer::Committed(_, names) => {
+                may_serve && !names.iter().any(|&(_, name)| catalog.doubts().withholds(name))
+            }
             Answer::Removed(_) | Answer::Purged => Some(held.position) <= witnessed,
         };
         while let Some(held) = self.held.pop_front_if(is_due) {
@@ -178,7 +210,7 @@ impl Witnesses {
             self.ask_all(cx, seating, newest.position);
         } else {
             probe::reached("master: no witness was up");
-            self.held.drain(..).for_each(|held| held.answer.give_unwitnessed(cx, held.caller));
+            self.held.drain(..).for_each(|held| held.answer.give_unwitnessed(cx, held.caller, may_serve));
         }
     }
 
@@ -205,7 +237,14 @@ impl Witnesses {
         if self.may_reseat {
             let owed_since = |disk| self.disks.get(&disk)?.owes_since;
             let is_hung = |disk| owed_since(disk).is_some_and(|since| cx.now - since > HUNG_AFTER);
-            commands.extend(seating.change(|disk| self.stored(disk), is_hung));
+            let change = seating.change(|disk| self.stored(disk), is_hung);
+            // A master that lacked the entry could be recovered beside the old files, and neither would know of it.
+            let is_unknown = |(old, since): &(Panel, u64)| {
+                !old.has_majority(|disk| self.stored(disk) >= Some(*since)) && self.members.stored < *since
+            };
+            let leaving = doubts.seats.as_ref().and_then(|seats| seats.leaving.as_ref());
+            self.awaits_members = change.is_some() && leaving.is_some_and(is_unknown);
+            commands.extend(change.filter(|_| !self.awaits_members));
             // One change may make way for the next.
             self.may_reseat = !commands.is_empty();
         }
@@ -234,10 +273,13 @@ impl Answer {
         }
     }
 
-    fn give_unwitnessed(self, cx: &mut Context, caller: Caller) {
+    fn give_unwitnessed(self, cx: &mut Context, caller: Caller, may_serve: bool) {
         match self {
             Self::Removed(_) => cx.out.reply(caller, Reply::Removed(Removed::Unwitnessed)),
             Self::Committed(mut verdicts, withheld) => {
+                for verdict in verdicts.iter_mut().filter(|it| !may_serve && **it == Committed::Saved) {
+                    *verdict = Committed::Unwitnessed;
+                }
                 for (at, name) in withheld {
                     if verdicts[at] == Committed::Saved && cx.catalog.doubts().withholds(name) {
                         verdicts[at] = Committed::Unwitnessed;

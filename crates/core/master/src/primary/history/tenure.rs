@@ -1,0 +1,100 @@
+//! Whether the primary may serve, given that `kvkeep recover` may have been run on a master that it does not hear.
+//!
+//! A recovery needs a member that has left this primary, and a majority of the witnesses that have left it too. It then
+//! waits for [`RECOVERY_WAIT`]. So the primary serves for [`TERM`] from when it asked a question that every member answered,
+//! or that too many witnesses answered for the rest to be a majority. Only the clocks' rates matter.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kvkeep_consensus::Attendance;
+use kvkeep_namespace::Directory;
+use kvkeep_protocol::{
+    ConnectionId, NamespaceId, Time,
+    limits::{HEARTBEAT, SILENT_AFTER},
+    mount::NodeOrder,
+    objects::Reserved,
+    probe::{self, Guard},
+};
+
+use super::seating::Seating;
+use crate::context::Context;
+
+const TERM: Duration = Duration::from_secs(2);
+/// The margin is for clocks' rates, and for the standbys to hear that the term has lapsed.
+pub(crate) const RECOVERY_WAIT: Duration = TERM.saturating_add(HEARTBEAT);
+/// These pings have this bit, and below it the millisecond at which they were sent.
+const PING: u64 = 1 << 48;
+
+#[derive(Default)]
+pub(crate) struct Tenure {
+    until: Time,
+    is_sole_master: bool,
+    /// A moment by the log's clock and by this one. Some member has yet to answer a heartbeat from after it.
+    asked_members: Option<(Duration, Time)>,
+    /// When each witness was sent the last ping that it has answered.
+    answered: BTreeMap<NamespaceId, Time>,
+    /// When the term was found to have lapsed, and whether waiting has since become of little use.
+    lapse: Option<(Time, bool)>,
+    /// A directory, and what lookups see in its place.
+    veiled: Option<(Arc<Directory>, Arc<Directory>)>,
+}
+
+impl Tenure {
+    pub fn holds(&self, now: Time) -> bool {
+        self.is_sole_master || now < self.until || probe::broken(Guard::Tenure)
+    }
+
+    pub fn has_long_lapsed(&self) -> bool {
+        self.lapse.is_some_and(|(_, is_long)| is_long)
+    }
+
+    /// Call when a node's disk speaks. While every member answers, no witness is asked.
+    pub fn heard(&self, cx: &mut Context, link: ConnectionId, disk: NamespaceId) {
+        if !self.holds(cx.now + (TERM - 2 * HEARTBEAT))
+            && cx.catalog.doubts().panels().any(|it| it.disks.contains(&disk))
+        {
+            cx.out.order(link, disk, NodeOrder::Ping(PING | cx.now.0.as_millis() as u64));
+        }
+    }
+
+    pub fn ponged(&mut self, now: Time, disk: NamespaceId, ping: u64) {
+        let asked = Time(Duration::from_millis(ping ^ PING));
+        if asked <= now {
+            self.answered.insert(disk, asked);
+        }
+    }
+
+    pub fn review(&mut self, now: Time, members: Attendance, seating: &Seating) {
+        self.is_sole_master = members.answered.is_none();
+        if let Some((_, asked)) = self.asked_members.take_if(|(clock, _)| members.answered > Some(*clock)) {
+            self.until = self.until.max(asked + TERM);
+        }
+        self.asked_members.get_or_insert((members.clock, now));
+        if !self.holds(now + (TERM - HEARTBEAT)) {
+            self.answered.retain(|_, asked| now - *asked < TERM);
+            let rules_out_recovery = |since: &Time| {
+                let may_have_left = |disk| self.answered.get(&disk) < Some(since) && !seating.is_gone(disk);
+                !seating.catalog.doubts().panels().any(|panel| panel.is_heard(may_have_left))
+            };
+            let since = self.answered.values().copied().chain([now]).filter(rules_out_recovery).max();
+            self.until = since.map_or(self.until, |since| self.until.max(since + TERM));
+        }
+        let began = self.lapse.map_or(now, |(began, _)| began);
+        let lapse = (!self.holds(now)).then(|| (began, now - began >= SILENT_AFTER));
+        if lapse != self.lapse {
+            (self.lapse, self.veiled) = (lapse, None);
+        }
+    }
+
+    /// The answer to every put, if the term has lapsed.
+    pub fn holds_up_puts(&self, now: Time) -> Option<Reserved> {
+        (!self.holds(now)).then(|| if self.has_long_lapsed() { Reserved::Unwitnessed } else { Reserved::Later })
+    }
+
+    /// What lookups may see of the disks, on any master.
+    pub fn veil(&mut self, directory: Arc<Directory>) -> Arc<Directory> {
+        let Some((_, is_long)) = self.lapse else { return directory };
+        self.veiled.take_if(|(of, _)| !Arc::ptr_eq(of, &directory));
+        self.veiled.get_or_insert_with(|| (directory.clone(), Arc::new(directory.withheld(is_long)))).1.clone()
+    }
+}
