@@ -98,6 +98,12 @@ impl NearDisks {
         files.map(|(_, near)| near).filter(|near| !near.is_lent && !near.is_false).max_by_key(|near| near.stored)
     }
 
+    /// Whether a node's file with this id, which is no copy, has stored this recovery or a later one.
+    pub fn has_original(&self, disk: NamespaceId, stored: Recovery) -> bool {
+        let mut files = self.files.range((disk, ConnectionId(0))..=(disk, ConnectionId(u64::MAX)));
+        files.any(|(_, near)| !near.is_lent && !near.is_false && !near.is_copy && near.stored >= stored)
+    }
+
     /// The panel in which every node's disk within reach sits, as in most small clusters.
     pub fn as_panel(&self) -> Panel {
         Panel::of(self.of_nodes().map(|(disk, _)| disk))

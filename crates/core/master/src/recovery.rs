@@ -86,7 +86,8 @@ impl Master {
     pub(crate) fn note_for_next_epoch(&self) -> Option<TermCommand> {
         let (catalog, number) = (self.catalog(), self.consensus.forced_recoveries());
         let is_recovery = number > catalog.times_forced().unwrap_or(0) || self.aftermath.is_recovery();
-        let has_witnesses = are_most_witnesses(&catalog, |disk| self.near_disks.of_node(disk).is_some()) == Some(true);
+        let is_near = |disk| self.near_disks.has_original(disk, Recovery::default());
+        let has_witnesses = are_most_witnesses(&catalog, is_near) == Some(true);
         let nonce = catalog.nonce_of_note((is_recovery && has_witnesses).then_some(number));
         (is_recovery || self.aftermath.needs_note(&catalog))
             .then_some(TermCommand::Promote { nonce, at_least: Epoch(0) })
@@ -324,13 +325,20 @@ impl Master {
             // One disk is all that the other masters would need to confirm puts of new keys.
             need_all("", &|disk| !disk.is_dormant())?;
         }
-        match are_most_witnesses(&catalog, is_near) {
+        match are_most_witnesses(&catalog, |disk| is_near(disk) && self.can_fence(disk, Recovery::default())) {
             _ if probe::broken(Guard::RecoveryFences) => Ok(()),
+            Some(false) if !self.lacks_most_witnesses() => Err("the witnesses within reach are copies".into()),
             Some(false) => Err("no majority of the witnesses is within reach".into()),
             None if !self.consensus.reaches_a_majority() => Err("this master's log names no witnesses".into()),
             // With no witness, the absent minority could have gone on only as another cluster.
             Some(true) | None => Ok(()),
         }
+    }
+
+    /// A copy's original may go on witnessing for the absent masters. That matters only if those stay members, and so may
+    /// return to this history.
+    fn can_fence(&self, disk: NamespaceId, stored: Recovery) -> bool {
+        self.near_disks.has_original(disk, stored) || !self.consensus.would_keep_an_absent_member()
     }
 
     fn lacks_history(&self, catalog: &Catalog) -> bool {
@@ -496,7 +504,9 @@ impl Master {
         for (disk, near) in self.near_disks.of_nodes().filter(|(_, near)| near.stored != recovery) {
             self.out.order(near.link, disk, NodeOrder::Recover(recovery));
         }
-        let has_stored = |disk| self.near_disks.of_node(disk).is_some_and(|near| near.stored == recovery);
+        let has_stored = |disk| {
+            self.near_disks.of_node(disk).is_some_and(|near| near.stored == recovery) && self.can_fence(disk, recovery)
+        };
         let (catalog, near) = (self.catalog(), self.near_disks.as_panel());
         // Lost history may have seated just the disks that are within reach.
         let is_short = are_most_witnesses(&catalog, has_stored) == Some(false)

@@ -184,6 +184,11 @@ impl Consensus {
             && members.into_iter().chain(listed).all(|who| self.is_reachable(who))
     }
 
+    /// Whether a master that is out of reach would still be a member after a recovery.
+    pub fn would_keep_an_absent_member(&self) -> bool {
+        self.members.members().into_iter().any(|who| self.may_dial(who) && !self.is_reachable(who))
+    }
+
     /// The latest forced recovery that this master knows to have committed.
     pub(super) fn prevailing(&self) -> Recovery {
         self.committed_recovery().max(self.memo.superseded_by)

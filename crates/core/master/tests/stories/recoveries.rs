@@ -436,3 +436,22 @@ fn an_order_whose_master_is_gone_is_given_again_unaided_unless_history_was_lost(
         }
     }
 }
+
+#[test]
+fn a_copy_of_a_witness_fences_no_absent_master() {
+    let mut group = Group::new();
+    let lone = (group.primary() + 1) % 3;
+    [1, 2].into_iter().for_each(|step| group.running[(lone + step) % 3] = None);
+    group.pass_ms(2000);
+    group.master(lone).connected(NODE, Principal::Node);
+    for is_copy in [true, false] {
+        let is_taken = (0..20).any(|_| {
+            group.pass_ms(200);
+            group.say(lone, NodeMessage::Leaderless { latest: group.stored, seen: group.mount.seen, is_copy });
+            group.ask(lone, AdminRequest::Recover { nodes_lost: true }) == Some(AdminReply::Done)
+        });
+        assert_eq!((is_taken, group.stored.number), (!is_copy, u32::from(!is_copy)));
+    }
+    group.pass_ms(1000);
+    group.assert_cache_was_kept();
+}
