@@ -60,6 +60,9 @@ pub(crate) enum Body {
         /// The primary that it is or follows.
         #[wire(added)]
         primary: Option<Address>,
+        /// An operator has given this cluster up for the sender's, which has yet to elect anyone.
+        #[wire(added)]
+        leaving: Option<ClusterId>,
     },
     /// Raft's pre-vote. It changes no term.
     Poll {

@@ -544,8 +544,10 @@ impl Master {
         }
         probe::reached("master: started a new cluster");
         let mut keeps = Keeps::IfIntact;
-        if let Some(from) = self.consensus.cluster() {
-            let to = from.successor(self.out.rng.random());
+        if let Some(ours) = self.consensus.cluster() {
+            // Running processes follow only one step, so a repeated order takes no second one.
+            let unfinished = self.consensus.cluster_being_left().map(|from| (from, ours));
+            let (from, to) = unfinished.unwrap_or_else(|| (ours, ours.successor(self.out.rng.random())));
             let lent = self.as_primary(now, |primary, cx| primary.lent_disks(cx.catalog)).unwrap_or_default();
             let disks = self.near_disks.all().map(|(disk, near)| (disk, near.link)).chain(lent);
             BTreeSet::from_iter(disks)

@@ -223,6 +223,8 @@ async fn answer<S: Socket>(
 fn admit(own: &Endpoint, service: Service, hello: &Hello) -> Result<(), Rejection> {
     if let (Some(dialler), Some(listener)) = (hello.cluster, own.cluster())
         && dialler != listener
+        // It may have to tell this master of an order that a crash has lost. No answer can come back until that is obeyed.
+        && !(matches!(hello.role, Role::Master(_)) && dialler.succeeds(listener))
     {
         return Err(Rejection::Cluster { dialler, listener });
     }

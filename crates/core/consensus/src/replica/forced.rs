@@ -144,9 +144,13 @@ impl Consensus {
 
     /// The id changes before the log does. Until then this master [is superseded](Self::is_superseded).
     pub(super) fn change_cluster_for(&mut self, order: Order) {
-        if let Keeps::Nothing { from, to } = order.keeps
-            && self.cluster == Some(from)
-        {
+        if let Keeps::Nothing { from, to } = order.keeps {
+            self.change_cluster(from, to);
+        }
+    }
+
+    pub(super) fn change_cluster(&mut self, from: ClusterId, to: ClusterId) {
+        if self.cluster == Some(from) {
             tracing::warn!(%from, %to, "an operator has given up this cluster, so this master starts a new, empty one");
             self.cluster = Some(to);
             self.step_down();
@@ -213,8 +217,13 @@ impl Consensus {
     }
 
     pub(super) fn has_left_its_cluster(&self) -> bool {
+        self.cluster_being_left().is_some()
+    }
+
+    /// The one that the log is still of, if this master has taken another id.
+    pub fn cluster_being_left(&self) -> Option<ClusterId> {
         let logged: Option<ClusterId> = self.log().membership_at(LogIndex::MAX).map(|(_, it)| it.cluster);
-        self.cluster.zip(logged).is_some_and(|(ours, logged)| ours != logged)
+        logged.filter(|&logged| self.cluster.is_some_and(|ours| ours != logged))
     }
 
     /// Whether the state can outlast this order. A master may have heard of the order's own recovery from a disk.

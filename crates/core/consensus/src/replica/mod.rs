@@ -219,7 +219,7 @@ impl Consensus {
         // No entry reaches such a master if it is no member, so its terms and votes then count for nothing.
         let gives_way = self.gives_way(from);
         match body {
-            Body::Hello { unheard, version, voter_since, primary } => {
+            Body::Hello { unheard, version, voter_since, primary, .. } => {
                 let peer = self.peers.get_mut(from).expect("it was admitted");
                 (peer.unheard, peer.voter_since) = (unheard, if gives_way { Position::default() } else { voter_since });
                 (peer.version, peer.primary) = (Some(version), primary);
@@ -308,6 +308,14 @@ impl Consensus {
         {
             self.change_cluster_for(order);
         }
+        // A restart may have cost this master the order, which can't be carried out without it.
+        if let (&Body::Hello { leaving: Some(old), .. }, Some(to)) = (&message.body, message.cluster)
+            && self.me.recovering
+            && self.election.leader.is_none()
+            && self.members.is_member(from)
+        {
+            self.change_cluster(old, to);
+        }
         if self.cluster.zip(message.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
             if self.foreigner.replace((from.clone(), self.clock)).is_none() {
                 tracing::error!(peer = %from, "ignoring a master whose disk belongs to another cluster");
@@ -348,6 +356,7 @@ impl Consensus {
             version: VERSION.into(),
             voter_since: if self.members.is_voter(&self.config.me) { since } else { Position::default() },
             primary: self.primary().cloned(),
+            leaving: self.cluster_being_left(),
         };
         for who in self.peers() {
             self.send(&who, hello.clone());

@@ -93,3 +93,23 @@ fn a_master_that_restarts_with_a_spare_on_its_list_does_not_stand_down_for_the_t
     assert_eq!(world.consensus(standby).primary(), Some(&address(primary)));
     assert_eq!(world.consensus(3).primary(), Some(&address(3)));
 }
+
+#[test]
+fn a_master_that_crashes_as_a_new_cluster_is_made_takes_its_id_when_it_returns() {
+    let (mut world, [primary, standby, crashing], _) = serving();
+    let from = world.consensus(standby).cluster().unwrap();
+    let to = from.successor([1; 4]);
+    [primary, crashing].into_iter().for_each(|master| world.kill(master));
+    world.start(crashing);
+    world.run(2000);
+    world.force(standby, Keeps::Nothing { from, to }).unwrap();
+    world.kill(crashing);
+    world.start(crashing);
+    world.run(3000);
+    assert_eq!(world.consensus(crashing).cluster(), Some(to));
+    assert!(world.primary().is_some());
+    // The order did not name this one.
+    world.start(primary);
+    world.run(3000);
+    assert_eq!(world.consensus(primary).cluster(), Some(from));
+}

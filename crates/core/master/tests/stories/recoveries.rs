@@ -447,7 +447,10 @@ fn a_copy_of_a_witness_fences_no_absent_master() {
     for is_copy in [true, false] {
         let is_taken = (0..20).any(|_| {
             group.pass_ms(200);
-            group.say(lone, NodeMessage::Leaderless { latest: group.stored, seen: group.mount.seen, is_copy });
+            group.say(
+                lone,
+                NodeMessage::Leaderless { latest: group.stored, seen: group.mount.seen, is_copy, cluster: None },
+            );
             group.ask(lone, AdminRequest::Recover { nodes_lost: true }) == Some(AdminReply::Done)
         });
         assert_eq!((is_taken, group.stored.number), (!is_copy, u32::from(!is_copy)));
