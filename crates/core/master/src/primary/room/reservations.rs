@@ -377,7 +377,7 @@ impl Commit {
                 withheld.push((at, name));
             }
         }
-        let is_withheld = !withheld.is_empty();
+        let is_withheld = !withheld.is_empty() || !witnesses.tenure.holds(cx.now);
         let answer = Answer::Committed(verdicts, withheld);
         if is_withheld { witnesses.hold(cx, self.caller, answer) } else { answer.give(cx, self.caller) }
     }
