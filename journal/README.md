@@ -126,3 +126,5 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Adapters that trusted their callers](adapters-that-trusted-their-callers.md) | How did one user get another's attention state? |
 | | [Decisions in the log](decisions-in-the-log.md) | How did a failover undo what a master had decided? |
 | | [Mounts and identity](mounts-and-identity.md) | Why could a mount never finish, or trust a guess? |
+| | [Security and hangs](security-and-hangs.md) | Which of the older weaknesses let one tenant harm another? |
+| | [The engines' leads](engine-leads.md) | What did the testers of the engines suspect, and what came of it? |

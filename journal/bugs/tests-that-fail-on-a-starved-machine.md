@@ -16,3 +16,12 @@ Excusing a link that is under three quarters full is weaker, and would still fai
 
 A test in `swapped_files` also found its port taken. Local clusters claim their ports from each other, but the testers' scripts that ran beside it do not, which is the likely cause.
 The scripts of open bugs now each run in a network of their own.
+
+## Two more that failed once
+
+Neither has been traced. Both now print what would explain them.
+
+| Test | What is known |
+|---|---|
+| `the_benchmark_gives_every_figure` | A master was gone after the phase with a frozen primary. By the order of the rig's checks it was the frozen one, and it ended while frozen or within one round trip of waking. The kernel logged no kill. That phase then passed 210 times at load averages of 100 to 220 |
+| `a_read_moves_on_from_a_frozen_node` | A read did not hit, about a second after the second node froze, at a load average of 80. It then passed 390 times at those loads, 240 of them at a lower priority |
