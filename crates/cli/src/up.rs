@@ -12,7 +12,10 @@ use std::{
 
 use anyhow::{Context, bail};
 use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
-use kvkeep_protocol::ClusterId;
+use kvkeep_protocol::{
+    ClusterId,
+    admin::{ClusterStatus, Problem},
+};
 use serde_json::json;
 
 pub use crate::layout::Args;
@@ -93,12 +96,13 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
     if cluster.spec.name.is_none() {
         cluster.spec.name = admin.status(PATIENCE)?.cluster.map(ClusterId::name);
     }
-    let problems = admin.status(PATIENCE).map(|status| status.problems).unwrap_or_default();
-    problems
-        .iter()
-        .filter(|it| it.message.contains("`kvkeep resume`"))
-        .for_each(|it| output::note(format_args!("{}", it.message)));
-    drop(admin);
+    // Says whether the roll call may still come to need an operator.
+    let advise = |status: ClusterStatus| {
+        let is_advice = |it: &&Problem| it.kind == "history_unconfirmed" && it.message.contains("`kvkeep ");
+        let advice = status.problems.iter().find(is_advice);
+        advice.inspect(|it| output::note(format_args!("{}", it.message))).is_none() && status.withholding
+    };
+    let mut admin = admin.status(PATIENCE).is_ok_and(advise).then_some(admin);
     growth.record(cluster)?;
     output::replace_file(description, &describe(cluster)?)?;
     // Whoever started this may have stopped reading, and the cluster must stay up all the same.
@@ -112,6 +116,7 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
     ));
     while !interrupted() {
         thread::sleep(Duration::from_millis(20));
+        admin.take_if(|admin| !admin.status(PATIENCE).is_ok_and(advise));
         for process in cluster.processes() {
             if let Some(status) = process.exit_status().filter(|_| !interrupted()) {
                 output::note(format_args!("{} ended ({status}); see {}", process.name, process.log.display()));

@@ -312,7 +312,7 @@ fn a_copy_that_was_cut_short_takes_a_new_id_and_a_renamed_original_keeps_its_own
     rig.finish()
 }
 
-/// K7.
+/// K7 and B1755.
 #[test]
 fn a_backup_that_is_written_over_its_file_takes_a_new_id_though_it_lacks_no_object() -> Result<()> {
     let mut rig = Rig::with(Spec { disk_size: 8 << 20, ..spec(1) })?;
@@ -323,11 +323,14 @@ fn a_backup_that_is_written_over_its_file_takes_a_new_id_though_it_lacks_no_obje
     (0..5).try_for_each(|key| removed.numbered([key]).remove(&rig.client))?;
     assert_eq!(rig.disk_of(0)?.id, disk);
     rig.nodes[0].kill();
-    fs::write(&rig.nodes[0].data, backup)?;
-    rig.revive()?;
-    assert_ne!(rig.disk_of(0)?.id, disk);
-    rig.all_hit(&kept)?;
-    rig.all_miss(&removed)?;
+    for backup in [backup, fs::read(&rig.nodes[0].data)?] {
+        rig.nodes[0].kill();
+        fs::write(&rig.nodes[0].data, backup)?;
+        rig.revive()?;
+        assert_ne!(rig.disk_of(0)?.id, disk);
+        rig.all_hit(&kept)?;
+        rig.all_miss(&removed)?;
+    }
     rig.finish()
 }
 

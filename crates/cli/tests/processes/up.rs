@@ -135,6 +135,24 @@ fn a_sole_nodes_disk_may_be_restored_and_put_back_with_no_command() -> Result<()
     Ok(())
 }
 
+/// B1757.
+#[test]
+fn on_copied_disks_it_says_what_to_run() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let up = Up::start(dir.path(), &SMALL)?;
+    Objects::new("key", 5, &[KB]).put(&up.client()?)?;
+    up.end(Signal::TERM)?;
+    let [copy, said] = ["copy", "said"].map(|name| dir.path().join(name));
+    for disk in ["node-0.disk", "node-1.disk", "witness.disk"].map(|name| dir.path().join(name)) {
+        fs::copy(&disk, &copy)?;
+        fs::rename(&copy, &disk)?;
+    }
+    let mut up = command(["up", "--dir", dir.path().to_str().unwrap()]);
+    up.stderr(fs::File::create(&said)?);
+    let _up = Up { child: spawn_tied(up)?, description: Value::Null };
+    eventually("the advice", || Ok(fs::read_to_string(&said)?.contains("--masters-are-current")))
+}
+
 #[test]
 fn it_outlives_a_child_whose_argv_then_restarts_it() -> Result<()> {
     let dir = tempfile::tempdir()?;

@@ -84,9 +84,13 @@ impl Node {
         self.superblock.sequence
     }
 
-    /// For a file that has been written over. Call it before any master is heard from.
-    pub fn count_as_copy(&mut self) {
-        self.superblock.stamp = !self.config.stamp;
+    /// A file that is below a sequence which it once had has been written over. Call it before any master is heard from.
+    pub fn has_once_reached(&mut self, sequence: u64) {
+        if let behind @ 1.. = sequence.saturating_sub(self.superblock.sequence) {
+            self.superblock.stamp = !self.config.stamp;
+            // Past every other backup of the file too. An even step keeps the superblocks' turns.
+            self.superblock.sequence += behind.next_multiple_of(2) + (1 << 24);
+        }
     }
 
     pub(crate) fn restored(&self) -> Option<Restored> {

@@ -17,15 +17,14 @@ use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr};
 const PREFIX: &str = "user.kvkeep.reached.";
 /// Linux lists no more.
 const LIST_BYTES: usize = 64 << 10;
-/// Each change may cost the next sync a write to the file system's journal.
-const RAISE_EVERY: Duration = Duration::from_secs(1);
-/// So many are noted at once, since most backups are taken while the node is stopped.
-const FIRST_UPDATES: u64 = 8;
+/// Each change may cost the next sync a write to the file system's journal, so a period has only a few.
+const PERIOD: Duration = Duration::from_secs(1);
+const CHANGES_IN_A_PERIOD: u32 = 8;
 
 fn numbers(file: &File) -> Vec<u64> {
     let mut names = vec![0; LIST_BYTES];
     let length = flistxattr(file, &mut names[..]).unwrap_or(0);
-    let number = |name| str::from_utf8(name).ok()?.strip_prefix(PREFIX)?.parse().ok();
+    let number = |name| str::from_utf8(name).ok()?.strip_prefix(PREFIX)?.parse().ok().filter(|&it| it < 1 << 62);
     names[..length].split(|&byte| byte == 0).filter_map(number).collect()
 }
 
@@ -42,23 +41,48 @@ pub(crate) fn write(file: &File, number: u64) -> io::Result<()> {
     Ok(fsetxattr(file, format!("{PREFIX}{number}"), &[], XattrFlags::empty())?)
 }
 
-/// When to write the next number.
+/// When to write the next number. On a quiet disk that is at once.
 pub(crate) struct Pace {
-    at_start: u64,
-    last: (u64, Instant),
+    noted: u64,
+    period_ends: Instant,
+    changes_left: u32,
 }
 
 impl Pace {
-    pub fn new(sequence: u64) -> Self {
-        Self { at_start: sequence, last: (sequence, Instant::now()) }
+    /// Each `sequence` is that of the later durable superblock.
+    pub fn new(now: Instant, sequence: u64) -> Self {
+        Self { noted: sequence, period_ends: now, changes_left: 0 }
     }
 
-    /// Takes the sequence of the later durable superblock.
-    pub fn due(&mut self, sequence: u64) -> Option<u64> {
-        let is_time = sequence <= self.at_start + FIRST_UPDATES || self.last.1.elapsed() >= RAISE_EVERY;
-        (sequence > self.last.0 && is_time).then(|| {
-            self.last = (sequence, Instant::now());
-            sequence - 1
-        })
+    pub fn due(&mut self, now: Instant, sequence: u64) -> Option<u64> {
+        if self.wait(now, sequence) > Duration::ZERO {
+            return None;
+        }
+        if now >= self.period_ends {
+            (self.period_ends, self.changes_left) = (now + PERIOD, CHANGES_IN_A_PERIOD);
+        }
+        (self.noted, self.changes_left) = (sequence, self.changes_left - 1);
+        Some(sequence - 1)
+    }
+
+    pub fn wait(&self, now: Instant, sequence: u64) -> Duration {
+        match self.changes_left {
+            _ if sequence <= self.noted => Duration::MAX,
+            0 => self.period_ends - now,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// B1759.
+#[test]
+fn a_burst_is_noted_as_it_begins_and_again_once_it_is_over() {
+    let now = Instant::now();
+    let mut pace = Pace::new(now, 0);
+    for (second, first) in [(10, 0), (20, 100)] {
+        let now = now + second * PERIOD;
+        assert!((first + 1..=first + 100).filter_map(|sequence| pace.due(now, sequence)).eq(first..first + 8));
+        assert_eq!(pace.wait(now, first + 100), PERIOD);
+        assert_eq!([(); 2].map(|()| pace.due(now + PERIOD, first + 100)), [Some(first + 99), None]);
     }
 }

@@ -198,19 +198,22 @@ impl Volume {
     /// Runs the flushes, until the volume closes.
     pub fn keep_flushing(self: &Arc<Self>) {
         let (mut state, mut is_first) = (self.lock(), true);
-        let mut pace = high_water::Pace::new(state.node.sequence());
+        let mut pace = high_water::Pace::new(Instant::now(), state.node.sequence());
         loop {
-            let idle = |state: &mut State| !state.closed && !state.node.wants_flush(self.now());
-            state = self.flush_wanted.wait_while(state, idle).unwrap();
-            if state.closed {
-                return;
-            }
-            state = self.flush(state);
-            if let Some(sequence) = pace.due(state.node.sequence()) {
+            if let Some(sequence) = pace.due(Instant::now(), state.node.sequence()) {
                 drop(state);
                 self.file.set_high_water(sequence);
                 state = self.lock();
             }
+            let idle = |state: &mut State| !state.closed && !state.node.wants_flush(self.now());
+            let patience = pace.wait(Instant::now(), state.node.sequence());
+            state = self.flush_wanted.wait_timeout_while(state, patience, idle).unwrap().0;
+            if state.closed {
+                return;
+            } else if idle(&mut state) {
+                continue;
+            }
+            state = self.flush(state);
             // Only a disk that a primary has accepted is flushed, and any other must be left as it was found.
             if mem::take(&mut is_first) && spawn("kvkeep-reserve", self, |volume| volume.reserve_space()).is_err() {
                 is_first = true;

@@ -35,6 +35,7 @@ fn start(stage: &mut Stage, File(mut id, mut node): File) -> u128 {
     if stage.node(id).refusal == Some(MountRefusal::OlderCopy) {
         let mut node = stage.nodes.remove(&id.into()).unwrap();
         (node.former, node.mount.replaces, node.mount.newest.is_copy) = (id.into(), None, false);
+        node.mount.newest.former = id.into();
         id = u128::from(stage.fresh()) + 1000;
         stage.nodes.insert(id.into(), node);
         stage.connect(id.into());
@@ -534,5 +535,18 @@ fn what_an_unread_index_of_a_backup_lists_is_neither_cleared_nor_written_over() 
         stage.restart_node(id.into());
         stage.pass_ms(3000);
         assert_eq!(stage.hits(0..4), 4);
+    }
+}
+
+/// B1762.
+#[test]
+fn a_drained_disk_that_is_moved_by_copying_stays_drained() {
+    let mut stage = Stage::with_nodes(3);
+    stage.admin(AdminRequest::Drain { namespace: 1.into(), on: true });
+    for (id, is_drained) in [(1, true), (2, false)] {
+        let mut copy = stop(&mut stage, id);
+        copy.1.mount.newest.is_copy = true;
+        let new = start(&mut stage, copy);
+        assert!(new != id && stage.namespace(new).draining == is_drained);
     }
 }

@@ -161,6 +161,13 @@ impl Mounts {
             disk: mount.disk.clone(),
             owner,
         }));
+        // A drain follows its file to a new id.
+        let former = cx.catalog.kept_disk(mount.newest.former).filter(|it| it.id != NamespaceId::default());
+        if former.is_some_and(|it| it.draining && !it.is_witness_only() && it.owner == owner)
+            && cx.catalog.namespace_number(namespace).is_none()
+        {
+            cx.out.propose(&Command::Disk(DiskCommand::Drain { namespace, on: true }));
+        }
         self.in_log.push(cx, contender.request);
     }
 
