@@ -16,7 +16,7 @@ even if its disk belongs there. An interrupted `recover` can leave a successor t
 `two_clusters_that_share_a_name_are_both_refused` had once failed on this very race, and was then rewritten to allow hits until the rival answered. That was weaker.
 It now allows none in the second for which a process waits.
 
-**Cost.** Beside a frozen master, or an address that drops packets, each new client, node and command starts a second later. Workers must be restarted to follow a cluster that was made without `--succeeds`,
+**Cost.** Beside a frozen master, or an address that drops packets, each new client, node and command starts a second later. So a command with a timeout of a second or less fails there, as a tester showed (B1760). A wait that shrank with the timeout would give such clients the removed values again. Workers must be restarted to follow a cluster that was made without `--succeeds`,
 or to return to one that was replaced.
 
 **Left.** A new process that can't reach the new cluster sees just what it would if there had been no recovery, and joins the old one.

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use kvkeep::Client;
-use kvkeep_cluster::{Cluster, Process};
+use kvkeep::{Client, Config, Disk};
+use kvkeep_cluster::{Cluster, Port, Process};
 use kvkeep_protocol::admin::AdminRequest;
 
 use crate::support::*;
@@ -65,7 +65,7 @@ fn a_boot_without_the_volumes_confirms_nothing_and_all_is_as_it_was_once_they_ar
         eventually("the node's new file", || Ok(cluster.nodes[0].data.exists()))?;
         confirms_nothing(&client, &objects)?;
         confirms_nothing(&Client::new(cluster.client_config(TENANT))?, &objects)?;
-        run(&cluster, "purge default --timeout=2s").fails(4, "");
+        run(&cluster, "purge default --timeout=2s").fails(4, "there is no primary");
         run(&cluster, "recover --accept-loss --nodes-lost").fails(1, "`kvkeep init`");
 
         reboot(&mut cluster, mount)?;
@@ -171,4 +171,59 @@ fn the_first_master_of_a_grown_cluster_catches_up_from_a_folder_and_a_list_of_it
     rig.all_hit(&objects)?;
     rig.all_hit(&later)?;
     rig.finish()
+}
+
+#[test]
+fn beside_running_nodes_an_empty_witness_and_a_new_lender_confirm_nothing_with_or_without_a_name() -> Result<()> {
+    for (tenants, restores) in [(vec![TENANT.into()], true), (Vec::new(), false)] {
+        let mut cluster = Cluster::plan(Spec { tenants, ..as_shipped(3, 2) })?;
+        cluster.plan_witness(Port::free()?);
+        cluster.start_all()?;
+        cluster.wait_ready()?;
+        let (client, objects) = (Client::new(cluster.client_config(TENANT))?, Objects::new("kept", 20, &[KB]));
+        objects.put(&client)?;
+        let backup = cluster.dir().join("backup").display().to_string();
+        // Marks that the disks store after a backup would count as lost history.
+        let mut position = 0;
+        eventually("a backup of an idle log", || {
+            run(&cluster, &format!("backup {backup} --timeout=60s")).succeeds();
+            std::thread::sleep(10 * BRIEFLY);
+            Ok(std::mem::replace(&mut position, cluster.wait_for("a primary", |_| true)?.position) == position)
+        })?;
+
+        cluster.masters.iter_mut().for_each(Process::freeze);
+        for process in cluster.masters.iter_mut().chain(&mut cluster.witness) {
+            process.kill();
+            unmount(process)?;
+        }
+        // In turn, so that a busy machine delays no node's word past the first election.
+        for master in 0..3 {
+            cluster.masters[master].start()?;
+            let mut admin = kvkeep_net::Admin::connect(&cluster.security(), &cluster.addresses()[master..=master])?;
+            eventually("the advice", || Ok(format!("{:?}", admin.status(BRIEFLY)).contains("--succeeds")))?;
+            cluster.masters[master].freeze();
+        }
+        cluster.masters.iter_mut().for_each(Process::wake);
+        cluster.start_all()?;
+        let disk = Some(Disk::new(cluster.dir().join("lent.disk"), 8 << 20));
+        confirms_nothing(&Client::new(Config { disk, ..cluster.client_config(TENANT) })?, &objects)?;
+        confirms_nothing(&client, &objects)?;
+        run(&cluster, "purge default --timeout=4s").fails(4, "there is no primary");
+
+        cluster.masters.iter_mut().chain(&mut cluster.witness).for_each(Process::kill);
+        if restores {
+            for master in &cluster.masters {
+                master.wipe()?;
+                kvkeep(["restore", &backup, "--dir", master.data.to_str().unwrap()]).succeeds();
+            }
+            cluster.start_all()?;
+            run(&cluster, "recover --accept-loss --timeout=30s").succeeds();
+        } else {
+            cluster.masters.iter().chain(&cluster.witness).try_for_each(mount)?;
+            cluster.start_all()?;
+        }
+        cluster.wait_ready()?;
+        assert_eq!(objects.hits(&client)?.len(), objects.len());
+    }
+    Ok(())
 }

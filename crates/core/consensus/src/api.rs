@@ -23,7 +23,7 @@ pub struct Config {
     /// Never create a cluster: wait to be added to one.
     pub join: bool,
     pub timings: Timings,
-    /// How long other masters may take to connect to this one after its start. A sole voter stands no sooner, since its
+    /// How long others may take to connect to this master after its start. A sole voter stands no sooner, since its
     /// folder may be from before its group grew.
     pub dialled_within: Duration,
     /// A snapshot is taken after this many bytes of log, or half of the last snapshot's size if that is more.

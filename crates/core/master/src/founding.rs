@@ -20,9 +20,14 @@ impl Master {
         }
     }
 
+    pub(crate) fn note_used_disks(&mut self) {
+        let has_any = self.consensus.cluster().is_none() && !self.earlier_clusters().is_empty();
+        self.consensus.set_has_used_disks(has_any);
+    }
+
     /// What to tell an operator, if the masters have no cluster and some disks have.
     pub(crate) fn word_of_used_disks(&self) -> Option<String> {
-        self.consensus.why_no_cluster()?;
+        self.consensus.needs_an_order().then_some(())?;
         let old = self.earlier_clusters().pop_first()?;
         Some(format!(
             "nodes' disks belong to cluster {old}, so start the masters on that cluster's folders. If those are lost for \
@@ -35,7 +40,7 @@ impl Master {
         let connected = self.near_disks.of_nodes().filter(|(_, near)| self.connections.contains_key(&near.link));
         connected
             .filter_map(|(_, near)| near.cluster)
-            .filter(|it| Some(it.name()) == self.config.consensus.name)
+            .filter(|it| self.config.consensus.name.is_none_or(|name| name == it.name()))
             .collect()
     }
 }

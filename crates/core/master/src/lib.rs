@@ -276,6 +276,7 @@ impl Master {
         self.share_record_limit(now);
         self.record_limit.review(&mut self.config, &self.lookups.read(), self.out.totals.saved);
         self.news = true;
+        self.note_used_disks();
         self.consensus.tick(now);
         let connections = mem::take(&mut self.connections);
         self.as_primary(now, |primary, cx| {

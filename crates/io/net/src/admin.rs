@@ -230,13 +230,15 @@ impl Admin {
         }
     }
 
-    /// Gives [`AdminRequest::Init`] to each master that has answered, since only some may have the name. Gives the first
-    /// reply other than `Done`, unless one of them has taken the order.
+    /// Gives [`AdminRequest::Init`] to each master that has answered, since only some may have the name. Gives the most
+    /// hopeful reply.
     pub fn init(&mut self, succeeds: Option<ClusterId>) -> Result<AdminReply, AdminError> {
         let masters = self.masters();
         let replies =
             masters.iter().map(|master| self.request_at(master, AdminRequest::Init { succeeds }, STATUS_TIMEOUT));
-        replies.min_by_key(|reply| !matches!(reply, Ok(AdminReply::Done))).unwrap_or(Err(AdminError::Unreachable))
+        replies
+            .min_by_key(|reply| (reply.is_err(), !matches!(reply, Ok(AdminReply::Done))))
+            .unwrap_or(Err(AdminError::Unreachable))
     }
 
     /// The masters that have answered, by the addresses that they advertise.

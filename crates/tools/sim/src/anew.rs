@@ -83,7 +83,9 @@ impl World {
             self.start(host);
         }
         // A fault may have emptied those too.
-        self.clusters.is_first_given_up |= self.running_masters_are_empty();
+        if self.running_masters_are_empty() {
+            self.start_new_cluster(host);
+        }
     }
 
     /// This master has told a disk to take its fence.

@@ -196,13 +196,12 @@ impl Consensus {
         let me = &self.config.me;
         let was_voter = self.log().membership_at(self.committed()).is_some_and(|(_, old)| old.is_voter(me));
         let may_lead = !self.is_superseded() || self.election.forced.is_some();
-        let lacks_an_order = self.needs_an_order() && self.ordered_cluster().is_none();
         let waited = self.election.in_the_way_since.map(|since| self.clock - since);
         let is_in_the_way = self.members.is_member(me) && waited >= Some(LEARNER_WAITS * self.config.timings.election);
         (self.members.is_voter(me) || was_voter || is_in_the_way)
             && !self.snapshots.is_loading()
             && may_lead
-            && !lacks_an_order
+            && !self.lacks_an_order()
     }
 
     pub(super) fn run_election(&mut self) {
@@ -220,7 +219,7 @@ impl Consensus {
             self.election.poll =
                 self.may_stand().then_some(Poll { granted, highest_term: 0, ask_again: self.clock, stand_at: None });
         }
-        let Some(mut poll) = self.election.poll.take() else { return };
+        let Some(mut poll) = self.election.poll.take().filter(|_| !self.lacks_an_order()) else { return };
         let won = self.settles_for_majority(&poll.granted) || self.is_every_voter(&poll.granted);
         if won && poll.stand_at.is_none() {
             let pause = self.pause_before_standing();

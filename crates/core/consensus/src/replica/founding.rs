@@ -2,7 +2,8 @@
 //!
 //! Empty folders look the same at a first start and at a boot without the volumes. A second cluster of the same name would
 //! take the first one's clients, and confirm changes that are undone when the volumes return. So masters that have a name
-//! make a cluster only on an operator's order. Those with no name need none, since their cluster's name is new.
+//! make a cluster only on an operator's order. Those with no name need one only beside a used disk, since their cluster's
+//! name is new, and no running process follows it.
 //!
 //! The order is held in memory, and lapses soon, so that it can't take effect after its command has given up.
 
@@ -64,17 +65,27 @@ impl Consensus {
         Ok(())
     }
 
-    /// What to tell an operator, if nothing can happen here without [`Self::init`].
+    /// Whether some node within reach has a disk of an earlier cluster.
+    pub fn set_has_used_disks(&mut self, has_any: bool) {
+        self.has_used_disks = has_any;
+    }
+
+    /// What to tell an operator, if not even a recovery can take the place of [`Self::init`].
     pub fn why_no_cluster(&self) -> Option<&'static str> {
-        (self.needs_an_order() && !self.config.join).then_some(
-            "the masters within reach have empty folders. If they had a cluster, start them on its volumes, or restore a \
-             backup. To make a new cluster, run `kvkeep init`",
+        (self.config.name.is_some() && self.needs_an_order()).then_some(
+            "the masters within reach have empty or damaged folders. If they had a cluster, start them on its volumes, or \
+             restore a backup. To make a new cluster, empty any damaged folder and run `kvkeep init`",
         )
     }
 
-    /// Whether this master, if it won an election, would make a cluster under a given name.
-    pub(super) fn needs_an_order(&self) -> bool {
-        self.config.name.is_some() && !self.finds_history() && !probe::broken(Guard::FoundingNeedsOrder)
+    /// Whether this master, if it won an election, would make a cluster that could pass for an earlier one.
+    pub fn needs_an_order(&self) -> bool {
+        let may_be_second = self.config.name.is_some() || self.has_used_disks && !self.has_order();
+        may_be_second && !self.config.join && !self.finds_history() && !probe::broken(Guard::FoundingNeedsOrder)
+    }
+
+    pub(super) fn lacks_an_order(&self) -> bool {
+        self.needs_an_order() && self.ordered_cluster().is_none()
     }
 
     /// Whether this master, or one within reach, has a log or knows its cluster.

@@ -89,6 +89,7 @@ pub struct Consensus {
     last_ticket: u64,
     election: Election,
     founding: Option<Founding>,
+    has_used_disks: bool,
     lead: Option<Leading>,
     durable: Durable,
     snapshots: Snapshots,
@@ -177,6 +178,7 @@ impl Consensus {
             last_ticket: 0,
             election: Election::default(),
             founding: None,
+            has_used_disks: false,
             lead: None,
             durable: Durable::new(hard),
             snapshots: Snapshots::default(),
@@ -191,7 +193,10 @@ impl Consensus {
             // A sole voter asks no one, so give a primary that knows better the time to speak.
             this.postpone_election();
         }
-        if this.members.voters.len() == 1 {
+        if this.log().membership().is_none() {
+            // A node shows its disk a heartbeat after it has connected.
+            this.poll_no_sooner_than(2 * this.config.dialled_within);
+        } else if this.members.voters.len() == 1 {
             this.poll_no_sooner_than(this.config.dialled_within);
         }
         this
