@@ -7,16 +7,17 @@ A running client got them too, as soon as the new master restarted.
 
 **Cause.** A new process chose as soon as most of its addresses agreed, before the last could show a rival. A running one took a cluster at few of its addresses for a guess, and left it for the majority.
 
-**Fix.** In `core/protocol/src/binding.rs`, a new process hears every address or waits a second. A running one moves only to an id that succeeds its own. No process joins a cluster whose successor it has met,
+**Fix.** In `core/protocol/src/binding.rs`, a new process gives every address time to answer. A running one moves only to an id that succeeds its own. No process joins a cluster whose successor it has met,
 even if its disk belongs there. An interrupted `recover` can leave a successor that never led, so a process may still go from that one to the next.
 
 **Tests.** `a_process_never_goes_back_to_a_cluster_that_was_replaced`, `a_new_process_hears_the_slowest_address_and_then_never_joins_the_cluster_that_was_replaced`, and on real processes
 `a_running_client_moves_to_a_successor_and_never_back`.
 
 `two_clusters_that_share_a_name_are_both_refused` had once failed on this very race, and was then rewritten to allow hits until the rival answered. That was weaker.
-It now allows none in the second for which a process waits.
+It now allows none while a process waits.
 
-**Cost.** Beside a frozen master, or an address that drops packets, each new client, node and command starts a second later. So a command with a timeout of a second or less fails there, as a tester showed (B1760). A wait that shrank with the timeout would give such clients the removed values again. Workers must be restarted to follow a cluster that was made without `--succeeds`,
+**Cost.** Beside a frozen master, or an address that drops packets, each new client, node and command starts [about 0.2 s later](b1760-a-frozen-standby-failed-short-commands.md). Workers must be restarted to follow a cluster that was made without `--succeeds`,
 or to return to one that was replaced.
 
-**Left.** A new process that can't reach the new cluster sees just what it would if there had been no recovery, and joins the old one.
+**Left.** A new process that can't reach the new cluster sees just what it would if there had been no recovery, and joins the old one. So does one that
+the new cluster answers late, until that answer comes.

@@ -192,7 +192,7 @@ fn beside_running_nodes_an_empty_witness_and_a_new_lender_confirm_nothing_with_o
         })?;
 
         cluster.masters.iter_mut().for_each(Process::freeze);
-        for process in cluster.masters.iter_mut().chain(&mut cluster.witness) {
+        for process in cluster.masters.iter_mut().chain(&mut cluster.witnesses) {
             process.kill();
             unmount(process)?;
         }
@@ -210,7 +210,7 @@ fn beside_running_nodes_an_empty_witness_and_a_new_lender_confirm_nothing_with_o
         confirms_nothing(&client, &objects)?;
         run(&cluster, "purge default --timeout=4s").fails(4, "there is no primary");
 
-        cluster.masters.iter_mut().chain(&mut cluster.witness).for_each(Process::kill);
+        cluster.masters.iter_mut().chain(&mut cluster.witnesses).for_each(Process::kill);
         if restores {
             for master in &cluster.masters {
                 master.wipe()?;
@@ -219,7 +219,7 @@ fn beside_running_nodes_an_empty_witness_and_a_new_lender_confirm_nothing_with_o
             cluster.start_all()?;
             run(&cluster, "recover --accept-loss --timeout=30s").succeeds();
         } else {
-            cluster.masters.iter().chain(&cluster.witness).try_for_each(mount)?;
+            cluster.masters.iter().chain(&cluster.witnesses).try_for_each(mount)?;
             cluster.start_all()?;
         }
         cluster.wait_ready()?;

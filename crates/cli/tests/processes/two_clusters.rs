@@ -223,11 +223,11 @@ fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
         ..ours.client_config(TENANT)
     };
     is_disputed(&objects, mixed(1))?;
-    // Ours has most of the list. Only a master that takes a whole second to answer is not waited for.
+    // Ours has most of the list. Only a master that answers over 0.2 s after the others is not waited for.
     let (began, client) = (Instant::now(), Client::new(mixed(2))?);
     eventually("the dispute", || {
         let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
-        let excused = if began.elapsed() < Duration::from_secs(1) { 0 } else { count(&answers, Status::Hit) };
+        let excused = if began.elapsed() < Duration::from_millis(200) { 0 } else { count(&answers, Status::Hit) };
         assert_eq!(count(&answers, Status::Unavailable) + excused, objects.len());
         Ok(answers.iter().all(|answer| answer.cause == Some(Cause::Disputed)))
     })?;

@@ -208,6 +208,12 @@ impl Binding {
         self.has_rival = only_own.is_none() && answering.iter().filter(|&&other| other != ours).any(is_rival);
     }
 
+    /// Whether most seeds agree on a cluster that this process will join, unless an awaited address shows a rival.
+    pub fn awaits_only_rivals(&self, own: &BTreeSet<ClusterId>) -> bool {
+        self.chosen.is_none()
+            && self.at_most_of(self.seeds.keys()).is_some_and(|most| own.is_empty() || own.contains(&most))
+    }
+
     pub fn dispute(&self) -> Option<Dispute> {
         let describe = |(address, word): (&Address, &Word)| match word {
             Word::Names(cluster) => Some(format!("{address} is of cluster {cluster}")),

@@ -33,6 +33,9 @@ const MAX_BACKOFF_WHILE_LED: Duration = Duration::from_secs(1);
 const REJECTED_BACKOFF: Duration = Duration::from_secs(1);
 /// About as long as a dial of a host that is down takes to fail.
 const LATE_AFTER: Duration = Duration::from_secs(1);
+/// Once most addresses agree, the rest get three times as long as those took, and at least this. Every new process pays it
+/// beside a frozen master, so it must fit in a short timeout.
+const LEAST_WAIT_FOR_RIVALS: Duration = Duration::from_millis(200);
 /// Longer than an election takes, or a standby to say that it hears no primary. So a failover brings no storm of tunnels.
 const TUNNEL_AFTER: Duration = Duration::from_millis(1500);
 /// How often the direct way is tried while a tunnel is in use.
@@ -53,6 +56,7 @@ pub(super) struct Dialler {
     state: RefCell<State>,
     /// The primary is lost or the cluster is another, so no dial should wait.
     hurry: Notify,
+    started: Instant,
 }
 
 #[derive(Default)]
@@ -67,6 +71,7 @@ struct State {
     rejections: BTreeMap<Address, Rejection>,
     open: BTreeMap<ConnectionId, Open>,
     last_connection: u64,
+    has_awaited_rivals: bool,
     /// When the link to a primary was last lost, or a dial first failed without one.
     unled_since: Option<Instant>,
 }
@@ -130,8 +135,15 @@ impl Dialler {
     /// Call it inside a `LocalSet`.
     pub fn start(endpoint: Endpoint, links: LinkSender, binding: Binding, own: Own, sink: Sink) -> Rc<Self> {
         let state = RefCell::new(State { binding, ..State::default() });
-        let dialler =
-            Rc::new(Self { endpoint, links, own: own.into(), sink: sink.into(), state, hurry: Notify::new() });
+        let dialler = Rc::new(Self {
+            endpoint,
+            links,
+            own: own.into(),
+            sink: sink.into(),
+            state,
+            hurry: Notify::new(),
+            started: Instant::now(),
+        });
         dialler.review();
         dialler
     }
@@ -172,6 +184,15 @@ impl Dialler {
             }
         }
         std::future::pending().await
+    }
+
+    async fn await_rivals(self: Rc<Self>) {
+        sleep(LEAST_WAIT_FOR_RIVALS.max(3 * self.started.elapsed())).await;
+        let state = self.state.borrow();
+        let is_awaited = |address: &&Address| state.cluster.is_none() && state.binding.word(address) == Word::Awaited;
+        let late = Vec::from_iter(state.dials.keys().filter(is_awaited).cloned());
+        drop(state);
+        late.iter().for_each(|address| self.heard(address, Word::Late));
     }
 
     async fn resolve(self: Rc<Self>, host: Address) {
@@ -334,7 +355,10 @@ impl Dialler {
         self.close_other_clusters_links();
         self.report_dispute();
         self.pass_on_held();
-        let State { binding, dials, resolving, rejections, .. } = &mut *self.state.borrow_mut();
+        let State { binding, dials, resolving, rejections, has_awaited_rivals, .. } = &mut *self.state.borrow_mut();
+        if binding.awaits_only_rivals(&own) && !mem::replace(has_awaited_rivals, true) {
+            spawn_local(self.clone().await_rivals());
+        }
         for host in binding.to_resolve().into_iter().filter(|&host| resolving.insert(host.clone())) {
             spawn_local(self.clone().resolve(host.clone()));
         }

@@ -374,3 +374,23 @@ async fn a_purge_that_is_refused_after_a_lost_answer_is_unconfirmed() {
     }
     assert!(matches!(purge.await.unwrap(), Err(AdminError::Unconfirmed(_))));
 }
+
+#[tokio::test]
+async fn a_frozen_master_does_not_cost_every_new_process_the_second_that_a_dial_gets() {
+    let [a, b, frozen] = [(); 3].map(|()| Master::new(&Security::default()));
+    let seeds = [&a, &b, &frozen].map(|master| master.address.clone());
+    // A busy machine may spoil some tries. Waiting out the dial would spoil all.
+    for _ in 0..30 {
+        let (began, (sender, mut events)) = (std::time::Instant::now(), unbounded_channel());
+        let _links = MasterLinks::start(plain(Role::Node), &seeds, move |_, event| drop(sender.send(event))).unwrap();
+        let links = [(&a, a.accept().await.unwrap()), (&b, b.accept().await.unwrap())];
+        links.iter().for_each(|(master, link)| master.announce(link, 1, &[&a, &b, &frozen]));
+        while !matches!(events.recv().await.unwrap(), LinkEvent::Message(..)) {}
+        let waited_ms = began.elapsed().as_millis();
+        assert!(waited_ms >= 200, "it gave a rival no time");
+        if waited_ms < 1000 {
+            return;
+        }
+    }
+    panic!("each waited for the dial");
+}
