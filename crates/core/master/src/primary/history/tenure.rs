@@ -66,6 +66,10 @@ impl Tenure {
 
     pub fn review(&mut self, now: Time, members: Attendance, seating: &Seating) {
         self.is_sole_master = members.answered.is_none();
+        if self.is_sole_master {
+            // No master that is added later can have been recovered any sooner.
+            self.until = now + TERM;
+        }
         if let Some((_, asked)) = self.asked_members.take_if(|(clock, _)| members.answered > Some(*clock)) {
             self.until = self.until.max(asked + TERM);
         }
