@@ -15,3 +15,4 @@ Fixed in part.
 **Cost.** A first start by hand takes 0.6 s longer, and waits if some node has an earlier cluster's disk.
 
 **Left.** If no node with a used disk is up in that time, the masters see just what they would at a first start, which needs no command without a name.
+`tests/known_bugs/operator/nameless_masters_boot_without_volumes.py` shows that.
