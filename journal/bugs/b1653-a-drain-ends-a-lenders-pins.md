@@ -4,7 +4,7 @@
 
 **How it showed.** A drain moved 140 pins to a smaller lender's empty disk, and 21 ended. The nodes had room for those pins.
 
-**Cause.** Copies between disks took any free room, with no look at the limits on pins. They could fill one node's disk with keeps in the same way (B1604).
+**Cause.** Copies between disks took any free room, with no look at the limits on pins. They could fill one node's disk with keeps in the same way (B1604), or a lender's (B1658).
 
 **Fix.** A pinned copy goes only where those limits have room, unless no disk could then take it.
 

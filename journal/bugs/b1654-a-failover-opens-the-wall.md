@@ -1,4 +1,4 @@
-# B1654: each failover let a busy tenant evict an idle one
+# B1654 and B1680: each failover let a busy tenant evict an idle one
 
 **Found by** an independent test that recorded clients' requests (model-run).
 

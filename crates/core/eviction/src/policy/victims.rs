@@ -32,6 +32,8 @@ const ATTEMPTS: usize = 8;
 const MAX_SKIPPED: usize = 16_384;
 /// The longest chain that is sure to go tail first, which bounds the work of one choice.
 pub(super) const MAX_CHAIN: usize = 16_384;
+/// Each step along a chain looks through the queues, so a search of more than these takes them one after another.
+const MAX_QUEUES_IN_ORDER: usize = 1024;
 
 /// How much a block deserves its space: its level in the model, and within a level, how recently it was used.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,8 +89,9 @@ impl<IsGrowing: Fn(End) -> bool> Iterator for Victims<'_, IsGrowing> {
             let last = |at: usize| Some((at, *table.list(*self.queues.get(at)?, List::Expendable).last()?));
             if let Some((at, slot)) = last(self.current).or_else(|| (0..self.queues.len()).find_map(last)) {
                 self.current = at;
+                let slot = self.last_of_its_chain(slot);
                 // A last block may have been stored ahead of the rest of its save.
-                let may_be_early = table.get(slot).history().last && !(self.is_growing)(End::Joint(slot));
+                let may_be_early = self.policy.table.get(slot).history().last && !(self.is_growing)(End::Joint(slot));
                 if may_be_early && self.skip_if_growing(slot, &[]) {
                     continue;
                 }
@@ -118,6 +121,20 @@ impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
     /// No more than a victim's footprint, and at least three quarters of it.
     pub fn least_bytes(&self, victim: Slot) -> u64 {
         self.policy.table.get(victim).size().bytes() / 8 * 7
+    }
+
+    /// A chain's expendable blocks lie in several queues. It may be cut only in part, so the last of them all must go first.
+    fn last_of_its_chain(&mut self, mut slot: Slot) -> Slot {
+        let table = &self.policy.table;
+        for _ in (0..MAX_CHAIN).take_while(|_| (2..=MAX_QUEUES_IN_ORDER).contains(&self.queues.len())) {
+            let Some(child) = table.get(slot).child().filter(|&it| table.get(it).state() == State::Expendable) else {
+                break;
+            };
+            let queue = table.queue_of(child, table.get(child));
+            let Some(at) = self.queues.iter().position(|&it| it == queue) else { break };
+            (slot, self.current) = (child, at);
+        }
+        slot
     }
 
     fn skip_if_growing(&mut self, slot: Slot, descendants: &[Descendant]) -> bool {

@@ -123,3 +123,32 @@ fn long_saves_that_do_not_fit_together_store_nothing_behind_a_gap() {
         assert!(loads[0] + loads[1] >= 360, "{loads:?}");
     }
 }
+
+/// B1726.
+#[test]
+fn a_quota_evicts_a_prompt_from_its_tail_though_it_lies_on_several_disks() {
+    let mut stage = with_quota(1000 << 20);
+    (1..4u128).for_each(|disk| stage.add_disk(disk.into(), 1 << 30, 1 << 18));
+    let prompt = stage.prompt(0..300, 1, 2 << 20);
+    stage.offer(&prompt);
+    for key in 1000..1400 {
+        let put = stage.wanted(key, 2 << 20);
+        stage.save(CLIENT, &put);
+        stage.find(key);
+    }
+    let loads = (0..300).take_while(|&key| !stage.homes(key).is_empty()).count();
+    assert_eq!(loads, stage.hits(0..300));
+    assert!((1..300).contains(&loads), "{loads}");
+}
+
+/// B1659.
+#[test]
+fn a_prompt_that_repeats_a_key_counts_each_run_once() {
+    let mut stage = with_quota(400 * 4096);
+    let mut prompt = stage.prompt(0..101, 10, SMALL);
+    prompt.objects[10].identity.key = 0.into();
+    (0..2).for_each(|_| (_, _) = (stage.offer(&prompt), stage.pass_ms(100)));
+    let mut turn = stage.prompt(101..111, 10, SMALL);
+    turn.objects[0].link.iter_mut().for_each(|link| link.parent = Some(0.into()));
+    assert!(is_saved(&mut stage, &turn));
+}

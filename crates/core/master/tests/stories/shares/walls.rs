@@ -341,6 +341,10 @@ fn a_lent_disk_that_has_left_costs_no_tenant_its_share_of_the_nodes() {
 /// B1656.
 #[test]
 fn a_tenant_alone_on_old_nodes_loses_nothing_while_another_is_over_its_share() {
+    (1..=5).for_each(save_beside_old_nodes);
+}
+
+fn save_beside_old_nodes(blocks: u64) {
     let (mut stage, third) = (one_disk(250, 1 << 16, |_| {}), ConnectionId(6));
     stage.master.connected(third, Principal::Tenant(TenantId::of("third")));
     stage.add_disk(1.into(), 250 * 4096, 1 << 16);
@@ -352,10 +356,10 @@ fn a_tenant_alone_on_old_nodes_loses_nothing_while_another_is_over_its_share() {
     (6..8u128).for_each(|disk| _ = stage.admin(AdminRequest::Drain { namespace: disk.into(), on: true }));
     for (client, key) in [BUSY, third].into_iter().flat_map(|client| (0..1000).map(move |key| (client, key))) {
         stage.pass_ms(10);
-        put_as(&mut stage, client, key, 1);
+        put_as(&mut stage, client, key, if client == third { blocks } else { 1 });
     }
-    assert_eq!(stage.hits(0..480), 480);
-    assert!(hits_as(&mut stage, third, 0..1000) >= 150);
+    assert_eq!(stage.hits(0..480), 480, "with puts of {blocks} blocks");
+    assert!(hits_as(&mut stage, third, 0..1000) as u64 * blocks >= 150);
 }
 
 /// B1673.

@@ -193,7 +193,7 @@ pub(in crate::primary) struct OverShare {
     pub has_writer: bool,
     /// Whether the writer is so far over that it must cut its own saves under way, as it would at its quota.
     pub is_writer_at_its_wall: bool,
-    /// Whether the tenants that are over their shares of all the nodes have nothing on this disk, and much on others. Those are tried first.
+    /// Whether the tenants that are over their shares of all the nodes have too little on this disk, and much on others. Those are tried first.
     pub is_elsewhere: bool,
 }
 
@@ -262,7 +262,9 @@ impl Evictions {
             // The few objects of a small tenant are not worth a search.
             let is_large = |&it: &_| 2 * self.shares.on_nodes(catalog, it).bytes > catalog.namespace(disk).usage.bytes;
             is_elsewhere = here.first().map(|it| it.1).is_none_or(|first| Some(first) != writer)
-                && over.iter().all(|&it| catalog.held_by_on(it, disk) == Amount::NONE)
+                && over.iter().all(|&it| {
+                    short.plus(self.freeing(Scope::Namespace(disk))).less(catalog.held_by_on(it, disk)) != Amount::NONE
+                })
                 && over.iter().any(is_large);
             let at = over.partition_point(|&it| matches!(self.past_share(catalog, it, limit), Some(Excess::Over(_))));
             over.splice(at..at, here.into_iter().take(MAX_SUSPECTS).map(|(_, tenant)| tenant));

@@ -3,7 +3,7 @@
 use std::iter;
 
 use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Record, Slot};
-use kvkeep_protocol::KeyDigest;
+use kvkeep_protocol::{KeyDigest, ObjectId};
 
 use super::{Granting, capacity::Size};
 use crate::{context::Context, primary::room::reservations::Reservation};
@@ -43,6 +43,13 @@ impl<'a> Ancestor<'a> {
         match self.object {
             Object::Reserved(held) => held.save.keys().len() as u64,
             Object::Stored(record) => record.blocks(),
+        }
+    }
+
+    pub fn id(&self) -> ObjectId {
+        match self.object {
+            Object::Reserved(held) => held.save.identity.object,
+            Object::Stored(record) => record.object,
         }
     }
 

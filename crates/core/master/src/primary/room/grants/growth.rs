@@ -61,6 +61,9 @@ impl Growth {
             |it: &Ancestor| it.is_pinned() && cx.catalog.namespace(it.disk).mounted.owner.is_none();
         let (depth, mut found_blocks, mut found, mut pinned) =
             (request.depth(head).into(), 0, Size::default(), Size::default());
+        // A key that is repeated closes a ring.
+        let mut seen = BTreeSet::new();
+        let earlier = earlier.take_while(|it| seen.insert(it.id()));
         for ancestor in earlier.take(MAX_WALKED.saturating_sub(sizing.walked.get()).max(1).min(depth as usize)) {
             (found_blocks, found) = (found_blocks + ancestor.blocks(), found.plus(ancestor.size()));
             pinned = pinned.plus(if is_pinned_on_a_node(&ancestor) { ancestor.size() } else { Size::default() });
