@@ -12,4 +12,4 @@
 
 **Cost.** Such a block leaves its stripe, and its rack if no disk there has those tenants' objects.
 
-**What failed.** At first it asked that they have nothing there. One object in the disk's headroom defeated that, and 2 of 500 were still lost.
+**What failed.** At first it asked that they have nothing there. One object in the disk's headroom defeated that, and 2 of 500 were still lost (B1745).

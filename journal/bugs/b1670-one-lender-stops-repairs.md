@@ -6,8 +6,10 @@
 
 **Cause.** Each order to fetch from the lender held one of the 32 places for two seconds, and every audit queued those keys again.
 
-**Fix.** After a slow failure, a source gets only a trial now and then, in four places of their own. So do its tenant's other lent disks, until one fetch from each has worked. `copies_stuck` names the disk.
+**Fix.** Copies from a lent disk are trials, with four places of their own, until one has worked. After a slow failure, any source gets only a trial now and then. `copies_stuck` names the disk.
 
 **Test.** `a_lender_that_nodes_cannot_dial_holds_up_no_other_repair_and_is_named`.
 
 **Cost.** After one slow failure, a healthy source's other copies wait for a trial and the next audit.
+
+**What failed.** At first a disk was trusted until it had failed. Its first 32 orders then held every place for two seconds, and the script still lost 39 objects.

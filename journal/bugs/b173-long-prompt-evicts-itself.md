@@ -18,6 +18,6 @@ retry a declined block that later ones have passed, so saves waited until their 
 
 ## Saves that fit one by one, and not together
 
-One took the other's last blocks as a last resort, and that save went on behind the gap. On real processes, all 700 blocks of a prompt were `SAVED`, 217 were stored, and none could be loaded.
+One took the other's last blocks as a last resort, and that save went on behind the gap. In a story, 87 blocks of a prompt were stored and 6 could be loaded. A script on real processes met only [B1726](b1726-a-quota-cuts-a-prompt-in-the-middle.md).
 A block whose parent has been evicted while it waited is now declined, with the rest of its chain. That happens once, so a client that must fill a gap behind its later blocks is not kept waiting.
 The test is `long_saves_that_do_not_fit_together_store_nothing_behind_a_gap`. Three stories required that no block of such saves be declined. They now allow that only behind a block which misses.

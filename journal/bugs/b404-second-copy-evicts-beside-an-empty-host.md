@@ -11,7 +11,7 @@ Audits find those copies. The moves take only free room, and have four places of
 
 **Test.** `puts_of_several_copies_evict_nothing_after_one_empty_host_has_joined`, and the rest of `stories/copies/evening.rs`.
 
-**Cost.** One copy across the network for each that moves, and an audit at most every five seconds while the room is uneven and crowded disks change.
+**Cost.** One copy across the network for each that moves, and an audit at most every five seconds while copies go on moving.
 
 **What is left.** Puts can outrun the moves. Objects with one copy are not moved, since they lie with their prefix.
 Once the roomy host has a copy of every object, [no placement](../room.md#room-on-too-few-hosts-b404) can use its room.

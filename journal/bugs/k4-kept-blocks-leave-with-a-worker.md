@@ -7,7 +7,7 @@
 **Cause.** Only a save with `keep` was sent to the nodes. Blocks that were stored already were kept where they lay.
 
 **Fix.** A keep moves such blocks to the nodes, from the head on, as far as the nodes' limits allow. Its client is told to ask again until they are there, so a new primary takes that up too.
-If a move fails, or none makes progress for a second, the block is confirmed where it lies.
+If a move keeps failing, or none makes progress for three seconds, the block is confirmed where it lies.
 
 **Test.** `blocks_that_lay_on_a_lent_disk_are_on_a_node_when_their_keep_is_confirmed`, and the rest of `stories/keeps/copies.rs`.
 

@@ -214,7 +214,7 @@ impl Copies {
     }
 
     pub fn take_census(&mut self, cx: &Context, namespaces: &Namespaces) {
-        self.sources.take_census(cx.catalog);
+        self.sources.take_census(cx.now, cx.catalog);
         self.audit_due |= self.evening.take_census(cx, namespaces);
         // It stood for any others, which an audit will find.
         if self.lacks_rack.is_some() && self.lack_of_racks(cx.catalog, namespaces).is_none() {
@@ -330,7 +330,10 @@ impl Copies {
             if self.under_way() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
                 break;
             }
-            let Some(name) = self.gate.next_paid(cx).or_else(|| self.unchecked.pop_front()) else { break };
+            let tried = self.has_place_for_trial().then(|| self.sources.waiting.pop_first()).flatten();
+            let Some(name) = tried.or_else(|| self.gate.next_paid(cx)).or_else(|| self.unchecked.pop_front()) else {
+                break;
+            };
             // It is checked when its copy ends, which from now on holds for a spare too.
             if self.is_being_copied(name) {
                 self.spares.remove(&name);
@@ -340,7 +343,7 @@ impl Copies {
             if settled.is_ok() && self.heads.wants(name) && !self.is_being_copied(name) {
                 settled = self.copy_head(cx, parts, name);
             }
-            if !matches!(settled, Err(NotAdmitted::RoomIsComing)) {
+            if !matches!(settled, Err(NotAdmitted::RoomIsComing | NotAdmitted::AwaitsTrial)) {
                 self.heads.forget(name);
                 if !self.is_being_copied(name) {
                     self.kept.was_not_repaired(cx.now, name);
@@ -348,6 +351,10 @@ impl Copies {
             }
             match settled {
                 Ok(()) => {}
+                Err(NotAdmitted::AwaitsTrial) if self.sources.waiting.len() < MAX_UNCHECKED => {
+                    _ = self.sources.waiting.insert(name)
+                }
+                Err(NotAdmitted::AwaitsTrial) => self.audit_due = true,
                 Err(NotAdmitted::Displaced) => self.gate.displaced.insert(name),
                 Err(NotAdmitted::DisksAreAway)
                     if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP =>
@@ -422,7 +429,11 @@ impl Copies {
             found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
             return Ok(());
         }
-        found.drop_surplus(cx, parts, name, record.copies_asked());
+        // Spares go by themselves, once nobody reads them.
+        let others = catalog.copies(name).filter(|&slot| !parts.evictions.is_spare(name, catalog.namespace_of(slot)));
+        if others.count() != record.copies_asked() || !catalog.copies(name).all(|slot| catalog.is_in_service(slot)) {
+            found.drop_surplus(cx, parts, name, record.copies_asked());
+        }
         let must_move = found.drains_second_rack(cx, parts, name);
         if must_move && !parts.has_another_rack(cx, name, &found) {
             return Err(NotAdmitted::DisksAreAway);
@@ -448,6 +459,9 @@ impl Copies {
             return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
         }
         let is_trial = self.is_trial(cx, &found)?;
+        if is_trial && !self.has_place_for_trial() {
+            return Err(NotAdmitted::AwaitsTrial);
+        }
         let room = match self.gate.admit(cx, parts, name, &found) {
             Err(NotAdmitted::TooLarge)
                 if !record.is_pinned() && fits_no_staying_disk(catalog, name, record.footprint()) =>
@@ -473,7 +487,7 @@ impl Copies {
         }
         let can_be_copied = cx.catalog.live_holder(name).is_some_and(|record| record.copies_asked() == 1)
             && !found.sources.is_empty()
-            && self.is_trial(cx, &found).is_ok()
+            && !self.are_failing(&found)
             && !awaits_witnesses(cx.catalog, name);
         if can_be_copied && parts.has_another_rack(cx, name, &found) {
             match self.gate.admit(cx, parts, name, &found) {
@@ -529,8 +543,8 @@ impl Copies {
         let (tenant, blocks, bytes) = (name.tenant, cx.catalog.blocks_of(record), record.footprint());
         let (hold, grant) = allocate(parts.namespaces, cx.catalog, room.home, name, &blocks, bytes);
         let disks = Few::from_iter(sources.iter().map(|it| it.namespace));
-        if disks.iter().all(|&disk| self.sources.is_doubted(cx.catalog, disk)) {
-            disks.iter().for_each(|&disk| self.sources.doubt(cx.now, cx.catalog, disk));
+        if disks.iter().all(|&disk| self.sources.is_failing(disk)) {
+            disks.iter().for_each(|&disk| self.sources.doubt(cx.now, disk));
         }
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
@@ -563,12 +577,11 @@ impl Copies {
         }
         if outcome != CopyOutcome::Durable {
             let slow = if cx.now - ordered.began >= SLOW_FAILURE { &ordered.sources[..] } else { &[] };
-            slow.iter().for_each(|&disk| self.sources.doubt(cx.now, cx.catalog, disk));
-            self.not_made(
-                cx.now,
-                name,
-                ordered.sources.first().copied().filter(|&it| self.sources.is_doubted(cx.catalog, it)),
-            );
+            // Silence explains a failure, and is noticed anyway.
+            let is_heard =
+                |disk: &&_| cx.catalog.namespace_number(**disk).is_some_and(|it| !parts.namespaces[it].silent);
+            slow.iter().filter(is_heard).for_each(|&disk| self.sources.doubt(cx.now, disk));
+            self.not_made(cx.now, name, ordered.sources.first().copied().filter(|&it| self.sources.is_failing(it)));
             return ordered.cancel(parts);
         }
         // The node fetched from the first that answered, which may be any that is not doubted.
@@ -616,7 +629,9 @@ impl Copies {
         probe::reached("master: made a further copy");
         cx.out.totals.copied += 1;
         let was_move = self.moved_keys.remove(&name) || self.is_relocating(name);
-        self.errands.remove(&name);
+        if self.errands.remove(&name) == Some(Errand::Evening) {
+            self.evening.moved();
+        }
         self.kept.made(cx.now, name);
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
@@ -631,10 +646,11 @@ impl Copies {
     /// Says whether the copy was to [take another's place](Self::is_relocating).
     fn end_in_vain(&mut self, now: Time, name: Name) -> bool {
         let was_relocating = self.is_relocating(name);
-        if self.errands.remove(&name) == Some(Errand::Evening) {
-            self.evening.rest(now);
+        match self.errands.remove(&name) {
+            Some(Errand::Evening) => self.evening.rest(now),
+            Some(Errand::ToNode) => self.kept.move_again(now, name),
+            Some(Errand::Trial) | None => self.kept.was_not_repaired(now, name),
         }
-        self.kept.failed(now, name);
         was_relocating
     }
 

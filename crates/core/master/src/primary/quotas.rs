@@ -61,7 +61,12 @@ impl Quotas {
         tenant.quota.map_or(0, |quota| quota.min(self.lent_by(tenant.id))) as f64
     }
 
+    /// The same as [`Self::on_nodes`], if only so many of its lent bytes are of use.
+    pub fn on_nodes_beside(&self, tenant: &Tenant, lent_bytes: u64) -> Option<f64> {
+        Some(self.usable(tenant)? as f64 - self.lent_part * self.lendable(tenant).min(lent_bytes as f64))
+    }
+
     pub fn on_nodes(&self, tenant: &Tenant) -> Option<f64> {
-        Some(self.usable(tenant)? as f64 - self.lent_part * self.lendable(tenant))
+        self.on_nodes_beside(tenant, u64::MAX)
     }
 }

@@ -13,7 +13,7 @@ use crate::context::Context;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Errand {
-    /// A repair or drain from [sources](super::sources) that have failed.
+    /// A repair or drain from [sources](super::sources) that may fail.
     Trial,
     /// A [kept](super::kept) object leaves a lent disk.
     ToNode,
@@ -31,19 +31,21 @@ impl Copies {
         self.errands.get(&name).is_some_and(|&it| it != Errand::Trial)
     }
 
+    pub(super) fn are_failing(&self, found: &Found) -> bool {
+        found.sources.iter().all(|it| self.sources.is_failing(it.namespace))
+    }
+
     /// Whether a copy from these sources would be a trial. It is an error if that is not due.
     pub(super) fn is_trial(&self, cx: &Context, found: &Found) -> Result<bool, NotAdmitted> {
         let mut disks = found.sources.iter().map(|it| it.namespace);
-        if !disks.clone().all(|disk| self.sources.is_doubted(cx.catalog, disk)) {
-            return Ok(false);
+        if !disks.clone().any(|it| self.sources.is_due(cx.now, it)) {
+            return Err(NotAdmitted::Stuck(cannot_fetch(disks.next())));
         }
-        let is_due =
-            self.count_errands(Errand::Trial) < CONCURRENT_TRIALS && disks.any(|it| self.sources.is_due(cx.now, it));
-        if is_due {
-            Ok(true)
-        } else {
-            Err(NotAdmitted::Stuck(cannot_fetch(found.sources.first().map(|it| it.namespace))))
-        }
+        Ok(disks.all(|disk| self.sources.is_doubted(cx.catalog, disk)))
+    }
+
+    pub(super) fn has_place_for_trial(&self) -> bool {
+        self.count_errands(Errand::Trial) < CONCURRENT_TRIALS
     }
 
     /// Starts a copy on a node that will replace this readable one, unless the object can't be copied now.
@@ -63,7 +65,7 @@ impl Copies {
         if is_leaving
             || awaits_witnesses(catalog, name)
             || catalog.doubts().is_lost_for(name.tenant)
-            || self.is_trial(cx, &found).is_err()
+            || self.are_failing(&found)
         {
             return Ok(());
         }

@@ -10,7 +10,7 @@ use std::{
 
 use kvkeep_catalog::{Catalog, Mounted, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::Time;
+use kvkeep_protocol::{NamespaceId, Time};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -32,8 +32,8 @@ pub(super) struct Evening {
     /// The most that any object which was checked had asked for.
     most_copies: usize,
     candidates: BTreeSet<Name>,
-    /// What the crowded disks held when an audit was last asked for.
-    crowded_bytes: u64,
+    /// The crowded disks, and the roomy ones, that an audit has been asked for since a copy last moved.
+    searched: [BTreeSet<NamespaceId>; 2],
     next_audit: Time,
     rests_until: Time,
 }
@@ -57,9 +57,9 @@ impl Evening {
         };
         let nodes = || catalog.namespaces().filter(|(_, it)| counts(&it.mounted));
         let crowded = nodes().filter(|&(number, it)| it.usage.replicated > 0 && is_crowded(catalog, number));
-        let crowded_bytes = crowded.map(|(_, it)| it.usage.bytes).sum();
+        let crowded = BTreeSet::from_iter(crowded.map(|(_, it)| it.mounted.id));
         self.roomy.clear();
-        if crowded_bytes == 0 {
+        if crowded.is_empty() {
             return false;
         }
         let mut places = FxHashMap::<_, u64>::default();
@@ -71,20 +71,22 @@ impl Evening {
             .filter(|&(number, it)| !is_crowded(catalog, number) && namespaces[number].writable(&it.mounted).is_some())
         {
             let copies = (all / places[&it.mounted.failure_domain()].max(1)) as usize + 1;
-            self.roomy.extend((copies <= self.most_copies.max(2)).then_some((number, copies)));
+            self.roomy.extend((copies <= self.most_copies.max(2) && copies < places.len()).then_some((number, copies)));
         }
-        let is_due = !self.roomy.is_empty()
-            && self.candidates.is_empty()
-            && crowded_bytes != self.crowded_bytes
-            && now >= self.next_audit;
+        let roomy = BTreeSet::from_iter(self.roomy.keys().map(|&it| catalog.namespace(it).mounted.id));
+        let is_news = !crowded.is_subset(&self.searched[0]) || !roomy.is_subset(&self.searched[1]);
+        let is_due = is_news && !roomy.is_empty() && self.candidates.is_empty() && now >= self.next_audit;
         if is_due {
-            (self.crowded_bytes, self.next_audit) = (crowded_bytes, now + RETRY_GAP);
+            self.searched.iter_mut().zip([crowded, roomy]).for_each(|(searched, disks)| searched.extend(disks));
+            self.next_audit = now + RETRY_GAP;
         }
         is_due
     }
 
     pub fn may_take(&self, catalog: &Catalog, disk: NamespaceNumber, copies: usize) -> bool {
-        self.roomy.get(&disk).is_some_and(|&least| least <= copies) && !is_crowded(catalog, disk)
+        self.roomy.get(&disk).is_some_and(|&least| least <= copies)
+            && catalog.get_namespace(disk).is_some()
+            && !is_crowded(catalog, disk)
     }
 
     /// For an object that has all of its copies.
@@ -97,7 +99,11 @@ impl Evening {
 
     /// A move has failed, or has found no disk.
     pub fn rest(&mut self, now: Time) {
-        (self.rests_until, self.crowded_bytes) = (now + RETRY_GAP, 0);
+        self.rests_until = now + RETRY_GAP;
+    }
+
+    pub fn moved(&mut self) {
+        self.searched = Default::default();
     }
 
     /// The copy that should move. A sole one stays with its prefix.

@@ -66,6 +66,8 @@ impl Admitted {
 
 pub(super) enum NotAdmitted {
     RoomIsComing,
+    /// Its [sources](super::sources) may fail, and the places for such copies are taken.
+    AwaitsTrial,
     /// The disks that could take it are restarting or behind, or clients can't reach them.
     DisksAreAway,
     /// It is on these draining disks, and no other host can take it.

@@ -20,8 +20,10 @@ use crate::context::Context;
 const CONCURRENT_MOVES: usize = 16;
 /// Each is looked at every round. Further ones are confirmed as they are.
 const MAX_WANTED: usize = 1 << 16;
-/// How long keeps wait with no sign of progress.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// How long keeps wait with no sign of progress. It takes a second to notice that a node has stopped, and most calls have five.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A move that fails is likely to go to another node the next time.
+const MOST_TRIES: u8 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::primary) enum Lack {
@@ -40,10 +42,11 @@ impl Lack {
 }
 
 struct Wanted {
-    /// When it was asked for, or failed.
+    /// When it was asked for, or last failed.
     since: Time,
     has_failed: bool,
     lack: Lack,
+    tries: u8,
 }
 
 #[derive(Default)]
@@ -59,7 +62,7 @@ pub(in crate::primary) struct KeptCopies {
 impl KeptCopies {
     pub fn want(&mut self, now: Time, name: Name, lack: Lack) {
         if !self.has(name) && self.wanted.len() < MAX_WANTED {
-            self.wanted.insert(name, Wanted { since: now, has_failed: false, lack });
+            self.wanted.insert(name, Wanted { since: now, has_failed: false, lack, tries: 1 });
             match lack {
                 Lack::Copy => self.unchecked.push(name),
                 Lack::Node => self.unmoved.push_back(name),
@@ -97,7 +100,16 @@ impl KeptCopies {
         }
     }
 
-    /// A check of the object has started no copy.
+    pub(super) fn move_again(&mut self, now: Time, name: Name) {
+        if let Some(wanted) = self.wanted.get_mut(&name).filter(|it| !it.has_failed) {
+            wanted.has_failed =
+                wanted.tries == MOST_TRIES || now >= wanted.since.max(self.last_progress) + LONGEST_STANDSTILL;
+            (wanted.since, wanted.tries) = (now, wanted.tries + 1);
+            self.unmoved.push_front(name);
+        }
+    }
+
+    /// A check of the object has started no copy, or that has failed.
     pub(super) fn was_not_repaired(&mut self, now: Time, name: Name) {
         if self.wanted.get(&name).is_some_and(|it| it.lack == Lack::Copy) {
             self.failed(now, name);
@@ -124,6 +136,11 @@ impl Copies {
             let Some(name) = self.kept.unmoved.pop_front().filter(|&name| self.kept.is_wanted(name)) else { continue };
             let found = Found::of(cx.catalog, parts.namespaces, name);
             let leaving = parts.evictions.original(cx, found.readable.iter().copied()).filter(|_| !found.is_on_a_node);
+            if found.readable.is_empty() {
+                // Its keep is not confirmed meanwhile, and will ask again.
+                self.kept.wanted.remove(&name);
+                continue;
+            }
             match leaving.map(|slot| self.relocate(cx, parts, slot, found, Errand::ToNode)) {
                 Some(Ok(())) if self.is_being_copied(name) => {}
                 // A save with `keep` waits for a node that restarts, too.

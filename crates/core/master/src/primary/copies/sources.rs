@@ -1,15 +1,15 @@
 //! Disks that nodes fail to fetch from, such as a lender's behind a firewall.
 //!
-//! Each such order holds its place until the node gives up. So once one has, that disk gets only a trial now and then. So do its
-//! tenant's other lent disks, until a fetch from them has worked.
+//! Each such order holds its place until the node gives up. So copies from a lent disk are trials until one has worked. After a
+//! slow failure, any disk gets only a trial now and then.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Mounted};
-use kvkeep_protocol::{NamespaceId, TenantId, Time};
+use kvkeep_catalog::{Catalog, Mounted, Name};
+use kvkeep_protocol::{NamespaceId, Time};
 
 use super::RETRY_GAP;
 
@@ -17,15 +17,17 @@ use super::RETRY_GAP;
 pub(super) const CONCURRENT_TRIALS: usize = 4;
 /// A failure that comes sooner has held up nothing.
 pub(super) const SLOW_FAILURE: Duration = Duration::from_secs(1);
+/// Unless the disk is tried again meanwhile.
+const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Sources {
     /// Each with when it last failed or was tried.
     failing: BTreeMap<NamespaceId, Time>,
-    /// The tenants that lend any of those.
-    doubted: BTreeSet<TenantId>,
-    /// The disks that have been fetched from since there were any.
+    /// Those that have been fetched from in a trial.
     proven: BTreeSet<NamespaceId>,
+    /// The keys that wait for a place among the trials.
+    pub waiting: BTreeSet<Name>,
 }
 
 fn mounted(catalog: &Catalog, disk: NamespaceId) -> Option<&Mounted> {
@@ -34,9 +36,12 @@ fn mounted(catalog: &Catalog, disk: NamespaceId) -> Option<&Mounted> {
 
 impl Sources {
     pub fn is_doubted(&self, catalog: &Catalog, disk: NamespaceId) -> bool {
-        let is_of_doubted =
-            || mounted(catalog, disk).and_then(|it| it.owner).is_some_and(|it| self.doubted.contains(&it));
-        self.failing.contains_key(&disk) || !self.proven.contains(&disk) && is_of_doubted()
+        self.is_failing(disk)
+            || !self.proven.contains(&disk) && mounted(catalog, disk).is_some_and(|it| it.owner.is_some())
+    }
+
+    pub fn is_failing(&self, disk: NamespaceId) -> bool {
+        self.failing.contains_key(&disk)
     }
 
     /// A disk rests for so long that all the others get their turn.
@@ -45,22 +50,21 @@ impl Sources {
         self.failing.get(&disk).is_none_or(|&last| now >= last + rest)
     }
 
-    /// A fetch from it has failed slowly, or its trial has begun.
-    pub fn doubt(&mut self, now: Time, catalog: &Catalog, disk: NamespaceId) {
+    /// A fetch from it has failed slowly, or it is being tried again.
+    pub fn doubt(&mut self, now: Time, disk: NamespaceId) {
+        self.proven.remove(&disk);
         self.failing.insert(disk, now);
-        self.doubted.extend(mounted(catalog, disk).and_then(|it| it.owner));
     }
 
-    /// A fetch from it has worked. Says whether it was doubted.
+    /// A fetch from it has worked. Says whether it had failed.
     pub fn clear(&mut self, disk: NamespaceId) -> bool {
-        self.proven.extend((!self.doubted.is_empty()).then_some(disk));
+        self.proven.insert(disk);
         self.failing.remove(&disk).is_some()
     }
 
-    pub fn take_census(&mut self, catalog: &Catalog) {
+    pub fn take_census(&mut self, now: Time, catalog: &Catalog) {
         let is_here = |disk| mounted(catalog, disk).is_some_and(|it| !it.is_dormant());
-        self.failing.retain(|&disk, _| is_here(disk));
-        self.doubted = self.failing.keys().filter_map(|&disk| mounted(catalog, disk)?.owner).collect();
-        self.proven.retain(|&disk| !self.doubted.is_empty() && is_here(disk));
+        self.failing.retain(|&disk, &mut last| now < last + REMEMBERED_FOR && is_here(disk));
+        self.proven.retain(|&disk| is_here(disk));
     }
 }

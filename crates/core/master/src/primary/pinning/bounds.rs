@@ -166,16 +166,19 @@ struct Lenders(FxHashMap<TenantId, (Room, u64)>);
 
 impl Lenders {
     fn of(catalog: &Catalog, node_bytes: u64) -> Self {
-        let (quotas, mut lenders) = (Quotas::of(catalog, node_bytes), Self::default());
-        for (number, disk) in catalog.namespaces().filter(|_| quotas.count_on_lent_disks()) {
-            if let Some(owner) = disk.mounted.owner
-                && let Some(on_nodes) = catalog.tenant_number(owner).and_then(|it| quotas.on_nodes(catalog.tenant(it)))
-            {
-                let (held, _) = lenders.0.entry(owner).or_insert((Room::NONE, on_nodes as u64));
+        let (quotas, mut lent) = (Quotas::of(catalog, node_bytes), FxHashMap::<_, (Room, u64)>::default());
+        for (number, disk) in catalog.namespaces().take_while(|_| quotas.count_on_lent_disks()) {
+            if let Some(owner) = disk.mounted.owner {
+                let ((held, bytes), disk) = (lent.entry(owner).or_default(), &disk.mounted);
                 *held = held.plus(held_on(catalog, number));
+                // No keep can go to a disk that has left.
+                *bytes += if disk.is_dormant() || disk.draining { 0 } else { disk.disk.geometry.data.length };
             }
         }
-        lenders
+        let with_quota = |(id, (held, bytes))| {
+            Some((id, (held, quotas.on_nodes_beside(catalog.tenant(catalog.tenant_number(id)?), bytes)? as u64)))
+        };
+        Self(lent.into_iter().filter_map(with_quota).collect())
     }
 }
 

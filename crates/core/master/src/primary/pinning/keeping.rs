@@ -174,6 +174,8 @@ impl Pins {
             }
             let mut needed = Charges::of_stored(catalog, copies.iter().copied());
             if in_log.is_some() || self.is_pinned(catalog, name) {
+                // Any worker that lends a disk can lower this one.
+                needed.0.remove(&Bound::TenantOnNodes(tenant));
                 needed.0.values_mut().for_each(|room| *room = Room::NONE);
             }
             if in_log.is_none() && !is_kept(catalog, name) {

@@ -60,3 +60,25 @@ fn a_move_that_fails_or_is_cut_short_costs_no_copy_and_raises_no_alarm() {
         assert_eq!((evicted(&stage), with_copies(&mut stage, 0..DISK, 2)), (0, 360));
     }
 }
+
+/// B1741.
+#[test]
+fn room_that_no_copy_can_move_to_is_searched_for_once_and_no_audit_drops_spares() {
+    let mut stage = Stage::with_nodes(0);
+    for (disk, blocks) in [(0u128, 400), (1, 40_000)] {
+        stage.add_disk(disk.into(), blocks * 4096, 1 << 16);
+    }
+    put(&mut stage, 0..330, 2);
+    stage.add_node(2.into());
+    read_hard(&mut stage, 0..10);
+    stage.hold_jobs = true;
+    for key in 330..350 {
+        put(&mut stage, key..key + 1, 2);
+        stage.pass_ms(1000);
+    }
+    assert!(stage.held.is_empty(), "an audit has begun");
+    stage.release_jobs();
+    start(&mut stage, 1);
+    stage.pass_ms(2000);
+    assert_eq!((stage.master.status().totals.copied, with_copies(&mut stage, 0..10, 3)), (10, 10));
+}

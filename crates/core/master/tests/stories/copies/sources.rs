@@ -38,8 +38,10 @@ fn a_lender_that_nodes_cannot_dial_holds_up_no_other_repair_and_is_named() {
     put_twice(&mut stage, 0..200);
     stage.add_disk(2.into(), 1 << 24, 1 << 16);
     stop(&mut stage, 0);
-    pass_behind_a_firewall(&mut stage, 24);
+    // Its lease ends just after ten seconds, and the first orders fail after twelve.
+    pass_behind_a_firewall(&mut stage, 12);
     assert_eq!(with_copies(&mut stage, 0..200, 2), 200);
+    pass_behind_a_firewall(&mut stage, 12);
     let stuck = stage.master.status().problems.into_iter().find(|it| it.kind == "copies_stuck").unwrap();
     assert!(stuck.message.contains(&NamespaceId::from(LENT).to_string()), "{}", stuck.message);
     while (1..3).any(|disk| stage.node(disk).slow_copies != Some(Vec::new())) {

@@ -15,10 +15,10 @@ fn lent(blocks: u128) -> Stage {
     stage
 }
 
-/// Asks again as a client does, for two seconds at most.
+/// Asks again as a client does, for four seconds at most.
 fn keep_in_time(stage: &mut Stage, keys: Range<u128>) -> bool {
     let all = [(Yes, keys.clone().count() as u32)];
-    (0..40).any(|_| {
+    (0..80).any(|_| {
         stage.pass_ms(50);
         keep(stage, keys.clone(), 600) == all
     })
@@ -85,5 +85,36 @@ fn a_keep_waits_for_a_missing_copy_unless_that_cannot_be_made_and_status_says_so
             stage.pass_ms(1000);
             assert_eq!(stage.master.status().problems.is_empty(), has_host);
         }
+    }
+}
+
+/// B1740.
+#[test]
+fn blocks_whose_node_stops_or_refuses_them_move_to_another_before_their_keep_is_confirmed() {
+    for stops in [true, false] {
+        let mut stage = lent(12);
+        (1..3u128).for_each(|node| stage.add_node(node.into()));
+        stage.pass_ms(1000);
+        let node = stage.node(1);
+        (node.beating, node.refuses_copies, node.slow_copies) = (!stops, !stops, stops.then(Vec::new));
+        assert!(keep_in_time(&mut stage, 0..12));
+        assert_eq!((stage.namespace(LENT).objects, stage.hits(0..12)), (0, 12));
+    }
+}
+
+/// B1742.
+#[test]
+fn a_lender_that_nodes_once_failed_to_fetch_from_has_its_later_keeps_moved() {
+    for (is_paused, later_ms) in [(true, 500), (false, 11_000)] {
+        let mut stage = lent(12);
+        stage.node(0).slow_copies = Some(Vec::new());
+        assert_eq!(keep(&mut stage, 0..12, 600), [(Later, 1)]);
+        stage.set_beating(&[LENT.into()], !is_paused);
+        stage.node(0).refuses_copies = true;
+        stage.end_slow_copies(0);
+        (stage.node(0).refuses_copies, stage.node(0).slow_copies, stage.node(LENT).beating) = (false, None, true);
+        stage.pass_ms(later_ms);
+        assert!(keep_in_time(&mut stage, 0..12));
+        assert_eq!((stage.namespace(LENT).objects, stage.hits(0..12)), (0, 12));
     }
 }

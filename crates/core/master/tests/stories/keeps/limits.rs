@@ -52,3 +52,19 @@ fn a_put_is_refused_at_once_while_keeps_fill_a_lowered_record_limit() {
     stage.pass_ms(25_000);
     stage.put(100);
 }
+
+/// B1743.
+#[test]
+fn a_lent_disk_stops_no_extension_and_costs_no_room_on_the_nodes_once_it_has_left() {
+    let mut stage = Stage::with_nodes(3);
+    for tenant in [tenant(), TenantId::of("other")] {
+        stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(180 * 4096) });
+    }
+    put_and_keep(&mut stage, 0..20, 600);
+    stage.lent.push(LENT.into());
+    stage.add_disk(LENT.into(), 320 * 4096, 1000);
+    assert_eq!(keep(&mut stage, 0..20, 1200), [(Yes, 20)]);
+    stage.node(LENT).beating = false;
+    stage.pass_ms(12_000);
+    put_and_keep(&mut stage, 20..45, 600);
+}
