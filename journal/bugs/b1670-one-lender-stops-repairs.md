@@ -13,3 +13,4 @@
 **Cost.** After one slow failure, a healthy source's other copies wait for a trial and the next audit.
 
 **What failed.** At first a disk was trusted until it had failed. Its first 32 orders then held every place for two seconds, and the script still lost 39 objects.
+A second test (B1746) found that a failure counted as slow only after a second, while a dial gives up after 900 ms.

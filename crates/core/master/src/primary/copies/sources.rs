@@ -15,8 +15,8 @@ use super::RETRY_GAP;
 
 /// Half of the copies that one node makes at a time.
 pub(super) const CONCURRENT_TRIALS: usize = 4;
-/// A failure that comes sooner has held up nothing.
-pub(super) const SLOW_FAILURE: Duration = Duration::from_secs(1);
+/// A failure that comes sooner has held up little. A node gives up a dial after 900 ms.
+pub(super) const SLOW_FAILURE: Duration = Duration::from_millis(500);
 /// Unless the disk is tried again meanwhile.
 const REMEMBERED_FOR: Duration = Duration::from_secs(10);
 

@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// Orders to fetch from the lent disk fail after two seconds, and all others are carried out.
+/// Orders to fetch from the lent disk fail every 900 ms, and all others are carried out.
 fn pass_behind_a_firewall(stage: &mut Stage, seconds: u64) {
     let mut dialling = [Vec::new(), Vec::new()];
     for step in 1..=seconds * 10 {
@@ -12,7 +12,7 @@ fn pass_behind_a_firewall(stage: &mut Stage, seconds: u64) {
                 |order: &mut _| matches!(order, NodeOrder::Copy { sources, .. } if sources[0].namespace == LENT.into());
             dialling.extend(stage.node(disk).slow_copies.get_or_insert_default().extract_if(.., is_lent));
             stage.end_slow_copies(disk);
-            for order in dialling.extract_if(.., |_| step % 20 == 0) {
+            for order in dialling.extract_if(.., |_| step % 9 == 0) {
                 let NodeOrder::Copy { tenant, blocks, grant, .. } = order else { panic!() };
                 let (link, copy) =
                     (stage.node(disk).link, CopyId { generation: grant.generation, object: blocks.object });
@@ -38,7 +38,7 @@ fn a_lender_that_nodes_cannot_dial_holds_up_no_other_repair_and_is_named() {
     put_twice(&mut stage, 0..200);
     stage.add_disk(2.into(), 1 << 24, 1 << 16);
     stop(&mut stage, 0);
-    // Its lease ends just after ten seconds, and the first orders fail after twelve.
+    // Its lease ends just after ten seconds.
     pass_behind_a_firewall(&mut stage, 12);
     assert_eq!(with_copies(&mut stage, 0..200, 2), 200);
     pass_behind_a_firewall(&mut stage, 12);
