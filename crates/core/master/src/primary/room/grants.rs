@@ -325,7 +325,12 @@ impl<'cx> Granting<'_, 'cx> {
         };
         home.into_iter().for_each(|home| chain.went_to(block.wanted, self.placement.node_of(home)));
         if let Some((home, lead)) = home.zip(request.beside.as_ref()).filter(|_| self.placement.has_racks()) {
-            self.placement.leads.note(cx, Name { key: lead.key, ..name }, home);
+            self.placement.leads.note(
+                cx,
+                Name { key: lead.key, ..name },
+                home,
+                &request.avoid[..request.avoid.len().min(MAX_AVOIDED)],
+            );
         }
 
         let Placed { homes, charge, terms } = placed?;

@@ -49,3 +49,15 @@ fn a_prompt_whose_save_meets_a_failover_lies_in_one_rack() {
         assert_eq!((disks.len(), count_racks(&stage, &disks)), (4, 1));
     }
 }
+
+/// B1727.
+#[test]
+fn saves_follow_the_first_of_them_to_the_rack_where_it_has_started_over() {
+    let (mut stage, lead) = (fleet(&even(3, 3), ROOMY), Lead { key: 7.into(), parent: None });
+    let [first, second] = [1, 2]
+        .map(|it| Reserve { beside: Some(lead.into()), ..stage.prompt(it * 1_000_000..it * 1_000_000 + 1, 1, SMALL) });
+    let Reserved::Granted(refused) = stage.reserve(CLIENT, &first) else { panic!() };
+    let again = stage.save(CLIENT, &Reserve { avoid: vec![refused[0].namespace], ..first });
+    assert_ne!(again[0].namespace, refused[0].namespace);
+    assert_eq!(stage.save(CLIENT, &second)[0].namespace, again[0].namespace);
+}

@@ -23,7 +23,11 @@ impl Leads {
         cx.catalog.namespace_number(self.0.get(&lead)?.0)
     }
 
-    pub fn note(&mut self, cx: &Context, lead: Name, disk: NamespaceNumber) {
+    /// A save that has had to `avoid` the noted disk takes the later ones along.
+    pub fn note(&mut self, cx: &Context, lead: Name, disk: NamespaceNumber, avoid: &[NamespaceId]) {
+        if !avoid.is_empty() && self.0.get(&lead).is_some_and(|(noted, _)| avoid.contains(noted)) {
+            self.0.remove(&lead);
+        }
         if self.0.len() < MAX_LEADS {
             self.0.entry(lead).or_insert((cx.catalog.namespace(disk).mounted.id, cx.now + REMEMBERED_FOR));
         }
