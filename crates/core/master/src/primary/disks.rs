@@ -4,5 +4,6 @@ pub(super) mod clashes;
 pub(super) mod drives;
 pub(super) mod leases;
 pub(super) mod mounts;
+mod moved;
 pub(super) mod namesakes;
 pub(super) mod opening;

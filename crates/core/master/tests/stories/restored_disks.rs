@@ -550,3 +550,26 @@ fn a_drained_disk_that_is_moved_by_copying_stays_drained() {
         assert!(new != id && stage.namespace(new).draining == is_drained);
     }
 }
+
+/// B1765.
+#[test]
+fn the_original_of_a_moved_disk_is_refused_unless_it_has_something_to_add() {
+    for lacks_one in [false, true] {
+        let mut stage = one_disk_and_witnesses(|_| {});
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        stage.add_node(1.into());
+        (0..4).for_each(|key| save(&mut stage, key, SMALL, 1));
+        let mut copy = back_up(&mut stage, 1);
+        copy.1.mount.newest.is_copy = true;
+        copy.1.copies.truncate(4 - usize::from(lacks_one));
+        let (_, original) = swap(&mut stage, 1, copy);
+        start(&mut stage, original);
+        assert_eq!((stage.hits(0..4), stage.node(1).refusal), (4, (!lacks_one).then_some(MountRefusal::InUse)));
+        if !lacks_one {
+            stop(&mut stage, 1);
+            stage.pass_ms(11_000);
+            stage.admin(AdminRequest::Forget(1.into()));
+            assert_eq!(stage.hits(0..4), 4);
+        }
+    }
+}

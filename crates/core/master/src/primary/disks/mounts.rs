@@ -26,6 +26,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
+use super::moved;
 use crate::{context::Context, primary::barriers::Barriers, secrets::derive};
 
 const MAX_LENT: usize = MAX_NAMESPACES / 4 * 3;
@@ -69,13 +70,15 @@ pub(crate) struct Mounts {
     ahead: BTreeMap<NamespaceId, MountRequest>,
     /// What each node says is wrong with its other disks.
     node_problems: BTreeMap<ConnectionId, Vec<Problem>>,
+    /// For each id, the disks that have said they were copied from it.
+    copies: BTreeMap<NamespaceId, BTreeSet<NamespaceId>>,
     secret: [u8; 32],
 }
 
 impl Mounts {
     pub fn new(secret: [u8; 32]) -> Self {
-        let (undecided, contenders, in_log, ahead, node_problems) = Default::default();
-        Self { undecided, contenders, in_log, ahead, node_problems, secret }
+        let (undecided, contenders, in_log, ahead, node_problems, copies) = Default::default();
+        Self { undecided, contenders, in_log, ahead, node_problems, copies, secret }
     }
 
     pub fn grant_key(&self, mounted: &Mounted) -> GrantKey {
@@ -145,6 +148,18 @@ impl Mounts {
             }
             if mount.newest.is_copy || is_behind(cx.catalog, number, mount) {
                 return self.turn_away(cx, namespaces, &contender.request);
+            }
+            let mut copies = self.copies.get(&namespace).into_iter().flatten();
+            if let Some(link) = copies.find_map(|&copy| moved::link_of(cx.catalog, namespaces, old, copy))
+                && link != connection
+                && (contender.pinged_on == Some(link) || moved::is_left_over(cx.catalog, namespaces, number))
+            {
+                if contender.pinged_on.replace(link) != Some(link) {
+                    self.copies[&namespace]
+                        .iter()
+                        .for_each(|&it| cx.out.order(link, it, NodeOrder::Ping(contender.ping)));
+                }
+                return self.contenders.push(contender);
             }
             if cx.catalog.count_absent(namespace, Absence::Lacking) > 0 {
                 cx.out.propose(&Command::Disk(DiskCommand::SetApart { namespace, unix_s: cx.unix_s }));
@@ -278,6 +293,12 @@ impl Mounts {
         }
         if request.owner.is_none() {
             self.node_problems.insert(connection, request.mount.problems);
+        }
+        if let Some(former) = cx.catalog.kept_disk(request.mount.newest.former).filter(|it| it.owner == request.owner)
+            && former.id != NamespaceId::default()
+        {
+            self.copies.retain(|&disk, _| cx.catalog.kept_disk(disk).is_some());
+            self.copies.entry(former.id).or_default().insert(id);
         }
         namespaces.link(cx.now, number, connection);
         namespaces.set_unproven(number, request.mount.newest.unlisted);
