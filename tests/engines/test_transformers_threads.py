@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 import torch
-from harness import tiny_model, tokens
+from harness import tiny_model, tokens, wait_for
 from test_transformers import GREEDY, IDS
 from test_transformers_generate import (
     assert_loads,
@@ -22,7 +22,7 @@ from test_transformers_generate import (
 )
 from transformers.models.llama import modeling_llama
 
-from kvkeep.transformers import PrefixCache, trial
+from kvkeep.transformers import PrefixCache, hold, trial
 from kvkeep.transformers.eager import eager_in_this_thread
 from kvkeep.transformers.tracked import TrackedCache
 
@@ -219,6 +219,35 @@ def test_a_trial_that_another_thread_disturbs_is_not_remembered(options):
         model.generate(IDS, past_key_values=(past := cache.load(IDS)), **GREEDY)
         assert cache.save(IDS, past) == 384
     assert_loads(tiny_model(1), options, IDS, 384)
+
+
+def test_two_saves_end_although_one_needs_a_lock_that_the_other_has(options):
+    def locking(*args, **kwargs):
+        with lock:
+            return update(*args, **kwargs)
+
+    def save_with_the_lock():
+        with lock:
+            has_lock.set()
+            wait_for(lambda: hold._hold, "the other save to hold this thread")
+            cache.save(IDS, second)
+
+    lock, has_lock, update = threading.RLock(), threading.Event(), TrackedCache.update
+    with PrefixCache(model := tiny_model(), **options) as cache:
+        first, second = (computed_beside_a_thread(model, cache) for _ in range(2))
+        saves = save_with_the_lock, lambda: has_lock.wait() and cache.save(IDS, first)
+        threads = [threading.Thread(target=save, daemon=True) for save in saves]
+        with unseen_update(locking):
+            [thread.start() for thread in threads]
+            wait_for(lambda: not any(thread.is_alive() for thread in threads), "both saves to end", 60)
+        assert cache.save(IDS, first) == 384
+
+
+def test_a_greenlet_saves(options, monkeypatch):
+    """Under gevent, a thread's ident is no address of the C library's."""
+    monkeypatch.setattr("time.pthread_getcpuclockid", mock.Mock(side_effect=ProcessLookupError))
+    with PrefixCache(model := tiny_model(), **options) as cache:
+        assert cache.save(IDS, computed_beside_a_thread(model, cache)) == 384
 
 
 def test_an_uncompiled_pass_leaves_other_threads_compiled():

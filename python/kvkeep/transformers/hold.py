@@ -12,15 +12,17 @@ import contextlib
 import ctypes
 import sys
 import threading
-import time
 from collections.abc import Callable, Iterator
 from types import CodeType
 from typing import Any
 
 from torch._dynamo.eval_frame import skip_code
 
+from .solitude import cpu_nanoseconds
+
 #: The holder counts as stuck if it had less CPU time than this within that many seconds.
-_LEAST_CPU_S, _STUCK_S = 0.02, 2.0
+_LEAST_CPU_NS, _STUCK_S = 20_000_000, 2.0
+_LOOK_AGAIN_S = 0.1
 #: The ids that `sys.monitoring` sets aside for no kind of tool.
 _TOOLS = (4, 3)
 #: Python 3.11 has none.
@@ -29,8 +31,8 @@ _MONITORING: Any = getattr(sys, "monitoring", None)
 
 class _Hold:
     def __init__(self) -> None:
-        self.holder = threading.get_ident()
-        self.clock = time.pthread_getcpuclockid(self.holder)
+        #: Greenlets that share its thread can't be held, and don't run unless it waits.
+        self.holder = threading.get_native_id()
         self.ended = threading.Event()
         self.has_lasted = True
 
@@ -44,10 +46,16 @@ _unheld: list[int] = []
 def holding_others() -> Iterator[Callable[[], bool] | None]:
     """Gives a function that tells whether they were held throughout, or None if they can't be held."""
     global _hold
-    if (outer := _hold) and outer.holder == threading.get_ident():
+    if (outer := _hold) and outer.holder == threading.get_native_id():
         yield lambda: outer.has_lasted
         return
-    with _turn:
+    while not _turn.acquire(timeout=_LOOK_AGAIN_S):
+        # The holder may be waiting for a lock of this thread's.
+        if (other := _hold) and not other.has_lasted:
+            yield lambda: False
+            return
+    with contextlib.ExitStack() as stack:
+        stack.callback(_turn.release)
         tool = next((tool for tool in _TOOLS if _MONITORING and _MONITORING.get_tool(tool) is None), None)
         if tool is None:
             yield None
@@ -92,13 +100,13 @@ def _before_instruction(code: CodeType, offset: int) -> object:
     # A thread must get through its start before it has a name.
     if code.co_filename == threading.__file__:
         return _MONITORING.DISABLE
-    while (hold := _hold) and (thread := threading.get_ident()) != hold.holder and hold.has_lasted:
-        if thread in _unheld or threading.current_thread().name.startswith("kvkeep-"):
+    while (hold := _hold) and threading.get_native_id() != hold.holder and hold.has_lasted:
+        if threading.get_ident() in _unheld or threading.current_thread().name.startswith("kvkeep-"):
             break
         # The clock ends with the holder's thread.
         with contextlib.suppress(OSError):
-            before = time.clock_gettime(hold.clock)
-            if not hold.ended.wait(_STUCK_S) and time.clock_gettime(hold.clock) - before < _LEAST_CPU_S:
+            before = cpu_nanoseconds(hold.holder)
+            if not hold.ended.wait(_STUCK_S) and cpu_nanoseconds(hold.holder) - before < _LEAST_CPU_NS:
                 hold.has_lasted = False
                 hold.ended.set()
     return None
