@@ -8,17 +8,23 @@ from __future__ import annotations
 
 import time
 from collections.abc import Iterable
-from typing import TypeVar
 
 from kvkeep._native import Kind, copy_of
-from kvkeep._types import Request
-
-T = TypeVar("T")
+from kvkeep._types import Buffer, Key, Request
 
 
-def gathered(items: Iterable[T]) -> Iterable[T]:
-    """One key in place of a list is left for the native module to refuse."""
-    return items if isinstance(items, (list, tuple, str, bytes)) else list(items)
+def gathered_keys(keys: Iterable[Key]) -> Iterable[Key]:
+    """Each may come in the same memory. One key in place of a list is left for the native module to refuse."""
+    if isinstance(keys, (list, tuple, str, bytes)):
+        return keys
+    return [bytes(key) if isinstance(key, (bytearray, memoryview)) else key for key in keys]
+
+
+def gathered(buffers: Iterable[Buffer]) -> Iterable[Buffer]:
+    """Each one's pieces may come in the same list."""
+    if isinstance(buffers, (list, tuple)):
+        return buffers
+    return [tuple(buffer) if isinstance(buffer, list) else buffer for buffer in buffers]
 
 
 def time_left(timeout: float | None, default: float, began: float) -> float:
@@ -36,5 +42,7 @@ def ready(request: Request, default_timeout: float) -> Request:
     if request.kind in (Kind.PUT, Kind.SAVE_PREFIX) and not isinstance(buffers, (list, tuple)):
         # It may yield each block in the same buffer.
         buffers = map(copy_of, buffers)
-    request = request._replace(keys=gathered(request.keys), buffers=gathered(buffers), beside=gathered(request.beside))
+    request = request._replace(
+        keys=gathered_keys(request.keys), buffers=gathered(buffers), beside=gathered_keys(request.beside)
+    )
     return request._replace(timeout=time_left(request.timeout, default_timeout, began))

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from typing import Self
 
 from kvkeep import _native
-from kvkeep._arguments import gathered, ready, time_left
+from kvkeep._arguments import gathered, gathered_keys, ready, time_left
 from kvkeep._errors import ConfigError
 from kvkeep._native import Kind, Location, Prefix
 from kvkeep._queue import Queue
@@ -219,7 +219,7 @@ class Client:
         self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None
     ) -> Prefix:
         """Begins a `load_prefix` whose buffers come a few at a time."""
-        began, listed = time.monotonic(), gathered(keys)
+        began, listed = time.monotonic(), gathered_keys(keys)
         answers, prefix = self._native.locate_prefix(listed, time_left(timeout, self._timeout, began), recompute_rate)
         noted(to_results(answers))
         return prefix

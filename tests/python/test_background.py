@@ -61,3 +61,15 @@ def test_each_block_is_copied_before_the_next_is_made(cache, call, in_background
         save = functools.partial(getattr(saver, call), copy=True) if in_background else getattr(cache, call)
         assert save(keys, in_one_buffer())
     assert [cache.get(key) for key in keys] == [key * 4 for key in keys]
+
+
+def test_keys_and_lists_of_pieces_may_come_in_the_same_object(cache):
+    def in_one(scratch, items):
+        for item in items:
+            scratch[:] = item
+            yield scratch
+
+    keys, buffers = [b"a", b"b", b"c"], [bytearray(1) for _ in range(3)]
+    cache.put_many(in_one(bytearray(), keys), keys)
+    cache.get_many_into(in_one(bytearray(), keys), in_one([], zip(buffers)))
+    assert buffers == keys
