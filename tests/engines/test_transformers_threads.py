@@ -74,7 +74,7 @@ def another_thread():
             if wait(futures, 0.1).not_done:
                 sum(range(3_000_000))
 
-    with ThreadPoolExecutor(1) as pool:
+    with ThreadPoolExecutor(1, "kvkeep-by-name-only") as pool:
         pool.submit(int).result()
         yield hand
     assert [future.result() for future in futures]

@@ -1,7 +1,7 @@
 """Holds the program's other threads at their next instruction, so that none can change the model and restore it.
 
 A thread that is within a call to C finishes that call. It may so make one change, which the check after the pass sees,
-but it can't undo it. kvkeep's own threads, and its lookups and transfers, run on.
+but it can't undo it. kvkeep's own lookups and transfers run on if they have begun.
 
 A held thread may own a lock that the pass needs. So if the holder stops running, all go on, and the pass is void.
 """
@@ -18,6 +18,7 @@ from typing import Any
 
 from torch._dynamo.eval_frame import skip_code
 
+from ..adapter.threads import AT_OUR_WORK
 from .solitude import cpu_nanoseconds
 
 #: The holder counts as stuck if it had less CPU time than this within that many seconds.
@@ -39,7 +40,6 @@ class _Hold:
 
 _turn = threading.Lock()
 _hold: _Hold | None = None
-_unheld: list[int] = []
 
 
 @contextlib.contextmanager
@@ -78,11 +78,11 @@ def holding_others() -> Iterator[Callable[[], bool] | None]:
 @contextlib.contextmanager
 def unheld() -> Iterator[None]:
     """For kvkeep's own code that runs against a deadline or has a lock, and changes no model."""
-    _unheld.append(thread := threading.get_ident())
+    AT_OUR_WORK.append(thread := threading.get_ident())
     try:
         yield
     finally:
-        _unheld.remove(thread)
+        AT_OUR_WORK.remove(thread)
 
 
 @contextlib.contextmanager
@@ -97,11 +97,11 @@ def _unmonitored() -> Iterator[None]:
 
 
 def _before_instruction(code: CodeType, offset: int) -> object:
-    # A thread must get through its start before it has a name.
-    if code.co_filename == threading.__file__:
+    # The holder needs this file's locks. Only `run` there calls the program's work.
+    if code.co_filename == threading.__file__ and code.co_name != "run":
         return _MONITORING.DISABLE
     while (hold := _hold) and threading.get_native_id() != hold.holder and hold.has_lasted:
-        if threading.get_ident() in _unheld or threading.current_thread().name.startswith("kvkeep-"):
+        if threading.get_ident() in AT_OUR_WORK:
             break
         # The clock ends with the holder's thread.
         with contextlib.suppress(OSError):
