@@ -11,7 +11,7 @@ They return to the pool once the server has left them. Resets of the prefix cach
 
 **Test.** `test_a_load_that_ends_late_keeps_its_blocks_and_holds_up_no_request`.
 
-**Cost.** The KV cache is smaller by those blocks during the stall. A request that does not fit in the rest still waits.
+**Cost.** The KV cache is smaller by those blocks during the stall. If the longest request would not fit in the rest, this one still waits (B1775).
 
 **What is left, and why.** A sleep or a weight update still waits. It may unmap that memory or lend it to the weights, and no process can take back another's mapping.
 To go on would risk wrong weights, and kvkeep must not kill a server that it does not own. The `engine_driven` mode has no such wait.

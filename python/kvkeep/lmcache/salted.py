@@ -6,6 +6,7 @@ loaded and saved is decided as in kvkeep's own connector, by `Tracker` and `Insp
 
 from __future__ import annotations
 
+import math
 import os
 import secrets
 from collections.abc import Callable
@@ -18,6 +19,7 @@ from lmcache.integration.vllm.lmcache_mp_metadata import LMCacheMPConnectorMetad
 from vllm.distributed import get_pp_group, get_tp_group
 from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.v1.core.kv_cache_utils import get_max_concurrency_for_kv_cache_config
 
 from ..adapter.costs import Ratio
 from ..adapter.errors import log, never_raises
@@ -320,7 +322,9 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         # Stages hold different layers, and all need one name.
         name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(marked_name(model_name, layout)))
         setattr(find_caller("WorkerBase"), _NAME_METHOD, lambda: name)
-        return WorkerAdapter(model_name=name, **options)
+        longest = math.ceil(cache.num_blocks / get_max_concurrency_for_kv_cache_config(config, cache))
+        # One block is null, and one has the canary.
+        return WorkerAdapter(cache.num_blocks - longest - 2, model_name=name, **options)
 
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
         self._inspector.register(self._kv_cache_config, kv_caches)

@@ -50,11 +50,12 @@ class _Copy:
     is_awaited: Callable[[], bool]
     on_refusal: Callable[[], None]
     succeeded: bool | None = None
-    is_stranded: bool = False
+    #: How many blocks have been set aside for it.
+    stranded_blocks: int = 0
 
     def query(self) -> bool:
         """Whether its request need wait no longer."""
-        return self.is_stranded or self.has_left_its_blocks()
+        return bool(self.stranded_blocks) or self.has_left_its_blocks()
 
     def has_left_its_blocks(self) -> bool:
         if self.succeeded is None:
@@ -102,7 +103,8 @@ class _Impatient:
 
 
 class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
-    def __init__(self, **options: Any) -> None:
+    def __init__(self, spare_blocks: int, **options: Any) -> None:
+        self._spare_blocks = spare_blocks
         self._copies: list[_Copy] = []
         self._may_copy = True
         self._strandings = Strandings()
@@ -116,8 +118,7 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
     def get_finished(self, finished_req_ids: set[str]) -> Any:
         for copy in self._copies:
             if not copy.query() and copy.succeeded is False:
-                copy.is_stranded = True
-                self._strandings.begun.append(copy.request_id)
+                self._strand(copy)
         loading = {name: load for name, load in self.retrieve_futures.items() if not load[0].query()}
         for name in loading:
             del self.retrieve_futures[name]
@@ -131,7 +132,7 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
         for copy in copies:
             if not copy.has_left_its_blocks():
                 self._copies.append(copy)
-            elif copy.is_stranded:
+            elif copy.stranded_blocks:
                 self._strandings.ended.append(copy.request_id)
         return stored, loaded
 
@@ -151,6 +152,13 @@ class WorkerAdapter(LMCacheMPWorkerAdapter):  # type: ignore[misc]
         for copy in self._copies:
             copy.give_up()
         super().shutdown()
+
+    def _strand(self, copy: _Copy) -> None:
+        """Only if the longest request would still fit. One that did not would hold up all behind it."""
+        _, blocks = self.retrieve_futures.get(copy.request_id, (None, ()))
+        if 0 < (count := len(set(blocks))) <= self._spare_blocks - sum(it.stranded_blocks for it in self._copies):
+            copy.stranded_blocks = count
+            self._strandings.begun.append(copy.request_id)
 
     def _create_transfer_context(self, kv_caches: dict[str, Any]) -> Any:
         """Called at the start, and whenever the server is back."""
