@@ -19,7 +19,7 @@ Independent tests of vLLM, SGLang, transformers and the manual (model-run) each 
 | Lead | Result |
 |---|---|
 | A `sliding_window` that is set after the constructor | Tried. Nothing is loaded or saved, the answer is right, and the log says so |
-| A trial that races with `set_adapter` | Fixed: B1731 |
+| A trial that races with `set_adapter` | Narrowed: B1731 |
 | `qualify` names the wrong release | Fixed: it compares the server's release with its own |
 | A `lookup_timeout` over 60 s | Fixed: B1527 |
 | Old weights' image embeddings after a failed flush or a switch of roles | Fixed by reading: they are cleared whenever the weights change |

@@ -57,7 +57,7 @@ The rest stands. Nothing can check what a `model_id` claims.
 | An audit hook | It heard both assignments to a layer's `__class__` | It can never be removed, and hears nothing of lists or closures |
 | `sys.monitoring` holds every other thread at its next instruction during the second pass | A list that another thread kept flipping changed within 30 of 30 passes, and within none of 30 when threads were held | Each save would stop the whole program for a prefill, and a held thread may own a lock that the pass needs. Python 3.11 lacks it |
 
-The second was [built later](bugs/b76-changes-inside-generate.md), at that cost.
+The second was [built later, and undone](bugs/b76-changes-inside-generate.md).
 
 **False signs.** A walk of the module classes that can be imported on a CPU found none: 2,159 of vLLM 0.36's, 1,711 of SGLang's, and 7,912 of transformers' and PEFT's. Nor did the search for patches with those files imported.
 It built no model, and 466, 29 and 6 files could not be imported.

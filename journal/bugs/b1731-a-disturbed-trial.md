@@ -6,8 +6,8 @@
 
 **Cause.** The trial's passes disagreed, and its verdict was kept.
 
-**Fix.** If another thread ran, the trial is made again while they are held.
+**Fix.** If another thread ran, a trial that refuses the model is made once more.
 
 **Test.** `test_a_trial_that_another_thread_disturbs_is_not_remembered`.
 
-**Cost.** In a threaded program, new keys take two trials, and the other threads pause for the second.
+**Cost, and what is left.** Such a refusal takes two trials. If both are disturbed, it is still kept.

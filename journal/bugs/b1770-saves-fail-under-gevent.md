@@ -6,8 +6,6 @@
 
 **Cause.** The hold gave the thread's ident to `pthread_getcpuclockid`. Under gevent that is a greenlet's address.
 
-**Fix.** It goes by the kernel's id of the thread.
+**Fix.** A first mend passed the tester's script. Then [the hold was undone](b76-changes-inside-generate.md), and its tests went with it.
 
-**Test.** `test_a_greenlet_saves`, which stands in for gevent.
-
-**Cost.** None.
+**Cost.** B76 is open again.

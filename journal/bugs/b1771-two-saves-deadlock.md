@@ -6,8 +6,6 @@
 
 **Cause.** The wait for a turn did not end when the hold was given up.
 
-**Fix.** It now does, and that save stores nothing new.
+**Fix.** A first mend passed the tester's script. Then [the hold was undone](b76-changes-inside-generate.md), and its tests went with it.
 
-**Test.** `test_two_saves_end_although_one_needs_a_lock_that_the_other_has`.
-
-**Cost.** Both saves miss, after 2 s.
+**Cost.** B76 is open again.

@@ -6,10 +6,6 @@
 
 **Cause.** The hold knew kvkeep's threads by their names.
 
-**Fix.** A thread runs on only while it does a piece of work that the adapter gave to one of its own pools.
+**Fix.** A first mend passed the tester's script. Then [the hold was undone](b76-changes-inside-generate.md), and its tests went with it.
 
-**Test.** The other thread in `test_transformers_threads.py` now has such a name.
-
-**Cost.** A lookup that begins during a hold waits for its end, and may miss.
-
-**Guessed wrongly.** That a pool's own files could run on. A function in C that is handed to a pool is called from there, as that test's edit of a weight showed.
+**Cost.** B76 is open again.

@@ -22,13 +22,12 @@
   class and closure that it reads, and the pass compares them between its calls to torch. At its end it also compares CPython's version of each dict, which shows a write that was undone
   between two calls. The tests are the first one above and `test_an_edit_that_is_undone_before_the_next_call_to_torch`. The first try compared at every call, which an independent test (model-run) found to be quadratic in the modules (B262): a `save` of 32 narrow layers with LoRA took over 20 s of CPU. Looks now get about half of the pass's time, and it takes 1.2 s, against 0.5 to 0.7 s with none.
   `test_slow_looks_at_the_settings_are_not_made_at_every_call` allows 9 looks, and counts 202 without that fix.
-- **Edits that no look can see.** A change that is made and undone between two looks was still saved, unless a dict's version showed it: an item of a list, a closure's variable,
-  an object's class, or anything on Python 3.14. Now the second pass holds all other threads at their next instruction, through `sys.monitoring`. That replaces the looks between calls,
-  the dicts' versions, the comparison of the two passes and their tests. If the pass waits for a held thread for 2 s, all go on and nothing new is saved. The tests are in test_transformers_threads.py.
-- **What that costs.** Where other threads are busy, each `save` of new blocks pauses them for one uncompiled prefill and two looks at the model.
-  With 32 narrow layers such a `save` took 0.8 to 1.0 s of CPU beside a plain pass of 0.3 s, and 3.5 to 4.2 s while the holder's own instructions were monitored too (three runs, on a loaded machine).
-  Python 3.11 can't hold threads,
-  so there a pass is saved only if none ran. A signal's handler, a tracer's callback and a thread that runs only C are not held, though the copies still guard the tensors against them.
+- **What is left.** A change that is made and undone between two looks, in both passes and to the same effect, and that no dict's version shows: an item of a list, a closure's variable,
+  an object's class, or anything on Python 3.14. `class_restored_between_two_checks.py` shows it.
+- **Holding the other threads was built, and undone.** The second pass held them at their next instruction through `sys.monitoring`, and gave up if it waited 2 s for one. That passed the script and its control.
+  But each `save` beside a busy thread paused the program for 0.8 to 1.0 s of CPU (32 narrow layers, three runs), and on Python 3.11 such a program saved nothing. An independent test (model-run) then found four new bugs:
+  failed saves under gevent (B1770), a deadlock (B1771), wrong state (B1772), and threads that never ended in a forked child (B1774). Three were mended, but they were worse than this bug, and more were likely.
+  The code is in the history, from the commit "Hold the other threads while a save computes its blocks again".
 - **Other ways that were considered.**
   A private copy of the model would still share its classes, functions and closures. A fork has no other threads, but no CUDA either. Python 3.12's watchers cover no lists or cells.
   A prototype of a net ran a fixed prompt as a second row of the pass itself, so that no change could fall between the two. It showed the script's change of scale (38% apart, with a limit of 0.01%).

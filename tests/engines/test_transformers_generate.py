@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -12,8 +13,10 @@ import transformers
 from harness import tiny_model, tokens
 from peft import LoraConfig, get_peft_model
 from test_transformers import GREEDY, IDS, PROMPT, assert_same_output, changed, run, run_once
+from transformers.models.llama import modeling_llama
 
-from kvkeep.transformers import PrefixCache, PrefixMismatch
+from kvkeep.adapter.readings import Readings
+from kvkeep.transformers import PrefixCache, PrefixMismatch, trial
 from kvkeep.transformers.tracked import _METHODS, TrackedCache
 
 LORA = {"target_modules": ["q_proj", "v_proj"], "lora_alpha": 64, "init_lora_weights": False}
@@ -270,10 +273,135 @@ def flipping(flip):
         yield
 
 
+def flips(model):
+    """Each undoes itself, and leaves no mark."""
+    layer = model.model.layers[1]
+    weight, spare = layer.mlp.up_proj.weight.data, [torch.nn.Parameter(-layer.mlp.up_proj.weight)]
+
+    def swap():
+        layer.mlp.up_proj.weight, spare[0] = spare[0], layer.mlp.up_proj.weight
+
+    def scale():
+        layer.self_attn.scaling = 0.5 if layer.self_attn.scaling == 0.125 else 0.125
+
+    def swapping(owner, name, other):
+        spare = [other]
+
+        def flip():
+            spare.append(getattr(owner, name))
+            setattr(owner, name, spare.pop(0))
+
+        return flip
+
+    def hook():
+        hooks = layer.mlp._forward_hooks
+        hooks.clear() if hooks else layer.mlp.register_forward_hook(lambda module, inputs, output: -output)
+
+    return {"nothing": lambda: None, "a weight": weight.neg_, "a parameter": swap, "a setting": scale} | {
+        "a function": swapping(torch.nn.functional, "silu", torch.nn.functional.gelu),
+        "a helper": swapping(modeling_llama, "rotate_half", torch.neg),
+        "a method": swapping(type(layer.mlp), "forward", lambda self, values: values),
+        "a module": swapping(layer.mlp, "act_fn", torch.nn.Tanh()),
+        "a class": swapping(layer.mlp.act_fn, "__class__", torch.nn.Tanh),
+        "a hook": hook,
+        "a harmless field": swapping(model, "name_or_path", "elsewhere"),
+    }
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "saved"),
+    [
+        ("nothing", "nothing", 384),
+        ("a weight", None, 384),
+        ("a setting", None, 384),
+        ("a weight", "a weight", 0),
+        ("a parameter", "a parameter", 0),
+        *((edit, edit, 0) for edit in ("a setting", "a function", "a helper", "a method", "a module", "a hook")),
+        ("a class", "a class", 0),
+        ("a harmless field", "a harmless field", 384),
+        ("a setting", "nothing", 0),
+        ("nothing", "a setting", 0),
+    ],
+)
+def test_another_thread_edits_the_model_by_hand_within_a_pass(options, first, second, saved):
+    """`second` is what it does while `save` computes the prompt again. With None, no thread runs then."""
+    model, ids = tiny_model(), IDS[:, :400]
+    edits = flips(model)
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(edits[first]):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        edit = mock.Mock(wraps=edits.get(second))
+        with contextlib.suppress(AssertionError), flipping(edit) if second else contextlib.nullcontext():
+            count = cache.save(ids, past)
+        # A pass that meets a change ends there, before the edit is undone.
+        if edit.call_count == 1:
+            edit()
+    assert_loads(tiny_model(), options, ids, saved)
+    assert count == saved
+
+
+@pytest.mark.parametrize(("name", "saved"), [("nothing", 384), ("a setting", 0), ("a function", 0), ("a method", 0)])
+def test_an_edit_that_is_undone_before_the_next_call_to_torch(options, name, saved):
+    model, ids = tiny_model(), IDS[:, :400]
+    edit = flips(model)[name]
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(lambda: None):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        with flipping(lambda: (edit(), edit())):
+            assert cache.save(ids, past) == saved
+
+
+def test_slow_looks_at_the_settings_are_not_made_at_every_call(options, monkeypatch):
+    """Under a clock by which a look takes as long as 100 calls to torch."""
+    clock, looks = itertools.count(), []
+    monkeypatch.setattr("kvkeep.transformers.second_pass.time", mock.Mock(thread_time=lambda: next(clock)))
+    monkeypatch.setattr(Readings, "have_changed", lambda _: looks.append([next(clock) for _ in range(100)]))
+    model, ids = tiny_model(), IDS[:, :400]
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(lambda: None):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        assert cache.save(ids, past) == 384
+    assert 2 < len(looks) < 10
+
+
+def test_a_trial_that_another_thread_disturbs_is_not_remembered(options):
+    def run(*args):
+        flip = edit if next(runs) == 1 else int
+        pool.submit(flip).result()
+        result = plain_run(*args)
+        pool.submit(flip).result()
+        return result
+
+    edit, plain_run, runs = flips(model := tiny_model())["a setting"], trial._run, itertools.count()
+    with PrefixCache(model, **options) as cache, ThreadPoolExecutor() as pool, mock.patch.object(trial, "_run", run):
+        model.load_state_dict(tiny_model(1).state_dict())
+        model.generate(IDS, past_key_values=(past := cache.load(IDS)), **GREEDY)
+        assert cache.save(IDS, past) == 384
+    assert_loads(tiny_model(1), options, IDS, 384)
+
+
 def experts_model():
     shape = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 3, "num_attention_heads": 4}
     config = transformers.MixtralConfig(**shape, num_key_value_heads=2, vocab_size=1024, num_local_experts=4)
     return transformers.MixtralForCausalLM(config).eval()
+
+
+@pytest.mark.parametrize("kind", ["tiny_model", "tuned", "experts_model", "vision_model"])
+def test_a_model_that_another_thread_only_runs_is_saved(options, kind):
+    model, ids = globals()[kind](), IDS[:, :400]
+
+    def beside():
+        return meddling((0, 0, lambda: model.generate(input_ids=IDS[:, :3], max_new_tokens=2)))
+
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with beside():
+            model.generate(input_ids=ids, past_key_values=past, **GREEDY)
+        with beside():
+            assert cache.save(ids, past) == 384
 
 
 @pytest.mark.parametrize("is_compiled", [False, True])
@@ -297,6 +425,25 @@ def test_only_a_pass_beside_a_running_thread_is_computed_again(options, is_compi
                 model.generate(ids, past_key_values=past, **GREEDY)
             thread.join(None if passes else 0)
             assert embedded(functools.partial(cache.save, ids, past)) == (128, passes)
+
+
+def test_the_second_pass_leaves_other_threads_compiled(options):
+    runs = []
+    other = torch.compile(
+        lambda x: x + 1, fullgraph=True, backend=lambda graph, _: lambda *x: runs.append(1) or graph(*x)
+    )
+    model, ids = tiny_model(), IDS[:, :400]
+    with PrefixCache(model, **options) as cache:
+        past = cache.load(ids)
+        with flipping(lambda: None):
+            model.generate(ids, past_key_values=past, **GREEDY)
+        other(ids)
+        with flipping(lambda: other(ids)):
+            assert cache.save(ids, past) == 384
+    assert len(runs) == 3
+    with torch.compiler.set_stance("force_eager"):
+        other(ids)
+    assert len(runs) == 3
 
 
 def test_a_kernel_that_is_registered_after_the_first_call_is_not_saved(options):

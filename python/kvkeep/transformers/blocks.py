@@ -19,7 +19,6 @@ from ..adapter.identity import Keyspace
 from ..adapter.pages import Pages
 from ..adapter.staging import Mover, mover_for
 from ..adapter.store import SaveOptions, Store
-from .hold import unheld
 from .interface import BLOCK_TOKENS
 from .trial import Trial
 
@@ -49,7 +48,6 @@ class Blocks:
         self._lock = threading.Lock()
         self._has_warned = False
 
-    @unheld()
     def worth_loading(self, trial: Trial, chains: Chains) -> list[list[bytes]]:
         """The heads of those chains that have any."""
         store, size = self._store, trial.object_bytes
@@ -63,7 +61,6 @@ class Blocks:
                 heads.insert(0, chains.own[: store.worth_loading(chains.own, size, BLOCK_TOKENS)])
         return sorted(filter(None, heads), key=len, reverse=True)
 
-    @unheld()
     def read(self, trial: Trial, keys: list[bytes], verdicts: Verdicts, timeout: float) -> torch.Tensor:
         """The leading blocks that arrive with a close stamp, as (layers, keys and values, heads, tokens, head size)."""
         deadline = time.monotonic() + timeout
@@ -80,7 +77,6 @@ class Blocks:
             self._warn_of_a_stranger()
         return state[..., : close * BLOCK_TOKENS, :]
 
-    @unheld()
     def place(self, trial: Trial, chains: Chains, verdicts: Verdicts, *, is_for_keep: bool) -> tuple[list[bytes], int]:
         """The chain to save in, and how many of its blocks are cached. For a keep, it reads their stamps first."""
         found = chains.shared[: len(self._store.match(chains.shared))]
@@ -91,7 +87,6 @@ class Blocks:
             return chains.own, own
         return chains.shared, len(found)
 
-    @unheld()
     def write(
         self, trial: Trial, keys: list[bytes], cached: int, tensors: list[torch.Tensor], options: SaveOptions
     ) -> int:

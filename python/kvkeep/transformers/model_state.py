@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Iterable, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 import transformers
@@ -14,9 +14,9 @@ from ..adapter.errors import log
 from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.readings import Readings
 from ..adapter.tensors import checksum_each, digest_tensors, write_count
 from . import shared_code
-from .hold import holding_others, unheld
 from .interface import PrefixMismatch
 from .solitude import Solitude
 from .trial import Trial, matmul_precision, try_model
@@ -25,8 +25,6 @@ from .wrappers import Guarded, unguarded
 #: Enough for a model that switches between many adapters.
 _KEPT_TRIALS = 64
 _Packed = dict[int, tuple[object, str]]
-#: By its id, each tensor and its checksum.
-Snapshot = dict[int, tuple[torch.Tensor, str]]
 
 #: What is left out of the keys. Anything else that a model's modules hold keeps two models apart.
 HARMLESS = Harmless(
@@ -51,6 +49,12 @@ HARMLESS = Harmless(
     *HARMLESS_VARIABLES,
     "TRANSFORMERS_CACHE TRANSFORMERS_OFFLINE TRANSFORMERS_VERBOSITY TRANSFORMERS_NO_ADVISORY_WARNINGS",
 )
+
+
+class Snapshot(NamedTuple):
+    #: By its id, each tensor and its checksum.
+    checksums: dict[int, tuple[torch.Tensor, str]]
+    readings: Readings
 
 
 class ModelState:
@@ -87,7 +91,7 @@ class ModelState:
             return None
         tensors = facts.tensors
         marks = [(name, t.data_ptr(), t.shape, t.stride(), write_count(t)) for name, t in tensors.items()]
-        with unheld(), self._lock:
+        with self._lock:
             if thorough or marks != self._marks:
                 checksums = checksum_each(tensors.values())
                 if (marks, checksums) != (self._marks, self._checksums):
@@ -108,13 +112,13 @@ class ModelState:
 
     def snapshot(self, keyspace: Keyspace) -> Snapshot:
         """Of the model as `keyspace` names it."""
-        facts = self._survey()
+        facts = self._survey(readings := Readings())
         tensors = facts.tensors.values()
-        with unheld(), self._lock:
+        with self._lock:
             is_same = not facts.unknown and (self._weights, facts.values) == self._settings
             if not is_same or keyspace != self._keyspace or len(tensors) != len(self._checksums):
                 raise PrefixMismatch("a model that has changed")
-            return {id(t): (t, total) for t, total in zip(tensors, self._checksums, strict=True)}
+            return Snapshot({id(t): (t, total) for t, total in zip(tensors, self._checksums, strict=True)}, readings)
 
     def trial(self, *, thorough: bool = False) -> Trial | None:
         """That of the model as it is now. None if its state can't be shared."""
@@ -123,10 +127,9 @@ class ModelState:
             keyspace = self.keyspace(thorough=True)
         if keyspace is None:
             return None
-        if (trial := self._trials.get(keyspace) or self._try(keyspace)) is None:
-            return None
-        with unheld(), self._lock:
-            trial = self._trials.setdefault(keyspace, trial)
+        trial = self._trials.get(keyspace) or self._try(keyspace)
+        with self._lock:
+            self._trials[keyspace] = trial
             if len(self._trials) > _KEPT_TRIALS:
                 del self._trials[next(iter(self._trials))]
         if isinstance(trial, str):
@@ -140,17 +143,15 @@ class ModelState:
             self._warned.add(obstacle)
             log.warning("kvkeep: state is neither loaded nor saved for a call with %s", obstacle)
 
-    def _try(self, keyspace: Keyspace) -> Trial | str | None:
-        """Its result is kept, so no other thread may have had a part in it. None if the model has changed."""
+    def _try(self, keyspace: Keyspace) -> Trial | str:
+        """A refusal is kept, and may have come of another thread's edit. So it must then repeat."""
         solitude = Solitude()
         trial = try_model(self.model, keyspace)
-        if self.look() == keyspace and solitude.has_lasted():
-            return trial
-        with holding_others():
-            return try_model(self.model, keyspace) if self.look(thorough=True) == keyspace else None
+        return try_model(self.model, keyspace) if isinstance(trial, str) and not solitude.has_lasted() else trial
 
-    def _survey(self) -> ModelFacts:
+    def _survey(self, readings: Readings | None = None) -> ModelFacts:
         facts = ModelFacts(self.entries[0], self._packed, self._harmless, named=self._named)
+        facts.readings = readings
         facts.add_model("model", self.model)
         facts.add_kernels(compiled=False)
         self._packed = facts.packed
@@ -188,7 +189,7 @@ class ModelFacts(Facts):
             self.add(kind.__name__, kind)
 
     def add_entry(self, path: str, table: Mapping[str, object], key: str) -> None:
-        self.add(path, table.get(key))
+        self.add(path, self._read(table, lambda name, _: name == key).get(key))
 
     def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
         # `save_pretrained` writes the weights' type here, as text.

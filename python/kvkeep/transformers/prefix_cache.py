@@ -11,15 +11,14 @@ import transformers
 from transformers import DynamicCache
 
 from ..adapter.identity import Keyspace, Unsupported
+from ..adapter.probe import tolerance
 from ..adapter.settings import Settings, mistaken_seconds
 from ..adapter.store import SaveOptions, Store
 from .blocks import Blocks, Chains, shared_keyspace
 from .guards import install_guards, restore_guards, spare_whole_graphs
-from .hold import holding_others
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
-from .second_pass import on_copies
-from .solitude import Solitude
+from .second_pass import agreed_length, on_copies
 from .tracked import TrackedCache, common_length
 from .trial import Trial, feed, require_supported
 
@@ -101,8 +100,8 @@ class PrefixCache:
             past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt) or past
             keys = keys[: max(cached, common_length(past.verify(), tokens) // BLOCK_TOKENS)]
         if cached < len(keys) and past.sure_length < (end := len(keys) * BLOCK_TOKENS):
-            past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt, is_second=True) or past
-            keys = keys[: max(cached, past.sure_length // BLOCK_TOKENS)]
+            past, end = self._make_sure(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt)
+            keys = keys[: max(cached, end // BLOCK_TOKENS)]
         life = self._store.life(ttl) if cached < len(keys) else None
         if cached < len(keys):
             # The known tokens are those that every beam shares.
@@ -114,6 +113,16 @@ class PrefixCache:
             if keep and not self._store.keep(keys[:cached], life.fit(keep) if life else keep):
                 return 0
         return cached * BLOCK_TOKENS
+
+    def _make_sure(
+        self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str
+    ) -> tuple[TrackedCache, int]:
+        """For state that was computed beside another thread. A cache, and how many of its positions may be saved."""
+        if (second := self._recompute(past, trial, tokens, cached, salt, is_second=True)) is None:
+            return past, past.sure_length
+        if second.sure_length == len(tokens):
+            return second, len(tokens)
+        return second, agreed_length(past, second, cached, len(tokens), tolerance(trial.rounding))
 
     def _recompute(
         self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str, is_second: bool = False
@@ -128,25 +137,11 @@ class PrefixCache:
                 sources.append(self.load(tokens, salt=salt))
             source = max(sources, key=TrackedCache.get_seq_length)
             ids = torch.tensor([tokens[source.get_seq_length() :]], device="cpu")
-            if is_second:
-                self._feed_alone(source, trial, ids)
-            else:
+            with on_copies(source, self._state.snapshot(trial.keyspace)) if is_second else contextlib.nullcontext():
                 feed(self._state.entries[0], ids, source)
             if source.trial is trial and source.known_tokens() == tokens:
                 return source
         return None
-
-    def _feed_alone(self, past: TrackedCache, trial: Trial, ids: torch.Tensor) -> None:
-        """All that `past` holds is sure. So is what this adds, if the other threads were held or happened to rest."""
-        snapshot = self._state.snapshot(trial.keyspace)
-        with on_copies(past, snapshot), holding_others() as has_lasted:
-            solitude = Solitude()
-            feed(self._state.entries[0], ids, past)
-        if has_lasted() if has_lasted else solitude.has_lasted():
-            past.sure_length = len(past.known_tokens())
-        else:
-            why = "the pass had to wait for one" if has_lasted else "that takes sys.monitoring, from Python 3.12"
-            self._state.warn(f"other threads running, which `save` could not hold ({why})")
 
     @contextlib.contextmanager
     def _surviving_failure(self) -> Iterator[None]:

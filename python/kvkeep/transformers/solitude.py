@@ -29,14 +29,10 @@ def _look() -> object:
     last_start, threads = _last_start, {thread.ident: thread.native_id for thread in threading.enumerate()}
     others = (threads.get(ident) for ident in sys._current_frames() if ident != threading.get_ident())
     try:
-        return last_start, {number: cpu_nanoseconds(number) for number in others}  # type: ignore[arg-type]
+        # Linux's number for a thread's clock. `pthread_getcpuclockid` may crash on a thread that has just ended.
+        return last_start, {number: time.clock_gettime_ns(~number << 3 | 6) for number in others}  # type: ignore[operator]
     except (OSError, TypeError):
         return None
-
-
-def cpu_nanoseconds(native_id: int) -> int:
-    """By Linux's number for a thread's clock. `pthread_getcpuclockid` may crash on a greenlet or an ended thread."""
-    return time.clock_gettime_ns(~native_id << 3 | 6)
 
 
 def _start(thread: threading.Thread, start: Callable[..., Any], /, *args: Any, **kwargs: Any) -> Any:
