@@ -75,10 +75,12 @@ def test_a_hit_leaves_a_token_of_a_prompt_that_another_connector_has_cut(tmp_pat
 
 
 def test_a_connector_of_ones_own_needs_a_name(tmp_path, options):
-    """The test above has one, and hits."""
+    """The test above has one, and hits. Here ours is within a second `MultiConnector`."""
+    children = (transfer := before_hand_over(options))["kv_connector_extra_config"]["connectors"]
+    children[0] = transfer | {"kv_connector_extra_config": {"connectors": children[:1]}}
     with (
         mock.patch("kvkeep.adapter.facts.warn_of_no_sharing") as warn,
-        started(models.llama(tmp_path / "model"), options, kv_transfer_config=before_hand_over(options)),
+        started(models.llama(tmp_path / "model"), options, kv_transfer_config=transfer),
     ):
         warn.assert_any_call(unnamed_code(__name__))
 

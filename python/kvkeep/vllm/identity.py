@@ -114,9 +114,9 @@ def model_keyspace(config: Any, weights: object, model_id: str | None = None) ->
         facts.check_origin(config.scheduler_config.get_scheduler_cls())
     if isinstance(executor := config.parallel_config.distributed_executor_backend, type) or "." in str(executor):
         facts.check_origin(Executor.get_class(config))
-    if parent := find_caller("MultiConnector"):
+    if engine := find_caller("EngineCore"):
         # Each connector is given the KV cache, and is called within each layer.
-        for module in _connector_modules(vars(parent._kv_transfer_config)):
+        for module in _connector_modules(vars(engine.vllm_config.kv_transfer_config)):
             facts.check_origin(importlib.import_module(module))
     _add_process(facts, config)
     keyspace = Keyspace().narrow(engine=("vllm", vllm.__version__), settings=facts.digest_or_secret("server"))
