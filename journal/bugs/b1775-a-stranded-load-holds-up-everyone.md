@@ -8,6 +8,6 @@
 
 **Fix.** A load is stranded only while the other blocks can hold the longest request. Otherwise its request waits alone, as before.
 
-**Test.** The tester's script. The repository has none yet.
+**Test.** `test_loads_are_stranded_only_while_the_longest_request_still_fits`.
 
 **Cost.** K18 stays open for a KV cache that small.

@@ -75,3 +75,16 @@ def test_a_window_that_the_server_would_refuse_in_silence_is_an_error_at_once(en
     # With one group, a worker that makes the copies itself takes any window.
     monkeypatch.setattr(adapter, "_mp_transfer_mode", "engine_driven")
     adapter.register_kv_caches(adapter.kv_caches, groups)
+
+
+def test_loads_are_stranded_only_while_the_longest_request_still_fits(engine, monkeypatch):
+    adapter = get_kv_transfer_group().worker_adapter
+    half = range(adapter._spare_blocks // 2)
+    # The longest request has 2,048 tokens, all in one step.
+    assert 0 < 2 * len(half) <= engine.pool.get_num_free_blocks() - 2048 // 32
+    copies = [mock.Mock(request_id=name, stranded_blocks=0) for name in "abc"]
+    monkeypatch.setattr(adapter, "_copies", copies)
+    monkeypatch.setattr(adapter, "retrieve_futures", dict.fromkeys("abc", (None, half)))
+    for copy in copies:
+        adapter._strand(copy)
+    assert adapter.take_strandings().begun == ["a", "b"]
