@@ -31,7 +31,7 @@ pub struct Config {
     pub write_budget: Option<f64>,
     /// RAM for chunks that are read often. None of it is taken until it is needed.
     pub cache_bytes: u64,
-    /// The most RAM for chunks that wait to be sent. It must hold the largest I/O, which is 2 MiB.
+    /// The most RAM for one drive's chunks that wait to be sent. It must hold the largest I/O, which is 2 MiB.
     pub unsent_bytes: usize,
     /// Bytes of bodies a second, each way.
     pub bandwidth: Option<u64>,

@@ -131,7 +131,7 @@ impl Connections {
             self.turns.tick(&self.shared);
             let (now, is_crowded) = (Instant::now(), self.count() >= self.limit - self.limit / 16);
             let sessions = self.sessions.lock().unwrap();
-            self.shared.send_budget.make_room(now, sessions.values());
+            self.shared.send_budgets.iter().for_each(|budget| budget.make_room(now, sessions.values()));
             for session in sessions.values() {
                 let idle = session.tick(now);
                 if idle >= IDLE_WHEN_CROWDED && is_crowded || idle >= IDLE_IN_WORKER && self.is_in_worker {

@@ -3,7 +3,7 @@
 //! other drive's.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     convert::Infallible,
     future::poll_fn,
     io,
@@ -12,7 +12,7 @@ use std::{
     task::{Context, Poll},
 };
 
-use futures_util::{FutureExt, future::OptionFuture};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use kvkeep_net::{Lane, LaneReceiver, LaneSender, Scratch};
 use kvkeep_protocol::{
     data::{ChunkHeader, FromNode, Incoming, PING_PADDING, ToNode},
@@ -148,7 +148,7 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
             });
         }
     };
-    let mut without_room = None;
+    let (mut without_room, mut full_drives) = (FuturesUnordered::new(), BTreeSet::new());
     loop {
         // On the first lane, a pong keeps its place among the other messages.
         if number > 0 && session.take_ping(number) {
@@ -158,12 +158,16 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
             let padding = if message == FromNode::Pong { PING_PADDING } else { &[] };
             session.waiting_for_peer(number, lane.send_with(&message, padding)).await?;
         }
-        while without_room.is_none()
-            && let Some(claim) = session.claim(number, |drive| ahead.bytes(drive))
+        while let Some(claim) =
+            session.claim(number, |drive| (!full_drives.contains(&drive)).then(|| ahead.bytes(drive)))
         {
-            match shared.send_budget.try_take(claim.bytes) {
+            let budget = &shared.send_budgets[claim.drive];
+            match budget.try_take(claim.bytes) {
                 Some(room) => fetch(&mut ahead, claim, room),
-                None => without_room = Some(Box::pin(shared.send_budget.take(claim.bytes).map(|room| (claim, room)))),
+                None => {
+                    full_drives.insert(claim.drive);
+                    without_room.push(budget.take(claim.bytes).map(|room| (claim, room)));
+                }
             }
         }
         let (transfer, index, chunk, _room) = match ahead.next().now_or_never() {
@@ -172,8 +176,8 @@ async fn send(shared: &Shared, session: &Arc<Session>, lane: &mut LaneSender, nu
                 session.waiting_for_peer(number, lane.flush()).await?;
                 tokio::select! {
                     ready = ahead.next() => ready,
-                    Some((claim, room)) = OptionFuture::from(without_room.as_mut()) => {
-                        without_room = None;
+                    Some((claim, room)) = without_room.next() => {
+                        full_drives.remove(&claim.drive);
                         fetch(&mut ahead, claim, room);
                         continue;
                     }

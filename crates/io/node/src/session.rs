@@ -108,7 +108,7 @@ pub(crate) struct Claim {
     pub span: Range<u32>,
     /// What each counts for in the lane's read-ahead. An I/O counts as whole chunks, however short it is.
     pub bytes_each: usize,
-    /// What all count for in the node's budget.
+    /// What all count for in their drive's budget.
     pub bytes: u32,
 }
 
@@ -420,15 +420,16 @@ impl Session {
     }
 
     /// The next chunks of the most urgent read, among the drives that this lane may read further ahead on. `ahead` gives
-    /// how many bytes it has on their way from a drive.
-    pub fn claim(&self, lane: u8, ahead: impl Fn(usize) -> usize) -> Option<Claim> {
+    /// how many bytes it has on their way from a drive, or `None` while it waits for that drive's budget.
+    pub fn claim(&self, lane: u8, ahead: impl Fn(usize) -> Option<usize>) -> Option<Claim> {
         let mut state = self.state();
         if lane >= state.width {
             return None;
         }
         let firsts = state.sending.iter_mut().filter_map(|(drive, reads)| Some((*drive, reads.first_entry()?)));
-        let has_room =
-            |drive, read: &Unclaimed| ahead(drive).div_ceil(CHUNK_BYTES) as u32 + read.span <= read.read_ahead;
+        let has_room = |drive, read: &Unclaimed| {
+            ahead(drive).is_some_and(|bytes| bytes.div_ceil(CHUNK_BYTES) as u32 + read.span <= read.read_ahead)
+        };
         let with_room = firsts.filter(|(drive, first)| has_room(*drive, first.get()));
         let (drive, mut first) = with_room.min_by_key(|(_, first)| *first.key())?;
         let (_, transfer) = *first.key();

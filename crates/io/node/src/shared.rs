@@ -24,7 +24,8 @@ pub(crate) struct Shared {
     pub peer_cache: Option<PeerCache>,
     pub holders: Mutex<Holders>,
     pub buffers: Arc<Buffers>,
-    pub send_budget: SendBudget,
+    /// One for each drive, so that reads which wait for a slow one hold up no other's.
+    pub send_budgets: Vec<SendBudget>,
     pub cache: Arc<RamCache>,
     pub read_seconds: Histogram,
     pub write_seconds: Histogram,
@@ -37,11 +38,11 @@ impl Shared {
     pub fn new(config: &Config, volumes: Volumes) -> io::Result<Self> {
         Ok(Self {
             endpoint: config.endpoint.clone(),
+            send_budgets: (0..=volumes.places()).map(|_| SendBudget::new(config.unsent_bytes)).collect(),
             volumes,
             peer_cache: config.local_cache.clone().map(PeerCache::start).transpose()?,
             holders: Holders::new(random_id::<u128>()? as u64).into(),
             buffers: Arc::new(Buffers::new()),
-            send_budget: SendBudget::new(config.unsent_bytes),
             cache: Arc::new(RamCache::new(config.cache_bytes, random_id::<u128>()? as u64)),
             read_seconds: histogram!("kvkeep_node_read_seconds"),
             write_seconds: histogram!("kvkeep_node_write_seconds"),

@@ -16,7 +16,7 @@ fn peak_memory() -> usize {
 }
 
 #[test]
-fn stalled_readers_take_bounded_memory_and_starve_nobody() {
+fn stalled_readers_take_bounded_memory_and_others_still_read() {
     let dir = tempfile::tempdir().unwrap();
     let mut rig = Rig::open_with(&dir.path().join("disk"), |config| {
         (config.unsent_bytes, config.cache_bytes) = (BUDGET, 0);
