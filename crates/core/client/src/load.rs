@@ -391,7 +391,7 @@ impl Load {
 
     fn read(&mut self, cx: &mut Context, index: usize, copy: CopyAt) {
         let read = Read { namespace: copy.namespace, blocks: self.slots.blocks(index), generation: copy.generation };
-        let has_time_for_peers = self.end() - cx.now >= referral::LEAST_TIME;
+        let has_time_for_peers = self.terms.deadline - cx.now >= referral::LEAST_TIME;
         let slot = &mut self.slots[index];
         let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
         if slot.stored.as_ref().is_some_and(|stored| stored.copies.len() > 1) {
@@ -408,7 +408,7 @@ impl Load {
         let (blocks, end) = (self.slots.blocks(index), self.end());
         let referral = self.slots[index].referral.as_mut().expect("it was referred");
         if referral.ask_next(cx, &self.terms, end, (index, self.bytes_ahead[index]), blocks) {
-            self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
+            self.watch_at = earliest([self.watch_at, Some(cx.now + TRANSFER_TICK), referral.give_up_at()]);
         } else {
             self.reading.remove(&index);
             self.to_read.insert(index);
@@ -423,6 +423,7 @@ impl Load {
                 continue;
             }
             let slot = &self.slots[index];
+            self.watch_at = earliest([self.watch_at, slot.referral.as_ref().and_then(Referral::give_up_at)]);
             let (Some(&(id, _)), Some(other)) = (slot.read.as_ref(), slot.best_copy(cx, self.terms.salt).cloned())
             else {
                 continue;

@@ -52,6 +52,10 @@ impl Referral {
         self.asked.as_ref().is_some_and(|asked| asked.id == id)
     }
 
+    pub fn give_up_at(&self) -> Option<Time> {
+        self.asked.as_ref().map(|asked| asked.give_up_at)
+    }
+
     /// The untried peer that should be quickest, with how long a read should wait there.
     fn best_peer(&self, cx: &Context) -> Option<(usize, Duration)> {
         let usable = self
@@ -85,7 +89,7 @@ impl Referral {
         missing: Blocks,
     ) -> bool {
         self.blocks = missing;
-        let time_left = end - cx.now;
+        let time_left = terms.deadline - cx.now;
         self.is_windowed = terms.recompute.is_some();
         let Some((place, _)) = self.best_peer(cx).filter(|_| time_left >= LEAST_TIME) else {
             probe::reached("client: went back from peers to the node");
@@ -98,7 +102,7 @@ impl Referral {
         // A peer rightly keeps a read waiting while others are due sooner.
         let to_spare =
             terms.recompute.map_or(Duration::ZERO, |recompute| recompute.expiry(terms.began, buffer.1) - cx.now);
-        let give_up_at = cx.now + (ON_TIME.max(to_spare / 2) + 2 * at_node).min(time_left / 2);
+        let give_up_at = cx.now + (ON_TIME.max(to_spare / 2) + 2 * at_node).min(ON_TIME.max(end - cx.now) / 2);
         cx.peers.asking(cx.now, &peer);
         let id = cx.begin(terms, buffer, Some(peer.clone()), DataRequest::Cached(self.blocks.clone()));
         self.asked = Some(Asked { id, peer, since: cx.now, give_up_at });

@@ -99,7 +99,9 @@ impl Turns {
         let has_room = |node| self.moving.len() < self.most || self.left_with.0.get(node).is_none_or(|it| *it < share);
         let firsts = self.queues.iter().filter(|(node, _)| has_room(*node)).filter_map(|(_, queue)| queue.first());
         let &(_, call) = firsts.min()?;
-        Some(self.take_waiting(call))
+        // It takes along any older call that waits for one of its nodes, which would otherwise never get there.
+        let &(_, oldest) = self.waiting[&call].nodes.iter().filter_map(|node| self.queues[node].first()).min()?;
+        Some(self.take_waiting(oldest))
     }
 
     fn take_waiting(&mut self, call: CallId) -> (Terms, BTreeSet<TransferId>) {

@@ -519,3 +519,13 @@ fn a_client_whose_credential_a_node_refuses_says_so_with_each_report() {
     let report = Request::Unreachable(vec![(1.into(), node(1))]);
     assert_eq!(Vec::from_iter(reports), [&Request::ShutOut, &report, &Request::ShutOut, &report]);
 }
+
+/// B1800.
+#[test]
+fn a_load_from_two_nodes_passes_no_older_one_that_waits_for_the_slower() {
+    let mut stage = Stage::new();
+    let older = (0..17).map(|_| load(&mut stage, &[1])).last().unwrap();
+    let striped = stage.get(&[MIB; 2], false);
+    stage.answer(Reply::Found(vec![hit(1, MIB, &[1]), hit(2, MIB, &[9])]));
+    assert_eq!(Vec::from_iter(stage.running[16..].iter().map(|job| job.call)), [older, striped, striped]);
+}

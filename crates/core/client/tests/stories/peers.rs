@@ -267,10 +267,16 @@ fn paced(stage: &mut Stage, blocks: usize) -> CallId {
 }
 
 #[test]
-fn a_load_that_is_soon_due_is_not_referred_whatever_its_timeout() {
-    let mut stage = Stage::new();
-    paced(&mut stage, 1);
-    assert!(!stage.running[0].begin.may_refer);
+fn a_load_that_is_soon_due_uses_a_peer_and_keeps_half_of_its_time_for_the_node() {
+    for (waited_ms, source) in [(54, peer(1)), (56, node(1))] {
+        let mut stage = Stage::new();
+        let call = paced(&mut stage, 1);
+        refer_first_read(&mut stage, &[1]);
+        stage.trickle_ms(waited_ms);
+        assert_eq!(asked(&stage), source);
+        stage.finish_all();
+        assert!(stage.answers(call)[0].is_hit());
+    }
 }
 
 #[test]
