@@ -71,7 +71,7 @@ The target of 100,000 seeds in each mode was not reached. None of these failures
 - 600386 and 610978 end with masters that have stood down and wait for a second `recover`, which the simulated operator never gives.
 - In 613423 the masters are split, a clone of the only witness serves the other side, and both sides reach epoch 2. The oracle then sees one generation granted
   after a higher one. It assumes that two primaries never share an epoch. The run stopped there, so it is not known whether harm would have followed.
-- 612201 ends in `history_lost` that nobody answers. Its cause is not known.
+- 612201 ends in `history_lost` that nobody answers. It was traced later, as [K51](bugs/k51-seed-ends-in-lost-history.md).
 
 ## Checks that became weaker
 

@@ -88,7 +88,10 @@ impl Master {
         let is_recovery = number > catalog.times_forced().unwrap_or(0) || self.aftermath.is_recovery();
         let is_near = |disk| self.near_disks.has_original(disk, Recovery::default());
         let has_witnesses = are_most_witnesses(&catalog, is_near) == Some(true);
-        let nonce = catalog.nonce_of_note((is_recovery && has_witnesses).then_some(number));
+        // A primary of 0.4.0 repeats no note, so what a note forgives must not rest on the roll call that follows it.
+        let is_settled = Consensus::may_empty(self.consensus.latest_recovery_in_reach())
+            || !self.near_disks.marks().into_iter().any(|mark| catalog.has_lost(mark, None));
+        let nonce = catalog.nonce_of_note((is_recovery && has_witnesses && is_settled).then_some(number));
         (is_recovery || self.aftermath.needs_note(&catalog))
             .then_some(TermCommand::Promote { nonce, at_least: Epoch(0) })
     }
