@@ -23,6 +23,8 @@ pub(super) struct Window {
     /// With nothing queued.
     round_trip: Duration,
     quickest_since_resize: Duration,
+    /// Some heartbeat has queued too long since then.
+    has_queued: bool,
 }
 
 impl Default for Window {
@@ -35,6 +37,7 @@ impl Default for Window {
             echo,
             round_trip: Duration::MAX,
             quickest_since_resize: Duration::MAX,
+            has_queued: false,
         }
     }
 }
@@ -59,18 +62,22 @@ impl Window {
             return;
         }
         self.quickest_since_resize = self.quickest_since_resize.min(now - sent);
+        self.has_queued |= queued > target;
+        // A heartbeat that is sent just as a lone piece arrives does not queue, however slow the link is.
+        let has_room = if self.pieces == 1 { !self.has_queued } else { queued <= target };
         if self.pieces == 1 && sent - self.resized_at > MEASURE_AGAIN_AFTER {
             // Under load the link never drains, and a path that has grown longer would pass for a queue for ever.
             self.round_trip = self.quickest_since_resize;
             self.resize(now, 1);
         } else if queued > target && in_flight > 1 {
             self.resize(now, ((in_flight as f64 * target.div_duration_f64(queued)) as usize).min(self.pieces));
-        } else if queued <= target && in_flight >= self.pieces {
+        } else if has_room && in_flight >= self.pieces {
             self.resize(now, if queued < target / 2 { 2 * self.pieces } else { self.pieces + 1 });
         }
     }
 
     pub fn resize(&mut self, now: Duration, pieces: usize) {
         (self.pieces, self.resized_at, self.quickest_since_resize) = (pieces.clamp(1, MOST_PIECES), now, Duration::MAX);
+        self.has_queued = false;
     }
 }
