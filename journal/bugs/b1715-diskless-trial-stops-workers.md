@@ -4,6 +4,7 @@
 
 **How it shows.** With no spare nodes, `recover --nodes-lost` makes a new cluster. If a spare has an address that real workers still list, they hit none of 30 keys.
 The real masters and nodes are unharmed, and a new worker hits all 30 once the spares have stopped.
+An independent test (model-run) found as B1785 that a node or worker which starts during such a trial refuses the real masters even afterwards.
 
 **Cause.** The new id succeeds the real one, and a worker that meets both refuses both.
 

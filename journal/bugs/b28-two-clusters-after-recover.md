@@ -60,6 +60,7 @@ or from a ping that half of the witnesses answered (`history/tenure.rs`). Once t
 **Test.** `serving_on_without_a_member_and_most_witnesses_is_caught`.
 
 **Cost.** With one master and over half of the witnesses away together, gets and puts are `UNAVAILABLE`, where only removes were.
+One fault does that if a machine or rack has a master and most witnesses, as an independent test showed (B1786).
 A failover adds no round trip, since the ping goes out ahead of each witness's fence. But no disk serves until half of the witnesses have found the new primary.
 
 **What is left.** A master answers lookups from what its core last published. If the whole far side is frozen and thaws, it can answer some before its next tick.
