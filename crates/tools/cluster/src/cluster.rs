@@ -231,6 +231,8 @@ impl Cluster {
 
     /// Kills every process as of one instant, as a power cut would.
     pub fn kill_all(&mut self) {
+        // Masters that are then put back in time may give the same generations to later processes.
+        self.mounters.clear();
         self.processes().for_each(Process::freeze);
         self.processes().for_each(Process::kill);
     }
