@@ -15,3 +15,5 @@ Audits find those copies. The moves take only free room, and have four places of
 
 **What is left.** Puts can outrun the moves. Objects with one copy are not moved, since they lie with their prefix.
 Once the roomy host has a copy of every object, [no placement](../room.md#room-on-too-few-hosts-b404) can use its room.
+
+**What failed.** The first version looked up a roomy disk that had been forgotten since the last census, which stopped the primary. The fuzzer's `primary` test shows that.
