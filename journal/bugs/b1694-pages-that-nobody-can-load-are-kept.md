@@ -6,7 +6,7 @@
 
 **Cause.** SGLang offered those pages like any others, and the backend sees only hashes.
 
-**Fix.** The adapter stops such a node before SGLang queues its write.
+**Fix.** With `keep`, the adapter stops such a node before SGLang queues its write.
 
 **Test.** `test_sglang_keeps.py`.
 

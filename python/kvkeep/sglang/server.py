@@ -95,6 +95,7 @@ class Server:
         self.resending = Resending() if settings.keep and is_in_order else None
         self.served_name: str = get_serving().served_model_name or ""
         self._on_reset = on_reset
+        self._keeps = bool(settings.keep)
         self._base = Keyspace().narrow(engine=("sglang", sglang.__version__), model_id=settings.model_id, revision=1)
         self._wrappers = ExitStack()
         self._named, self._harmless = bool(settings.model_id), HARMLESS.adding(settings.harmless)
@@ -170,8 +171,9 @@ class Server:
             self._watches_flushes = True
             self._wrap(self._scheduler.tree_cache, "reset", self._on_flush)
             self._wrap(self._scheduler.tree_cache, "_finish_backup_ack", self._on_saved)
-            self._wrap(self._scheduler.tree_cache, "write_backup_storage", self._requests.on_backup)
-            if (pipeline := self._scheduler.tree_cache.buffer_pipeline) is not None:
+            if self._keeps:
+                self._wrap(self._scheduler.tree_cache, "write_backup_storage", self._requests.on_backup)
+            if self._keeps and (pipeline := self._scheduler.tree_cache.buffer_pipeline) is not None:
                 self._wrap(pipeline, "enqueue_backup_intent", self._requests.on_backup)
         kind = type(message).__name__
         self._changing |= kind not in _HARMLESS
