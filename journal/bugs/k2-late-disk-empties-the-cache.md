@@ -1,4 +1,4 @@
-# K2: a disk that returned after `recover` cost the whole cache
+# K2: a disk that returned after `recover` cost the whole cache (open)
 
 **Found by** reading, and shown by an independent test of the documented limits (model-run).
 
@@ -6,18 +6,11 @@
 
 **Cause.** Any lost mark raised the alarm, though most witnesses had shown by then that the lost history confirmed no removal or replacement.
 
-**Fix.** The log notes each recovery with a digest of its witnesses. Once its roll call has ended, a lost mark with that digest is forgiven on a disk that lacks the recovery's number.
-The primary first moves to a later epoch than the mark's. A disk counts as a witness only once it holds the number, so one without it has witnessed nothing since.
-This was rejected earlier, since both sides could save one new key. [B28](b28-two-clusters-after-recover.md)'s lease ends that.
+**Tried and undone.** The log noted each recovery with a digest of its witnesses. Once its roll call had ended, a lost mark with that digest was forgiven on a disk that lacked the recovery's number.
+The script passed, and so did the simulator. But an independent test (model-run) put two of three witnesses' drives back together with the masters (B1788).
+The third disk then raised no alarm, and 20 removed values hit for good, where they had hit only until it mounted. No process can tell that case from this one, and a wrong answer is worse than a loss.
+`a_disk_that_a_recovery_went_on_without_raises_the_alarm` guards that.
 
-A note is an empty epoch whose nonce holds it (`history_notes.rs`). A new command would have needed a level, and a restore can lower that.
+**A fix that is left to try.** Dropping only the objects from before the recovery is right in both cases. It needs records that say so, since a repair gives an old object a new generation.
 
-**Tests.** `a_disk_that_a_recovery_went_on_without_costs_no_object_when_it_returns`, and the two after it. The model has the rule, and fails if it forgives during the roll call.
-
-**Cost.** A recovery takes one more epoch. If the witnesses' drives were put back by snapshots together with the masters, removed values were served until a newer disk mounted.
-After a `recover`, that disk now raises no alarm. No process can tell that case from this one.
-
-**Rejected.** Dropping only the earlier objects is right in both cases. But a record does not say when its object was saved, and a repair gives an old one a new generation.
-
-**What is left.** A mark with other witnesses still raises the alarm, since those may have confirmed removals ([B490](b490-merge-after-the-seats-moved.md)).
-So does a disk that returns during the recovery's own roll call, which counts as having been there.
+**The notes** stayed, for B1013. Each is an empty epoch with a fixed nonce (`history_notes.rs`). A new command would have needed a level, and a restore can lower that.

@@ -23,7 +23,7 @@ use siphasher::sip::SipHasher24;
 use crate::{Catalog, Panel};
 
 /// The bits of a signature that hold the digest of the seats. They are zero in a mark from a release that had none.
-pub(crate) const SEATS: u64 = u64::MAX << 40;
+const SEATS: u64 = u64::MAX << 40;
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct MarkKey(pub [u8; 16]);

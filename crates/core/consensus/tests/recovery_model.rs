@@ -30,8 +30,6 @@ enum Shortcut {
     StalePanelSuffices,
     /// A log keeps its value though it skips the number of a recovery that may have emptied the cache.
     SkipsAnEmptying,
-    /// A disk that the recovery went on without is forgiven its lost mark before the roll call has ended.
-    ForgivesDuringCall,
     /// A panel leaves without its own marks, though some master has yet to store that.
     WritesOffUnknown,
 }
@@ -67,6 +65,8 @@ struct History {
     has_retired_first_panel: bool,
     /// It has saved a value since it emptied the cache, and no removal has been confirmed since.
     has_fresh_value: bool,
+    /// An election has emptied the cache, and no roll call has ended since, so nothing has been saved.
+    is_empty: bool,
     /// The histories that had such a value when its own removal began, one bit each.
     outdates: u8,
     has_confirmed: bool,
@@ -127,6 +127,7 @@ impl History {
             witnessed,
             has_retired_first_panel,
             has_fresh_value,
+            is_empty: false,
             outdates,
             has_confirmed,
         }
@@ -147,7 +148,9 @@ impl History {
     }
 
     fn known_disks(&self) -> Set {
-        self.panels().iter().fold(FIRST_PANEL, |all, panel| all | panel)
+        // An old disk that met such a history would only learn more, and raise the alarm sooner.
+        let first = if self.panels() == [PANEL_AFRESH] { 0 } else { FIRST_PANEL };
+        self.panels().iter().fold(first, |all, panel| all | panel)
     }
 
     fn has_emptied(&self) -> bool {
@@ -222,6 +225,7 @@ impl Model for Rules {
                 let number = histories.len() as u8;
                 *may_empty |= u8::from(empties) << number;
                 let new = History::new(number, &histories[from].log[..length], Phase::Storing);
+                let new = History { is_empty: histories[from].is_empty && new.log == histories[from].log, ..new };
                 histories
                     .push(History { has_fresh_value: new.has_emptied() && histories[from].has_fresh_value, ..new });
             }
@@ -242,16 +246,12 @@ impl Model for Rules {
                     .any(|it| *may_empty >> it & 1 == 1 && !history.log.contains(&Entry::Afresh(it)))
                 {
                     history.log.push(Entry::Afresh(at as u8));
+                    history.is_empty = true;
                 }
             }
             Action::Mount(at, disk) => {
                 let (history, it) = (&mut histories[at], &mut disks[disk]);
                 require(history.phase != Phase::Storing && self.may_use(history, it))?;
-                let is_over = history.phase == Phase::Serving || self.takes(Shortcut::ForgivesDuringCall);
-                let has_same_seats = it.mark.contains(&Entry::Reseat) == history.log.contains(&Entry::Reseat);
-                if !history.has_seen(&it.mark) && it.number < history.number && is_over && has_same_seats {
-                    *it = Disk { number: history.number, mark: history.log.clone() };
-                }
                 if !history.has_seen(&it.mark) {
                     history.phase = Phase::Alarmed;
                 } else if history.phase == Phase::Calling {
@@ -265,7 +265,7 @@ impl Model for Rules {
                 let history = &mut histories[at];
                 require(history.phase == Phase::Calling && self.has_enough(history))?;
                 (history.phase, history.counted) = (Phase::Serving, 0);
-                history.has_fresh_value |= history.log.contains(&Entry::Afresh(at as u8));
+                history.has_fresh_value |= std::mem::take(&mut history.is_empty);
             }
             // The disks store it as they stored the recovery before it, so the model takes that as one step.
             Action::EmptyCache(at, near) => {
@@ -367,15 +367,9 @@ fn nor_if_the_absent_masters_have_changed_the_witnesses() {
 #[test]
 fn each_shortcut_lets_one_return() {
     use Shortcut::*;
-    for shortcut in [
-        NothingStored,
-        MinoritySuffices,
-        CallHearsAnyDisk,
-        NoStandingDown,
-        StalePanelSuffices,
-        ForgivesDuringCall,
-        WritesOffUnknown,
-    ] {
+    for shortcut in
+        [NothingStored, MinoritySuffices, CallHearsAnyDisk, NoStandingDown, StalePanelSuffices, WritesOffUnknown]
+    {
         assert!(
             fails(Rules { recoveries: 1, may_reseat: true, may_begin_afresh: false, shortcut: Some(shortcut) }),
             "{shortcut:?}"

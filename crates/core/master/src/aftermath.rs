@@ -9,7 +9,6 @@ use kvkeep_protocol::NamespaceId;
 pub(crate) struct Aftermath {
     /// Decided if a doubt or a recovery has been logged since the last promotion.
     needs_note: Option<bool>,
-    is_recovery: bool,
     /// The disks that were being drained at a recovery. Emptying the cache forgets every disk, and so its drain.
     drains: BTreeSet<NamespaceId>,
 }
@@ -25,13 +24,13 @@ impl Aftermath {
             Command::Term(TermCommand::Forced { times, .. } | TermCommand::ForcedApart { times, .. })
                 if times > catalog.times_forced().unwrap_or(0) =>
             {
-                (self.needs_note, self.is_recovery) = (Some(true), true);
+                self.needs_note = Some(true);
                 let disks = catalog.namespaces().map(|(_, it)| &it.mounted);
                 let draining = disks.filter(|it| it.draining && !it.forgetting && !it.is_witness_only());
                 self.drains.extend(draining.map(|it| it.id));
             }
             Command::Term(TermCommand::Promote { .. }) => {
-                (self.needs_note, self.is_recovery) = (None, false);
+                self.needs_note = None;
                 self.drains.retain(|&disk| catalog.kept_disk(disk).is_none_or(|it| !it.draining));
             }
             Command::Disk(DiskCommand::Drain { namespace, .. }) if catalog.kept_disk(namespace).is_some() => {
@@ -44,11 +43,6 @@ impl Aftermath {
     /// Whether the next epoch must [follow a note](Catalog::follows_a_note). Each does, until that roll call has ended.
     pub fn needs_note(&self, catalog: &Catalog) -> bool {
         self.needs_note.unwrap_or_else(|| catalog.follows_a_note() && !catalog.doubts().calls.is_empty())
-    }
-
-    /// Whether a recovery has been logged since the last promotion.
-    pub fn is_recovery(&self) -> bool {
-        self.is_recovery
     }
 
     /// For the primary to log, once this disk has mounted.

@@ -207,7 +207,6 @@ impl Master {
         self.connections.remove(&connection);
         self.announcer.closed(connection);
         self.clock.closed(connection);
-        self.near_disks.closed(connection);
         self.key_spaces.closed(connection);
         self.releases.closed(connection);
         if let Role::Primary(primary) = &mut self.role {

@@ -54,8 +54,6 @@ pub(crate) struct NearDisk {
 pub(crate) struct NearDisks {
     /// By link too, since a disk and its clone each store a recovery for themselves.
     files: BTreeMap<(NamespaceId, ConnectionId), NearDisk>,
-    /// The number of the recovery that each file has named, for as long as its link lasts.
-    numbers: BTreeMap<ConnectionId, BTreeMap<NamespaceId, u32>>,
     /// For each recovery that an operator has ordered, the marks that the master which took the order had been shown.
     ordered: BTreeMap<Recovery, Vec<Mark>>,
 }
@@ -65,19 +63,6 @@ impl NearDisks {
         let near = self.files.entry((disk, link)).or_default();
         (near.link, near.is_lent, near.heard) = (link, is_lent, now);
         near
-    }
-
-    pub fn named(&mut self, link: ConnectionId, disk: NamespaceId, number: u32) {
-        self.numbers.entry(link).or_default().insert(disk, number);
-    }
-
-    /// A file that holds a recovery names it before each mount.
-    pub fn number_of(&self, disk: NamespaceId, link: ConnectionId) -> u32 {
-        self.numbers.get(&link).and_then(|disks| disks.get(&disk)).copied().unwrap_or(0)
-    }
-
-    pub fn closed(&mut self, link: ConnectionId) {
-        self.numbers.remove(&link);
     }
 
     pub fn tick(&mut self, now: Time) {

@@ -84,16 +84,9 @@ impl Master {
 
     /// What a promotion logs before its own epoch, after a recovery or on copied folders.
     pub(crate) fn note_for_next_epoch(&self) -> Option<TermCommand> {
-        let (catalog, number) = (self.catalog(), self.consensus.forced_recoveries());
-        let is_recovery = number > catalog.times_forced().unwrap_or(0) || self.aftermath.is_recovery();
-        let is_near = |disk| self.near_disks.has_original(disk, Recovery::default());
-        let has_witnesses = are_most_witnesses(&catalog, is_near) == Some(true);
-        // A primary of 0.4.0 repeats no note, so what a note forgives must not rest on the roll call that follows it.
-        let is_settled = Consensus::may_empty(self.consensus.latest_recovery_in_reach())
-            || !self.near_disks.marks().into_iter().any(|mark| catalog.has_lost(mark, None));
-        let nonce = catalog.nonce_of_note((is_recovery && has_witnesses && is_settled).then_some(number));
-        (is_recovery || self.aftermath.needs_note(&catalog))
-            .then_some(TermCommand::Promote { nonce, at_least: Epoch(0) })
+        let catalog = self.catalog();
+        let is_recovery = self.consensus.forced_recoveries() > catalog.times_forced().unwrap_or(0);
+        (is_recovery || self.aftermath.needs_note(&catalog)).then_some(TermCommand::NOTE)
     }
 
     fn force_recovery(&mut self, order: Order) -> Result<(), Refused> {
@@ -120,21 +113,10 @@ impl Master {
         link: ConnectionId,
         from: &Principal,
         disk: NamespaceId,
-        message: &mut NodeMessage,
+        message: &NodeMessage,
     ) -> bool {
         let is_lent = *from != Principal::Node;
         let is_primary = matches!(self.role, Role::Primary(_));
-        if let NodeMessage::Mount(mount) = message
-            && let Some(mark) = mount.seen.take_if(|mark| is_primary && self.is_forgiven(link, from, disk, *mark))
-        {
-            probe::reached("master: forgave a disk that a recovery had gone on without");
-            // Its fence and its grants must lie above all that it has seen. It mounts again in the new epoch.
-            let is_below = mark.epoch < self.catalog().epoch();
-            if !is_below {
-                self.promote(now, Epoch(mark.epoch.0.saturating_add(1)));
-            }
-            return is_below;
-        }
         match *message {
             NodeMessage::Leaderless { .. } if is_lent && !self.is_lender(from, disk) => {}
             NodeMessage::Leaderless { latest, .. } | NodeMessage::Recovered { latest, .. }
@@ -179,19 +161,10 @@ impl Master {
                 if Some(latest) != self.begun_recovery {
                     self.stand_down_for(latest);
                 }
-                self.near_disks.named(link, disk, latest.number);
                 if is_durable && (is_primary || Some(latest) == self.begun_recovery) {
                     let seen = self.countersigned(disk, seen);
                     let near = self.near_disks.heard(now, link, disk, false);
                     (near.stored, near.seen) = (latest, seen);
-                }
-            }
-            // A disk that lacks a recovery's number is taken to have witnessed nothing since. It is asked again each round.
-            NodeMessage::Witnessed(_) if is_primary && !is_lent && self.consensus.forced_recoveries() > 0 => {
-                let recovery = self.consensus.committed_recovery();
-                if self.near_disks.heard(now, link, disk, false).stored.number < recovery.number {
-                    self.out.order(link, disk, NodeOrder::Recover(recovery));
-                    return false;
                 }
             }
             // Any disk may come to be a witness, or be the first to meet a master that returns.
@@ -204,11 +177,6 @@ impl Master {
             _ => {}
         }
         true
-    }
-
-    fn is_forgiven(&self, link: ConnectionId, from: &Principal, disk: NamespaceId, mark: Mark) -> bool {
-        let owner = if let Principal::Tenant(tenant) = *from { Some(tenant) } else { None };
-        self.catalog().was_recovered_without(mark, owner, self.near_disks.number_of(disk, link))
     }
 
     /// A recovery forgives only the marks that its log has signed.

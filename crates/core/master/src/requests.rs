@@ -75,12 +75,12 @@ impl Master {
             (ToMaster::Node(namespace, NodeMessage::Mount(mount)), _) if self.is_other_cluster(mount.cluster) => {
                 self.out.order(connection, namespace, NodeOrder::Refused(MountRefusal::OtherCluster));
             }
-            (ToMaster::Node(namespace, mut message), Principal::Node | Principal::Tenant(_)) => {
+            (ToMaster::Node(namespace, message), Principal::Node | Principal::Tenant(_)) => {
                 let owner = if let Principal::Tenant(tenant) = principal { Some(*tenant) } else { None };
                 if let NodeMessage::Leaderless { .. } = message {
                     self.announcer.note_waiting(now, connection);
                 }
-                if self.heard_disk(now, connection, principal, namespace, &mut message) {
+                if self.heard_disk(now, connection, principal, namespace, &message) {
                     self.as_primary(now, |primary, cx| primary.node_message(cx, connection, owner, namespace, message));
                 }
             }

@@ -44,12 +44,11 @@ fn back_up(stage: &Stage) -> MemoryFolder {
 }
 
 /// Of three witnesses, only the last has seen the put of key 9, and it is away at the recovery. Each holds its own number.
-fn recovered_without_a_disk(failovers: u32) -> (Stage, FakeNode) {
+fn recovered_without_a_disk() -> (Stage, FakeNode) {
     let mut stage = Stage::with_nodes(3);
     (0..3).for_each(|disk| put_on(&mut stage, disk, disk));
     let (others, backup) = ([0, 1].map(|disk| (disk, stop(&mut stage, disk))), back_up(&stage));
     put_on(&mut stage, 2, 9);
-    (0..failovers).for_each(|_| stage.restart());
     stage.pass_ms(400);
     let late = stop(&mut stage, 2);
     stage.nodes.extend(others.map(|(disk, node)| (disk.into(), node)));
@@ -57,39 +56,17 @@ fn recovered_without_a_disk(failovers: u32) -> (Stage, FakeNode) {
     (stage, late)
 }
 
+/// B1788. The other witnesses may have been put back by snapshots, and the lost history may then hold removals.
 #[test]
-fn a_disk_that_a_recovery_went_on_without_costs_no_object_when_it_returns() {
-    for (failovers, restarts) in [(0, false), (5, false), (0, true), (5, true)] {
-        let (mut stage, late) = recovered_without_a_disk(failovers);
-        let seen = late.mount.seen.unwrap();
-        assert!(stage.master.catalog().has_lost(seen, None));
-        stage.put(3);
-        if restarts {
-            stage.master.snapshot_now();
-            stage.pass_ms(100);
-            stop(&mut stage, 1);
-            stage.restart();
-        }
-        start(&mut stage, 2, late);
-        stage.pass_ms(LEASE_MS + 1000);
-        assert_eq!((stage.hits(0..1), stage.hits(2..3), stage.find(9)), (1, 1, Found::Miss));
-        assert_eq!(stage.master.status().objects, 4);
-        assert!(stage.master.status().epoch > seen.epoch);
-    }
-}
-
-#[test]
-fn but_one_that_has_seen_other_witnesses_raises_the_alarm() {
-    let (mut stage, mut late) = recovered_without_a_disk(0);
-    let seen = late.mount.seen.unwrap();
-    late.mount.seen = Some(stage.master.catalog().sign(Mark { signature: !seen.signature, ..seen }));
+fn a_disk_that_a_recovery_went_on_without_raises_the_alarm() {
+    let (mut stage, late) = recovered_without_a_disk();
     start(&mut stage, 2, late);
-    assert_eq!(stage.node(2).refusal, Some(MountRefusal::HistoryLost));
+    assert_eq!((stage.node(2).refusal, stage.find(0)), (Some(MountRefusal::HistoryLost), Found::Miss));
 }
 
 #[test]
 fn and_so_does_history_that_is_lost_after_the_recovery() {
-    let (mut stage, _) = recovered_without_a_disk(0);
+    let (mut stage, _) = recovered_without_a_disk();
     let backup = back_up(&stage);
     remove(&mut stage, 0);
     stage.folder = backup;
@@ -135,7 +112,7 @@ fn no_operator_can_vouch_for_a_copied_or_recovered_log_however_often_it_restarts
 
 #[test]
 fn an_operator_can_vouch_again_once_the_witnesses_have() {
-    let (mut stage, _) = recovered_without_a_disk(0);
+    let (mut stage, _) = recovered_without_a_disk();
     stop(&mut stage, 1);
     stage.restart();
     stage.pass_ms(LEASE_MS);
