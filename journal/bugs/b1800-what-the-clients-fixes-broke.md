@@ -11,3 +11,10 @@
 **Tests.** `a_load_from_two_nodes_passes_no_older_one_that_waits_for_the_slower` and `a_load_that_is_soon_due_uses_a_peer_and_keeps_half_of_its_time_for_the_node`, which both failed first. Only the tester's script shows B1802.
 
 **Guessed wrongly.** B1310's script stopped setting its scene, since no peer was ever asked. That was taken for a right fix's effect, and the script was adapted. It was B1801.
+
+## Still open
+
+The same test found two more. No fix has been tried.
+
+- **B1803.** The engines' loads begin with `locate_prefix`, which now ends after half a second, although the adapter knows the size. With the master paused for 0.8 s, 6 of 6 loads that were due in 3.4 s were lost.
+- **B1805,** which is older. With 480 frozen readers of 16 MiB each, a healthy reader of the same tenant got 3 hits of 40. The node's scheduler is the likely cause.

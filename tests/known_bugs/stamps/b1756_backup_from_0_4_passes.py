@@ -1,5 +1,5 @@
 """A backup taken just before the upgrade has no stamp, so put back as new files it vouches for its masters.
-KVKEEP_OLD names the program of cce27b73. --control takes the backup just after the upgrade."""
+KVKEEP_RELEASED names the program of cce27b73. --control takes the backup just after the upgrade."""
 
 from uprig import *
 
@@ -8,7 +8,7 @@ KEYS = names("key", 30)
 
 def run(control):
     with Up() as u:
-        u.start(os.environ["KVKEEP_OLD"])
+        u.start(os.environ["KVKEEP_RELEASED"])
         with u.client() as c:
             fill(c, KEYS, SIZE)
         time.sleep(2)

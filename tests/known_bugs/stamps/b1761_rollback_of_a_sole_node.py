@@ -1,4 +1,4 @@
-"""`up --nodes 1` goes from cce27b73 (KVKEEP_OLD) to this build and back. The old `up` does not start the second witness. --control has 2 nodes."""
+"""`up --nodes 1` goes from cce27b73 (KVKEEP_RELEASED) to this build and back. The old `up` does not start the second witness. --control has 2 nodes."""
 
 from uprig import *
 
@@ -7,7 +7,7 @@ KEYS = names("key", 30)
 
 def run(control):
     with Up(1 + control) as u:
-        u.start(old := os.environ["KVKEEP_OLD"])
+        u.start(old := os.environ["KVKEEP_RELEASED"])
         with u.client() as c:
             fill(c, KEYS, SIZE)
         u.stop()

@@ -1,4 +1,4 @@
-"""An upgrade is rolled back by writing the earlier backup over the files. 0.4.0 (KVKEEP_OLD) then serves and takes new objects.
+"""An upgrade is rolled back by writing the earlier backup over the files. 0.4.0 (KVKEEP_RELEASED) then serves and takes new objects.
 At the next upgrade the stale attribute makes every disk a copy. --control rolls back without the backup."""
 
 from uprig import *
@@ -8,7 +8,7 @@ KEYS = names("key", 30)
 
 def run(control):
     with Up() as u:
-        u.start(old := os.environ["KVKEEP_OLD"])
+        u.start(old := os.environ["KVKEEP_RELEASED"])
         time.sleep(2)
         u.stop()
         sh("cp", "-a", u.dir, f"{u.root}/backup")
