@@ -292,6 +292,11 @@ impl Load {
         self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
     }
 
+    /// A slot's buffer, and the bytes before it by which its read is due.
+    fn place(&self, index: usize) -> (usize, u64) {
+        (index, self.bytes_ahead[index].min(self.wanted_bytes))
+    }
+
     fn capacity(&self, index: usize) -> u64 {
         self.bytes_ahead[index + 1] - self.bytes_ahead[index]
     }
@@ -392,12 +397,12 @@ impl Load {
     fn read(&mut self, cx: &mut Context, index: usize, copy: CopyAt) {
         let read = Read { namespace: copy.namespace, blocks: self.slots.blocks(index), generation: copy.generation };
         let has_time_for_peers = self.terms.deadline - cx.now >= referral::LEAST_TIME;
-        let slot = &mut self.slots[index];
+        let (place, slot) = (self.place(index), &mut self.slots[index]);
         let node = (Some(copy.namespace) != cx.own_disk).then(|| copy.address.clone());
         if slot.stored.as_ref().is_some_and(|stored| stored.copies.len() > 1) {
             self.watch_at.get_or_insert(cx.now + TRANSFER_TICK);
         }
-        let mut job = cx.transfers.job(&self.terms, (index, self.bytes_ahead[index]), node, DataRequest::Read(read));
+        let mut job = cx.transfers.job(&self.terms, place, node, DataRequest::Read(read));
         job.begin.may_refer = self.is_fresh && slot.referral.is_none() && has_time_for_peers;
         slot.read = Some((cx.begin_job(&self.terms, job), copy));
         self.reading.insert(index);
@@ -405,9 +410,9 @@ impl Load {
 
     /// Reads a referred object from its next peer, or from a node once there is none.
     fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
-        let (blocks, end) = (self.slots.blocks(index), self.end());
+        let (blocks, end, place) = (self.slots.blocks(index), self.end(), self.place(index));
         let referral = self.slots[index].referral.as_mut().expect("it was referred");
-        if referral.ask_next(cx, &self.terms, end, (index, self.bytes_ahead[index]), blocks) {
+        if referral.ask_next(cx, &self.terms, end, place, blocks) {
             self.watch_at = earliest([self.watch_at, Some(cx.now + TRANSFER_TICK), referral.give_up_at()]);
         } else {
             self.reading.remove(&index);

@@ -232,3 +232,14 @@ fn a_load_of_unknown_size_waits_for_its_lookup_only_while_it_could_catch_up() {
         assert!(stage.result(call).is_some());
     }
 }
+
+/// B1807.
+#[test]
+fn no_read_is_due_after_its_load_has_ended_however_large_the_buffers_before_it() {
+    let mut stage = Stage::new();
+    let get = Call::Get { keys: keys(2), capacities: vec![64 * MIB; 2], prefix: false };
+    stage.machine.start_against(stage.now, get, Duration::from_secs(60), Some(recompute())).unwrap();
+    stage.collect();
+    stage.answer(Reply::Found(vec![hit(0, MIB, &[1]), hit(1, MIB, &[1])]));
+    assert!(Duration::from_nanos(stage.running[1].begin.bytes_ahead) <= Duration::from_millis(300));
+}

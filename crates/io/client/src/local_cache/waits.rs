@@ -25,10 +25,10 @@ impl Patience {
         Self { longest_wait: timeout / 8, began, looked_up: began, timeout }
     }
 
-    /// For a load that has only this long left, whatever its timeout. It waits as before for another's fetch, since fetching
-    /// the same blocks again would only slow both.
+    /// For a load that has only this long left, whatever its timeout. A hang leaves it half or more for the cluster.
+    /// It waits as before for another's fetch, since fetching the same blocks again would only slow both.
     pub fn ending_in(self, left: Duration) -> Self {
-        Self { longest_wait: self.longest_wait.min(Self::of_call(self.began.elapsed() + left).longest_wait), ..self }
+        Self { longest_wait: self.longest_wait.min(left / 4), ..self }
     }
 
     pub fn time_left(self) -> Duration {
