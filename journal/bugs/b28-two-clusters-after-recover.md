@@ -57,7 +57,9 @@ An independent test of the documented limits (model-run) showed that two cut-off
 or from a ping that half of the witnesses answered (`history/tenure.rs`). Once that lapses it withholds every disk from lookups, the standbys' too, and confirms no put.
 `recover` waits 2.2 s after the witnesses have stored it, unless every member or every commit is within reach.
 
-**Test.** `serving_on_without_a_member_and_most_witnesses_is_caught`.
+At first a put failed once the lease had lapsed for 0.9 s. A test of the chart met that as its only node restarted, so a put now waits for up to 10 s.
+
+**Tests.** `serving_on_without_a_member_and_most_witnesses_is_caught`, and `with_a_master_away_a_put_waits_for_the_only_witness_to_restart_but_not_for_ever`.
 
 **Cost.** With one master and over half of the witnesses away together, gets and puts are `UNAVAILABLE`, where only removes were.
 One fault does that if a machine or rack has a master and most witnesses, as an independent test showed (B1786).

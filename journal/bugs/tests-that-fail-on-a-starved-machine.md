@@ -25,3 +25,6 @@ Neither has been traced. Both now print what would explain them.
 |---|---|
 | `the_benchmark_gives_every_figure` | A master was gone after the phase with a frozen primary. By the order of the rig's checks it was the frozen one, and it ended while frozen or within one round trip of waking. The kernel logged no kill. That phase then passed 210 times at load averages of 100 to 220 |
 | `a_read_moves_on_from_a_frozen_node` | A read did not hit, about a second after the second node froze, at a load average of 80. It then passed 390 times at those loads, 240 of them at a lower priority |
+
+`with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable` once counted 624 blocks against its bound of 640. Its scene gave 652 to 708 in 40 runs, in steps of one chain, so it depends on chance. It is unchanged.
+Seed 56 of `a_shared_head_is_copied_while_racks_come_and_go` failed on two commits, and passes only because the seeds have moved. Its writer gave up on the only node of the right rack, which `check_beside` does not allow for.

@@ -48,7 +48,7 @@ def test_a_child_that_is_forked_while_a_lender_opens_its_disk_keeps_no_port(fold
         assert os.waitpid(child, 0)[1] == 0
 
 
-def test_a_local_cache_may_be_deleted_while_it_opens(folder, nowhere):
+def test_a_local_cache_may_be_deleted_while_it_opens(folder, cluster):
     def delete():
         while not done.is_set():
             shutil.rmtree(f"{folder}/cache", ignore_errors=True)
@@ -58,6 +58,6 @@ def test_a_local_cache_may_be_deleted_while_it_opens(folder, nowhere):
         pool.submit(delete)
         try:
             for _ in range(200):
-                Client(nowhere, streams=1, local_cache=f"{folder}/cache", local_cache_size="4MiB").close()
+                Client(cluster.addresses, streams=1, local_cache=f"{folder}/cache", local_cache_size="4MiB").close()
         finally:
             done.set()

@@ -137,3 +137,20 @@ fn the_masters_resume_a_drain_after_emptying_the_cache_and_only_once() {
     stage.pass_ms(2000);
     assert!(!stage.namespace(2).draining);
 }
+
+#[test]
+fn with_a_master_away_a_put_waits_for_the_only_witness_to_restart_but_not_for_ever() {
+    let mut stage = Stage::with_nodes(1);
+    assert_eq!(stage.admin(AdminRequest::AddMaster("away:1".into())), AdminReply::Done);
+    stage.node(0).beating = false;
+    let put = stage.wanted(1, SMALL);
+    for (wait_ms, answer) in [(6000, Reserved::Later), (7000, Reserved::Unwitnessed)] {
+        stage.pass_ms(wait_ms);
+        assert_eq!(stage.reserve(CLIENT, &put), answer);
+    }
+    stage.node(0).beating = true;
+    stage.restart_node(0.into());
+    stage.pass_ms(1000);
+    stage.put(1);
+    assert_eq!(stage.hits(1..2), 1);
+}

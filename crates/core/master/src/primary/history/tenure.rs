@@ -10,7 +10,7 @@ use kvkeep_consensus::Attendance;
 use kvkeep_namespace::Directory;
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, Time,
-    limits::{HEARTBEAT, SILENT_AFTER},
+    limits::{HEARTBEAT, LEASE, SILENT_AFTER},
     mount::NodeOrder,
     objects::Reserved,
     probe::{self, Guard},
@@ -90,9 +90,10 @@ impl Tenure {
         }
     }
 
-    /// The answer to every put, if the term has lapsed.
+    /// The answer to every put, if the term has lapsed. It waits for a witness that restarts, as it would for its disk.
     pub fn holds_up_puts(&self, now: Time) -> Option<Reserved> {
-        (!self.holds(now)).then(|| if self.has_long_lapsed() { Reserved::Unwitnessed } else { Reserved::Later })
+        let is_hopeless = self.lapse.is_some_and(|(began, _)| now - began >= LEASE);
+        (!self.holds(now)).then(|| if is_hopeless { Reserved::Unwitnessed } else { Reserved::Later })
     }
 
     /// What lookups may see of the disks, on any master.
