@@ -28,3 +28,11 @@ Neither has been traced. Both now print what would explain them.
 
 `with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable` once counted 624 blocks against its bound of 640. Its scene gave 652 to 708 in 40 runs, in steps of one chain, so it depends on chance. It is unchanged.
 Seed 56 of `a_shared_head_is_copied_while_racks_come_and_go` failed on two commits, and passes only because the seeds have moved. Its writer gave up on the only node of the right rack, which `check_beside` does not allow for.
+
+Three failed while two runs of the tests shared a machine.
+
+| Test | Cause | Change |
+|---|---|---|
+| `a_tenant_that_a_recovery_gave_up_is_erased` | It killed a standby 26 ms after the first disk opened, before that master's log named a witness. `recover` then rightly refused | It waits for that entry |
+| `a_recovery_that_an_election_overtakes_…` | Since B780's fix the master takes the last step by itself, and refused the test's order when it came second | Either may take the step. The checks after it are the same |
+| `flows_that_a_firewall_has_forgotten_…` | Not traced. A node that has fallen silent gets only 200 ms to answer on its new session, which may also explain `a_read_moves_on_from_a_frozen_node` | None |

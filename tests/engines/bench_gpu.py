@@ -27,7 +27,7 @@ from kvkeep.adapter.pages import Pages, stack_layers
 from kvkeep.adapter.staging import mover_for
 from kvkeep.adapter.store import Settings, Store
 from kvkeep.transformers import BLOCK_TOKENS, PrefixCache
-from kvkeep.transformers.prefix_cache import _chain
+from kvkeep.transformers.blocks import Chains
 
 LAYERS, HEADS, HEAD_SIZE, PAGE_TOKENS = 32, 8, 128, 16
 CONFIG = LlamaConfig(
@@ -138,7 +138,7 @@ def transformers_run(model, cache, client, tokens):
         for name in "keys", "values":
             assert torch.equal(*(getattr(layer, name)[:, :, : loaded - BLOCK_TOKENS] for layer in (ours, theirs)))
     assert counters.take()["loaded_objects"] == (tokens - 1) // BLOCK_TOKENS
-    client.remove_many(_chain(cache._keyspaces(past.trial)[0], ids[0].tolist(), ""))
+    client.remove_many(Chains.of(past.trial, ids[0].tolist(), "").shared)
     return {"without kvkeep, s": recompute, "a miss, s": miss, "a hit, s": hit, "miss / without": miss / recompute}
 
 

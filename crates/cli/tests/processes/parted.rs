@@ -14,7 +14,12 @@ fn client_of(master: &Process) -> Result<Client> {
 }
 
 /// Waits until this master's own view is as wanted.
-fn await_view(rig: &Rig, master: usize, what: &str, wanted: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
+pub fn await_view(
+    rig: &Rig,
+    master: usize,
+    what: &str,
+    wanted: impl Fn(&ClusterStatus) -> bool,
+) -> Result<ClusterStatus> {
     let (address, mut seen) = (&rig.masters[master].address, None);
     eventually(what, || {
         let reply = Admin::connect(&rig.security(), std::slice::from_ref(address))?.request_at(
@@ -396,7 +401,9 @@ fn a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object() ->
     await_view(&rig, lone, "the election", |status| {
         status.epoch > epoch || status.problems.iter().any(|it| it.message.contains("recovered without"))
     })?;
-    eventually("the last step", || Ok(matches!(ask(), Ok(AdminReply::Done))))?;
+    // The master may take that step by itself first, and then refuses the order.
+    let has_forced = || rig.masters[lone].log_tail(usize::MAX).contains("an operator forced recovery");
+    eventually("the last step", || Ok(matches!(ask(), Ok(AdminReply::Done)) || has_forced()))?;
     rig.wait_ready()?;
     rig.primary_process()?.kill();
     rig.all_hit(&kept)?;
