@@ -33,6 +33,6 @@ Three failed while two runs of the tests shared a machine.
 
 | Test | Cause | Change |
 |---|---|---|
-| `a_tenant_that_a_recovery_gave_up_is_erased` | It killed a standby 26 ms after the first disk opened, before that master's log named a witness. `recover` then rightly refused | It waits for that entry |
+| `a_tenant_that_a_recovery_gave_up_is_erased` | It killed a standby 26 ms after the first disk opened, before that master's log named a witness. `recover` then rightly refused | It has that master store a later entry first. Waiting only until it had applied the witness was not enough |
 | `a_recovery_that_an_election_overtakes_…` | Since B780's fix the master takes the last step by itself, and refused the test's order when it came second | Either may take the step. The checks after it are the same |
 | `flows_that_a_firewall_has_forgotten_…` | Not traced. A node that has fallen silent gets only 200 ms to answer on its new session, which may also explain `a_read_moves_on_from_a_frozen_node` | None |

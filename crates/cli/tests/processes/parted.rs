@@ -14,12 +14,7 @@ fn client_of(master: &Process) -> Result<Client> {
 }
 
 /// Waits until this master's own view is as wanted.
-pub fn await_view(
-    rig: &Rig,
-    master: usize,
-    what: &str,
-    wanted: impl Fn(&ClusterStatus) -> bool,
-) -> Result<ClusterStatus> {
+fn await_view(rig: &Rig, master: usize, what: &str, wanted: impl Fn(&ClusterStatus) -> bool) -> Result<ClusterStatus> {
     let (address, mut seen) = (&rig.masters[master].address, None);
     eventually(what, || {
         let reply = Admin::connect(&rig.security(), std::slice::from_ref(address))?.request_at(

@@ -52,9 +52,14 @@ fn a_tenant_whose_only_put_was_given_up_is_erased() -> Result<()> {
 #[test]
 fn a_tenant_that_a_recovery_gave_up_is_erased() -> Result<()> {
     let mut rig = Rig::with(small_site())?;
-    let [_, stale, _] = rig.roles()?;
-    let seated = rig.wait_for("a witness", |status| status.namespaces.iter().any(|disk| disk.seated))?;
-    crate::parted::await_view(&rig, stale, "its log to name the witness", |view| view.position >= seated.position)?;
+    let [_, stale, third] = rig.roles()?;
+    rig.wait_for("a witness", |status| status.namespaces.iter().any(|disk| disk.seated))?;
+    // With the third master frozen, this one must store the node's new mount, and so the witness before it.
+    rig.masters[third].freeze();
+    rig.nodes[0].restart()?;
+    rig.wait_ready()?;
+    rig.masters[third].wake();
+    rig.wait_ready()?;
     rig.masters[stale].kill();
     let client = Client::new(Config::new(rig.addresses(), "acme"))?.with_timeout(kvkeep_cluster::PATIENCE);
     assert_eq!(client.put("secret", body("secret"))?.status, Status::Saved);
