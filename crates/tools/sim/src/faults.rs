@@ -172,6 +172,9 @@ impl World {
             Fault::ClockJump => {
                 let jump = self.up_to(Duration::from_secs(20));
                 self.hosts[host].skew += jump;
+                if self.master_hosts().contains(&host) {
+                    self.oracle.masters_steady_clock_jumped();
+                }
                 let host = self.plan.wrong_clock.unwrap_or(host);
                 self.hosts[host].wall_skew_s = self.rng.random_range(-1_000_000..1_000_000);
                 if self.plan.wrong_clock.is_none() {

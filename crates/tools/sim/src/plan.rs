@@ -228,7 +228,6 @@ impl Plan {
     /// The same, beside a second cluster. One that has most of the voters' addresses looks like a cluster made anew, so the
     /// group never shrinks that far.
     pub fn with_neighbour(mut self) -> Self {
-        self.faults.retain(|fault| ![Fault::LoseHistory, Fault::TurnBack].contains(fault));
         if self.masters > 3 {
             self.demote_silent = Duration::from_secs(30);
         }

@@ -15,6 +15,9 @@ pub(super) struct Keeps {
     /// By block, so a value that replaces a hidden one is owed the same.
     until: BTreeMap<Name, Duration>,
     evicted: BTreeSet<ObjectId>,
+    /// When the call began that gave each block its time.
+    asked: BTreeMap<Name, Moment>,
+    jumped: Moment,
 }
 
 impl Oracle {
@@ -26,8 +29,16 @@ impl Oracle {
             probe::reached("oracle: a block was kept");
             let is_stored = self.catalog.live_holder(name).is_some();
             self.require(is_stored, Promise::Kept, || format!("{name:?} was said to be kept, and is not stored"));
-            self.keeps.until.entry(name).and_modify(|earlier| *earlier = until.max(*earlier)).or_insert(until);
+            if self.keeps.until.get(&name) < Some(&until) {
+                self.keeps.until.insert(name, until);
+                self.keeps.asked.insert(name, began);
+            }
         }
+    }
+
+    /// A master can't tell that from a pause, so it must end a time to live, even a kept block's.
+    pub fn masters_steady_clock_jumped(&mut self) {
+        self.keeps.jumped = self.moment();
     }
 
     pub(super) fn is_kept(&self, name: Name) -> bool {
@@ -51,10 +62,16 @@ impl Oracle {
         self.keeps.until.clear();
     }
 
-    /// A command has been applied.
+    /// A command has been applied. Each other way for a block to end is judged where it is seen.
     pub(super) fn end_keeps(&mut self) {
         let (catalog, now, is_owed) = (&self.catalog, self.now, !self.is_blind());
-        self.keeps.until.retain(|&name, until| is_owed && now < *until && catalog.live_holder(name).is_some());
+        self.keeps.until.retain(|_, until| is_owed && now < *until);
+        let has_expired =
+            |&name: &Name| catalog.holder(name).is_some_and(|it| it.terms().expired(catalog.clock_unix_s()));
+        let is_timed_rightly = |name: &Name| self.keeps.jumped < self.keeps.asked[name];
+        let expired = self.keeps.until.keys().copied().filter(is_timed_rightly).find(has_expired);
+        self.keeps.until.retain(|&name, _| catalog.live_holder(name).is_some());
+        self.require(expired.is_none(), Promise::Kept, || format!("{expired:?} expired while it was kept"));
     }
 
     /// An entry has been applied. A block with no pin is a violation whether or not a flood then comes for it.

@@ -64,7 +64,12 @@ impl Oracle {
         let rack_of = |slot| catalog.namespace(catalog.namespace_of(slot)).mounted.rack();
         let [due, used] = [first, follower].map(|name| BTreeSet::from_iter(catalog.copies(name).map(rack_of)));
         let has_room = self.half_empty_nodes(open).count() == self.nodes_among(open).count();
-        if has_room && !due.is_empty() && !used.is_empty() {
+        // A writer that has given up on a disk goes elsewhere.
+        let gave_up = |name| {
+            let object = catalog.holder(name).map(|it| it.object);
+            self.upkeep.avoided.iter().any(|&(it, _)| Some(it) == object)
+        };
+        if has_room && !gave_up(follower) && !due.is_empty() && !used.is_empty() {
             probe::reached("oracle: checked the rack of a save that names another");
             let is_beside = !due.is_disjoint(&used);
             self.require(is_beside, Promise::Racks, || format!("{follower:?} is not in the rack of {first:?}"));
