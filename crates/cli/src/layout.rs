@@ -59,6 +59,9 @@ struct Layout {
     /// The cluster has yet to be made. A first start that is cut short leaves folders, so those can't show this.
     #[serde(default)]
     is_new: bool,
+    /// The cluster can't go back to 0.4.0, whose `up` would not start a sole node's witnesses.
+    #[serde(default)]
+    is_upgraded: bool,
 }
 
 /// What a resumed cluster is asked to grow to. It binds later starts only as far as it came about.
@@ -91,12 +94,7 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     };
     layout.masters = masters.iter().map(Port::number).collect();
     layout.nodes = nodes.iter().map(Port::number).collect();
-    // Lenders are no witnesses, and most witnesses must be left when a node is away or its disk is restored.
-    let has_witness = layout.witness.is_some() || nodes.len() < 3;
-    let witness = has_witness.then(|| layout.claim_witness(layout.witness)).transpose()?;
-    let has_second = layout.second_witness.is_some() || nodes.len() == 1;
-    let second = has_second.then(|| layout.claim_witness(layout.second_witness)).transpose()?;
-    [layout.witness, layout.second_witness] = [&witness, &second].map(|port| port.as_ref().map(Port::number));
+    let witnesses = layout.claim_witnesses(0)?;
     if earlier.is_none() {
         layout.write(&path)?;
     }
@@ -113,11 +111,23 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     let mut cluster = Cluster::plan_in(&args.dir, spec, masters, nodes)?;
     cluster.is_new = layout.is_new;
     let growth = Growth { path, recorded: earlier.unwrap_or_else(|| layout.clone()), asked: layout };
-    witness.into_iter().chain(second).for_each(|port| cluster.plan_witness(port));
+    witnesses.into_iter().for_each(|port| cluster.plan_witness(port));
     Ok((cluster, growth))
 }
 
 impl Growth {
+    /// Whether the cluster gets more witnesses once its upgrade from 0.4.0 is finished.
+    pub fn awaits_upgrade(&self) -> bool {
+        !self.asked.is_upgraded && self.asked.nodes.len() == 1
+    }
+
+    /// Lays those witnesses out, and starts nothing.
+    pub fn upgraded(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+        self.asked.is_upgraded = true;
+        self.asked.claim_witnesses(cluster.witnesses.len())?.into_iter().for_each(|port| cluster.plan_witness(port));
+        Ok(())
+    }
+
     /// Call it when a start has ended, either way.
     pub fn record(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let sizes: Vec<_> = cluster.nodes.iter().map(|node| Some(fs::metadata(&node.data).ok()?.len())).collect();
@@ -180,6 +190,7 @@ impl Layout {
             second_witness: None,
             racks: args.racks,
             is_new: !has_data(&args.dir),
+            is_upgraded: !has_data(&args.dir),
         }
     }
 
@@ -202,6 +213,26 @@ impl Layout {
         self.nodes.resize(nodes, 0);
         self.racks = args.racks.or(self.racks);
         Ok(self)
+    }
+
+    /// Claims the ports of the witnesses after the first `planned`. Lenders are no witnesses, and most witnesses must be left
+    /// when a node is away or its disk is restored.
+    fn claim_witnesses(&mut self, planned: usize) -> anyhow::Result<Vec<Port>> {
+        let wanted = match self.nodes.len() {
+            0 | 2 => 1,
+            1 if self.is_upgraded => 2,
+            _ => 0,
+        };
+        let (mut numbers, mut ports) = ([self.witness, self.second_witness], Vec::new());
+        for (at, number) in numbers.iter_mut().enumerate().skip(planned) {
+            if at < wanted || number.is_some() {
+                let port = self.claim_witness(*number)?;
+                *number = Some(port.number());
+                ports.push(port);
+            }
+        }
+        [self.witness, self.second_witness] = numbers;
+        Ok(ports)
     }
 
     /// Only the masters talk to it, so any port will do if its own has been taken.

@@ -13,8 +13,8 @@ use std::{
 use anyhow::{Context, bail};
 use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
 use kvkeep_protocol::{
-    ClusterId,
-    admin::{ClusterStatus, Problem},
+    ClusterId, Level,
+    admin::{AdminReply, AdminRequest, ClusterStatus, Problem},
 };
 use serde_json::json;
 
@@ -95,6 +95,13 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
     }
     if cluster.spec.name.is_none() {
         cluster.spec.name = admin.status(PATIENCE)?.cluster.map(ClusterId::name);
+    }
+    if growth.awaits_upgrade()
+        && let Ok(AdminReply::Upgrade(status)) = admin.request(AdminRequest::UpgradeStatus, PATIENCE)
+        && status.level > Level::default()
+    {
+        growth.upgraded(cluster)?;
+        return serve(cluster, growth, description);
     }
     // Says whether the roll call may still come to need an operator.
     let advise = |status: ClusterStatus| {
