@@ -573,3 +573,24 @@ fn the_original_of_a_moved_disk_is_refused_unless_it_has_something_to_add() {
         }
     }
 }
+
+/// B1765.
+#[test]
+fn an_original_that_starts_while_its_moved_disk_is_away_takes_nothing_from_that() {
+    for retires_original in [true, false] {
+        let mut stage = one_disk_and_witnesses(|_| {});
+        (0..4).for_each(|key| save(&mut stage, key, SMALL, 1));
+        let mut copy = back_up(&mut stage, 0);
+        copy.1.mount.newest.is_copy = true;
+        let (moved, original) = swap(&mut stage, 0, copy);
+        let (_, copy) = swap(&mut stage, moved, original);
+        start(&mut stage, copy);
+        stage.pass_ms(60_000);
+        remove(&mut stage, 3);
+        let retired = if retires_original { 0 } else { moved };
+        stop(&mut stage, retired);
+        stage.pass_ms(11_000);
+        stage.admin(AdminRequest::Forget(retired.into()));
+        assert_eq!((stage.hits(0..3), stage.hits(3..4)), (3, 0));
+    }
+}

@@ -47,6 +47,13 @@ fn has_node_hosts(catalog: &Catalog, count: usize) -> bool {
     disks.filter(|it| hosts.insert(&it.disk.host)).take(count).count() == count
 }
 
+/// Whether one disk's file is a copy of the other's, with this object in it. Either file may be the one that is then retired.
+fn was_copied_with_its_file(catalog: &Catalog, slot: Slot, other: Slot) -> bool {
+    catalog.record(slot).is_adopted()
+        && catalog.record(slot).generation == catalog.record(other).generation
+        && catalog.extents(slot).eq(catalog.extents(other))
+}
+
 impl Found {
     pub fn of(catalog: &Catalog, namespaces: &Namespaces, name: Name) -> Self {
         let mut found = Self::default();
@@ -157,6 +164,7 @@ impl Found {
         if kept.iter().any(|&slot| catalog.record(slot).is_adopted()) {
             surplus.clear();
         }
+        surplus.retain(|&slot| !kept.iter().any(|&other| was_copied_with_its_file(catalog, slot, other)));
         // Each lent copy leaves with its own worker. Only the disk that took a spare can always tell, and it does once that is unread.
         let is_lent = |slot| disk_of(catalog, slot).owner.is_some();
         if required == 1 && kept.iter().all(|&slot| is_lent(slot)) {
