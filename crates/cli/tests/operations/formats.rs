@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
 use kvkeep::{Client, Status};
 use kvkeep_cluster::{Cluster, Port, Spec};
+use kvkeep_master_server::identity;
 use kvkeep_protocol::{
     TenantId,
     admin::{
@@ -20,7 +21,15 @@ use crate::support::*;
 const MASTER: &str = "stored.invalid:7100";
 const VERSIONS: [u8; 8] = [1, 2, 3, 6, 7, 8, 9, 10];
 
+/// The master's folder passes for the original, as at an upgrade in place.
 pub fn unpack(fixture: &str, into: &Path) {
+    unpack_as_copies(fixture, into);
+    if into.join("master").join(identity::FILE).exists() {
+        identity::renew(&into.join("master")).unwrap();
+    }
+}
+
+fn unpack_as_copies(fixture: &str, into: &Path) {
     let archive = format!("{}/tests/fixtures/{fixture}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(into).status().unwrap().success());
 }
@@ -135,6 +144,10 @@ fn stored_runs_and_encrypted_bodies_open_from_their_folder_and_from_their_backup
             site.run(&["recover", "--accept-loss"]).succeeds();
         }
         site.cluster.wait_ready().unwrap();
+        if from_backup {
+            // The disk was put back with the folder, so it can't vouch for that.
+            resume(&site);
+        }
         for (tenant, encrypt) in [("plain", false), ("encrypted", true)] {
             let client = Client::new(kvkeep::Config { encrypt, ..site.config(tenant) }).unwrap();
             for place in ["snapshot", "log"] {
@@ -247,6 +260,44 @@ fn a_backup_from_before_the_upgrade_brings_back_no_value_whose_removal_was_confi
     site.cluster.wait_for("the alarm", is_alarmed).unwrap();
     let client = site.client("acme");
     keys.iter().for_each(|key| assert!(!matches!(client.get(key), Ok(Some(_))), "{key} came back"));
+}
+
+/// B1756.
+#[test]
+fn a_whole_cluster_that_is_put_back_from_0_4_0_serves_nothing_without_an_operators_word() {
+    let mut site = plan_stored("version-10");
+    let (dir, folder) = (site.cluster.dir().to_owned(), site.cluster.masters[0].data.clone());
+    fs::remove_dir_all(&folder).unwrap();
+    unpack_as_copies("version-10", &dir);
+    fs::rename(dir.join("master"), folder).unwrap();
+    // A second start makes neither the folder nor the files pass for the originals.
+    for _ in 0..2 {
+        site.cluster.kill_all();
+        site.cluster.start_all().unwrap();
+        site.cluster.wait_ready().unwrap();
+        site.cluster.wait_for("the roll call", |status| !status.withholding).unwrap();
+        assert!(!matches!(site.client("acme").get("log byte"), Ok(Some(_))));
+    }
+    resume(&site);
+    assert_whole(&site);
+}
+
+/// B1756.
+#[test]
+fn a_disks_backup_from_0_4_0_is_a_copy_once_its_original_has_been_upgraded() {
+    let mut site = plan_stored("version-10");
+    let backup = site.cluster.dir().join("backup");
+    fs::copy(&site.cluster.nodes[1].data, &backup).unwrap();
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    assert_whole(&site);
+    assert_eq!(site.cluster.status().unwrap().namespaces.len(), 2);
+    site.cluster.nodes[1].kill();
+    fs::rename(backup, &site.cluster.nodes[1].data).unwrap();
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    assert_eq!(site.cluster.status().unwrap().namespaces.len(), 3);
+    assert_whole(&site);
 }
 
 #[test]

@@ -140,7 +140,7 @@ fn an_old_instance_that_was_only_frozen_changes_nothing_when_it_wakes() -> Resul
         |path| Client::new(Config { disk: Some(Disk::new(path, 1 << 20)), ..Config::new(rig.addresses(), TENANT) });
     assert!(lend(old.data.clone()).err().unwrap().to_string().contains("locked"));
     old.save_copy(&rig.path("moved.disk"))?;
-    erase_stamp(&rig.path("moved.disk"))?;
+    forge_stamp(&rig.path("moved.disk"))?;
     let successor = lend(rig.path("moved.disk"))?;
     let load = Load::through(successor.clone())?;
     let taken_over = rig.wait_state(disk, Open)?;

@@ -228,7 +228,7 @@ fn a_clone_of_the_drive_takes_over_from_a_frozen_original_which_then_stays_out()
     let load = Load::start(&rig)?;
     rig.nodes[0].freeze();
     rig.nodes[0].save_copy(&rig.nodes[1].data)?;
-    erase_stamp(&rig.nodes[1].data)?;
+    forge_stamp(&rig.nodes[1].data)?;
     rig.nodes[1].start()?;
     rig.disk_of(1)?;
     load.goes_on()?;

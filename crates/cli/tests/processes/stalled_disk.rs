@@ -127,7 +127,7 @@ fn as_root_a_drive_that_hangs_at_a_start_is_named_keeps_no_other_out_and_joins_l
     rig.nodes[0].stop();
     let moved = scratch.path().join("moved");
     run("mv", &[&drive.join("disk"), &moved])?;
-    erase_stamp(&moved)?;
+    forge_stamp(&moved)?;
     rig.nodes[0].argv.extend(["--disk".into(), moved.into()]);
     let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
     run("fsfreeze", &[&"--freeze", &drive])?;

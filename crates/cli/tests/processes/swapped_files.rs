@@ -158,9 +158,8 @@ fn an_original_that_returns_after_an_older_clone_has_started_serves_beside_it() 
         }
         [&early, &late, &meanwhile].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
         rig.all_miss(&removed)?;
-        if is_restarted {
-            eventually("the surplus copies to go", || Ok(rig.disk_of(clone)?.objects == 20))?;
-        }
+        // Either file may be the one that is retired, so each keeps what it came with (B1765).
+        assert_eq!([rig.disk_of(0)?.objects, rig.disk_of(clone)?.objects], [320, 40]);
 
         rig.nodes[clone].kill();
         [&early, &late].into_iter().try_for_each(|objects| rig.all_hit(objects))?;
@@ -340,7 +339,7 @@ fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() -> Result<(
     let mut rig = Rig::new(1)?;
     let (disk, objects) = (rig.disk_of(0)?.id, rig.put("key", 50, &[4000])?);
     back_up(&rig, 0)?;
-    erase_stamp(&rig.path("aside-0"))?;
+    forge_stamp(&rig.path("aside-0"))?;
     let target = rig.plan_node()?;
     rig.revive()?;
     let target_disk = rig.disk_of(target)?.id;

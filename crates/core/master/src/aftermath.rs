@@ -9,6 +9,8 @@ use kvkeep_protocol::NamespaceId;
 pub(crate) struct Aftermath {
     /// Decided if a doubt or a recovery has been logged since the last promotion.
     needs_note: Option<bool>,
+    /// The same, for whether that note is of copied folders.
+    is_copied: Option<bool>,
     /// The disks that were being drained at a recovery. Emptying the cache forgets every disk, and so its drain.
     drains: BTreeSet<NamespaceId>,
 }
@@ -20,6 +22,7 @@ impl Aftermath {
         match *command {
             Command::Witness(WitnessCommand::Doubt { is_copied }) => {
                 self.needs_note = Some(is_copied || self.needs_note(catalog));
+                self.is_copied = Some(is_copied || self.is_copied(catalog));
             }
             Command::Term(TermCommand::Forced { times, .. } | TermCommand::ForcedApart { times, .. })
                 if times > catalog.times_forced().unwrap_or(0) =>
@@ -30,7 +33,7 @@ impl Aftermath {
                 self.drains.extend(draining.map(|it| it.id));
             }
             Command::Term(TermCommand::Promote { .. }) => {
-                self.needs_note = None;
+                (self.needs_note, self.is_copied) = (None, None);
                 self.drains.retain(|&disk| catalog.kept_disk(disk).is_none_or(|it| !it.draining));
             }
             Command::Disk(DiskCommand::Drain { namespace, .. }) if catalog.kept_disk(namespace).is_some() => {
@@ -43,6 +46,15 @@ impl Aftermath {
     /// Whether the next epoch must [follow a note](Catalog::follows_a_note). Each does, until that roll call has ended.
     pub fn needs_note(&self, catalog: &Catalog) -> bool {
         self.needs_note.unwrap_or_else(|| catalog.follows_a_note() && !catalog.doubts().calls.is_empty())
+    }
+
+    fn is_copied(&self, catalog: &Catalog) -> bool {
+        self.is_copied.unwrap_or_else(|| catalog.follows_a_note_of_copies() && !catalog.doubts().calls.is_empty())
+    }
+
+    /// The note that the next epoch follows, if it follows any.
+    pub fn note(&self, catalog: &Catalog) -> TermCommand {
+        if self.is_copied(catalog) { TermCommand::NOTE_OF_COPIES } else { TermCommand::NOTE }
     }
 
     /// For the primary to log, once this disk has mounted.

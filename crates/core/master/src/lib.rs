@@ -45,6 +45,7 @@ mod status_reads;
 mod succession;
 mod tenants;
 mod traffic;
+mod unstamped;
 mod upgrade;
 
 use std::{collections::BTreeMap, io, mem, ops::Deref, time::Duration, vec};

@@ -28,6 +28,7 @@ use crate::{
     primary::RECOVERY_WAIT,
     requests::reply_to_begun,
     role::Role,
+    unstamped::{is_copy, was_stamped},
 };
 
 /// Even where no signature can be checked, a disk must not use up the numbers.
@@ -86,7 +87,7 @@ impl Master {
     pub(crate) fn note_for_next_epoch(&self) -> Option<TermCommand> {
         let catalog = self.catalog();
         let is_recovery = self.consensus.forced_recoveries() > catalog.times_forced().unwrap_or(0);
-        (is_recovery || self.aftermath.needs_note(&catalog)).then_some(TermCommand::NOTE)
+        (is_recovery || self.aftermath.needs_note(&catalog)).then(|| self.aftermath.note(&catalog))
     }
 
     fn force_recovery(&mut self, order: Order) -> Result<(), Refused> {
@@ -124,7 +125,8 @@ impl Master {
             {
                 self.near_disks.heard(now, link, disk, false).is_false = true;
             }
-            NodeMessage::Leaderless { latest, seen, is_copy, cluster } => {
+            NodeMessage::Leaderless { latest, seen, is_copy, cluster, is_unstamped } => {
+                let is_copy = is_copy || is_unstamped && was_stamped(&self.catalog(), disk);
                 let seen = self.countersigned(disk, seen);
                 let near = self.near_disks.heard(now, link, disk, is_lent);
                 (near.latest, near.seen, near.is_copy, near.cluster) = (latest, seen, is_copy, cluster);
@@ -139,8 +141,9 @@ impl Master {
             }
             NodeMessage::Mount(ref mount) if is_primary && !is_lent => {
                 let (recovery, seen) = (self.consensus.committed_recovery(), self.countersigned(disk, mount.seen));
+                let is_copy = is_copy(&self.catalog(), disk, &mount.newest);
                 let near = self.near_disks.heard(now, link, disk, false);
-                (near.seen, near.is_copy) = (seen, mount.newest.is_copy);
+                (near.seen, near.is_copy) = (seen, is_copy);
                 let (is_false, lacks_it) = (near.is_false, near.stored.number < recovery.number);
                 // Once heard in the roll call, it could still witness for the absent masters. Its heartbeat draws a `Remount`.
                 let must_store = lacks_it && mount.cluster.is_some() && !self.catalog().doubts().calls.is_empty();

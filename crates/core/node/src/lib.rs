@@ -53,7 +53,7 @@ pub use meter::LinkMeter;
 pub use node::{Config, CopyOrder, Effect, Node, Stopped};
 pub use schedule::{Decision, Scheduler};
 pub use superblock::{
-    FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, erase_stamp, format, grow, inspect, metadata_bytes,
+    FORMAT_VERSION, Formatted, MIN_DISK_BYTES, OpenError, forge_stamp, format, grow, inspect, metadata_bytes,
     needs_format,
 };
 pub use trial_read::TrialRead;

@@ -17,7 +17,8 @@ impl Node {
     pub(crate) fn say_if_leaderless(&mut self) {
         if self.session.primary.is_none() && self.stopped.is_none() {
             let (latest, seen) = (self.superblock.recovery, self.superblock.mark);
-            let word = NodeMessage::Leaderless { latest, seen, is_copy: self.is_copy(), cluster: self.cluster() };
+            let (is_copy, is_unstamped) = (self.is_copy(), self.is_unstamped());
+            let word = NodeMessage::Leaderless { latest, seen, is_copy, cluster: self.cluster(), is_unstamped };
             let message = ToMaster::Node(self.namespace(), word);
             self.effects.extend(self.session.finder.masters().map(|(master, _)| Effect::Send(master, message.clone())));
         }

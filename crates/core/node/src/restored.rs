@@ -2,10 +2,10 @@
 //! and describes or verifies the copies that the primary has no record of.
 //!
 //! A file whose stamp is not its superblock's is a copy. Its original may have stored any mark or recovery since, so it
-//! counts as behind whatever it holds.
+//! counts as behind whatever it holds. A file that 0.4.0 served last has no stamp, and the masters judge it.
 
 use kvkeep_protocol::{
-    Extent, ExtentGeneration, Generations, NamespaceId,
+    Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId,
     limits::REPORT_PAGE,
     mount::{Described, Newest, NodeMessage, Restored},
     probe::{self, Guard},
@@ -20,6 +20,9 @@ use crate::{
     recent,
     superblock::Superblock,
 };
+
+/// Stored by a device, or a file with no birth time, so that only 0.4.0 leaves a zero.
+const UNKNOWN_STAMP: u64 = u64::MAX;
 
 /// What a file that has just been opened can prove that it was given of the latest writes. Damage must not pass for age,
 /// so the writes that it lists count from then on, with or without their entries. Nothing else does: a needless new id loses
@@ -75,8 +78,21 @@ impl Verification {
 
 impl Node {
     pub(crate) fn is_copy(&self) -> bool {
-        let (stored, own) = (self.superblock.stamp, self.config.stamp);
-        stored != 0 && own != 0 && stored != own && !probe::broken(Guard::CopyIsAnotherDisk)
+        let (stored, own) = (self.superblock.stamp, self.own_stamp());
+        ![0, UNKNOWN_STAMP, own].contains(&stored) && own != UNKNOWN_STAMP && !probe::broken(Guard::CopyIsAnotherDisk)
+    }
+
+    pub(crate) fn own_stamp(&self) -> u64 {
+        if self.config.stamp == 0 { UNKNOWN_STAMP } else { self.config.stamp }
+    }
+
+    pub(crate) fn is_unstamped(&self) -> bool {
+        self.superblock.stamp == 0 && self.superblock.mount.is_some()
+    }
+
+    /// The last durable mount, if that stored no stamp.
+    pub fn unstamped_mount(&self) -> Option<MountGeneration> {
+        self.flusher.durable.mount.filter(|_| self.flusher.durable.stamp == 0)
     }
 
     /// Of the later durable superblock. It only rises.
@@ -85,9 +101,13 @@ impl Node {
     }
 
     /// A file that is below a sequence which it once had has been written over. Call it before any master is heard from.
-    pub fn has_once_reached(&mut self, sequence: u64) {
+    ///
+    /// No backup from before the upgrade has a later mount than the file was `upgraded_from`. With one, 0.4.0 has served it since.
+    pub fn has_once_reached(&mut self, sequence: u64, upgraded_from: Option<MountGeneration>) {
         if let behind @ 1.. = sequence.saturating_sub(self.superblock.sequence) {
-            self.superblock.stamp = !self.config.stamp;
+            if upgraded_from.is_none() || self.unstamped_mount() <= upgraded_from {
+                self.superblock.stamp = !self.config.stamp;
+            }
             // Past every other backup of the file too. An even step keeps the superblocks' turns.
             self.superblock.sequence += behind.next_multiple_of(2) + (1 << 24);
         }
@@ -113,7 +133,7 @@ impl Node {
         self.close();
         self.fence = None;
         let first = self.superblock.first_id();
-        let stamp = self.config.stamp;
+        let stamp = self.own_stamp();
         self.superblock = Superblock { namespace: id, first, former, stamp, mount: None, ..self.superblock.clone() };
         (self.superblock.is_adopting, self.session.has_taken_new_id) = (true, true);
     }

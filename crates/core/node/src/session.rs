@@ -214,8 +214,8 @@ impl Node {
         };
         let Session { instance, replaces, .. } = self.session;
         let (seen, path, problems) = (self.superblock.mark, self.config.path.clone(), self.session.problems.clone());
-        let mut newest =
-            Newest { is_copy: self.is_copy(), former: self.superblock.former, ..self.session.newest.clone() };
+        let (is_copy, is_unstamped, former) = (self.is_copy(), self.is_unstamped(), self.superblock.former);
+        let mut newest = Newest { is_copy, is_unstamped, former, ..self.session.newest.clone() };
         newest.mount = newest.whole_through.map(|_| self.superblock.mount.unwrap_or_default());
         self.send(NodeMessage::Mount(Mount {
             instance,
@@ -354,7 +354,7 @@ impl Node {
                 self.flusher.awaited_mark = None;
                 self.superblock.cluster = Some(cluster);
                 self.superblock.mount = Some(mount);
-                self.superblock.stamp = self.config.stamp;
+                self.superblock.stamp = self.own_stamp();
             }
         }
         self.session.replaces = Some(mount);

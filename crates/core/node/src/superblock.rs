@@ -281,8 +281,8 @@ pub fn inspect(disk: &impl Disk) -> Result<Option<Formatted>, OpenError> {
 
 /// For tests that can make no snapshot of a drive.
 #[doc(hidden)]
-pub fn erase_stamp(disk: &impl Disk) -> Result<(), OpenError> {
-    Ok(Superblock { stamp: 0, ..Superblock::read(disk)? }.write_and_sync(disk)?)
+pub fn forge_stamp(disk: &impl Disk, stamp: u64) -> Result<(), OpenError> {
+    Ok(Superblock { stamp, ..Superblock::read(disk)? }.write_and_sync(disk)?)
 }
 
 /// Whether [`inspect`] finds nothing.

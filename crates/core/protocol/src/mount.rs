@@ -85,6 +85,9 @@ pub enum NodeMessage {
         is_copy: bool,
         #[wire(added)]
         cluster: Option<ClusterId>,
+        /// As in [`Newest`].
+        #[wire(added)]
+        is_unstamped: bool,
     },
     /// The disk's latest recovery. It answers a [`NodeOrder::Recover`], and every master that says it leads.
     Recovered {
@@ -288,6 +291,9 @@ pub struct Newest {
     /// The id that it had before its last new one, or zero.
     #[wire(added)]
     pub former: NamespaceId,
+    /// 0.4.0 served it last, so it can't tell whether it is a copy.
+    #[wire(added)]
+    pub is_unstamped: bool,
 }
 
 impl Newest {

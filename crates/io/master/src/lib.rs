@@ -25,7 +25,8 @@ mod driver;
 mod dumps;
 mod event;
 mod folder;
-mod identity;
+#[doc(hidden)]
+pub mod identity;
 mod inbox;
 mod large_replies;
 mod listener;

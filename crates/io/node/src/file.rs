@@ -17,7 +17,7 @@ use kvkeep_host::{OwnTable, ParentOnly};
 use kvkeep_node::{Audit, Disk, Formatted, OpenError};
 use kvkeep_protocol::Extent;
 use kvkeep_protocol::{
-    ClusterId,
+    ClusterId, MountGeneration,
     limits::{BLOCK_BYTES, MAX_DISK_BYTES},
 };
 use rustix::{
@@ -25,7 +25,12 @@ use rustix::{
     io::retry_on_intr,
 };
 
-use crate::{DiskConfig, DiskProblem, Error, direct_index::DirectIndex, high_water, system::random_id};
+use crate::{
+    DiskConfig, DiskProblem, Error,
+    direct_index::DirectIndex,
+    high_water::{REACHED, UPGRADED_FROM},
+    system::random_id,
+};
 
 const PRIVATE: u32 = 0o600;
 /// Partition tables, file systems and volume managers all leave a signature this near the start of a device.
@@ -269,12 +274,23 @@ impl DiskFile {
 
     /// A sequence number that the file's superblocks have once reached.
     pub fn high_water(&self) -> u64 {
-        self.metadata().call(high_water::read)
+        self.metadata().call(|file| REACHED.read(file)).unwrap_or(0)
+    }
+
+    /// The latest mount that the file has had without a stamp, when it was given one.
+    pub fn upgraded_from(&self) -> Option<MountGeneration> {
+        self.metadata().call(|file| UPGRADED_FROM.read(file)).map(MountGeneration)
+    }
+
+    pub fn note_upgrade_from(&self, mount: MountGeneration) {
+        if self.upgraded_from() < Some(mount) {
+            _ = self.metadata().call(|file| UPGRADED_FROM.write(file, mount.0));
+        }
     }
 
     pub fn set_high_water(&self, sequence: u64) {
         // Devices and some file systems have no attributes.
-        _ = self.metadata().call(|file| high_water::write(file, sequence));
+        _ = self.metadata().call(|file| REACHED.write(file, sequence));
     }
 
     /// For the flushes of a disk that is being served.
@@ -313,7 +329,7 @@ impl DiskFile {
     fn format_file(&self, size: u64) -> Result<(), DiskProblem> {
         self.metadata()
             .call(|file| file.set_permissions(Permissions::from_mode(PRIVATE)).and_then(|()| file.set_len(0)))?;
-        self.metadata().call(high_water::clear)?;
+        self.metadata().call(|file| REACHED.clear(file).and(UPGRADED_FROM.clear(file)))?;
         kvkeep_node::format(&self.metadata(), size, random_id()?).map_err(|error| name_cause(error, size))
     }
 }

@@ -1,7 +1,7 @@
 //! Tells a file that a backup has been written over in place, which keeps its birth time.
 //!
 //! The name of an extended attribute holds a sequence number that both superblocks have reached. `cp` and `dd` leave that
-//! attribute, and `cp -a` only adds the backup's beside it.
+//! attribute, and `cp -a` only adds the backup's beside it. A second holds the file's last mount under 0.4.0, which keeps neither.
 //!
 //! Invariant: the number is never above either superblock's, so no crash makes a file look written over. An attribute that is
 //! lost, or can't be stored, only lets a backup pass for a snapshot of the drive.
@@ -14,31 +14,37 @@ use std::{
 
 use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr};
 
-const PREFIX: &str = "user.kvkeep.reached.";
+pub(crate) const REACHED: Attribute = Attribute("user.kvkeep.reached.");
+pub(crate) const UPGRADED_FROM: Attribute = Attribute("user.kvkeep.upgraded-from.");
 /// Linux lists no more.
 const LIST_BYTES: usize = 64 << 10;
 /// Each change may cost the next sync a write to the file system's journal, so a period has only a few.
 const PERIOD: Duration = Duration::from_secs(1);
 const CHANGES_IN_A_PERIOD: u32 = 8;
 
-fn numbers(file: &File) -> Vec<u64> {
-    let mut names = vec![0; LIST_BYTES];
-    let length = flistxattr(file, &mut names[..]).unwrap_or(0);
-    let number = |name| str::from_utf8(name).ok()?.strip_prefix(PREFIX)?.parse().ok().filter(|&it| it < 1 << 62);
-    names[..length].split(|&byte| byte == 0).filter_map(number).collect()
-}
+/// By what its name has before the number.
+pub(crate) struct Attribute(&'static str);
 
-pub(crate) fn read(file: &File) -> u64 {
-    numbers(file).into_iter().max().unwrap_or(0)
-}
+impl Attribute {
+    fn numbers(&self, file: &File) -> Vec<u64> {
+        let mut names = vec![0; LIST_BYTES];
+        let length = flistxattr(file, &mut names[..]).unwrap_or(0);
+        let number = |name| str::from_utf8(name).ok()?.strip_prefix(self.0)?.parse().ok().filter(|&it| it < 1 << 62);
+        names[..length].split(|&byte| byte == 0).filter_map(number).collect()
+    }
 
-pub(crate) fn clear(file: &File) -> io::Result<()> {
-    Ok(numbers(file).into_iter().try_for_each(|number| fremovexattr(file, format!("{PREFIX}{number}")))?)
-}
+    pub fn read(&self, file: &File) -> Option<u64> {
+        self.numbers(file).into_iter().max()
+    }
 
-pub(crate) fn write(file: &File, number: u64) -> io::Result<()> {
-    clear(file)?;
-    Ok(fsetxattr(file, format!("{PREFIX}{number}"), &[], XattrFlags::empty())?)
+    pub fn clear(&self, file: &File) -> io::Result<()> {
+        Ok(self.numbers(file).into_iter().try_for_each(|number| fremovexattr(file, format!("{}{number}", self.0)))?)
+    }
+
+    pub fn write(&self, file: &File, number: u64) -> io::Result<()> {
+        self.clear(file)?;
+        Ok(fsetxattr(file, format!("{}{number}", self.0), &[], XattrFlags::empty())?)
+    }
 }
 
 /// When to write the next number. On a quiet disk that is at once.

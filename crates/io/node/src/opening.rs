@@ -105,7 +105,7 @@ fn open(config: &Config, disk: &DiskConfig, queue: Arc<DiskThreads>, copies: Cop
         only_tenant: if let Role::Tenant(name) = config.endpoint.role() { Some(TenantId::of(name)) } else { None },
     };
     let mut node = kvkeep_node::Node::open_on(run_all, &file.index(), logic)?;
-    node.has_once_reached(file.high_water());
+    node.has_once_reached(file.high_water(), file.upgraded_from());
     let (namespace, objects, took) = (node.namespace(), node.objects(), began.elapsed());
     tracing::info!(path = %disk.path.display(), %namespace, objects, ?took, "read the disk's index");
     Ok(Volume::new(disk.path.clone(), file, node, queue, copies))

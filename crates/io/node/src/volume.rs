@@ -199,9 +199,11 @@ impl Volume {
     pub fn keep_flushing(self: &Arc<Self>) {
         let (mut state, mut is_first) = (self.lock(), true);
         let mut pace = high_water::Pace::new(Instant::now(), state.node.sequence());
+        let mut unstamped_mount = state.node.unstamped_mount();
         loop {
             if let Some(sequence) = pace.due(Instant::now(), state.node.sequence()) {
                 drop(state);
+                unstamped_mount.take().into_iter().for_each(|mount| self.file.note_upgrade_from(mount));
                 self.file.set_high_water(sequence);
                 state = self.lock();
             }

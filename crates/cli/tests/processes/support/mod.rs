@@ -44,9 +44,10 @@ pub fn beside<T>(
     driver.during(|| driver.repeat(callers, step), work)
 }
 
-/// A copy of a disk file then passes for the original, as one on a clone of the whole drive does. 0.4.0 writes no stamp either.
-pub fn erase_stamp(path: &std::path::Path) -> Result<()> {
+/// A copy of a disk file then passes for the original, as one on a clone of the whole drive does.
+pub fn forge_stamp(path: &std::path::Path) -> Result<()> {
     let disk = kvkeep_node::MemoryDisk::from_image(std::fs::read(path)?);
-    kvkeep_node::erase_stamp(&disk)?;
+    let born = std::fs::metadata(path)?.created().unwrap_or(std::time::UNIX_EPOCH);
+    kvkeep_node::forge_stamp(&disk, born.duration_since(std::time::UNIX_EPOCH)?.as_nanos() as u64)?;
     Ok(std::fs::write(path, disk.image())?)
 }

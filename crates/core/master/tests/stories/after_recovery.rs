@@ -21,8 +21,13 @@ fn recover(stage: &mut Stage, folder: MemoryFolder, dying: &[NamespaceId]) {
         stage.pass_ms(200);
         for (id, node) in stage.nodes.clone() {
             stage.master.connected(node.link, Principal::Node);
-            let leaderless =
-                NodeMessage::Leaderless { latest: node.recovery, seen: node.mount.seen, is_copy: false, cluster: None };
+            let leaderless = NodeMessage::Leaderless {
+                latest: node.recovery,
+                seen: node.mount.seen,
+                is_copy: false,
+                cluster: None,
+                is_unstamped: false,
+            };
             stage.send(node.link, ToMaster::Node(id, leaderless));
         }
         stage.admin(RECOVER) == AdminReply::Done

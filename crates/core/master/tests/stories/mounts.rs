@@ -488,7 +488,13 @@ fn a_recovery_that_an_empty_master_began_and_never_finished_costs_no_disk() {
         link,
         ToMaster::Node(
             disk,
-            NodeMessage::Leaderless { latest: Recovery::default(), seen, is_copy: false, cluster: None },
+            NodeMessage::Leaderless {
+                latest: Recovery::default(),
+                seen,
+                is_copy: false,
+                cluster: None,
+                is_unstamped: false,
+            },
         ),
     );
     empty.receive(now, OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Recover { nodes_lost: false }));

@@ -111,7 +111,13 @@ impl Group {
         self.master(nth).connected(NODE, Principal::Node);
         self.say(
             nth,
-            NodeMessage::Leaderless { latest: self.stored, seen: self.mount.seen, is_copy: false, cluster: None },
+            NodeMessage::Leaderless {
+                latest: self.stored,
+                seen: self.mount.seen,
+                is_copy: false,
+                cluster: None,
+                is_unstamped: false,
+            },
         );
     }
 
@@ -449,7 +455,13 @@ fn a_copy_of_a_witness_fences_no_absent_master() {
             group.pass_ms(200);
             group.say(
                 lone,
-                NodeMessage::Leaderless { latest: group.stored, seen: group.mount.seen, is_copy, cluster: None },
+                NodeMessage::Leaderless {
+                    latest: group.stored,
+                    seen: group.mount.seen,
+                    is_copy,
+                    cluster: None,
+                    is_unstamped: false,
+                },
             );
             group.ask(lone, AdminRequest::Recover { nodes_lost: true }) == Some(AdminReply::Done)
         });

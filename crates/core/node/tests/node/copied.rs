@@ -11,6 +11,10 @@ use crate::rig::*;
 
 fn says_it_is_a_copy(rig: &mut Rig, stamp: u64) -> bool {
     rig.node = Node::open(&rig.disk, Config { stamp, ..config() }).unwrap();
+    mounts_as_a_copy(rig)
+}
+
+fn mounts_as_a_copy(rig: &mut Rig) -> bool {
     rig.announce();
     let Some(Effect::Send(_, ToMaster::Node(_, NodeMessage::Mount(mount)))) = rig.node.take_effects().pop() else {
         panic!("it did not mount")
@@ -44,6 +48,22 @@ fn a_copy_stays_one_until_it_has_stored_a_new_id() {
     flush_to(&mut rig.node, rig.now, &rig.disk);
     assert!(!says_it_is_a_copy(&mut rig, 2));
     assert_eq!((rig.node.namespace(), rig.node.former_id()), (id, Some(NAMESPACE)));
+}
+
+/// B1764.
+#[test]
+fn a_file_that_was_written_over_is_a_copy_unless_0_4_0_has_served_it_since() {
+    for (stamp, mounts_since, is_copy) in [(0, Some(1), false), (0, Some(0), true), (0, None, true), (1, Some(1), true)]
+    {
+        let mut rig = Rig::unmounted(formatted(1 << 20));
+        rig.mount = MountGeneration(5);
+        rig.take_over();
+        kvkeep_node::forge_stamp(&rig.disk, stamp).unwrap();
+        rig.node = Node::open(&rig.disk, Config { stamp: 1, ..config() }).unwrap();
+        rig.node.has_once_reached(1000, mounts_since.map(|since| MountGeneration(5 - since)));
+        assert!(rig.node.sequence() > 1000);
+        assert_eq!(mounts_as_a_copy(&mut rig), is_copy, "{stamp} {mounts_since:?}");
+    }
 }
 
 /// B1015.

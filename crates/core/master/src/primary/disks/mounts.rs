@@ -27,7 +27,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use super::moved;
-use crate::{context::Context, primary::barriers::Barriers, secrets::derive};
+use crate::{context::Context, primary::barriers::Barriers, secrets::derive, unstamped::is_copy};
 
 const MAX_LENT: usize = MAX_NAMESPACES / 4 * 3;
 const MAX_LENT_BY_ONE: usize = MAX_NAMESPACES / 2;
@@ -146,7 +146,7 @@ impl Mounts {
             if is_smaller && holder.serving().is_some_and(|serving| serving.live_grants() > 0) {
                 return self.contenders.push(contender);
             }
-            if mount.newest.is_copy || is_behind(cx.catalog, number, mount) {
+            if is_copy(cx.catalog, namespace, &mount.newest) || is_behind(cx.catalog, number, mount) {
                 return self.turn_away(cx, namespaces, &contender.request);
             }
             let mut copies = self.copies.get(&namespace).into_iter().flatten();
@@ -164,7 +164,7 @@ impl Mounts {
             if cx.catalog.count_absent(namespace, Absence::Lacking) > 0 {
                 cx.out.propose(&Command::Disk(DiskCommand::SetApart { namespace, unix_s: cx.unix_s }));
             }
-        } else if mount.newest.is_copy {
+        } else if is_copy(cx.catalog, namespace, &mount.newest) {
             // A roll call may still name a disk that has been forgotten.
             return self.turn_away(cx, namespaces, &contender.request);
         }
