@@ -173,7 +173,7 @@ fn probes_and_held_locations_keep_nothing_and_a_put_that_pins_shut_out_is_refuse
 #[test]
 fn with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable() -> Result<()> {
     let mut rig = Rig::with(Spec { disks_per_node: 2, disk_size: 16 << 20, ..spec(4) })?;
-    let chains: Vec<_> = (0..40).map(|number| chain(number, 32)).collect();
+    let chains: Vec<_> = (0..200).map(|number| chain(number, 32)).collect();
     for length in (4..=32).step_by(4) {
         for keys in &chains {
             assert_eq!(count(&save(&rig.client, &keys[..length], 4, 8 * KIB)?, Status::Saved), 4);
@@ -183,7 +183,8 @@ fn with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable() -> Result<(
     rig.wait_for("the node to be missed", |status| status.namespaces.iter().any(|disk| disk.silent))?;
     let load = |keys: &Vec<String>| rig.client.load_prefix(keys, vec![vec![0; 8 * KIB]; 32]);
     let usable = chains.iter().map(load).sum::<Result<usize, _>>()?;
-    assert!((40 * 32 / 2..40 * 32).contains(&usable), "{usable} blocks of {}", 40 * 32);
+    let all = chains.len() * 32;
+    assert!((all / 2..all).contains(&usable), "{usable} blocks of {all}");
     rig.revive()?;
     rig.finish()
 }
