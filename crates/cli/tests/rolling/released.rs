@@ -19,33 +19,46 @@ use crate::{
 
 const BLOCK: usize = 3000;
 
-/// Packed, encrypted and kept prompts with two copies, saved all along the way.
+/// Packed and encrypted prompts with two copies, saved all along the way. Every other one is kept, and the rest are pinned.
 struct Prompts {
-    client: Client,
+    clients: [Client; 2],
     saved: Vec<Vec<String>>,
+    /// The bytes that the first prompt was counted at.
+    each: Option<u64>,
 }
 
 impl Prompts {
     fn new(fleet: &Fleet) -> Result<Self> {
         let client = Client::new(Config { encrypt: true, timeout: PATIENCE, ..fleet.config() })?;
-        let client = client.with_options(PutOptions { copies: 2, ..PutOptions::default() });
-        Ok(Self { client: client.with_keep(Some(Duration::from_secs(3600))), saved: Vec::new() })
+        let with = |pin| client.with_options(PutOptions { copies: 2, pin, ..PutOptions::default() });
+        Ok(Self {
+            clients: [with(false).with_keep(Some(Duration::from_secs(3600))), with(true)],
+            saved: Vec::new(),
+            each: None,
+        })
     }
 
-    fn go_on(&mut self) -> Result<()> {
+    fn go_on(&mut self, fleet: &Fleet) -> Result<()> {
+        let client = &self.clients[self.saved.len() % 2];
         let blocks = |keys: &[String]| Vec::from_iter(keys.iter().map(|it| Value::new(it.as_bytes(), 0).to_vec(BLOCK)));
         let keys = Vec::from_iter((0..12).map(|at| format!("prompt {} {at}", self.saved.len())));
-        eventually("the prompt to be kept", || {
-            let answers = self.client.save_prefix(&keys, blocks(&keys))?;
+        eventually("the prompt to be saved", || {
+            let answers = client.save_prefix(&keys, blocks(&keys))?;
             Ok(answers.iter().all(|it| matches!(it.status, Status::Saved | Status::Exists)))
         })?;
         self.saved.push(keys);
         for keys in &self.saved {
             let mut buffers = vec![vec![0; BLOCK]; keys.len()];
-            eventually(&keys[0], || Ok(self.client.load_prefix(keys, &mut buffers)? == keys.len()))?;
+            eventually(&keys[0], || Ok(client.load_prefix(keys, &mut buffers)? == keys.len()))?;
             assert!(buffers == blocks(keys), "{}", keys[0]);
         }
-        Ok(())
+        eventually("every keep and pin to be counted", || {
+            let (tenants, saved) = (fleet.cluster.status()?.tenants, self.saved.len() as u64);
+            let (kept, held) = tenants.iter().fold((0, 0), |(kept, held), it| (kept + it.kept, held + it.pinned));
+            Ok(held >= saved * 2 * 12 * BLOCK as u64
+                && kept == *self.each.get_or_insert(held) * saved.div_ceil(2)
+                && Some(held / saved) == self.each)
+        })
     }
 }
 
@@ -60,7 +73,7 @@ fn a_fleet_of_the_last_release_rolls_to_this_one_and_back_under_load() -> Result
     fleet.start_load(Released)?;
     let (mut trail, mut prompts) = (Trail::new(&fleet)?, Prompts::new(&fleet)?);
     trail.go_on()?;
-    prompts.go_on()?;
+    prompts.go_on(&fleet)?;
 
     let mut members = [Master(0), Master(1), Master(2), Node(0), Node(1), Node(2), LENDER, Worker(1)];
     for build in [This, Released, This] {
@@ -70,12 +83,12 @@ fn a_fleet_of_the_last_release_rolls_to_this_one_and_back_under_load() -> Result
         for member in members {
             fleet.roll(member, build)?;
             trail.go_on()?;
-            prompts.go_on()?;
+            prompts.go_on(&fleet)?;
         }
     }
     fleet.run(This, FINISH).succeeds();
     assert_eq!(fleet.status().level, Level::SUPPORTED);
     trail.go_on()?;
-    prompts.go_on()?;
+    prompts.go_on(&fleet)?;
     fleet.check_load()
 }

@@ -74,15 +74,16 @@ impl World {
         self.require_hits(&open, |_, _| true)?;
 
         let (host, key) = (self.client_hosts().start, u128::MAX.into());
-        let put = Call::Put {
+        let put_of = |size| Call::Put {
             keys: vec![key],
             skipped: 0,
             beside: None,
-            sizes: vec![self.size_of(key)],
+            sizes: vec![size],
             prefix: false,
             options: PutOptions::default(),
             keep: None,
         };
+        let put = put_of(self.size_of(key));
         self.call(host, put.clone(), TIMEOUT);
         let mut answers = self.answers()?;
         if answers[0].1 == Status::Unavailable && self.do_keeps_fill_quota(host, self.size_of(key)) {
@@ -99,12 +100,12 @@ impl World {
         let takes_objects = |host| !self.plan.has_witness || host != self.node_hosts().start;
         let mut disks = self.live_disks();
         disks.retain(|&(host, disk)| takes_objects(host) && open.contains(&disk));
-        let is_right = match answers[0].1 {
-            Status::Saved => true,
-            Status::Unavailable => disks.iter().all(|&(_, disk)| self.do_pins_keep_out(disk, self.size_of(key))),
-            _ => disks.is_empty(),
-        };
-        if !is_right {
+        let is_too_large = disks.iter().all(|&(_, disk)| self.do_pins_keep_out(disk, self.size_of(key)));
+        if answers[0].1 == Status::Unavailable && is_too_large {
+            self.call(host, put_of(1), TIMEOUT);
+            answers = self.answers()?;
+        }
+        if answers[0].1 != Status::Saved && !disks.is_empty() {
             self.oracle.violate(Promise::Recovery, format!("after the faults, a put was {}", answers[0].1));
         }
         self.require_keeps_to_end();
