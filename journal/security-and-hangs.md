@@ -29,4 +29,4 @@ B752, B762, K14 (B1308) and K20 are fixed. B165, B780, K15 and K18 have entries 
 | K17: no remove while most witnesses are down | A remove that they have not stored could be undone. It is `UNAVAILABLE`, which promises nothing |
 | B44: a primary with no CPU for half a second is replaced | Nothing can tell it from a frozen one, and a failover loses nothing |
 
-K19 (7 s to reach a primary through a standby) and K21 (very many connections that never back off) are still open, and no fix has been tried.
+[K19](bugs/k19-a-cut-off-primary-outlasts-the-timeout.md) is fixed. K21 (very many connections that never back off) is still open, and no fix has been tried.

@@ -10,6 +10,6 @@
 
 A lookup of unknown size has no time at which it is due. It gets half a second, which is how far any load may fall behind. Giving it only 100 ms would have cost every large load that met a failover.
 
-**Test.** `a_load_that_is_soon_due_uses_a_peer_and_keeps_half_of_its_time_for_the_node`, `a_peer_that_a_load_ran_out_at_is_passed_over_and_its_node_hears`, `a_load_is_due_by_what_it_found_and_not_by_the_size_of_its_buffer` and `a_load_of_unknown_size_waits_for_its_lookup_only_while_it_could_catch_up`, which all failed before the fix. Only the tester's script shows the slow folder.
+**Test.** `a_load_that_is_soon_due_uses_a_peer_and_keeps_half_of_its_time_for_the_node`, `a_peer_that_a_load_ran_out_at_is_passed_over_and_its_node_hears`, `a_load_is_due_by_what_it_found_and_not_by_the_size_of_its_buffer` and `a_load_of_unknown_size_waits_for_its_lookup_only_while_it_could_catch_up`, which all failed before the fix. The slow folder has [B1806's test](b1806-a-small-load-leaves-a-busy-folder.md).
 
-**Cost, and what is left.** The first fix caused [B1801 and B1802](b1800-what-the-clients-fixes-broke.md). `AsyncClient.get` still gives its first lookup the whole timeout.
+**Cost, and what is left.** The first fix caused [B1801 and B1802](b1800-what-the-clients-fixes-broke.md). It also caused [B1803](b1803-a-located-load-is-lost-in-a-pause.md) and B1806, and missed [two of Python's lookups](b1856-pythons-gets-ignore-the-rate.md).

@@ -12,4 +12,4 @@ Freeing the turns of a node that moves no bytes, as the report suggested, was no
 
 **Test.** `slow_nodes_that_have_every_turn_hold_up_no_load_from_another`, the two stories after it, and `a_node_that_is_behind_with_a_whole_window_holds_up_no_load_from_another`. All four failed before the fix.
 
-**Cost, and what is left.** A client whose calls each go to one node may move more than 16 at once. Several slow nodes at once can still hold every turn ([B1808](b1800-what-the-clients-fixes-broke.md)). A small load can still be lost in the first 100 ms of a freeze.
+**Cost, and what is left.** A client whose calls each go to one node may move more than 16 at once. Several slow nodes at once could still hold every turn ([B1808](b1808-two-slow-nodes-hold-every-turn.md)). A small load can still be lost in the first 100 ms of a freeze.

@@ -9,15 +9,12 @@
 | B1802 | Four workers with one local cache loaded 5 of 20 shared objects in time, where they had loaded all | The shorter patience also ended the wait for another worker's fetch, so all fetched it again | Only the wait for the folder is shortened |
 | B1807 | Small objects in large buffers were lost beside a long load | The load ended by what it found, but its reads were due by the buffers' sizes | No read is due after its load's end (`no_read_is_due_after_its_load_has_ended_…`, which failed first) |
 
-**Tests.** `a_load_from_two_nodes_passes_no_older_one_that_waits_for_the_slower` and `a_load_that_is_soon_due_uses_a_peer_and_keeps_half_of_its_time_for_the_node`, which both failed first. Only the tester's script shows B1802.
+**Tests.** `a_load_from_two_nodes_passes_no_older_one_that_waits_for_the_slower` and `a_load_that_is_soon_due_uses_a_peer_and_keeps_half_of_its_time_for_the_node`, which both failed first. B1802 has `a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch`.
 
 **Guessed wrongly.** B1310's script stopped setting its scene, since no peer was ever asked. That was taken for a right fix's effect, and the script was adapted. It was B1801.
 
-## Still open
+## Four more
 
-The same test found four more.
+The same test found [B1803](b1803-a-located-load-is-lost-in-a-pause.md), [B1806](b1806-a-small-load-leaves-a-busy-folder.md), [B1808](b1808-two-slow-nodes-hold-every-turn.md) and this one.
 
-- **B1803.** The engines' loads begin with `locate_prefix`, which now ends after half a second, although the adapter knows the size. With the master paused for 0.8 s, 6 of 6 loads that were due in 3.4 s were lost.
 - **B1805,** which is older. With 480 frozen readers of 16 MiB each, a healthy reader of the same tenant got 3 hits of 40. The node's scheduler is the likely cause.
-- **B1806.** A small load leaves a healthy local cache that is busy with large ones, for a slower node. Its wait for the folder went from an eighth of its time to a quarter, and on a busy machine only 99 of 200 were whole. Before B1310's fix 199 were. Asking the node while the folder's read goes on would end both bugs.
-- **B1808.** Two slow nodes still hold every turn if each call needs both, since only calls that are left with one node count toward its share.

@@ -12,4 +12,4 @@ all of them reach. A tunnel serves nodes, clients and commands alike, and needs 
 
 **Tests.** `nodes_and_clients_that_cannot_reach_the_primary_go_through_a_standby`, and `a_tunnel_leads_only_to_a_master_and_keeps_the_diallers_own_credential`.
 
-**Cost.** A silent cut takes about 7 s to get round, most of it to notice. Each tunnel takes two of the standby's connections. Only the process's own log says that it uses one.
+**Cost.** A silent cut took about 7 s to get round, until [K19](k19-a-cut-off-primary-outlasts-the-timeout.md). Each tunnel takes two of the standby's connections. Only the process's own log says that it uses one.

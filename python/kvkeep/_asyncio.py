@@ -126,7 +126,7 @@ class AsyncClient:
     async def get(self, key: Key, *, timeout: float | None = None, recompute_rate: float | None = None) -> bytes | None:
         deadline = time.monotonic() + (self._client.timeout if timeout is None else timeout)
         while True:
-            [found] = await self._run(Request(Kind.EXISTS, [key], (), timeout))
+            [found] = await self._run(Request(Kind.SIZES, [key], (), timeout, recompute_rate=recompute_rate))
             if found.status is not Status.HIT:
                 return None
             buffer = bytearray(found.size)

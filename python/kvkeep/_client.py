@@ -216,11 +216,12 @@ class Client:
         return leading_hits(self._run(Request(Kind.LOAD_PREFIX, keys, buffers, timeout, recompute_rate=recompute_rate)))
 
     def locate_prefix(
-        self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None
+        self, keys: Sequence[Key], *, timeout: float | None = None, recompute_rate: float | None = None, size: int = 0
     ) -> Prefix:
-        """Begins a `load_prefix` whose buffers come a few at a time."""
+        """Begins a `load_prefix` whose buffers come a few at a time. `size` is about how many bytes they add up to."""
         began, listed = time.monotonic(), gathered_keys(keys)
-        answers, prefix = self._native.locate_prefix(listed, time_left(timeout, self._timeout, began), recompute_rate)
+        left = time_left(timeout, self._timeout, began)
+        answers, prefix = self._native.locate_prefix(listed, left, recompute_rate, size)
         noted(to_results(answers))
         return prefix
 

@@ -46,6 +46,7 @@ class Kind:
     PUT: ClassVar[Kind]
     SAVE_PREFIX: ClassVar[Kind]
     EXISTS: ClassVar[Kind]
+    SIZES: ClassVar[Kind]
     EXISTS_LOCALLY: ClassVar[Kind]
     MATCH_PREFIX: ClassVar[Kind]
     ORIGINS: ClassVar[Kind]
@@ -74,7 +75,7 @@ class Client:
         self, location: Location, buffer: Buffer, timeout: float | None, recompute_rate: float | None
     ) -> list[RawAnswer]: ...
     def locate_prefix(
-        self, keys: Iterable[Key], timeout: float | None, recompute_rate: float | None
+        self, keys: Iterable[Key], timeout: float | None, recompute_rate: float | None, size: int
     ) -> tuple[list[RawAnswer], Prefix]: ...
     def read_prefix(self, prefix: Prefix, first: int, buffers: Iterable[Buffer]) -> list[RawAnswer]: ...
     def get(

@@ -1,6 +1,8 @@
 """A caller that says how fast it could recompute does not wait out its timeout."""
 
 import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from rig import MIB, PATIENCE, value
@@ -60,3 +62,30 @@ def test_a_bad_rate_is_named(cache):
             Client("127.0.0.1:1", recompute_rate=rate)
         with pytest.raises(error, match="recompute_rate"):
             cache.get("key", recompute_rate=rate)
+
+
+def awaited_get(client, key, **terms):
+    return asyncio.run(AsyncClient(client).get(key, **terms))
+
+
+@pytest.mark.parametrize("get", [Client.get, awaited_get])
+def test_a_gets_lookup_goes_by_its_rate(start, get):
+    cluster = start(nodes=1)
+    plain, paced = cluster.client(timeout=3600), cluster.client(timeout=3600, recompute_rate=1e12)
+    assert plain.put("key", b"x") is Status.SAVED
+    with ThreadPoolExecutor() as pool, cluster.masters[0].frozen():
+        patient = pool.submit(get, paced, "key", recompute_rate=0)
+        assert pool.submit(get, paced, "key").result(PATIENCE) is None
+        assert pool.submit(get, plain, "key", recompute_rate=1e12).result(PATIENCE) is None
+    assert patient.result() == b"x"
+
+
+def test_a_prefixs_lookup_outlasts_a_pause_if_its_load_is_due_later(start):
+    """B1803. One client has seen such blocks, and the other is told their size."""
+    cluster = start(nodes=1)
+    saver, newcomer = (cluster.client(recompute_rate=MIB / PATIENCE) for _ in range(2))
+    assert saver.save_prefix(KEYS, [value(key, MIB) for key in KEYS]) == [Status.SAVED] * 2
+    with ThreadPoolExecutor() as pool, cluster.masters[0].frozen():
+        lookups = pool.submit(saver.locate_prefix, KEYS), pool.submit(newcomer.locate_prefix, KEYS, size=2 * MIB)
+        time.sleep(1)
+    assert [len(lookup.result()) for lookup in lookups] == [2, 2]

@@ -249,11 +249,13 @@ def test_a_slow_disk_gets_a_badge(start, stack, page):
 def test_the_page_shows_late_loads_and_the_busiest_node(start, stack, page):
     cluster = start(nodes=3)
     busy = cluster.nodes[1]
-    restart(cluster, busy, "--bandwidth=2MB")
+    # On one host nothing gains copies, which would soon put the loads on time.
+    for node in cluster.nodes:
+        node.argv[node.argv.index("--host") + 1] = "one-host"
+        restart(cluster, node, *(["--bandwidth=2MB"] if node is busy else []))
     client = cluster.client()
     keys = [f"{number}" for number in range(96)]
     client.put_many(keys, [value(key, 512 * KIB) for key in keys])
-    # A held location names only this node, however many copies the masters add.
     held = [location for location in map(client.locate, keys) if busy.address in location.addresses]
     keep_calling(stack, 4, lambda number: client.read_into(held[number % len(held)], bytearray(512 * KIB)))
 
@@ -433,7 +435,9 @@ def test_an_unreachable_disk_gets_a_badge(start, stack, page):
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#namespaces tr", has_text=nowhere).locator(".badge")).to_have_text(["unreachable"])
     expect(page.locator("#headline")).to_have_text("Degraded: 1 of 2 disks is unreachable")
-    expect(page.locator("#namespace-counts")).to_have_text("1 of 2 serving")
+    expect(page.locator("#namespace-counts")).to_have_text("2 of 2 serving, but some clients can't reach 1")
+    cluster.nodes[1].kill()
+    expect(page.locator("#namespace-counts")).to_have_text("1 of 2 serving, but some clients can't reach 1")
 
 
 def test_a_long_host_label_stays_whole_and_stays_text(start, page):

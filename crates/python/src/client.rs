@@ -177,10 +177,13 @@ impl Client {
         keys: &Bound<'py, PyAny>,
         timeout: Option<f64>,
         recompute_rate: &Bound<'py, PyAny>,
+        size: i64,
     ) -> PyResult<(Answers<'py>, Prefix)> {
+        let size =
+            size.try_into().map_err(|_| ArgumentError::new_err(format!("size must not be negative, and is {size}")))?;
         let client = against(&self.0, recompute_rate)?;
         let began = Instant::now();
-        let operation = Operation::locate_prefix(&request::keys(keys)?);
+        let operation = Operation::locate_prefix_expecting(size, &request::keys(keys)?);
         let ended = run(keys.py(), &within(&client, timeout, began)?, operation, Held::default())?;
         Ok((ended.answers, Prefix(ended.prefix)))
     }
@@ -205,7 +208,7 @@ impl Client {
     ) -> PyResult<(Answers<'py>, Option<Bound<'py, PyBytes>>)> {
         let client = against(&self.0, recompute_rate)?;
         let (py, began) = (key.py(), Instant::now());
-        let found = run(py, &within(&self.0, timeout, began)?, Operation::locate(request::key(key)?), Held::default())?;
+        let found = run(py, &within(&client, timeout, began)?, Operation::locate(request::key(key)?), Held::default())?;
         let Some(location) = found.location else { return Ok((found.answers, None)) };
         let (body, memory) = unfilled_bytes(py, location.size as usize)?;
         // SAFETY: no one else has `body` yet. It outlives the operation, and is returned only if that filled it.

@@ -279,7 +279,7 @@ class Store:
         if (remaining := deadline - time.monotonic()) > 0:
             with self._surviving_refusal():
                 rate = self.costs.recompute_rate(size, remaining)
-                prefix = self.client.locate_prefix(keys, timeout=remaining, recompute_rate=rate)
+                prefix = self.client.locate_prefix(keys, timeout=remaining, recompute_rate=rate, size=size)
         counters.add(failed_loads=len(keys) - (len(prefix) if prefix else 0))
         return prefix
 

@@ -70,6 +70,17 @@ fn flows_that_a_firewall_has_forgotten_delay_one_call_and_fail_none() -> Result<
     rig.finish()
 }
 
+/// B1855.
+#[test]
+fn a_node_that_is_slow_to_answer_as_its_forgotten_flows_are_replaced_fails_no_call() -> Result<()> {
+    let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;
+    let (firewall, objects) = (&firewalls[0], rig.put("small", 1, &[KB])?);
+    firewall.forget();
+    firewall.flows().opens_after = Duration::from_millis(300);
+    assert_eq!(objects.try_get(&rig.client)?[0].status, Status::Hit);
+    rig.finish()
+}
+
 #[test]
 fn one_lane_that_drops_large_packets_fails_no_call() -> Result<()> {
     let (rig, firewalls) = behind_firewalls(Cluster::plan(spec(1))?)?;

@@ -221,6 +221,19 @@ fn nodes_and_clients_that_cannot_reach_the_primary_go_through_a_standby() -> Res
     rig.finish()
 }
 
+/// K19. To give the link up and then fail to dial it again takes at least nine seconds here.
+#[test]
+fn a_call_that_begins_as_the_primary_is_cut_off_is_answered_through_a_standby() -> Result<()> {
+    let mut cluster = Cluster::plan(spec(1))?;
+    let keeper = Gatekeeper::install(&mut cluster)?;
+    let rig = Rig::start(cluster)?;
+    rig.put("old", 1, &[KB])?;
+    keeper.admit_only_servers(&rig, rig.primary()?);
+    assert_eq!(rig.client.with_timeout(Duration::from_secs(8)).put("new", b"x")?, Status::Saved.into());
+    keeper.admit_all();
+    rig.finish()
+}
+
 #[test]
 fn a_standby_says_when_it_is_cut_off_and_when_it_is_back() -> Result<()> {
     let mut rig = Rig::new(1)?;

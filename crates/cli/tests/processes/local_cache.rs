@@ -2,9 +2,12 @@
 
 use std::{fs, path::Path, thread, time::Duration};
 
-use kvkeep::{Client, Config, LocalCache, Operation, Queue};
+use kvkeep::{Client, Config, LocalCache, Operation, Origin, Queue};
 use kvkeep_local_cache::Claim;
-use kvkeep_protocol::TenantId;
+use kvkeep_protocol::{
+    TenantId,
+    data::{ChunkHeader, TransferId},
+};
 
 use crate::{
     stalled_disk::{Undo, run},
@@ -29,6 +32,11 @@ fn load(client: &Client, objects: &Objects) -> Result<()> {
     Ok(())
 }
 
+/// Its loads of so many bytes are due in 12 s, while it would wait an hour for the folder.
+fn paced(client: &Client, bytes: usize) -> Client {
+    client.with_timeout(Duration::from_secs(8 * 3600)).with_recompute_rate((bytes as u64 / 12).try_into().ok())
+}
+
 fn wait_until_cached(client: &Client, objects: &Objects) -> Result<()> {
     eventually("the local cache to hold every object", || {
         load(client, objects)?;
@@ -48,6 +56,27 @@ fn a_load_does_not_wait_out_its_deadline_for_a_neighbours_fetch() -> Result<()> 
         objects.keys().iter().map(|key| neighbour.fill(&rig.locate(key).unwrap().identity().into()).pop()).collect();
     assert!(fetches.iter().all(Option::is_some));
     load(&client, &objects)?;
+    rig.finish()
+}
+
+/// B1802.
+#[test]
+fn a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch() -> Result<()> {
+    let (mut cluster, drive) = (kvkeep_cluster::Cluster::plan(spec(1))?, tempfile::tempdir()?);
+    let firewall = Firewall::install(&mut cluster.nodes[0])?;
+    let (rig, body) = (Rig::start(cluster)?, b"twelve bytes");
+    assert_eq!(rig.client.put("key", body)?.status, Status::Saved);
+    let (client, dialled) = (paced(&sharer(&rig, drive.path())?, body.len()), firewall.flows().dialled);
+    let neighbour =
+        kvkeep_local_cache::LocalCache::open(&drive.path().join("cache"), CACHE_BYTES, TenantId::of(TENANT))?;
+    let (blocks, queue) = (rig.locate("key")?.blocks(), Queue::new()?);
+    let fetch = neighbour.fill(&blocks).remove(0);
+    queue.submit(&client, Operation::get_many_into(&["key"], [vec![0; body.len()]]))?;
+    thread::sleep(Duration::from_secs(7));
+    fetch.write(0, body, ChunkHeader::new(TransferId(0), &blocks, 0, body).checksum);
+    let done = queue.poll(kvkeep_cluster::PATIENCE).remove(0);
+    assert_eq!((done.leading_hits(), &done.buffers[0][..]), (1, &body[..]));
+    assert_eq!(firewall.flows().dialled, dialled, "it asked the node too");
     rig.finish()
 }
 
@@ -145,5 +174,44 @@ fn as_root_a_local_cache_on_a_full_file_system_costs_only_its_own_hits() -> Resu
     assert!(client.exists_locally(&many.keys())?.contains(&false));
     fs::remove_file(&other_file)?;
     wait_until_cached(&client, &many)?;
+    rig.finish()
+}
+
+/// B1310 and B1806.
+#[test]
+#[ignore = "needs root and loop devices"]
+fn as_root_a_load_that_is_soon_due_takes_whichever_is_quicker_of_a_slow_folder_and_the_node() -> Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let (image, drive) = (scratch.path().join("image"), scratch.path().join("drive"));
+    fs::create_dir(&drive)?;
+    run("mkfs.ext4", &[&"-q", &image, &"160M"])?;
+    run("mount", &[&"-oloop", &image, &drive])?;
+    let _unmount = Undo("umount", "--lazy", drive.clone());
+    let mut cluster = kvkeep_cluster::Cluster::plan(spec(1))?;
+    let firewall = Firewall::install(&mut cluster.nodes[0])?;
+    let rig = Rig::start(cluster)?;
+    let (client, queue) = (paced(&sharer(&rig, &drive)?, 2 * MB), Queue::new()?);
+    let objects = rig.put("key", 1, &[2 * MB])?;
+    wait_until_cached(&client, &objects)?;
+    let body = rig.client.get(&objects.keys()[0])?.expect("it was saved");
+    let submit = || queue.submit(&client, Operation::get_many_into(&objects.keys(), [vec![0; 2 * MB]]));
+    let comes_from = |origin| {
+        let done = queue.poll(kvkeep_cluster::PATIENCE).remove(0);
+        assert_eq!((done.leading_hits(), done.origins[0]), (1, origin));
+        assert!(done.buffers[0] == body);
+    };
+
+    let thaw = Undo("fsfreeze", "--unfreeze", drive.clone());
+    run("fsfreeze", &[&"--freeze", &drive])?;
+    submit()?;
+    comes_from(Origin::Node);
+
+    firewall.flows().drops_large[0] = true;
+    let dialled = firewall.flows().dialled;
+    submit()?;
+    eventually("the node to be asked, and found silent", || Ok(firewall.flows().dialled > dialled))?;
+    drop(thaw);
+    comes_from(Origin::Local);
+    firewall.flows().drops_large[0] = false;
     rig.finish()
 }

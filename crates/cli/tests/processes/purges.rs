@@ -193,3 +193,24 @@ fn a_purge_that_lacks_its_witnesses_is_unavailable_and_not_refused() -> Result<(
     rig.all_miss(&objects)?;
     rig.finish()
 }
+
+/// K10.
+#[test]
+fn a_once_purged_tenants_first_call_in_a_new_folder_is_kept() -> Result<()> {
+    let rig = Rig::with(Spec { masters: 1, ..small_site() })?;
+    let config = Config { timeout: kvkeep_cluster::PATIENCE, ..Config::new(rig.addresses(), "acme") };
+    assert_eq!(Client::new(config.clone())?.put("secret", body("secret"))?.status, Status::Saved);
+    rig.run(&["purge", "acme"]).succeeds();
+    for number in 0..8 {
+        let key = format!("key-{}", number / 2);
+        let (value, local_cache) = (body(&key), Some(LocalCache::new(rig.path(&format!("new-{number}")), 16 << 20)));
+        let mut buffer = vec![0; value.len()];
+        let client = Client::new(Config { local_cache, ..config.clone() })?;
+        match number % 2 {
+            0 => assert_eq!(client.put(&key, &value)?.status, Status::Saved),
+            _ => assert!(client.get_into(&key, &mut buffer)?.is_hit() && buffer == value),
+        }
+        assert_eq!(client.exists_locally(&[&key])?, [true], "{number}");
+    }
+    rig.finish()
+}

@@ -26,6 +26,10 @@ pub enum Call {
         /// How many clients would load each key. Each counts its hit, so a miss counts this many times.
         readers: u16,
     },
+    /// As `Exists`, for the sizes of a load's buffers. So it ends when that load would.
+    Sizes {
+        keys: Vec<KeyDigest>,
+    },
     /// The lookup of a prefix's load, whose reads follow as `ReadPrefix`.
     LocatePrefix {
         keys: Vec<KeyDigest>,

@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub former_disk: Option<NamespaceId>,
     pub rack: RackId,
     pub has_local_cache: bool,
+    /// Of all that this client has saved or found.
+    pub largest_block: u64,
     pub fill_random: Box<FillRandom>,
 }
 
@@ -76,6 +78,8 @@ pub(crate) trait Task: Send {
     fn planned(&mut self, _stored: &[u64]) {}
 
     fn tried_local_cache(&mut self, _: &mut Context, _buffers: Range<usize>, _loaded: bool) {}
+
+    fn local_cache_is_slow(&mut self, _buffers: Range<usize>) {}
 
     /// These are the first buffers of a read that is under way, and are whole.
     fn progressed(&mut self, _: &mut Context, _buffers: Range<usize>) {}

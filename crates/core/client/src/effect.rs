@@ -22,7 +22,8 @@ pub enum Effect {
     Plan(CallId),
     /// Load these blocks from the local cache, each range into the call's buffers from the given one on. Answer for them, in any
     /// pieces, with [`Machine::tried_local_cache`](crate::Machine::tried_local_cache). It may wait for another worker's fetch.
-    /// A load that will end before its deadline also gives the time that it has left.
+    /// A load that will end before its deadline also gives the time that it has left, and may be told that the cache
+    /// [is slow](crate::Machine::local_cache_is_slow). A read may then fill the same buffers at the same time.
     TryLocalCache(CallId, Vec<(usize, Blocks)>, Option<Duration>),
     /// From here on the local cache must not touch these buffers, and others must not wait for their blocks to be fetched.
     LeaveLocalCache(CallId, Range<usize>),

@@ -153,6 +153,7 @@ impl Call {
             Call::Read { location, capacity, .. } => (std::slice::from_mut(capacity), std::slice::from_mut(location)),
             Call::Exists { .. }
             | Call::Identify { .. }
+            | Call::Sizes { .. }
             | Call::LocatePrefix { .. }
             | Call::Prefetch { .. }
             | Call::Locate { .. }

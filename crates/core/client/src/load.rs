@@ -27,7 +27,7 @@ use crate::{
     context::{Context, Step, Task, unexpected_reply},
     recompute::{ON_TIME, can_catch_up},
     referral::{self, Referral},
-    slot::Slot,
+    slot::{LocalTry, Slot},
     timing::{Backoff, Terms, earliest},
 };
 
@@ -193,7 +193,7 @@ impl Load {
             if let Some(referral) = &mut slot.referral {
                 referral.stop(cx);
             }
-            if mem::take(&mut slot.asked_locally) {
+            if mem::take(&mut slot.local) != LocalTry::Unasked {
                 cx.effects.push(Effect::LeaveLocalCache(self.terms.id, slot.buffers.clone()));
             }
             for set in [&mut self.to_look_up, &mut self.to_read, &mut self.reading] {
@@ -243,24 +243,25 @@ impl Load {
         seconds.is_some_and(|seconds| recompute.may_lag(began, cx.now, head, wanted, seconds))
     }
 
-    /// When all that it wants is due. A lookup has no size to go by, so it may lag as far as any load that still catches up.
-    fn due_at(&self) -> Option<Time> {
+    /// When all that it wants is due. A lookup that has no buffers goes by the size that its caller expects, or else by the
+    /// largest blocks that the client knows. It may always lag as far as any load that still catches up.
+    fn due_at(&self, cx: &Context) -> Option<Time> {
         let Terms { began, recompute: Some(recompute), .. } = self.terms else { return None };
-        Some(if self.goal == Goal::Location {
-            recompute.expiry(began, 0)
-        } else {
-            recompute.end(began, self.wanted_bytes)
-        })
+        if self.goal == Goal::Bytes {
+            return Some(recompute.end(began, self.wanted_bytes));
+        }
+        let guess = if recompute.bytes_after == 0 { cx.largest_block.saturating_mul(self.len() as u64) } else { 0 };
+        Some(recompute.end(began, guess).max(recompute.expiry(began, 0)))
     }
 
     /// Every wait within the load is a part of the time until then.
-    fn end(&self) -> Time {
-        self.due_at().map_or(self.terms.deadline, |due| due.min(self.terms.deadline))
+    fn end(&self, cx: &Context) -> Time {
+        self.due_at(cx).map_or(self.terms.deadline, |due| due.min(self.terms.deadline))
     }
 
     /// When its caller would do better to compute whatever has not arrived.
-    fn late_at(&self) -> Option<Time> {
-        earliest([self.due_at(), self.cut_at])
+    fn late_at(&self, cx: &Context) -> Option<Time> {
+        earliest([self.due_at(cx), self.cut_at])
     }
 
     fn look_up(&mut self, cx: &mut Context) {
@@ -323,8 +324,11 @@ impl Load {
             indexes = &indexes[count..];
             let slot = &mut self.slots[index];
             if slot.answer.is_some() {
-                // Only a gap in a prefix answers a key that is being looked up, and with it all the rest.
-                break;
+                // The local cache has given it meanwhile, or it lies behind a gap in a prefix.
+                if let Found::Hit(rest) = &mut found {
+                    rest.first = rest.first.saturating_add(count as u16);
+                }
+                continue;
             }
             self.awaited.take_if(|(awaited, ..)| *awaited == index);
             slot.is_quarantined = matches!(found, Found::Later | Found::Unmounted(_));
@@ -353,6 +357,7 @@ impl Load {
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
         let (size, fits) = (stored.size, self.fits(index, stored.size));
         self.wants_only(index, size);
+        cx.largest_block = cx.largest_block.max(size);
         let (slot, value) = (&mut self.slots[index], |it: &Stored| (it.object, it.size, it.first));
         if slot.stored.as_ref().is_some_and(|earlier| value(earlier) != value(&stored)) {
             probe::reached("client: the key changed during a read");
@@ -372,7 +377,7 @@ impl Load {
             self.to_read.insert(index);
         } else {
             let answer = slot.without_copies();
-            self.settle(cx, index, answer);
+            self.out_of_copies(cx, index, answer);
         }
         Ok(())
     }
@@ -410,7 +415,7 @@ impl Load {
 
     /// Reads a referred object from its next peer, or from a node once there is none.
     fn ask_next_peer(&mut self, cx: &mut Context, index: usize) {
-        let (blocks, end, place) = (self.slots.blocks(index), self.end(), self.place(index));
+        let (blocks, end, place) = (self.slots.blocks(index), self.end(cx), self.place(index));
         let referral = self.slots[index].referral.as_mut().expect("it was referred");
         if referral.ask_next(cx, &self.terms, end, place, blocks) {
             self.watch_at = earliest([self.watch_at, Some(cx.now + TRANSFER_TICK), referral.give_up_at()]);
@@ -441,6 +446,20 @@ impl Load {
                 self.slots[index].restarts += 1;
                 self.read(cx, index, other);
             }
+        }
+    }
+
+    fn turn_to_cluster(&mut self, index: usize) {
+        let bytes = self.slots[index].bytes().expect("it was found");
+        metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(bytes);
+        self.to_read.insert(index);
+    }
+
+    /// No node will give it, though the local cache still may.
+    fn out_of_copies(&mut self, cx: &mut Context, index: usize, answer: Answer) {
+        match &mut self.slots[index].local {
+            local @ LocalTry::Raced => *local = LocalTry::Awaited,
+            _ => self.settle(cx, index, answer),
         }
     }
 
@@ -494,7 +513,7 @@ impl Task for Load {
             self.cut_at = None;
             self.chose_to_lag = true;
         }
-        if self.late_at().is_some_and(|at| at <= cx.now) {
+        if self.late_at(cx).is_some_and(|at| at <= cx.now) {
             probe::reached("client: a load ended rather than be late");
             cx.transfers.ran_out(self.terms.id);
             if let Some(referral) = self.reading.first().and_then(|&first| self.slots[first].referral.as_mut()) {
@@ -513,7 +532,8 @@ impl Task for Load {
         {
             self.has_begun_reading = true;
             let slot = &mut self.slots[index];
-            if cx.has_local_cache && !mem::replace(&mut slot.asked_locally, true) {
+            if cx.has_local_cache && slot.local == LocalTry::Unasked {
+                slot.local = LocalTry::Awaited;
                 to_try_locally.push((index, self.slots.blocks(index)));
                 continue;
             }
@@ -523,14 +543,14 @@ impl Task for Load {
             }
         }
         if !to_try_locally.is_empty() {
-            let time_left = self.due_at().map(|due| due - cx.now);
+            let time_left = self.due_at(cx).map(|due| due - cx.now);
             cx.effects.push(Effect::TryLocalCache(self.terms.id, to_try_locally, time_left));
         }
         if self.lookup.is_none() {
             self.look_up(cx);
         }
         let awaited_until = self.awaited.map(|(_, until, _)| until);
-        Step::Wait(earliest([self.backoff.pending(cx.now), self.watch_at, awaited_until, self.late_at()]))
+        Step::Wait(earliest([self.backoff.pending(cx.now), self.watch_at, awaited_until, self.late_at(cx)]))
     }
 
     fn replied(&mut self, cx: &mut Context, _: RequestId, reply: Reply, _: bool) -> Result<(), CallError> {
@@ -545,25 +565,45 @@ impl Task for Load {
             self.answered(cx, about, found, is_being_saved)?;
         }
         // A prefix's answers end at its first gap.
-        while let Some(slot) = rest.first().map(|&index| &self.slots[index]).filter(|slot| slot.answer.is_none()) {
-            self.to_look_up.insert(slot.buffers.start);
-            rest = &rest[slot.buffers.len()..];
+        while let Some(&index) = rest.first() {
+            let slot = &self.slots[index];
+            self.to_look_up.extend(slot.answer.is_none().then_some(slot.buffers.start));
+            rest = &rest[rest.len().min(slot.buffers.end - index)..];
         }
         Ok(())
     }
 
     fn tried_local_cache(&mut self, cx: &mut Context, buffers: Range<usize>, loaded: bool) {
-        self.split(buffers.start);
-        self.split(buffers.end);
-        let open = self.slots.within(buffers).iter().filter(|slot| slot.answer.is_none());
-        for (index, bytes) in Vec::from_iter(open.filter_map(|slot| Some((slot.buffers.start, slot.bytes()?)))) {
+        let mut next = buffers.start;
+        while next < buffers.end {
+            let (index, slot) = (next, &self.slots[next]);
+            next = slot.buffers.end.min(buffers.end);
+            // A read that is under way can lose only its head.
+            if self.reading.contains(&slot.buffers.start) && !(loaded && slot.buffers.start == index) {
+                self.slots[index].local = LocalTry::Answered;
+                continue;
+            }
+            if slot.answer.is_some() {
+                continue;
+            }
+            self.split(index);
+            self.split(next);
+            let was = mem::replace(&mut self.slots[index].local, LocalTry::Answered);
             if loaded {
+                let bytes = self.slots[index].bytes().expect("it was found");
                 metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(bytes);
                 self.arrived(cx, index, Origin::Local);
-            } else {
-                metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(bytes);
-                self.to_read.insert(index);
+            } else if was == LocalTry::Awaited {
+                self.turn_to_cluster(index);
             }
+        }
+    }
+
+    fn local_cache_is_slow(&mut self, buffers: Range<usize>) {
+        let awaited = self.slots.within(buffers).iter().filter(|slot| slot.local == LocalTry::Awaited);
+        for index in Vec::from_iter(awaited.map(|slot| slot.buffers.start)) {
+            self.slots[index].local = LocalTry::Raced;
+            self.turn_to_cluster(index);
         }
     }
 
@@ -629,7 +669,7 @@ impl Task for Load {
         slot.read_failed(failure);
         self.reading.remove(&index);
         if (is_overloaded || failure == Failure::Silent) && slot.best_copy(cx, 0).is_none() {
-            return self.settle(cx, index, Cause::from(failure).into());
+            return self.out_of_copies(cx, index, Cause::from(failure).into());
         }
         self.to_read.insert(index);
         self.backoff.wait(cx.now);

@@ -87,6 +87,7 @@ impl Machine {
             former_disk: None,
             rack: RackId::NONE,
             has_local_cache: false,
+            largest_block: 0,
             fill_random: Box::new(fill_random),
         };
         Self {
@@ -158,7 +159,7 @@ impl Machine {
         let id = CallId(self.last_call);
         let mut salt = [0; 8];
         (self.cx.fill_random)(&mut salt);
-        let is_locating = matches!(call, Call::Locate { .. } | Call::LocatePrefix { .. });
+        let is_locating = matches!(call, Call::Locate { .. } | Call::LocatePrefix { .. } | Call::Sizes { .. });
         let is_reading = matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. });
         let recompute = recompute.filter(|_| is_locating || is_reading);
         let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
@@ -174,6 +175,7 @@ impl Machine {
             Call::Identify { keys, prefix, readers } => {
                 Box::new(Load::new(terms, Goal::Identity { readers }, prefix, keys, &[]))
             }
+            Call::Sizes { keys } => Box::new(Load::new(terms, Goal::Existence, false, keys, &[])),
             Call::LocatePrefix { keys } => Box::new(Load::new(terms, Goal::Location, true, keys, &[])),
             Call::ReadPrefix { locations, capacities } => Box::new(Load::of_located(terms, locations, &capacities)),
             Call::Prefetch { keys } => Box::new(Load::new(terms, Goal::Prefetch, true, keys, &[])),
@@ -186,6 +188,7 @@ impl Machine {
             }
             Call::Put { keys, skipped, beside, sizes, prefix, options, keep } => {
                 self.cx.effects.push(Effect::Plan(id));
+                self.cx.largest_block = sizes.iter().copied().fold(self.cx.largest_block, u64::max);
                 let chain = Chain::new(keys, skipped, beside, sizes, prefix);
                 match keep {
                     None => Box::new(Save::new(terms, chain, options, None)),
@@ -313,6 +316,14 @@ impl Machine {
         self.advance(call);
     }
 
+    /// The local cache is slow to answer for these buffers, so they are read from the cluster as well. Its answer is still awaited.
+    pub fn local_cache_is_slow(&mut self, now: Time, call: CallId, buffers: std::ops::Range<usize>) {
+        self.cx.now = now;
+        let Some(active) = self.calls.get_mut(&call) else { return };
+        active.task.local_cache_is_slow(buffers);
+        self.advance(call);
+    }
+
     /// Say what has come from each node at least before each [`Self::tick`].
     pub fn heard(&mut self, node: &Address, sign: Sign) {
         self.cx.transfers.nodes.heard(node, sign);
@@ -322,6 +333,11 @@ impl Machine {
                 self.cx.masters.tell(Request::Reached(disk, node.clone()), &mut self.cx.effects);
             }
         }
+    }
+
+    /// This node's machine has taken the first connection of a new session.
+    pub fn accepted_by(&mut self, node: &Address) {
+        self.cx.transfers.nodes.accepted(node);
     }
 
     /// This node and the client don't accept each other's credentials. Call it before [`Self::disconnected`].

@@ -21,7 +21,8 @@ use kvkeep_protocol::{
 
 use crate::{Failure, Sign};
 
-/// Several missed ticks. A node this quiet holds up no other, and is given up if it fell silent before.
+/// Several missed ticks. A node this quiet holds up no other, and is given up if it fell silent before, unless it
+/// [has a second chance](Node::has_second_chance).
 const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// The least time between two pings. A node that can't be reached gets them until nothing has wanted it for
 /// [`FORGET_AFTER`].
@@ -95,6 +96,9 @@ struct Node {
     /// It fell silent or ignored a ping, and has answered none since.
     is_silent: bool,
     has_session: bool,
+    /// Its machine has taken a connection since it fell silent. So the silence may have been only the old session's, and the
+    /// new one gets as long.
+    has_second_chance: bool,
     /// It and this client refused each other's credentials, and it has not been heard since.
     is_shut: bool,
     /// Since the last tick, some transfer has run for [`QUIET_AFTER`], or run out of time sooner.
@@ -127,7 +131,7 @@ impl Node {
 
     fn redial(&mut self, now: Time, failure: Failure) -> Action {
         self.ping(now);
-        self.has_session = false;
+        (self.has_session, self.has_second_chance) = (false, false);
         self.quiet_for = Duration::ZERO;
         Action::Redial(failure)
     }
@@ -137,8 +141,9 @@ impl Node {
         self.quiet_for += TRANSFER_TICK;
         let needs_proof = mem::take(&mut self.is_slow) || self.is_silent;
         let waited = self.quiet_for.max(self.ping_ignored_for.unwrap_or_default());
-        if self.is_silent && waited >= QUIET_AFTER {
-            self.quiet_for = Duration::ZERO;
+        let patience = if self.has_second_chance { SILENT_AFTER } else { QUIET_AFTER };
+        if self.is_silent && (self.quiet_for >= patience || self.ping_ignored_for >= Some(QUIET_AFTER)) {
+            (self.quiet_for, self.has_second_chance) = (Duration::ZERO, false);
             Some(Action::Fail(Failure::Silent))
         } else if waited >= SILENT_AFTER {
             self.is_silent = true;
@@ -258,6 +263,12 @@ impl Nodes {
         }
     }
 
+    pub fn accepted(&mut self, address: &Address) {
+        if let Some(node) = self.nodes.get_mut(address) {
+            node.has_second_chance = !self.unreachable.contains_key(address);
+        }
+    }
+
     /// A transfer to it was still running at its call's deadline.
     pub fn ran_out(&mut self, address: &Address) {
         self.nodes.get_mut(address).expect("it began").is_slow = true;
@@ -266,7 +277,7 @@ impl Nodes {
     /// Its session has broken or could not be opened, and any ping is lost with it.
     pub fn closed(&mut self, address: &Address) {
         if let Some(node) = self.nodes.get_mut(address) {
-            node.has_session = false;
+            (node.has_session, node.has_second_chance) = (false, false);
             node.quiet_for = Duration::ZERO;
             node.ping_ignored_for = None;
         }

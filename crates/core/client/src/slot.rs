@@ -17,14 +17,25 @@ const MAX_BREAKS: u32 = 3;
 /// Copies that differ by less than this are as good as each other.
 pub(crate) const TIE_MILLIS: u128 = 10;
 
+/// How far the local cache has got with a slot.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum LocalTry {
+    #[default]
+    Unasked,
+    /// Nothing else is done for it before the answer.
+    Awaited,
+    /// The answer is slow to come, so the cluster is asked as well.
+    Raced,
+    Answered,
+}
+
 #[derive(Default)]
 pub(crate) struct Slot {
     pub buffers: Range<usize>,
     pub answer: Option<Answer>,
     /// Set once. Only its copies change.
     pub stored: Option<Stored>,
-    /// The local cache has been asked for it. It is not read from a node before the answer.
-    pub asked_locally: bool,
+    pub local: LocalTry,
     /// When its bytes were all in its buffer, and where they came from.
     pub arrived: Option<(Time, Origin)>,
     pub read: Option<(TransferId, CopyAt)>,

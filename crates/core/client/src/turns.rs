@@ -5,6 +5,8 @@
 //!
 //! A slow node would soon hold every turn, since its calls stay while the others leave. So the calls that are left with only
 //! one node count up to that node's **share**, against a call that has something to move elsewhere.
+//!
+//! Several slow nodes could still hold them all. So a few **spare** turns go only to calls whose nodes have none of this client's.
 
 use std::{
     cmp::Reverse,
@@ -15,8 +17,10 @@ use kvkeep_protocol::{Address, data::TransferId};
 
 use crate::{CallId, timing::Terms};
 
-/// One node's share is one part in this many of the turns.
+/// One node's share is one part in this many of the turns. There are as many spare ones.
 const NODE_PART: usize = 4;
+/// How many waiting calls are searched for one that may have a spare turn.
+const MOST_SEARCHED: usize = 64;
 
 /// A waiting call's place: its first transfer's priority, and then its age.
 type Place = (Reverse<u8>, CallId);
@@ -27,6 +31,10 @@ pub(crate) struct Turns {
     moving: BTreeMap<CallId, Counts>,
     /// How many of those calls are left with only this node.
     left_with: Counts,
+    /// How many of their transfers keep a turn at each node.
+    busy: Counts,
+    /// Those of them whose turn is a spare one.
+    on_spare: BTreeSet<CallId>,
     waiting: BTreeMap<CallId, Waiting>,
     /// The waiting calls that have something for each node.
     queues: BTreeMap<Address, BTreeSet<Place>>,
@@ -62,8 +70,8 @@ impl Counts {
 
 impl Turns {
     pub fn new(most: usize) -> Self {
-        let (moving, left_with, waiting, queues) = Default::default();
-        Self { most, moving, left_with, waiting, queues }
+        let (moving, left_with, busy, on_spare, waiting, queues) = Default::default();
+        Self { most, moving, left_with, busy, on_spare, waiting, queues }
     }
 
     /// Whether a transfer of this call may start without passing a call that waits.
@@ -91,17 +99,37 @@ impl Turns {
     /// A call whose transfers may all start now.
     pub fn next(&mut self) -> Option<(Terms, BTreeSet<TransferId>)> {
         self.waiting.first_key_value()?;
-        let share = self.most.div_ceil(NODE_PART);
+        self.on_spare.retain(|call| self.moving.contains_key(call));
+        let call = self.next_in_turn().or_else(|| self.next_on_spare().inspect(|&call| _ = self.on_spare.insert(call)));
+        call.map(|call| self.take_waiting(call))
+    }
+
+    fn share(&self) -> usize {
+        self.most.div_ceil(NODE_PART)
+    }
+
+    fn next_in_turn(&self) -> Option<CallId> {
+        let (share, taken) = (self.share(), self.moving.len() - self.on_spare.len());
         let past_shares: usize = self.left_with.0.values().map(|calls| calls.saturating_sub(share)).sum();
-        if self.moving.len() - past_shares >= self.most {
+        if taken >= self.most + past_shares {
             return None;
         }
-        let has_room = |node| self.moving.len() < self.most || self.left_with.0.get(node).is_none_or(|it| *it < share);
+        let has_room = |node| taken < self.most || self.left_with.0.get(node).is_none_or(|it| *it < share);
         let firsts = self.queues.iter().filter(|(node, _)| has_room(*node)).filter_map(|(_, queue)| queue.first());
         let &(_, call) = firsts.min()?;
         // It takes along any older call that waits for one of its nodes, which would otherwise never get there.
         let &(_, oldest) = self.waiting[&call].nodes.iter().filter_map(|node| self.queues[node].first()).min()?;
-        Some(self.take_waiting(oldest))
+        Some(oldest)
+    }
+
+    fn next_on_spare(&self) -> Option<CallId> {
+        if self.on_spare.len() >= self.share() {
+            return None;
+        }
+        let is_idle = |node: &Address| !self.busy.0.contains_key(node);
+        let places = self.queues.iter().filter(|(node, _)| is_idle(node)).flat_map(|(_, queue)| queue);
+        let fit = places.take(MOST_SEARCHED).filter(|(_, call)| self.waiting[call].nodes.iter().all(is_idle));
+        fit.min().map(|&(_, call)| call)
     }
 
     fn take_waiting(&mut self, call: CallId) -> (Terms, BTreeSet<TransferId>) {
@@ -116,10 +144,12 @@ impl Turns {
 
     /// A transfer has started, and keeps its call's turn.
     pub fn keep(&mut self, call: CallId, node: &Address) {
+        self.busy.add(node);
         self.change(call, |nodes| nodes.add(node));
     }
 
     pub fn leave(&mut self, call: CallId, node: &Address) {
+        self.busy.subtract(node);
         self.change(call, |nodes| nodes.subtract(node));
     }
 

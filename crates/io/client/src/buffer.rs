@@ -1,7 +1,12 @@
 //! A caller's memory, as a run of slices that is never flattened.
 #![allow(unsafe_code)]
 
-use std::{marker::PhantomData, ops::Range, slice};
+use std::{
+    marker::PhantomData,
+    ops::Range,
+    slice,
+    sync::{Mutex, OnceLock},
+};
 
 use kvkeep_client_core::encryption::{self, Secret};
 use kvkeep_codec::Damaged;
@@ -23,6 +28,8 @@ pub(crate) struct Spans {
     call_bytes: usize,
     /// If its object is encrypted.
     secret: Option<Secret>,
+    /// If two sources may fill it at once: for each chunk, whether either has.
+    filled: OnceLock<Box<[Mutex<bool>]>>,
 }
 
 // SAFETY: these are only addresses, and the methods that follow them are unsafe.
@@ -38,7 +45,7 @@ impl Spans {
             end = end.saturating_add(length);
             (start, from..end)
         });
-        Self { slices: slices.collect(), discards: false, call_bytes: end, secret: None }
+        Self { slices: slices.collect(), discards: false, call_bytes: end, secret: None, filled: OnceLock::new() }
     }
 
     pub fn in_call_of(self, call_bytes: usize) -> Self {
@@ -71,6 +78,22 @@ impl Spans {
             let from = range.start.max(wanted.start);
             (start.wrapping_add(from - range.start), range.end.min(wanted.end) - from)
         })
+    }
+
+    /// Lets two sources fill it at once with an object of so many chunks. Call it before either begins.
+    pub fn share(&self, chunks: u32) {
+        self.filled.get_or_init(|| (0..chunks).map(|_| Mutex::new(false)).collect());
+    }
+
+    /// In a shared buffer, only one source at a time fills a chunk, and none touches it once it is whole.
+    pub fn fill_once(&self, chunk: u32, fill: impl FnOnce() -> Result<(), Damaged>) -> Result<(), Damaged> {
+        let Some(filled) = self.filled.get() else { return fill() };
+        let mut is_filled = filled[chunk as usize].lock().unwrap();
+        if !*is_filled {
+            fill()?;
+            *is_filled = true;
+        }
+        Ok(())
     }
 
     /// Fills `range` from a chunk as it is stored.
@@ -196,6 +219,22 @@ impl From<Vec<u8>> for Sink<'static> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shared_buffers_chunk_is_filled_until_one_source_has_succeeded() {
+        let spans = Spans::default();
+        spans.share(2);
+        assert!(spans.fill_once(1, || Err(Damaged)).is_err());
+        let mut filled = Vec::new();
+        for chunk in [1, 1, 0, 1, 0] {
+            let fill = || {
+                filled.push(chunk);
+                Ok(())
+            };
+            spans.fill_once(chunk, fill).unwrap();
+        }
+        assert_eq!(filled, [1, 0]);
+    }
 
     #[test]
     fn every_range_of_a_scattered_buffer_maps_like_a_flat_one() {

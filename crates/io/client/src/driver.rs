@@ -115,6 +115,7 @@ struct LocalTry {
     call: CallId,
     parts: Vec<Arc<Part>>,
     patience: Patience,
+    alone: Option<Patience>,
     is_prefetch: bool,
 }
 
@@ -347,14 +348,17 @@ impl Driver {
         }
         deferred.to_plan.into_iter().for_each(|(call, planning)| self.plan(call, planning));
         deferred.local_reads.into_iter().for_each(|(transfer, read)| self.read_locally(transfer, &read));
-        for LocalTry { local, call, parts, patience, is_prefetch } in deferred.to_try_locally {
+        for LocalTry { local, call, parts, patience, alone, is_prefetch } in deferred.to_try_locally {
             let driver = self.clone();
-            local.load(parts, patience, is_prefetch, move |buffers, tried| {
+            local.load(parts, patience, alone, is_prefetch, move |buffers, tried| {
                 let mut state = driver.lock();
                 if let Some(pending) = state.calls.get_mut(&call).filter(|_| tried == Tried::Held) {
                     pending.origins[buffers.clone()].fill(Origin::Local);
                 }
-                state.machine.tried_local_cache(driver.now(), call, buffers, tried != Tried::Missing);
+                match tried {
+                    Tried::Slow => state.machine.local_cache_is_slow(driver.now(), call, buffers),
+                    _ => state.machine.tried_local_cache(driver.now(), call, buffers, tried != Tried::Missing),
+                }
                 driver.carry_out(state);
             });
         }
@@ -445,7 +449,12 @@ impl Driver {
     /// A session goes on without a further lane that fails to open. Any that breaks may have lost chunks, and ends it.
     async fn run_lane(self: &Arc<Self>, session: &Session, number: u8) {
         let node = &session.node;
-        let was_open = match Box::pin(self.endpoint.connect_data(node, self.tenant)).await {
+        let on_accepted = || {
+            if number == 0 {
+                self.on_session(session, |state| state.machine.accepted_by(node));
+            }
+        };
+        let was_open = match Box::pin(self.endpoint.connect_data_telling(node, self.tenant, on_accepted)).await {
             Ok(lane) => {
                 self.on_session(session, |state| state.machine.heard(node, Sign::Bytes));
                 let on_event = |event| match event {
@@ -540,16 +549,21 @@ impl State {
                 let Some(local) = self.local.clone() else { return };
                 let pending = self.calls.get_mut(&call).expect("the call is not done");
                 let parts = objects.into_iter().map(|(buffer, blocks)| {
+                    if time_left.is_some() {
+                        let chunks = blocks.shape().chunks_per_block();
+                        pending.spans(buffer..buffer + blocks.count()).for_each(|spans| spans.share(chunks));
+                    }
                     #[allow(unsafe_code)]
                     // SAFETY: the memory is a sink's, and is valid until the call is done. Before that the machine leaves each
-                    // buffer, which closes the gate for it. It starts a read only after an answer, which does so too.
+                    // buffer, which closes the gate for it. It reads into one that is not shared only after an answer, which
+                    // does so too.
                     let gate = unsafe { Gate::open(pending.spans(buffer..buffer + blocks.count())) };
                     pending.parts.add(buffer, blocks, gate)
                 });
                 let parts = parts.collect();
                 let is_prefetch = pending.question == Question::Prefetched;
-                let patience = time_left.map_or(pending.patience, |left| pending.patience.ending_in(left));
-                deferred.to_try_locally.push(LocalTry { local, call, parts, patience, is_prefetch });
+                let (patience, alone) = (pending.patience, time_left.map(|left| pending.patience.ending_in(left)));
+                deferred.to_try_locally.push(LocalTry { local, call, parts, patience, alone, is_prefetch });
             }
             Effect::LeaveLocalCache(call, buffers) => {
                 if let Some(pending) = self.calls.get(&call) {
@@ -586,8 +600,12 @@ impl State {
         let pending = self.calls.get_mut(&call).expect("the call is not done");
         let (blocks, id) = (begin.request.blocks(), begin.id);
         let buffers = buffer..buffer + blocks.count();
-        let is_from_peer = matches!(begin.request, DataRequest::Cached(_));
-        pending.origins[buffers.clone()].fill(if is_from_peer { Origin::Peer } else { Origin::Node });
+        let generation = match &begin.request {
+            DataRequest::Read(read) => Some(read.generation),
+            DataRequest::Write(write) => Some(write.grant.generation),
+            DataRequest::Cached(_) => None,
+        };
+        pending.origins[buffers.clone()].fill(if generation.is_none() { Origin::Peer } else { Origin::Node });
         let body = match &begin.request {
             DataRequest::Read(_) | DataRequest::Cached(_) => Body::Read(Download::new(blocks.clone())),
             DataRequest::Write(write) => Body::Write {
@@ -605,7 +623,7 @@ impl State {
             (Body::Write { .. }, Some(local)) => local.fillers_for_save(blocks, pending.patience),
             _ => pending.parts.fillers(buffers),
         };
-        let transfer = Arc::new(Transfer { id, priority: begin.request.priority(), is_from_peer, gate, body, fillers });
+        let transfer = Arc::new(Transfer { id, priority: begin.request.priority(), generation, gate, body, fillers });
         let session = node.map(|node| self.sessions.to(&node));
         match (&session, &begin.request) {
             (None, DataRequest::Read(read)) => deferred.local_reads.push((transfer.clone(), read.clone())),

@@ -21,7 +21,7 @@ pub(crate) struct Gate(RwLock<Few<Option<Arc<Spans>>>>);
 impl Gate {
     /// # Safety
     /// Each buffer's memory must stay valid until the gate is closed for it. If anything is decoded through it, the memory must
-    /// be writable, no other gate may be open on it, and no place may be given twice.
+    /// be writable, no other gate may be open on it unless it is [shared](Spans::share), and no place may be given twice.
     pub unsafe fn open(buffers: impl IntoIterator<Item = Arc<Spans>>) -> Self {
         Self(RwLock::new(buffers.into_iter().map(Some).collect()))
     }
@@ -54,6 +54,7 @@ impl Gate {
     /// Fills a chunk's place from the chunk as it is stored. An encrypted one is first opened in staging of its own.
     pub fn decode(&self, blocks: &Blocks, place: ChunkPlace, stored: &[u8]) -> Result<(), Failure> {
         self.with(place.block, |buffer| {
+            let chunk = place.index;
             let mut staging;
             let (encoded, place) = match buffer.secret() {
                 Some(secret) => {
@@ -63,7 +64,8 @@ impl Gate {
                 None => (stored, place),
             };
             // SAFETY: the gate is open, and stays so while it is locked.
-            unsafe { buffer.decode(place.bytes, encoded) }.map_err(|_| Failure::Refused(Refusal::Corrupt))
+            let fill = || unsafe { buffer.decode(place.bytes, encoded) };
+            buffer.fill_once(chunk, fill).map_err(|_| Failure::Refused(Refusal::Corrupt))
         })
     }
 

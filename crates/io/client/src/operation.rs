@@ -36,7 +36,8 @@ enum Kind {
     ExistsLocally,
     Origins { prefix: bool, readers: u16 },
     Locate,
-    LocatePrefix,
+    Sizes,
+    LocatePrefix { expected_bytes: u64 },
     ReadPrefix { locations: Vec<Location>, times: Option<Times> },
     Prefetch,
     Get { prefix: bool },
@@ -98,7 +99,18 @@ impl<'a> Operation<'a> {
     }
 
     pub fn locate_prefix(keys: &[impl AsRef<[u8]>]) -> Self {
-        Self::new(Kind::LocatePrefix, keys, Vec::new())
+        Self::locate_prefix_expecting(0, keys)
+    }
+
+    /// As `locate_prefix`, for a load of about so many bytes. With a recompute rate, it may take until those are due.
+    pub fn locate_prefix_expecting(expected_bytes: u64, keys: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(Kind::LocatePrefix { expected_bytes }, keys, Vec::new())
+    }
+
+    /// As `exists`, for a binding's get that needs buffers of those sizes. It ends when the get would.
+    #[doc(hidden)]
+    pub fn sizes(keys: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(Kind::Sizes, keys, Vec::new())
     }
 
     pub fn read_prefix(prefix: &Prefix, first: usize, buffers: impl IntoIterator<Item: Into<Sink<'a>>>) -> Self {
@@ -163,17 +175,20 @@ impl<'a> Operation<'a> {
     /// Its own times if it starts now and the client's calls take `timeout`, or those of the load that it continues.
     pub(crate) fn times(&self, timeout: Duration, recompute_rate: Option<NonZeroU64>) -> Times {
         let began = Instant::now();
-        match self.kind {
-            Kind::ReadPrefix { times: Some(times), .. } => times,
-            _ => Times { began, deadline: began + timeout, recompute: recompute_rate.map(Recompute::at) },
-        }
+        let bytes_after = match self.kind {
+            Kind::ReadPrefix { times: Some(times), .. } => return times,
+            Kind::LocatePrefix { expected_bytes } => expected_bytes,
+            _ => 0,
+        };
+        let recompute = recompute_rate.map(|rate| Recompute { bytes_after, ..Recompute::at(rate) });
+        Times { began, deadline: began + timeout, recompute }
     }
 
     pub(crate) fn question(&self, times: Times) -> Question {
         match self.kind {
             Kind::ExistsLocally => Question::IsLocal,
             Kind::Origins { .. } => Question::Origins,
-            Kind::LocatePrefix => Question::Prefix(times),
+            Kind::LocatePrefix { .. } => Question::Prefix(times),
             Kind::Prefetch => Question::Prefetched,
             _ => Question::Answers,
         }
@@ -219,7 +234,8 @@ impl<'a> Operation<'a> {
             Kind::Exists { prefix } => Call::Exists { keys, prefix },
             Kind::ExistsLocally => Call::Identify { keys, prefix: false, readers: 0 },
             Kind::Origins { prefix, readers } => Call::Identify { keys, prefix, readers },
-            Kind::LocatePrefix => Call::LocatePrefix { keys },
+            Kind::Sizes => Call::Sizes { keys },
+            Kind::LocatePrefix { .. } => Call::LocatePrefix { keys },
             Kind::ReadPrefix { locations, .. } => Call::ReadPrefix { locations, capacities: sizes },
             Kind::Prefetch => Call::Prefetch { keys },
             Kind::Locate => Call::Locate { key: keys[0] },

@@ -12,7 +12,7 @@ use kvkeep_client_core::{
 };
 use kvkeep_node_server::Reading;
 use kvkeep_protocol::{
-    Blocks, Few,
+    Blocks, ExtentGeneration, Few,
     data::{ChunkHeader, Refusal, TransferId},
     limits::BULK_BYTES,
 };
@@ -22,7 +22,8 @@ use crate::{gate::Gate, local_cache::Filler, random};
 pub(crate) struct Transfer {
     pub id: TransferId,
     pub priority: u8,
-    pub is_from_peer: bool,
+    /// Of the copy on a node that it reads or writes. A peer's has none.
+    pub generation: Option<ExtentGeneration>,
     pub gate: Gate,
     pub body: Body,
     /// For each block, what puts its chunks in the local cache too. Empty without a local cache.
@@ -81,7 +82,7 @@ impl Transfer {
     fn keep(&self, header: &ChunkHeader, stored: &[u8]) {
         let blocks = self.blocks();
         if let Some(Some(filler)) = self.fillers.get(blocks.shape().chunk(header.index).block) {
-            filler.keep(blocks.first_chunk() + header.index, header.checksum, stored, self.is_from_peer);
+            filler.keep(blocks.first_chunk() + header.index, header.checksum, stored, self.generation);
         }
     }
 

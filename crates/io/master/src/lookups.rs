@@ -29,6 +29,8 @@ use crate::peers::{Frame, Peers};
 
 /// How often lookups that wait are looked over when nothing happens.
 const RECHECK: Duration = Duration::from_millis(2);
+/// How often an idle queue is told that the master is running.
+const PULSE: Duration = Duration::from_millis(100);
 /// The weight of lookups that are read from one connection before any is answered.
 pub const WINDOW: usize = LOOKUP_WINDOW + MAX_PREFIX_BATCH;
 
@@ -89,7 +91,9 @@ impl LookupService {
         loop {
             let (turn, is_idle, has_more) = {
                 let mut queue = self.queue.lock();
-                (queue.take_turn(self.now()), queue.is_empty(), queue.has_cleared())
+                let now = self.now();
+                queue.awake(now);
+                (queue.take_turn(now), queue.is_empty(), queue.has_cleared())
             };
             if has_more {
                 self.has_work.notify_one();
@@ -98,10 +102,8 @@ impl LookupService {
             self.carry_out(turn);
             if was_busy {
                 yield_now().await;
-            } else if is_idle {
-                self.has_work.notified().await;
             } else {
-                _ = timeout(RECHECK, self.has_work.notified()).await;
+                _ = timeout(if is_idle { PULSE } else { RECHECK }, self.has_work.notified()).await;
             }
         }
     }

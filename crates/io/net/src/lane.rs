@@ -70,7 +70,17 @@ pub struct Lane {
 impl Endpoint {
     /// Dials the holder of `tenant`'s objects, which must be a node or a lender of that tenant.
     pub async fn connect_data(&self, address: &Address, tenant: TenantId) -> Result<Lane, Error> {
-        Ok(Lane::new(self.dial(address, Target::Data(tenant)).await?)?)
+        self.connect_data_telling(address, tenant, || ()).await
+    }
+
+    /// Calls `on_accepted` once the node's machine has taken the connection, before the node itself has said anything.
+    pub async fn connect_data_telling(
+        &self,
+        address: &Address,
+        tenant: TenantId,
+        on_accepted: impl FnOnce(),
+    ) -> Result<Lane, Error> {
+        Ok(Lane::new(self.dial_telling(address, Target::Data(tenant), on_accepted).await?)?)
     }
 
     /// The peer is a tenant or a node, and a lender admits no other tenant. Receive before sending.

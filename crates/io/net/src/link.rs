@@ -21,7 +21,7 @@ use kvkeep_protocol::{
 };
 use tokio::{
     net::TcpStream,
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
     time::{Instant, Interval, MissedTickBehavior, interval_at},
 };
 use tokio_util::either::Either;
@@ -44,6 +44,8 @@ const READ_BYTES: usize = 8 << 10;
 const TICK: Duration = Duration::from_secs(1);
 /// A dialler gives up on a master that has sent no byte for this many ticks.
 const DEAD_TICKS: u32 = 4;
+/// One tick sooner, it has left a ping unanswered for a whole tick.
+const QUIET_TICKS: u32 = DEAD_TICKS - 1;
 /// A dialler pings at least this often, even while it is hearing from the master.
 const PING_TICKS: u32 = 5;
 /// Either end gives up on a peer that has finished no frame for this many ticks.
@@ -144,6 +146,7 @@ impl Link {
             trust,
             ticks,
             ticks_since: TicksSince::default(),
+            is_quiet: None,
         };
         Self { peer, reader, sender }
     }
@@ -161,6 +164,7 @@ pub struct FrameReader {
     trust: Option<Trust>,
     ticks: Interval,
     ticks_since: TicksSince,
+    is_quiet: Option<watch::Sender<bool>>,
 }
 
 #[derive(Default)]
@@ -200,7 +204,9 @@ impl FrameReader {
         if ready!(self.sender.poll_read(context, may_read.then_some(&mut self.buffer)))? == 0 {
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the link")));
         }
-        self.ticks_since.byte = 0;
+        if std::mem::take(&mut self.ticks_since.byte) >= QUIET_TICKS {
+            self.is_quiet.iter().for_each(|is_quiet| _ = is_quiet.send(false));
+        }
         Poll::Ready(Ok(()))
     }
 
@@ -230,6 +236,11 @@ impl FrameReader {
         Ok(None)
     }
 
+    /// Whether the master is late with the answer to a ping.
+    pub(crate) fn watch_quiet(&mut self) -> watch::Receiver<bool> {
+        self.is_quiet.get_or_insert_default().subscribe()
+    }
+
     fn tick(&mut self) -> io::Result<()> {
         if let Some(renewal) = self.trust.as_mut().map_or(Ok(None), Trust::check_and_renew)? {
             let body = [&RENEWAL[..], &wire::to_vec(&renewal)].concat();
@@ -244,6 +255,9 @@ impl FrameReader {
             self.sender.push(&PING, true);
         }
         *since = TicksSince { byte: since.byte + 1, frame: since.frame + 1, ping: since.ping + 1 };
+        if since.byte == QUIET_TICKS {
+            self.is_quiet.iter().for_each(|is_quiet| _ = is_quiet.send(true));
+        }
         if self.dialled && (since.byte > 1 || since.ping >= PING_TICKS) {
             since.ping = 0;
             self.sender.push(&PING, true);

@@ -32,7 +32,21 @@ const REDIAL_AFTER: Duration = Duration::from_millis(100);
 impl Endpoint {
     /// Resolves the name afresh.
     pub(crate) async fn dial(&self, address: &Address, target: Target) -> Result<Established<Stream>, Error> {
-        in_time(async { handshake::dial(self, connect(address).await?, target).await }).await
+        self.dial_telling(address, target, || ()).await
+    }
+
+    pub(crate) async fn dial_telling(
+        &self,
+        address: &Address,
+        target: Target,
+        on_accepted: impl FnOnce(),
+    ) -> Result<Established<Stream>, Error> {
+        in_time(async {
+            let socket = connect(address).await?;
+            on_accepted();
+            handshake::dial(self, socket, target).await
+        })
+        .await
     }
 
     pub(crate) async fn accept(

@@ -12,9 +12,8 @@ const chosen = sortable("namespaces", sortKey, () => redraw());
 
 export const expected = (disks) => disks.filter((disk) => !disk.departed).length;
 
-export function isServing({ id, state, silent }, bySubject) {
-  return state === "open" && !silent && !bySubject.get(id)?.some(({ kind }) => kind === "disk_unreachable");
-}
+// As in `status` and the metrics. A disk that some clients can't reach may serve all the others.
+export const isServing = ({ state, silent }) => state === "open" && !silent;
 
 // Only the primary knows how a disk is. A disk that is open and in trouble gets no green badge.
 function diskBadges(disk, bySubject) {
@@ -64,8 +63,10 @@ export function drawDisks(status, live) {
   matching.sort((a, b) => chosen(a, b) || compare(troubleFirst(a), troubleFirst(b)));
   show("namespaces", ...matching.slice(0, MAX_ROWS).map(row));
 
-  const serving = disks.filter((disk) => isServing(disk, bySubject));
-  const counts = live ? `${count(serving.length)} of ${count(expected(disks))} serving` : "";
+  const serving = disks.filter(isServing);
+  const unreached = serving.filter(({ id }) => bySubject.get(id)?.some(({ kind }) => kind === "disk_unreachable"));
+  const caveat = unreached.length ? `, but some clients can't reach ${count(unreached.length)}` : "";
+  const counts = live ? `${count(serving.length)} of ${count(expected(disks))} serving${caveat}` : "";
   const shown = Math.min(matching.length, MAX_ROWS);
   show("namespace-counts", counts, shown < disks.length ? ` (${count(shown)} shown)` : "");
 }

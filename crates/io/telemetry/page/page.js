@@ -101,9 +101,8 @@ function health({ primary, problems, namespaces, saturated }) {
     if (kind === "late_loads") return `loads are late, and ${bottleneck(saturated)}`;
     return kind.replaceAll("_", " ");
   });
-  const bySubject = groupBy(problems, "subject");
   const leader = problems.some(({ kind }) => /^master_|^no_failover$/.test(kind)) ? `. Primary ${primary}` : "";
-  const serves = namespaces.some((disk) => isServing(disk, bySubject));
+  const serves = namespaces.some(isServing);
   return [serves ? "degraded" : "down", `${serves ? "Degraded" : "Down"}: ${reasons.join("; ")}${leader}`];
 }
 

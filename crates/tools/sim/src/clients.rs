@@ -211,6 +211,7 @@ impl World {
         let began = self.oracle.moment();
         let keys = match &call {
             Call::Exists { keys, .. }
+            | Call::Sizes { keys }
             | Call::Identify { keys, .. }
             | Call::LocatePrefix { keys }
             | Call::Prefetch { keys }

@@ -1,5 +1,5 @@
-//! The cache that the clients share on their machine, at its worst: it keeps removed and replaced values, answers late and
-//! in pieces, and loses objects in mid-read. Its files are tested with real processes instead.
+//! The cache that the clients share on their machine, at its worst: it keeps removed and replaced values, answers late,
+//! in pieces and beside a node's read, and loses objects in mid-read. Its files are tested with real processes instead.
 
 use kvkeep_client_core::CallId;
 use kvkeep_protocol::{Blocks, probe};
@@ -13,6 +13,12 @@ use crate::{
 impl World {
     /// The blocks go to the call's buffers from `first` on.
     pub fn try_local_cache(&mut self, host: HostId, (call, first): (CallId, usize), blocks: Blocks) {
+        if self.rng.random_ratio(1, 4) {
+            let (delay, buffers) = (self.up_to(self.plan.delay), first..first + blocks.count());
+            self.step(host, delay, move |world| {
+                world.drive_client(host, |machine, now| machine.local_cache_is_slow(now, call, buffers))
+            });
+        }
         if blocks.count() > 1 && self.rng.random() {
             let cut = self.rng.random_range(1..blocks.count());
             self.try_local_cache(host, (call, first), blocks.slice(0..cut));

@@ -5,6 +5,7 @@ use std::{
     net::{Shutdown, TcpStream},
     sync::{Arc, Mutex, MutexGuard},
     thread,
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -26,6 +27,8 @@ pub struct Flows {
     pub bytes: usize,
     /// Flows below this number carry nothing.
     pub lost_below: usize,
+    /// A new flow carries nothing for this long.
+    pub opens_after: Duration,
     /// From the node, and to it. As on a path with a wrong MTU, a flow carries nothing more that way once it has been given
     /// more than one small packet's worth at once.
     pub drops_large: [bool; 2],
@@ -43,6 +46,8 @@ impl Firewall {
         let shared = firewall.clone();
         interpose(node, move |dialler, node| {
             let flow = shared.open();
+            let delay = shared.flows().opens_after;
+            thread::sleep(delay);
             thread::scope(|scope| {
                 scope.spawn(|| shared.carry(flow, &node, &dialler, false));
                 shared.carry(flow, &dialler, &node, true);

@@ -53,6 +53,11 @@ impl Gatekeeper {
             Some(Closure { master, admitted: cluster.masters.iter().filter_map(Process::pid).collect() });
     }
 
+    pub fn admit_only_servers(&self, cluster: &Cluster, master: usize) {
+        let admitted = cluster.masters.iter().chain(&cluster.nodes).filter_map(Process::pid).collect();
+        *self.0.lock().unwrap() = Some(Closure { master, admitted });
+    }
+
     pub fn admit_all(&self) {
         *self.0.lock().unwrap() = None;
     }

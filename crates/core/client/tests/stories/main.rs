@@ -2,6 +2,7 @@
 
 mod keeps;
 mod loads;
+mod local_cache;
 mod masters;
 mod overload;
 mod peers;

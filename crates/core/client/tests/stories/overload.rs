@@ -529,3 +529,58 @@ fn a_load_from_two_nodes_passes_no_older_one_that_waits_for_the_slower() {
     stage.answer(Reply::Found(vec![hit(1, MIB, &[1]), hit(2, MIB, &[9])]));
     assert_eq!(Vec::from_iter(stage.running[16..].iter().map(|job| job.call)), [older, striped, striped]);
 }
+
+/// B1855.
+#[test]
+fn a_silent_node_whose_machine_takes_a_new_connection_gets_as_long_again_but_only_once() {
+    for answers in [true, false] {
+        let mut stage = Stage::new();
+        let call = load(&mut stage, &[1]);
+        stage.wait_ms(905);
+        stage.machine.accepted_by(&node(1));
+        stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
+        stage.wait_ms(850);
+        if answers {
+            stage.finish_all();
+            assert_eq!(stage.statuses(call), [Hit]);
+            continue;
+        }
+        stage.wait_ms(60);
+        assert_eq!(stage.answers(call), [Cause::Unreachable.into()]);
+        stage.machine.accepted_by(&node(1));
+        let call = load(&mut stage, &[1]);
+        stage.wait_ms(210);
+        assert_eq!(stage.statuses(call), [Unavailable]);
+    }
+}
+
+fn striped_load(stage: &mut Stage, nodes: std::ops::Range<u128>) -> CallId {
+    let found = Vec::from_iter(nodes.map(|number| hit(number, MIB, &[number])));
+    let call = stage.get(&vec![MIB; found.len()], false);
+    stage.answer(Reply::Found(found));
+    call
+}
+
+/// B1808.
+#[test]
+fn calls_that_each_need_several_slow_nodes_hold_up_no_load_from_another() {
+    for slow in 2..=6 {
+        let mut stage = Stage::new();
+        (0..100).for_each(|_| _ = striped_load(&mut stage, 0..slow));
+        let healthy = [(); 5].map(|()| striped_load(&mut stage, 8..10));
+        (0..10).for_each(|_| _ = stage.end(16 * slow as usize, Ok(())));
+        assert!(healthy.iter().all(|call| stage.statuses(*call) == [Hit; 2]));
+        assert_eq!(stage.running.len(), 16 * slow as usize);
+    }
+}
+
+#[test]
+fn spare_turns_are_few_and_cost_an_older_call_no_turn() {
+    let mut stage = Stage::new();
+    (0..16).for_each(|_| _ = striped_load(&mut stage, 0..2));
+    let older = striped_load(&mut stage, 0..2);
+    (10..50).for_each(|number| _ = load(&mut stage, &[number]));
+    assert_eq!(stage.running.len(), 32 + 4);
+    (0..2).for_each(|_| _ = stage.end(0, Ok(())));
+    assert_eq!((stage.running.len(), stage.running[35].call), (32 + 4, older));
+}

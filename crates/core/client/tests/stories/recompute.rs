@@ -243,3 +243,20 @@ fn no_read_is_due_after_its_load_has_ended_however_large_the_buffers_before_it()
     stage.answer(Reply::Found(vec![hit(0, MIB, &[1]), hit(1, MIB, &[1])]));
     assert!(Duration::from_nanos(stage.running[1].begin.bytes_ahead) <= Duration::from_millis(300));
 }
+
+/// B1803.
+#[test]
+fn a_lookup_may_take_until_a_load_of_the_expected_size_is_due() {
+    let (prefix, lone) = (Call::LocatePrefix { keys: keys(30) }, Call::Sizes { keys: keys(1) });
+    for (locate, bytes_after, ends_ms) in [(&prefix, 0, 3100), (&prefix, 20 * MIB, 2100), (&lone, 0, 500)] {
+        let mut stage = Stage::new();
+        load(&mut stage, 1);
+        stage.finish_all();
+        let expected = Some(Recompute { bytes_after, ..recompute() });
+        let call = stage.machine.start_against(stage.now, locate.clone(), Duration::from_secs(60), expected).unwrap();
+        stage.wait_ms(ends_ms - 1);
+        assert!(stage.result(call).is_none());
+        stage.wait_ms(1);
+        assert!(stage.result(call).is_some());
+    }
+}

@@ -24,6 +24,7 @@ pub struct Stage {
     pub pinged: Vec<Address>,
     pub disconnected: Vec<Address>,
     pub told: Vec<(Address, HolderNews)>,
+    has_local_cache: bool,
     /// The sizes of each put.
     sizes: Vec<(CallId, Vec<u64>)>,
     done: Vec<(CallId, Result<Outcome, CallError>)>,
@@ -90,6 +91,12 @@ impl Stage {
         Self::with_seed(7)
     }
 
+    pub fn with_local_cache() -> Self {
+        let mut stage = Self { has_local_cache: true, ..Self::new() };
+        stage.machine.use_local_cache();
+        stage
+    }
+
     pub fn with_seed(seed: u8) -> Self {
         Self::with_machine(Machine::new(Settings::default(), [seed; 32]))
     }
@@ -107,6 +114,7 @@ impl Stage {
             pinged,
             disconnected,
             told,
+            has_local_cache: false,
             sizes,
             done,
         };
@@ -122,7 +130,7 @@ impl Stage {
                     self.sent.push(Sent { master: master.0, id, request })
                 }
                 Effect::Send(..) => panic!("a client sends only requests"),
-                Effect::TryLocalCache(..) | Effect::LeaveLocalCache(..) => panic!("it has no local cache"),
+                Effect::TryLocalCache(..) | Effect::LeaveLocalCache(..) => assert!(self.has_local_cache),
                 Effect::Start(job) => self.running.push(job),
                 Effect::Stop(id) => self.running.retain(|job| job.begin.id != id),
                 Effect::Ping(node) => self.pinged.push(node),

@@ -12,7 +12,7 @@ use std::{collections::VecDeque, time::Duration};
 use kvkeep_consensus::{LogEnd, PollReply, Polls, Round};
 use kvkeep_protocol::{Address, TenantId, Time, limits::MAX_LOOKUP_WAIT, objects::Lookup};
 
-use super::{Lookups, Source};
+use super::{Lookups, Source, pauses::Pauses};
 
 /// By [`Lookup::weight`]: a fraction of a millisecond of work, after which newer lookups get their chance.
 const TURN_WEIGHT: usize = 256;
@@ -27,6 +27,7 @@ const PUT_OFF_FOR: Duration = Duration::from_millis(3);
 pub struct LookupQueue<T> {
     lookups: Lookups,
     polls: Polls,
+    pauses: Pauses,
     /// Each of these is in order of arrival.
     unconfirmed: VecDeque<Waiting<T>>,
     timely: VecDeque<Waiting<T>>,
@@ -67,6 +68,7 @@ impl<T> LookupQueue<T> {
         Self {
             lookups,
             polls: Polls::new(random),
+            pauses: Pauses::default(),
             unconfirmed: VecDeque::new(),
             timely: VecDeque::new(),
             yielding: VecDeque::new(),
@@ -93,12 +95,18 @@ impl<T> LookupQueue<T> {
         self.polls.awaits_log()
     }
 
+    /// Call it several times a second, or never. A longer gap shows that the master was [paused](Pauses).
+    pub fn awake(&mut self, now: Time) {
+        self.pauses.awake(now);
+    }
+
     pub fn push(&mut self, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
         self.push_beside(0, now, caller, tenant, lookup);
     }
 
     /// For a lookup whose connection has `others` of this weight unanswered.
-    pub fn push_beside(&mut self, others: usize, now: Time, caller: T, tenant: TenantId, lookup: Lookup) {
+    pub fn push_beside(&mut self, others: usize, now: Time, caller: T, tenant: TenantId, mut lookup: Lookup) {
+        self.pauses.discount(now, &mut lookup);
         let (round, is_excess) = (self.polls.next_round(), others >= EXCESS_FROM);
         self.unconfirmed.push_back(Waiting { caller, tenant, lookup, arrived: now, round, is_excess });
     }

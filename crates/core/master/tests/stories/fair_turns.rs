@@ -27,6 +27,33 @@ fn a_light_tenant_that_gave_up_one_save_is_not_declined_for_anothers_load() {
     }
 }
 
+/// The stage's `reserve` would end the prompt's wait at once, as if its client were between two tries.
+#[test]
+fn no_younger_put_passes_a_prompt_that_waits_at_the_primary() {
+    for has_quota in [true, false] {
+        let mut stage = Stage::with_nodes(0);
+        stage.add_disk(0.into(), if has_quota { 1 << 30 } else { 400 * 4096 }, 1 << 18);
+        stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: has_quota.then_some(400 * 4096) });
+        stage.flood(1000);
+        let begin = |stage: &mut Stage| {
+            let key = stage.fresh().into();
+            let put = Reserve { hold_ms: 30_000, ..stage.wanted(key, SMALL) };
+            let answer = (0..2).map(|_| stage.reserve(CLIENT, &put)).find(|it| *it != Reserved::Later);
+            if let Some(Reserved::Granted(grants)) = answer { Some((put, grants)) } else { None }
+        };
+        let mut under_way = Vec::from_iter(std::iter::from_fn(|| begin(&mut stage)));
+        let prompt = stage.prompt(0..8, 1, SMALL);
+        (0..2).for_each(|_| assert_eq!(stage.reserve(CLIENT, &prompt), Reserved::Later));
+        let asked = stage.post(CLIENT, Request::Reserve(prompt));
+        under_way.drain(..2).for_each(|(put, grants)| _ = stage.commit(CLIENT, &put, &grants));
+        assert!(begin(&mut stage).is_none(), "a younger put has passed it");
+        under_way.iter().for_each(|(put, grants)| _ = stage.commit(CLIENT, put, grants));
+        let Some(Reply::Reserved(answers)) = stage.reply(asked) else { panic!("the prompt still waits") };
+        assert!(matches!(answers[..], [Reserved::Granted(_), Reserved::Granted(_), ..]), "{answers:?}");
+        assert!(begin(&mut stage).is_some());
+    }
+}
+
 /// B1504. Younger puts take all the room that comes free while the prompt's client is between two tries.
 #[test]
 fn a_prompt_does_not_starve_behind_younger_puts_and_holds_none_up_once_it_has_gone() {
@@ -50,6 +77,13 @@ fn a_prompt_does_not_starve_behind_younger_puts_and_holds_none_up_once_it_has_go
             } else if !prompt.objects.is_empty() {
                 let mut answers = stage.offer(&prompt).into_iter();
                 prompt.objects.retain(|_| answers.next() == Some(Reserved::Later));
+            }
+            // From half a second on, it gets room in every round.
+            if tries == 40 {
+                assert!(
+                    prompt.objects.len() <= 18usize.saturating_sub(round),
+                    "younger puts passed it in round {round}"
+                );
             }
             stage.pass_ms(50);
             under_way.drain(..2).for_each(|(put, grants)| _ = stage.commit(CLIENT, &put, &grants));

@@ -5,7 +5,10 @@ use std::{
     ops::Range,
     sync::{
         Arc, Mutex, Weak,
-        atomic::{AtomicBool, AtomicU32, Ordering::AcqRel},
+        atomic::{
+            AtomicBool, AtomicU32,
+            Ordering::{AcqRel, Relaxed},
+        },
     },
     time::Duration,
 };
@@ -38,6 +41,8 @@ pub(crate) enum Tried {
     Settled,
     /// The caller is to fetch them.
     Missing,
+    /// No answer yet. The caller is to fetch those that still lack one, while the cache goes on reading them.
+    Slow,
 }
 
 /// Some of a part's blocks.
@@ -60,6 +65,8 @@ pub(super) struct Load {
     parts: Vec<Arc<Part>>,
     patience: Patience,
     is_prefetch: bool,
+    /// The cluster is being asked as well.
+    is_raced: AtomicBool,
     on_answer: OnAnswer,
     reads: Mutex<Reads>,
     ended: CancellationToken,
@@ -92,6 +99,7 @@ impl Load {
             parts,
             patience,
             is_prefetch,
+            is_raced: false.into(),
             on_answer,
             reads: Mutex::default(),
             ended,
@@ -99,18 +107,40 @@ impl Load {
         })
     }
 
-    /// Sends the load to the cluster if the folder hangs, or is too slow to finish it in time.
-    pub fn watch(self: Arc<Self>) -> impl Future<Output = ()> {
+    /// Sends the load to the cluster if the folder hangs, or is too slow to finish it in time. If that is so only for the time
+    /// that it has `alone`, the folder goes on beside the cluster: it may just be busy, and the node may be slower still.
+    pub fn watch(self: Arc<Self>, alone: Option<Patience>) -> impl Future<Output = ()> {
         let (load, ended, patience) = (Arc::downgrade(&self), self.ended.clone(), self.patience);
+        let is_slow_already = alone.is_some_and(|alone| !self.shared.is_ready(alone));
         async move {
-            let mut queued = 0;
-            while time::timeout(patience.longest_wait, ended.cancelled()).await.is_err() {
-                let Some(load) = load.upgrade() else { return };
-                if !load.shared.is_ready(patience) || load.is_too_slow(patience, &mut queued) {
-                    metrics::counter!("kvkeep_client_local_stalls_total").increment(1);
-                    return load.give_up();
-                }
+            if let Some(alone) = alone {
+                let slow = if is_slow_already { load.upgrade() } else { Self::once_slow(&load, &ended, alone).await };
+                let Some(slow) = slow else { return };
+                slow.race();
             }
+            if let Some(load) = Self::once_slow(&load, &ended, patience).await {
+                load.give_up();
+            }
+        }
+    }
+
+    /// `None` if the load ends first.
+    async fn once_slow(load: &Weak<Self>, ended: &CancellationToken, patience: Patience) -> Option<Arc<Self>> {
+        let mut queued = 0;
+        while time::timeout(patience.longest_wait, ended.cancelled()).await.is_err() {
+            let load = load.upgrade()?;
+            if !load.shared.is_ready(patience) || load.is_too_slow(patience, &mut queued) {
+                metrics::counter!("kvkeep_client_local_stalls_total").increment(1);
+                return Some(load);
+            }
+        }
+        None
+    }
+
+    fn race(&self) {
+        self.is_raced.store(true, Relaxed);
+        for part in &self.parts {
+            (self.on_answer)(part.buffer..part.buffer + part.blocks.count(), Tried::Slow);
         }
     }
 
@@ -172,6 +202,10 @@ impl Load {
             while waiting.len() < most_waiting
                 && let Some((part, range)) = missing.pop_front()
             {
+                // Their fetch has begun without a filler, so others would wait for a claim in vain.
+                if self.is_raced.load(Relaxed) {
+                    self.answer(&part, range.clone(), Tried::Missing);
+                }
                 if !part.gate.is_open_for_any(range.clone()) {
                     blocks_left -= range.len();
                     continue;

@@ -96,17 +96,20 @@ impl Local {
 
     /// Tells `answer` what became of the parts' buffers, a stretch at a time. Their gate is closed by then, and nothing is said
     /// of those that the caller has left. A prefetch reads nothing here, and every block that is not to be fetched counts as loaded.
+    ///
+    /// With `alone`, the folder has the load to itself for only that long. It then says [`Tried::Slow`], and goes on.
     pub fn load(
         &self,
         parts: Vec<Arc<Part>>,
         patience: Patience,
+        alone: Option<Patience>,
         is_prefetch: bool,
         answer: impl Fn(Range<usize>, Tried) + Send + Sync + 'static,
     ) {
         let load = Load::new(self.shared.clone(), self.writer.clone(), parts, patience, is_prefetch, Box::new(answer));
         if self.shared.is_ready(patience) {
             self.readers.handle().spawn(load.clone().run(self.shared.waits.begin()));
-            self.timers.spawn(load.watch());
+            self.timers.spawn(load.watch(alone));
         } else {
             // The answers go to the driver, which is the caller.
             self.timers.spawn(async move { load.give_up() });

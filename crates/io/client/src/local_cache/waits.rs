@@ -26,9 +26,9 @@ impl Patience {
     }
 
     /// For a load that has only this long left, whatever its timeout. A hang leaves it half or more for the cluster.
-    /// It waits as before for another's fetch, since fetching the same blocks again would only slow both.
     pub fn ending_in(self, left: Duration) -> Self {
-        Self { longest_wait: self.longest_wait.min(left / 4), ..self }
+        let timeout = self.timeout.min(self.began.elapsed().saturating_add(left));
+        Self { longest_wait: self.longest_wait.min(left / 4), timeout, ..self }
     }
 
     pub fn time_left(self) -> Duration {

@@ -16,7 +16,7 @@ use std::{
 };
 
 use kvkeep_local_cache::{Fill, LocalCache, Purge};
-use kvkeep_protocol::Blocks;
+use kvkeep_protocol::{Blocks, ExtentGeneration};
 
 use super::{Patience, Shared};
 
@@ -43,8 +43,7 @@ enum Order {
     Write(FillerId, Chunk),
     /// Passes the duty on, if the object is not whole.
     End(FillerId),
-    /// With when the client heard of it.
-    Purge(Purge, Instant),
+    Purge(Purge),
     Run(Box<dyn FnOnce(&LocalCache) + Send>),
 }
 
@@ -52,7 +51,8 @@ struct Chunk {
     /// Among all of its run's.
     index: u32,
     checksum: u64,
-    is_from_peer: bool,
+    /// Of its copy on a node, unless it came from a peer.
+    generation: Option<ExtentGeneration>,
     stored: Vec<u8>,
     arrived: Instant,
     /// After this, other sharers are better off fetching the object than waiting for it.
@@ -113,7 +113,7 @@ impl Writer {
     }
 
     pub fn purge(&self, purge: Purge) {
-        drop(self.orders.send(Order::Purge(purge, Instant::now())));
+        drop(self.orders.send(Order::Purge(purge)));
     }
 
     pub fn after_backlog(&self, work: impl FnOnce(&LocalCache) + Send + 'static) {
@@ -123,35 +123,44 @@ impl Writer {
 
 fn carry_out(shared: &Shared, backlog: &Backlog, orders: Receiver<Order>) {
     let mut fills = HashMap::<_, Vec<Fill>>::new();
+    // What may have been purged. It is claimed afresh if its next chunk shows that it was not.
+    let mut in_doubt = HashMap::<_, Vec<Blocks>>::new();
     let mut last_purge: Option<(Purge, Instant)> = None;
     let mut has_written = false;
     for order in orders {
         let _wait = shared.waits.begin();
-        // A call whose lookup began before a purge may still be given what was purged.
-        let is_stale = |id: FillerId| last_purge.is_some_and(|(_, heard_at)| id.looked_up <= heard_at);
+        // A call whose lookup began before a purge may still be given what was purged, or have a claim in the erased files.
+        let is_stale = |id: FillerId| last_purge.is_some_and(|(_, erased_at)| id.looked_up <= erased_at);
         match order {
-            Order::Adopt(id, _) | Order::Claim(id, _) if is_stale(id) => {}
+            Order::Adopt(id, fill) if is_stale(id) => drop(in_doubt.insert(id, vec![fill.blocks().clone()])),
+            Order::Claim(id, run) if is_stale(id) => drop(in_doubt.insert(id, vec![run])),
             Order::Adopt(id, fill) => drop(fills.insert(id, vec![fill])),
             Order::Claim(id, run) => drop(fills.insert(id, shared.cache().fill(&run))),
             Order::Write(id, chunk) => {
+                let is_later = last_purge.is_some_and(|(purge, _)| chunk.generation >= Some(purge.below));
+                if let Some(ranges) = in_doubt.remove(&id).filter(|_| is_later) {
+                    fills.insert(id, ranges.iter().flat_map(|blocks| shared.cache().fill(blocks)).collect());
+                }
                 if chunk.arrived.elapsed() > chunk.longest_wait {
                     fills.remove(&id);
                 }
                 has_written |= fills.get(&id).into_iter().flatten().any(|fill| chunk.write_to(fill));
                 backlog.release(chunk.stored);
             }
-            Order::End(id) => drop(fills.remove(&id)),
+            Order::End(id) => drop((fills.remove(&id), in_doubt.remove(&id))),
             // Every client hears of its tenant's last purge as it connects, however old that is.
-            Order::Purge(purge, _) if shared.cache().was_opened_after(purge) => {}
-            Order::Purge(purge, _) if last_purge.is_some_and(|(last, _)| last == purge) => shared.cache().purge(purge),
-            Order::Purge(purge, heard_at) => {
-                last_purge = Some((purge, heard_at));
-                fills.clear();
+            Order::Purge(purge) if shared.cache().was_opened_after(purge) => {}
+            Order::Purge(purge) if last_purge.is_some_and(|(last, _)| last == purge) => shared.cache().purge(purge),
+            Order::Purge(purge) => {
+                for (id, fills) in fills.drain() {
+                    in_doubt.insert(id, fills.iter().map(|fill| fill.blocks().clone()).collect());
+                }
                 shared.cache().purge(purge);
                 // Another sharer may have heard first, and erased the folder before this one's last writes.
                 if std::mem::take(&mut has_written) {
                     shared.cache().erase();
                 }
+                last_purge = Some((purge, Instant::now()));
             }
             Order::Run(work) => work(shared.cache()),
         }
@@ -163,7 +172,7 @@ impl Chunk {
     fn write_to(&self, fill: &Fill) -> bool {
         let index = self.index.checked_sub(fill.blocks().first_chunk());
         let Some(index) = index.filter(|&index| index < fill.blocks().chunks()) else { return false };
-        if self.is_from_peer && index == 0 {
+        if self.generation.is_none() && index == 0 {
             fill.mark_borrowed();
         }
         fill.write(index, &self.stored, self.checksum);
@@ -209,10 +218,10 @@ enum Stage {
 
 impl Filler {
     /// `index` counts from the start of the run.
-    pub fn keep(&self, index: u32, checksum: u64, stored: &[u8], is_from_peer: bool) {
+    pub fn keep(&self, index: u32, checksum: u64, stored: &[u8], generation: Option<ExtentGeneration>) {
         if self.takes_chunk() {
             let (stored, longest_wait) = (self.backlog.hold(stored), self.longest_wait);
-            let chunk = Chunk { index, checksum, is_from_peer, stored, arrived: Instant::now(), longest_wait };
+            let chunk = Chunk { index, checksum, generation, stored, arrived: Instant::now(), longest_wait };
             self.send(Order::Write(self.id, chunk));
         }
     }

@@ -16,7 +16,7 @@ use kvkeep_protocol::{
     control::{Announce, FromMaster},
 };
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     task::{AbortHandle, spawn_local},
     time::{sleep, timeout},
 };
@@ -100,9 +100,22 @@ impl State {
         if self.is_led() || self.unled_since.get_or_insert_with(Instant::now).elapsed() < TUNNEL_AFTER {
             return None;
         }
+        self.way_through_standby(address)
+    }
+
+    /// The same, if this master's link is open and it alone claims to lead.
+    fn way_past_link(&self, address: &Address) -> Option<(Address, Address)> {
+        let leading = self.open.values().filter(|link| link.announce.as_ref().is_some_and(|it| it.leads.is_some()));
+        self.way_through_standby(address).filter(|_| leading.map(|link| &link.address).eq([address]))
+    }
+
+    fn way_through_standby(&self, address: &Address) -> Option<(Address, Address)> {
         let master = self.binding.advertised(address);
         let can_pass_on = |announce: &Announce| {
-            announce.cluster == self.cluster && !announce.abstains && announce.masters.contains(master)
+            announce.cluster == self.cluster
+                && announce.leads.is_none()
+                && !announce.abstains
+                && announce.masters.contains(master)
         };
         let standbys = self.open.values().filter(|link| link.announce.as_ref().is_some_and(can_pass_on));
         let order = RandomState::new();
@@ -209,8 +222,7 @@ impl Dialler {
         let word = match dialled {
             Ok(link) => {
                 let since = Instant::now();
-                let error = self.serve(address, link, |_| true).await;
-                tracing::debug!(master = %address, %error, "lost the link to a master");
+                self.serve_tunnels(address, self.serve_direct(address, link).await).await;
                 if since.elapsed() > MAX_BACKOFF {
                     *backoff = FIRST_BACKOFF;
                 }
@@ -255,13 +267,60 @@ impl Dialler {
         refusal.into_iter().for_each(|event| self.emit(event));
     }
 
-    /// Serves a link through a standby, for as long as its master leads and can't be reached directly. Then serves the direct one.
     async fn tunnel_if_need_be(self: &Rc<Self>, address: &Address) {
         let is_unreached = self.state.borrow().binding.word(address) == Word::Nothing;
         let Some((via, master)) = self.state.borrow_mut().way_around(address).filter(|_| is_unreached) else { return };
+        let Some(tunnel) = self.open_tunnel(&via, &master).await else { return };
+        self.serve_tunnels(address, Some(tunnel)).await;
+    }
+
+    async fn open_tunnel(&self, via: &Address, master: &Address) -> Option<Link> {
         let endpoint = self.endpoint.in_cluster(self.state.borrow().cluster);
-        let Ok(link) = endpoint.connect_master_via(&via, &master).await else { return };
+        let tunnel = endpoint.connect_master_via(via, master).await.ok()?;
         tracing::warn!(%master, %via, "can't reach a master directly, so going through another");
+        Some(tunnel)
+    }
+
+    async fn serve_tunnels(self: &Rc<Self>, address: &Address, mut next: Option<Link>) {
+        while let Some(tunnel) = next {
+            next = self.serve_tunnel(address, tunnel).await;
+        }
+    }
+
+    /// Serves a direct link until it ends. If its master leads, and answers through a standby while this link stays quiet, the
+    /// link is at fault. It is closed then, and the tunnel is given.
+    async fn serve_direct(self: &Rc<Self>, address: &Address, mut link: Link) -> Option<Link> {
+        let is_quiet = link.reader.watch_quiet();
+        tokio::select! {
+            biased;
+            error = self.serve(address, link, |_| true) => {
+                tracing::debug!(master = %address, %error, "lost the link to a master");
+                None
+            }
+            Some(tunnel) = self.tunnel_once_quiet(address, is_quiet) => Some(tunnel),
+        }
+    }
+
+    /// Tries once in each quiet spell. A primary that is only slow answers the ping first, since a handshake takes longer.
+    async fn tunnel_once_quiet(&self, address: &Address, mut is_quiet: watch::Receiver<bool>) -> Option<Link> {
+        loop {
+            is_quiet.wait_for(|&is_quiet| is_quiet).await.ok()?;
+            let way = self.state.borrow().way_past_link(address);
+            let tunnel = async {
+                let (via, master) = way?;
+                self.open_tunnel(&via, &master).await
+            };
+            tokio::select! {
+                biased;
+                heard = is_quiet.wait_for(|&is_quiet| !is_quiet) => drop(heard.ok()?),
+                Some(tunnel) = tunnel => return Some(tunnel),
+            }
+        }
+    }
+
+    /// Serves a link through a standby, for as long as its master leads and can't be reached directly. Then serves the direct one.
+    async fn serve_tunnel(self: &Rc<Self>, address: &Address, link: Link) -> Option<Link> {
+        let endpoint = self.endpoint.in_cluster(self.state.borrow().cluster);
         let direct_way = async {
             loop {
                 sleep(RETRY_DIRECT_EVERY).await;
@@ -272,10 +331,10 @@ impl Dialler {
         };
         let mut tunnel = Box::pin(self.serve(address, link, |announce| announce.leads.is_some()));
         let direct = tokio::select! {
-            _ = &mut tunnel => return,
+            _ = &mut tunnel => return None,
             direct = direct_way => direct,
         };
-        let _ = tokio::join!(timeout(HAND_OVER_WITHIN, tunnel), self.serve(address, direct, |_| true));
+        tokio::join!(timeout(HAND_OVER_WITHIN, tunnel), self.serve_direct(address, direct)).1
     }
 
     fn heard(self: &Rc<Self>, address: &Address, word: Word) {
