@@ -29,6 +29,7 @@ use crate::{
     pins::Shards,
     run_in_turn,
     section::{self, SECTION_PAGES},
+    shortfall::Shortfall,
     spares::Spares,
     tables::TablePages,
 };
@@ -104,6 +105,7 @@ pub struct Image {
     levels: Levels,
     keep_time_s: u32,
     spares: Spares,
+    shortfall: Shortfall,
     pub(crate) pins: Shards,
     pub(crate) namespaces: Vec<Frozen>,
     pub(crate) runs: TablePages,
@@ -171,7 +173,11 @@ impl Image {
         Vec::from_iter(self.namespaces.iter().map(|frozen| &frozen.mounted.labels)).serialize(out)?;
         self.levels.write(out)?;
         self.keep_time_s.serialize(out)?;
-        if self.levels.snapshot_version() >= Spares::VERSION { self.spares.serialize(out) } else { Ok(()) }
+        if self.levels.snapshot_version() >= Spares::VERSION {
+            (&self.spares, &self.shortfall).serialize(out)
+        } else {
+            Ok(())
+        }
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).
@@ -236,6 +242,7 @@ impl Catalog {
             levels: self.levels.clone(),
             keep_time_s: self.pins.keep_time_s,
             spares: self.spares.clone(),
+            shortfall: self.shortfall.clone(),
             pins: self.pins.shards.clone(),
             namespaces,
             runs: TablePages::default(),

@@ -33,6 +33,7 @@ mod record;
 mod rows;
 mod runs;
 mod section;
+mod shortfall;
 mod signing;
 mod spares;
 mod stretches;
@@ -91,6 +92,7 @@ use crate::{
     paged::Paged,
     pages::{PageList, Pages},
     runs::Runs,
+    shortfall::Shortfall,
     spares::Spares,
 };
 
@@ -231,6 +233,7 @@ pub struct Catalog {
     objects: u64,
     extra: Extra,
     spares: Spares,
+    shortfall: Shortfall,
     holdings: Holdings,
     evicted: u64,
     pins: Pins,
@@ -265,6 +268,7 @@ impl Catalog {
             objects: 0,
             extra: Extra::default(),
             spares: Spares::default(),
+            shortfall: Shortfall::default(),
             holdings: Holdings::default(),
             evicted: 0,
             pins: Pins::new(hash_seed),

@@ -36,6 +36,7 @@ use crate::{
     rows::PAGE_RECORDS,
     runs::StoredRuns,
     section::{Row, Section},
+    shortfall::Shortfall,
     spares::Spares,
 };
 
@@ -90,6 +91,7 @@ pub(crate) struct Preamble {
     pub former_tenants: FormerTenants,
     pub keep_time_s: u32,
     pub spares: Spares,
+    pub shortfall: Shortfall,
     pub pins: StoredPins,
 }
 
@@ -157,7 +159,7 @@ impl Preamble {
         let labels = legacy::read_if(version >= 9, input)?;
         let levels = Levels::read(input, version)?;
         let keep_time_s = legacy::read_if(version >= 10, input)?;
-        let spares = legacy::read_if(version >= Spares::VERSION, input)?;
+        let (spares, shortfall) = legacy::read_if(version >= Spares::VERSION, input)?;
         // These come last, since a snapshot and an increment each write their own.
         let pins = Vec::deserialize_reader(input)?;
         Ok(Self {
@@ -174,6 +176,7 @@ impl Preamble {
             levels,
             keep_time_s,
             spares,
+            shortfall,
             old_pins,
             former_tenants,
             pins,
@@ -188,6 +191,7 @@ impl Preamble {
             history: header.history,
             levels: self.levels,
             spares: self.spares,
+            shortfall: self.shortfall,
             last_mount: header.last_mount,
             objects: header.objects,
             clock_unix_s: additions.clock_unix_s,

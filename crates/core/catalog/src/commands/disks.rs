@@ -207,7 +207,10 @@ impl Catalog {
                 *old = Mounted { draining, path: old.path.clone(), erased_below, adopted_in, labels, ..fresh };
                 number
             }
-            None => self.add_namespace(fresh),
+            None => {
+                self.shortfall.joined(&fresh);
+                self.add_namespace(fresh)
+            }
         };
         self.last_mount = mount;
         self.absences.clear(id);
@@ -242,6 +245,7 @@ impl Catalog {
             self.namespace_numbers.remove(&namespace.mounted.id);
             self.namespaces_by_id.remove(&namespace.mounted.id);
             self.levels.forget(namespace.mounted.id);
+            self.count_forgotten(&namespace.mounted);
             self.pages.reclaim(namespace.list);
             changes.push(Change::Forgotten(number, namespace.mounted.id));
         }

@@ -49,6 +49,9 @@ impl Catalog {
                 if let Some(number) = self.enrol(tenant) {
                     self.tenants[usize::from(number.0)].quota = bytes;
                 }
+                if bytes.is_none() {
+                    self.shortfall.quota_lifted(tenant);
+                }
             }
             TenantCommand::Purge { tenant, below } => {
                 if let Some(number) = self.tenant_number(tenant) {

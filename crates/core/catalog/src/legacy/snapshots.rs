@@ -50,6 +50,7 @@ pub(crate) fn read_preamble(input: &mut impl Read, version: u8) -> io::Result<Pr
         levels,
         keep_time_s: 0,
         spares: Default::default(),
+        shortfall: Default::default(),
         old_pins,
         former_tenants,
         pins,

@@ -5,7 +5,7 @@
 
 use kvkeep_protocol::{KeyDigest, TenantId};
 
-use super::{Pin, Pins};
+use super::{Pin, Pinned, Pins};
 use crate::{Catalog, Name, Record};
 
 impl Pins {
@@ -24,7 +24,11 @@ impl Pins {
     }
 
     pub fn kept_bytes(&self, tenant: TenantId) -> u64 {
-        self.tenants.get(&tenant).map_or(0, |it| it.kept_bytes)
+        self.kept_by(tenant).bytes
+    }
+
+    pub fn kept_by(&self, tenant: TenantId) -> Pinned {
+        self.tenants.get(&tenant).map(|it| it.kept).unwrap_or_default()
     }
 
     pub(crate) fn count_second(&mut self) {

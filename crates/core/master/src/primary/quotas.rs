@@ -1,5 +1,7 @@
 //! What part of each quota the nodes must hold, and what part its tenant's lent disks.
 
+use std::iter;
+
 use kvkeep_catalog::{Catalog, Tenant};
 use kvkeep_protocol::TenantId;
 use rustc_hash::FxHashMap;
@@ -18,9 +20,23 @@ pub(super) struct Quotas {
 }
 
 impl Quotas {
-    /// It looks at every disk and tenant. Lent disks that have left count only if the quotas do not fit without them.
+    /// It looks at every disk and tenant. Quotas that fitted the disks before some were forgotten go on dividing the rest,
+    /// as they did while those were away.
     pub fn of(catalog: &Catalog, node_bytes: u64) -> Self {
+        let present = Self::with(catalog, node_bytes, iter::empty());
+        if present.divide || catalog.forgotten_bytes().next().is_none() {
+            return present;
+        }
+        Some(Self::with(catalog, node_bytes, catalog.forgotten_bytes())).filter(|it| it.divide).unwrap_or(present)
+    }
+
+    /// Lent disks that have left count only if the quotas do not fit without them.
+    fn with(catalog: &Catalog, node_bytes: u64, forgotten: impl Iterator<Item = (Option<TenantId>, u64)>) -> Self {
         let (mut quotas, mut all_bytes) = (Self { node_bytes, ..Self::default() }, node_bytes as f64);
+        for (owner, bytes) in forgotten {
+            *owner.map_or(&mut quotas.node_bytes, |owner| quotas.lent_bytes.entry(owner).or_default()) += bytes;
+            all_bytes += bytes as f64;
+        }
         for has_left in [false, true] {
             for disk in catalog.namespaces().map(|(_, it)| &it.mounted) {
                 if let Some(owner) = disk.owner.filter(|_| has_left == (disk.is_dormant() || disk.draining)) {

@@ -171,3 +171,26 @@ fn a_put_that_needs_the_headroom_takes_it_from_the_spares() {
     assert!(spares(&mut stage) + 15 <= made);
     assert_eq!(stage.master.status().totals.evicted, evicted);
 }
+
+/// B1744.
+#[test]
+fn a_spare_that_its_node_will_not_report_again_goes_once_the_original_can_be_read() {
+    for (restarts, is_original_away) in [(true, false), (true, true), (false, true)] {
+        let mut stage = one_object(3, 100);
+        set_loads(&mut stage, &[200, 0, 200]);
+        stage.pass_ms(1200);
+        set_loads(&mut stage, &[0; 3]);
+        stage.pass_ms(3000);
+        assert_eq!(homes(&mut stage, 0), [0, 1]);
+        stage.set_beating(&[0.into()], !is_original_away);
+        if restarts {
+            stage.restart_node(1.into())
+        } else {
+            say_unread(&mut stage, 1, 0)
+        }
+        stage.pass_ms(1000);
+        assert_eq!(homes(&mut stage, 0), [u128::from(is_original_away)]);
+        stage.set_beating(&[0.into()], true);
+        assert_eq!(homes(&mut stage, 0), [0]);
+    }
+}

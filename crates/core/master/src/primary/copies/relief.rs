@@ -108,6 +108,7 @@ pub(crate) fn drop_unread(
     disk: NamespaceNumber,
     name: Name,
 ) {
+    evictions.unwatch(name, disk);
     let catalog = cx.catalog;
     let home = |slot| catalog.namespace_of(slot);
     let is_readable = |disk: NamespaceNumber| matches!(namespaces[disk].visibility(), Visibility::Visible(_));

@@ -20,6 +20,7 @@ impl Primary {
                 self.openings.abandon(number);
                 self.placement.forget(number);
                 self.witnesses.forget(cx.catalog.namespace(number).mounted.id);
+                self.evictions.unwatch_spares_on(number);
                 self.mounts.mounted(cx, &mut self.namespaces, number);
             }
             Change::Reported(ref confirmed) => {

@@ -103,6 +103,7 @@ impl Primary {
         let (copies, mut parts) = self.copying();
         copies.advance_moves(cx, &mut parts, may_copy);
         if may_copy {
+            parts.evictions.drop_unwatched_spares(cx, parts.namespaces);
             copies.trim(cx, &mut parts);
             copies.flush(cx, &mut parts);
         }

@@ -384,3 +384,57 @@ fn a_tenants_shared_heads_take_no_other_tenants_room() {
     assert!(stage.master.catalog().extra_records() > 250);
     assert_eq!(hits_as(&mut stage, BUSY, 0..720), 720);
 }
+
+fn forget(stage: &mut Stage, disk: u128) {
+    stage.nodes.remove(&disk.into());
+    stage.pass_ms(15_000);
+    assert_eq!(stage.admin(AdminRequest::Forget(disk.into())), kvkeep_protocol::admin::AdminReply::Done);
+    stage.pass_ms(2000);
+    assert!(stage.master.catalog().namespace_number(disk.into()).is_none());
+}
+
+/// B1678.
+#[test]
+fn a_forgotten_node_leaves_the_tenants_their_shares_of_the_rest() {
+    for from_snapshot in [None, Some(false), Some(true)] {
+        let mut stage = four_nodes(500, 1440);
+        (0..280).for_each(|key| _ = stage.put(key));
+        forget(&mut stage, 3);
+        let before = stage.hits(0..280);
+        if let Some(from_snapshot) = from_snapshot {
+            from_snapshot.then(|| stage.master.snapshot_now());
+            stage.pass_ms(500);
+            stage.restart();
+            stage.master.connected(BUSY, Principal::Tenant(TenantId::of("busy")));
+        }
+        put_and_read(&mut stage, 10_000..14_000);
+        assert_eq!((before, stage.hits(0..280)), (210, 210));
+        assert!(hits_as(&mut stage, BUSY, 10_000..14_000) >= 1200);
+    }
+}
+
+/// B1678.
+#[test]
+fn a_forgotten_lent_disk_costs_no_other_tenant_its_share_of_the_nodes() {
+    let mut stage = four_nodes(5000, 400);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 4000 * 4096, 1 << 16);
+    (0..300).for_each(|key| put_as(&mut stage, BUSY, key, 1));
+    forget(&mut stage, 9);
+    (1000..7000).for_each(|key| _ = stage.put(key));
+    assert_eq!(hits_as(&mut stage, BUSY, 0..300), 300);
+    assert!(stage.hits(1000..7000) >= 1550);
+}
+
+#[test]
+fn quotas_that_never_fitted_stay_upper_limits_however_many_nodes_are_replaced() {
+    let mut stage = four_nodes(1500, 1500);
+    for disk in 3..8 {
+        forget(&mut stage, disk);
+        stage.add_disk((disk + 1).into(), 500 * 4096, 1 << 16);
+    }
+    (0..1000).for_each(|key| _ = stage.put(key));
+    stage.pass_ms(1000);
+    put_and_read(&mut stage, 10_000..14_000);
+    assert!(hits_as(&mut stage, BUSY, 10_000..14_000) >= 1400);
+}

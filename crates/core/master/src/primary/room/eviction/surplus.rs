@@ -30,7 +30,9 @@ use crate::{
 };
 
 const LEAST_KEY: KeyDigest = KeyDigest([0; 16]);
+const LEAST_NAME: Name = Name { tenant: TenantId([0; 16]), key: LEAST_KEY };
 const RETOLD_PER_BRIEFING: usize = 16;
+const UNWATCHED_PER_FLUSH: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Surplus {
@@ -42,6 +44,10 @@ pub(super) struct Surplus {
     spare_bytes: BTreeMap<NamespaceNumber, u64>,
     /// The objects whose spares could not go. Those are tried again once the disks have changed.
     in_need: BTreeSet<Name>,
+    /// The spares that their nodes will not report as unread. A node does so once, and forgets them when it restarts.
+    unwatched: BTreeSet<(NamespaceNumber, Name)>,
+    /// More of those, which have not been tried since the disks last changed.
+    untried: BTreeSet<(NamespaceNumber, Name)>,
     /// The objects whose spares the standbys have yet to hear of.
     changed: BTreeSet<Name>,
     last_retold: Option<(Name, NamespaceNumber)>,
@@ -69,8 +75,7 @@ impl Surplus {
                 self.spares_from(Name { tenant, key: LEAST_KEY }).next().filter(|(name, _)| name.tenant == tenant)
             }
             Scope::Namespace(disk) | Scope::TenantOn(disk, _) => {
-                let least = Name { tenant: TenantId([0; 16]), key: LEAST_KEY };
-                let (&(home, name), _) = self.spares_by_disk.range((disk, least)..).next()?;
+                let (&(home, name), _) = self.spares_by_disk.range((disk, LEAST_NAME)..).next()?;
                 (home == disk).then_some((name, home))
             }
         }
@@ -89,8 +94,10 @@ impl Surplus {
         if !self.spares_by_name.is_empty() {
             let name = Name { tenant: catalog.tenant(removal.record.tenant).id, key: removal.record.key };
             self.unlist((name, removal.namespace));
+            self.unwatched.remove(&(removal.namespace, name));
             while let Some(spare) = self.spare_of(name).filter(|_| !catalog.has_extra_copies(&removal.record)) {
                 self.unlist(spare);
+                self.unwatched.remove(&(spare.1, name));
             }
         }
     }
@@ -111,7 +118,36 @@ impl Evictions {
     pub fn disks_changed(&mut self, catalog: &Catalog, namespaces: &Namespaces) {
         let hidden = namespaces.iter().filter(|(_, it)| matches!(it.visibility(), Visibility::Hidden));
         self.surplus.hidden = hidden.map(|(number, _)| number).collect();
+        self.surplus.untried.extend(mem::take(&mut self.surplus.unwatched));
         mem::take(&mut self.surplus.in_need).into_iter().for_each(|name| self.list_logged_spares(catalog, name));
+    }
+
+    /// The disk has a new mount.
+    pub fn unwatch_spares_on(&mut self, disk: NamespaceNumber) {
+        let Surplus { spares_by_disk, unwatched, .. } = &mut self.surplus;
+        unwatched.extend(spares_by_disk.range((disk, LEAST_NAME)..).map(|it| *it.0).take_while(|it| it.0 == disk));
+    }
+
+    /// The disk has reported this copy as unread.
+    pub fn unwatch(&mut self, name: Name, disk: NamespaceNumber) {
+        self.surplus.unwatched.extend(self.is_spare(name, disk).then_some((disk, name)));
+    }
+
+    /// Drops those of them that can be read, if enough other copies can. Each is tried once after the disks have changed.
+    pub fn drop_unwatched_spares(&mut self, cx: &mut Context, namespaces: &Namespaces) {
+        let catalog = cx.catalog;
+        let is_readable = |disk: NamespaceNumber| matches!(namespaces[disk].visibility(), Visibility::Visible(_));
+        // An adopted copy may go again, when a restore is undone.
+        let stays = |slot| is_readable(catalog.namespace_of(slot)) && !catalog.record(slot).is_adopted();
+        for _ in 0..UNWATCHED_PER_FLUSH {
+            let Some((home, name)) = self.surplus.untried.pop_first() else { return };
+            let slot = catalog.copies(name).find(|&slot| catalog.namespace_of(slot) == home);
+            if let Some(slot) = slot.filter(|_| self.is_spare(name, home))
+                && !(is_readable(home) && self.drop_surplus(cx, slot, stays))
+            {
+                self.surplus.unwatched.insert((home, name));
+            }
+        }
     }
 
     pub(super) fn end_batch_of_surplus(&mut self, cx: &mut Context) {
