@@ -462,7 +462,7 @@ impl Copies {
         if is_trial && !self.has_place_for_trial() {
             return Err(NotAdmitted::AwaitsTrial);
         }
-        let room = match self.gate.admit(cx, parts, name, &found) {
+        let room = match self.gate.admit(cx, parts, name, &found, self.kept.is_wanted(name)) {
             Err(NotAdmitted::TooLarge)
                 if !record.is_pinned() && fits_no_staying_disk(catalog, name, record.footprint()) =>
             {
@@ -490,7 +490,7 @@ impl Copies {
             && !self.are_failing(&found)
             && !awaits_witnesses(cx.catalog, name);
         if can_be_copied && parts.has_another_rack(cx, name, &found) {
-            match self.gate.admit(cx, parts, name, &found) {
+            match self.gate.admit(cx, parts, name, &found, false) {
                 Ok(room) => {
                     probe::reached("master: copied a shared head to a second rack");
                     self.order(cx, parts, name, found.sources, room);

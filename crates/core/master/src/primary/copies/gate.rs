@@ -2,9 +2,10 @@
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare may also borrow
 //! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that was evicted, or eviction and
-//! repair would feed each other. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, go on to
-//! evict as a put does. Any other repair is of a copy that may yet return, or that shares its rack.
+//! repair would feed each other. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or that
+//! a keep waits for, go on to evict as a put does. Any other repair is of a copy that may yet return, or that shares its rack.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
+//! A keep waits for such room only while its disk is not dormant.
 
 use std::collections::BTreeSet;
 
@@ -137,6 +138,7 @@ impl Gate {
         parts: &mut Parts,
         name: Name,
         found: &Found,
+        holds_up_keep: bool,
     ) -> Result<Admitted, NotAdmitted> {
         if copy_awaits_keeps(cx, name) {
             return Err(Reserved::Refused(NoRoom::Pinned).into());
@@ -169,7 +171,7 @@ impl Gate {
             true => evictions.is_far_from_limits(cx, charge),
             false => !is_counted || evictions.has_free_room(cx, charge),
         };
-        let may_evict = is_move || is_bereft || is_for_head;
+        let may_evict = is_move || is_bereft || is_for_head || holds_up_keep;
 
         // A copy that clients can't reach is better than none, and than an eviction.
         let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, FreeRoom::Lasting);
@@ -198,7 +200,7 @@ impl Gate {
                 "the disks that have room are away, failing, unreachable or over their write budget".into(),
             )
         };
-        let why_wait = if self.paid.contains(&name) {
+        let why_wait = if holds_up_keep || self.paid.contains(&name) {
             None
         } else if may_evict {
             (is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need)).then(out_of_reach)

@@ -34,7 +34,8 @@ pub(in crate::primary) enum Lack {
 
 impl Lack {
     pub fn of(catalog: &Catalog, copies: &[Slot]) -> Option<Self> {
-        if copies.len() < catalog.record(*copies.first()?).copies_asked() {
+        let is_there = |&&slot: &&Slot| !disk_of(catalog, slot).is_dormant() && catalog.absence(slot).is_none();
+        if copies.iter().filter(is_there).count() < catalog.record(*copies.first()?).copies_asked() {
             return Some(Self::Copy);
         }
         copies.iter().all(|&slot| disk_of(catalog, slot).owner.is_some()).then_some(Self::Node)

@@ -118,3 +118,38 @@ fn a_lender_that_nodes_once_failed_to_fetch_from_has_its_later_keeps_moved() {
         assert_eq!((stage.namespace(LENT).objects, stage.hits(0..12)), (0, 12));
     }
 }
+
+/// B1870.
+#[test]
+fn a_keep_waits_for_a_stand_in_for_a_dormant_copy_on_full_disks_if_there_is_a_host_for_it() {
+    for (hosts, is_lent) in [(2, true), (2, false), (1, true), (1, false)] {
+        let mut stage = Stage::with_nodes(hosts);
+        flood(&mut stage);
+        if is_lent {
+            stage.lend()
+        } else {
+            stage.add_node(LENT.into())
+        }
+        for key in 0..6 {
+            let twice = Reserve { copies: 2, own_disk: is_lent.then_some(LENT.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &twice);
+        }
+        stage.node(LENT).beating = false;
+        stage.pass_ms(15_000);
+        assert!((0..6).any(|key| stage.homes(key).len() == 1));
+        let asked = stage.now;
+        assert!(keep_in_time(&mut stage, 0..6) && (stage.now - asked).as_millis() < 1000);
+        assert!((0..6).all(|key| stage.homes(key).len() as u128 == hosts));
+    }
+}
+
+/// B1871.
+#[test]
+fn kept_blocks_move_to_a_full_node_while_the_one_with_room_is_away() {
+    let mut stage = lent(10);
+    stage.add_node(1.into());
+    stage.set_beating(&[1.into()], false);
+    // It may wait until that node's lease has ended.
+    assert!((0..3).any(|_| keep_in_time(&mut stage, 0..10)));
+    assert!((0..10).all(|key| stage.homes(key) == [0.into()]));
+}
