@@ -370,6 +370,7 @@ impl Copies {
                     self.failed(cx.now, NoRoom::TooFewHosts.to_string());
                 }
                 Err(NotAdmitted::TooLarge) => self.failed(cx.now, NoRoom::LargerThanDisks.to_string()),
+                Err(NotAdmitted::OverBudget) => self.failed(cx.now, gate::OVER_BUDGET.into()),
                 Err(NotAdmitted::Stuck(why)) => self.failed(cx.now, why),
             }
         }

@@ -26,6 +26,8 @@ use crate::{
     },
 };
 
+pub(super) const OVER_BUDGET: &str = "no disk can make room for the object within its write budget";
+
 /// The parts of the primary that a copy changes.
 pub(in crate::primary) struct Parts<'a> {
     pub namespaces: &'a mut Namespaces,
@@ -71,6 +73,8 @@ pub(super) enum NotAdmitted {
     AwaitsTrial,
     /// The disks that could take it are restarting or behind, or clients can't reach them.
     DisksAreAway,
+    /// They have spent their write budgets for now.
+    OverBudget,
     /// It is on these draining disks, and no other host can take it.
     TooFewHosts(Vec<NamespaceNumber>),
     /// It is larger than each disk that could take it now.
@@ -86,7 +90,7 @@ impl From<Reserved> for NotAdmitted {
             Reserved::Later => Self::RoomIsComing,
             Reserved::Refused(NoRoom::LargerThanDisks) => Self::TooLarge,
             Reserved::Refused(why) => Self::Stuck(why.to_string()),
-            _ => Self::Stuck("no disk can make room for the object within its write budget".into()),
+            _ => Self::Stuck(OVER_BUDGET.into()),
         }
     }
 }
@@ -192,6 +196,7 @@ impl Gate {
                 let draining = found.draining.iter().map(|&slot| cx.catalog.namespace_of(slot));
                 return Err(NotAdmitted::TooFewHosts(draining.collect()));
             }
+            Some(Reserved::Declined) => return Err(NotAdmitted::OverBudget),
             Some(answer) => return Err(answer.into()),
             None => {}
         }

@@ -137,8 +137,8 @@ impl Copies {
             let Some(name) = self.kept.unmoved.pop_front().filter(|&name| self.kept.is_wanted(name)) else { continue };
             let found = Found::of(cx.catalog, parts.namespaces, name);
             let leaving = parts.evictions.original(cx, found.readable.iter().copied()).filter(|_| !found.is_on_a_node);
-            if found.readable.is_empty() {
-                // Its keep is not confirmed meanwhile, and will ask again.
+            if found.readable.is_empty() || cx.catalog.pins().get(name).is_none_or(|pin| pin.kept_until_s == 0) {
+                // Its keep is over, or else is not confirmed meanwhile, and will ask again.
                 self.kept.wanted.remove(&name);
                 continue;
             }
@@ -146,6 +146,11 @@ impl Copies {
                 Some(Ok(())) if self.is_being_copied(name) => {}
                 // A save with `keep` waits for a node that restarts, too.
                 Some(Err(NotAdmitted::DisksAreAway)) if cx.now < self.kept.wanted[&name].since + cx.config.lease => {
+                    self.kept.progressed(cx.now, name);
+                    self.kept.postponed.push(name);
+                }
+                // A budget always refills.
+                Some(Err(NotAdmitted::OverBudget)) => {
                     self.kept.progressed(cx.now, name);
                     self.kept.postponed.push(name);
                 }

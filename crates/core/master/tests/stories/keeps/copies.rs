@@ -153,3 +153,14 @@ fn kept_blocks_move_to_a_full_node_while_the_one_with_room_is_away() {
     assert!((0..3).any(|_| keep_in_time(&mut stage, 0..10)));
     assert!((0..10).all(|key| stage.homes(key) == [0.into()]));
 }
+
+/// B1871.
+#[test]
+fn kept_blocks_wait_for_a_nodes_write_budget_before_their_keep_is_confirmed() {
+    let mut stage = lent(4);
+    // A block in a minute, so two are in hand.
+    stage.node(0).mount.disk.write_budget = Some(4096 * 1440);
+    stage.restart_node(0.into());
+    assert!((0..60).any(|_| keep_in_time(&mut stage, 0..4)));
+    assert!((0..4).all(|key| stage.homes(key) == [0.into()]));
+}
