@@ -13,3 +13,10 @@
 **Cost.** In a large cluster, shares can be a second old, and pins and keeps can end a second later.
 
 **What is left.** Leases, purges and the pools of disks are still looked over each round. Nothing is kept up to date change by change.
+
+**Measured since,** on a release build and a heavily loaded machine. Each lender was a tenant of its own, and left one object. There were 300 lone puts in each run.
+
+| Departed lenders | Idle primary, of one core | Median put | Slowest put |
+|---|---|---|---|
+| 50 | 2% | 6 ms | 141 ms |
+| 20,000, two runs | 17% and 18% | 31 and 25 ms | 111 and 246 ms |

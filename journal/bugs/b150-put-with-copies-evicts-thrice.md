@@ -22,3 +22,6 @@ lose a copy, and go. In a large cluster nearly any three disks are like that. Th
 **Fix.** The first. Such an object is a copy short until there is free room, since the repair of an evicted copy never evicts. A copy short is better than gone.
 
 **Test.** `a_large_put_takes_only_the_copies_that_lie_in_its_windows`.
+
+**What is left.** One fault can hide or lose an object that is a copy short, and `status` says so with `copies_short`. After three large puts on full disks, 5 of 1,198 stored objects were unavailable with one node down,
+and none without those puts: `tests/known_bugs/room/large_put_leaves_objects_a_copy_short.py`. Letting that repair evict would bring back the first bug, and has not been tried.

@@ -12,3 +12,15 @@ Letting the keep pass the bound was weighed too, but a tenant could then take th
 **Test.** `a_keep_whose_disk_has_departed_holds_up_a_save_only_for_a_reboot`.
 
 **Cost.** Such saves are still declined for five minutes.
+
+## Why the five minutes stay
+
+A lender that has left for good and one that restarts look alike until it returns. A save ends the hidden value, since the two may differ. So while the nodes' bound is full, the save has three choices:
+
+| Choice | What it breaks |
+|---|---|
+| Save it without the keep | If the lender was only restarting, a confirmed keep can be evicted |
+| Keep it past the bound | While a bound is passed, no tenant's keep is granted or extended. One worker's exit would so let the others' keeps run out, for up to 7 days |
+| **Decline it** | The prompt misses for five minutes |
+
+The first two were weighed by reading, and not built. `tests/known_bugs/core/departed_keep_declines_saves.py` shows the third.

@@ -21,3 +21,6 @@ retry a declined block that later ones have passed, so saves waited until their 
 One took the other's last blocks as a last resort, and that save went on behind the gap. In a story, 87 blocks of a prompt were stored and 6 could be loaded. A script on real processes met only [B1726](b1726-a-quota-cuts-a-prompt-in-the-middle.md).
 A block whose parent has been evicted while it waited is now declined, with the rest of its chain. That happens once, so a client that must fill a gap behind its later blocks is not kept waiting.
 The test is `long_saves_that_do_not_fit_together_store_nothing_behind_a_gap`. Three stories required that no block of such saves be declined. They now allow that only behind a block which misses.
+
+On real processes, two clients then saved 380 blocks each at once, into disks or a quota with room for under 600. In all 24 rounds every block was `SAVED`, one prompt loaded whole, and the other
+kept its head. At most 6 of its 210 remaining blocks lay behind a gap, and none at a quota.

@@ -1,11 +1,13 @@
-# B1744: the spares of a node that has restarted do not go when unread
+# B1744: the spares of a node that had restarted did not go when unread
 
-Open. **Found by** an independent test of the logged spares (model-run).
+**Found by** an independent test of the logged spares (model-run).
 
 **How it showed.** All 22 spares were still there after 30 s with no read.
 
-**Cause.** By reading, a node remembers only in memory which copies to report as unread. They still go first when puts need their room.
+**Cause.** A node remembers only in memory which copies to report as unread. It also reports each only once, so a spare stayed if its original was away just then.
 
-**Fix.** None has been tried. The primary could drop a disk's spares when it is mounted again.
+**Fix.** The primary drops the spares of a disk with a new mount, and those that were reported in vain, as soon as they and enough other copies can be read.
 
-**Test.** `tests/known_bugs/room/restarted_nodes_keep_their_spares.py`.
+**Test.** `a_spare_that_its_node_will_not_report_again_goes_once_the_original_can_be_read`.
+
+**Cost.** A spare that is still hot is made again after its node's restart. Only the primary knows which spares are due, so if it fails over just then, they stay until puts need their room.

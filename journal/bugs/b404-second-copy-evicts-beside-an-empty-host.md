@@ -17,3 +17,5 @@ Audits find those copies. The moves take only free room, and have four places of
 Once the roomy host has a copy of every object, [no placement](../room.md#room-on-too-few-hosts-b404) can use its room.
 
 **What failed.** The first version looked up a roomy disk that had been forgotten since the last census, which stopped the primary. The fuzzer's `primary` test shows that.
+
+**With one copy** it does not show on real processes. An empty host joined two that were 90% full, and puts took the three to about 90%. Nothing was evicted, with lone puts, growing prompts, or growing prompts in racks.

@@ -19,3 +19,6 @@ A snapshot has no links, so old pins' ends follow the order of their saves, and 
 too (0 of 8 prompts loaded), which was [B450](b450-pinned-prompts-lose-their-heads.md).
 
 **Test.** `stored_pinned_prompts_keep_their_heads`, on files that 6b3d1a5 wrote.
+
+A snapshot of that version is the same whether or not an unpinned block led to a pinned one, so no rule can find the head. The changelog's steps for that upgrade say to load such prompts once.
+`tests/known_bugs/room/upgrade_loses_a_pinned_prompts_head.py` shows it on files that 6b3d1a5 wrote: 9 of 15 blocks load after a flood.

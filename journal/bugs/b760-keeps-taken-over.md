@@ -18,3 +18,6 @@ Lengthening the time to live was not built, as that is a promise too.
 
 **Tests.** `a_put_that_would_expire_first_does_not_replace_a_kept_block`, `a_tenant_at_its_limit_can_save_again_what_it_kept_on_a_disk_that_is_away` and
 `kept_conversations_go_on_at_the_limit_while_a_node_is_away`.
+
+**Why that stays.** A run is kept whole, so the rest of the old one still takes its room, and the new value needs more than the limit has. The choices are then those of [B1507](b1507-a-departed-keep-declines-saves.md):
+end a confirmed keep, pass the limit, or decline. `tests/known_bugs/room/part_of_a_kept_run_is_declined.py` shows both cases.

@@ -25,3 +25,6 @@ The first two have since been fixed, as [B763](b763-scattered-pins-shut-out-larg
 | `--max-records` lowered below what is kept | Every put waits out its timeout. `status` was silent, and now says why |
 
 In the last case a put is now refused at once, as `a_put_is_refused_at_once_while_keeps_fill_a_lowered_record_limit` shows.
+
+The third still shows, in `tests/known_bugs/room/declined_keep_fills_the_limit.py`. Since 0.4.0 the docs promise that the blocks before the first declined one are kept, and
+[B1110](b1110-a-declined-keep-kept-no-head.md) was a breach of that. A caller who wants all or nothing sends the same request, so telling the two apart takes a new option.

@@ -31,3 +31,6 @@ Placing kept objects at one end of the disk was weighed and not built. A keep or
 
 **After a review** (model-run), a disk rests whenever it gives up on moving its pins, since each large put could otherwise evict there in vain. That held up smaller puts too,
 which [B822](b821-large-puts-evicted-in-vain.md) ended. The process test that expected `DECLINED` among scattered pins now expects `SAVED`.
+
+**On real processes** a healthy node saved the put. With the node frozen just before it, the put evicted 112 objects and was `UNAVAILABLE`, as `tests/known_bugs/room/large_put_evicts_in_vain.py` shows.
+On a full disk the keeps can move only into room that has been evicted, and a node can fail between any two steps. So only declining every such put would prevent that.

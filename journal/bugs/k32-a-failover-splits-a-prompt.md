@@ -13,3 +13,6 @@
 **Cost.** With racks, a chain with no stored parent costs a lookup for each run.
 
 **What is left.** Masters that start from a snapshot do not know those blocks. Under SGLang, a later turn's window may still lie in another rack.
+
+A failover also loses the note by which ranks that name a common key follow each other. With one between two ranks' saves, a lost rack cut 12 of 30 prompts, and none without it:
+`tests/known_bugs/room/failover_splits_a_prompts_ranks.py`. Logging the note would cost an entry for each prompt, and has not been tried.
