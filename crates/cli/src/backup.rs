@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use kvkeep_protocol::admin::{AdminReply, AdminRequest};
 
 use crate::{
-    operator::{OperatorArgs, explain},
+    operator::{OperatorArgs, explain, require_whole_history},
     output,
 };
 
@@ -62,7 +62,9 @@ fn fetch(args: &OperatorArgs, out: &mut impl Write) -> anyhow::Result<u64> {
             written = out.write_all(&bytes).map(|()| size + bytes.len() as u64);
         }
     };
-    args.open()?.admin.stream(AdminRequest::Backup, args.timeout, write).map_err(explain)?;
+    let mut operator = args.open()?;
+    require_whole_history(&operator.status()?)?;
+    operator.admin.stream(AdminRequest::Backup, args.timeout, write).map_err(explain)?;
     written.and_then(|size| out.flush().map(|()| size)).context("the backup could not be written")
 }
 

@@ -13,7 +13,11 @@ use kvkeep_protocol::{
     admin::{AdminRequest, ClusterStatus, NamespaceState, NamespaceStatus},
 };
 
-use crate::{operator::OperatorArgs, output, resume::ChoiceArgs};
+use crate::{
+    operator::{OperatorArgs, require_whole_history},
+    output,
+    resume::ChoiceArgs,
+};
 
 /// Shorter beginnings of an id are too easily typed by accident.
 const SHORTEST_PREFIX: usize = 6;
@@ -102,10 +106,12 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
             last_open = Instant::now();
         }
         match objects_left(&status, &chosen, last_open.elapsed() < OPENING_TIME)? {
-            0 => break,
+            // Until a roll call ends, the records may be old ones.
+            0 if !status.withholding => break,
             left => progress.set_position(total.saturating_sub(left)),
         }
-        let stuck = status.problems.into_iter().find(|problem| problem.kind == "copies_stuck").map(|it| it.message);
+        let holds_it_up = |kind: &str| ["copies_stuck", "history_unconfirmed"].contains(&kind);
+        let stuck = status.problems.into_iter().find(|problem| holds_it_up(&problem.kind)).map(|it| it.message);
         if let Some(message) = stuck.filter(|message| said.as_ref() != Some(message)) {
             progress.suspend(|| eprintln!("still waiting. {message}"));
             said = Some(message);
@@ -118,6 +124,7 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
 
 /// Fails if waiting would be for ever. A disk that can't be read fails it once the others are empty.
 fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bool) -> anyhow::Result<u64> {
+    require_whole_history(status)?;
     let (mut left, mut unreadable) = (0, Vec::new());
     for id in chosen {
         let disk =

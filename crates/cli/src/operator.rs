@@ -102,3 +102,11 @@ pub fn explain(error: AdminError) -> anyhow::Error {
         _ => Failure::Unavailable(error.to_string()).into(),
     }
 }
+
+/// For a command whose result rests on the masters' records.
+pub fn require_whole_history(status: &ClusterStatus) -> anyhow::Result<()> {
+    match status.problems.iter().find(|problem| problem.kind == "history_lost") {
+        Some(problem) => bail!("{}", problem.message),
+        None => Ok(()),
+    }
+}

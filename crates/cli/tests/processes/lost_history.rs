@@ -318,3 +318,31 @@ fn with_no_node_up_a_remove_is_unavailable() -> Result<()> {
     rig.all_miss(&old)?;
     rig.finish()
 }
+
+#[test]
+fn masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(1, 3))?;
+    rig.put("early", 1, &[KB])?.remove(&rig.client)?;
+    rig.back_up(0)?;
+    let (objects, file, current) = (rig.put("later", 60, &[KB])?, rig.path("file"), rig.path("current"));
+    let (node, back_up) = (rig.nodes[0].address.to_string(), ["backup", file.to_str().unwrap()]);
+    rig.put("witnessed", 1, &[KB])?.remove(&rig.client)?;
+    rig.run(&back_up).succeeds();
+    let newer = std::fs::read(&file)?;
+    rig.masters[0].kill();
+    rig.masters[0].save_copy(&current)?;
+    rig.put_back(0)?;
+    rig.masters[0].start()?;
+    rig.wait_for("the alarm", says_history_is_lost)?;
+    rig.run(&["drain", &node]).fails(1, "history");
+    rig.run(&back_up).fails(1, "history");
+    assert!(std::fs::read(&file)? == newer);
+
+    rig.masters[0].kill();
+    rig.masters[0].restore_copy(&current)?;
+    rig.masters[0].start()?;
+    rig.all_hit(&objects)?;
+    rig.run(&["drain", &node]).succeeds();
+    rig.nodes[0].kill();
+    rig.all_hit(&objects)
+}
