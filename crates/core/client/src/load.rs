@@ -668,7 +668,10 @@ impl Task for Load {
         metrics::counter!("kvkeep_client_failed_reads_total").increment(1);
         slot.read_failed(failure);
         self.reading.remove(&index);
-        if (is_overloaded || failure == Failure::Silent) && slot.best_copy(cx, 0).is_none() {
+        // A disk may have opened in the time that it took to find this node silent.
+        let knows_all = self.is_fresh && slot.stored.as_ref().is_some_and(|stored| !stored.has_hidden_copies);
+        let is_final = is_overloaded || failure == Failure::Silent && knows_all;
+        if is_final && !slot.has_copy_to_retry() && slot.best_copy(cx, 0).is_none() {
             return self.out_of_copies(cx, index, Cause::from(failure).into());
         }
         self.to_read.insert(index);

@@ -122,14 +122,15 @@ impl Slot {
 
     /// Takes a list of the object's copies, and gives another turn to those whose failure may have passed.
     pub fn relist(&mut self, stored: Stored) {
-        let may_retry = self.breaks < MAX_BREAKS;
+        let breaks = self.breaks;
         self.breaks += u32::from(self.failed.iter().any(|(_, failure)| *failure == Failure::Broken));
-        self.failed.retain(|(_, failure)| match failure {
-            Failure::Broken => !may_retry,
-            Failure::Refused(Refusal::NotOpen) => false,
-            _ => true,
-        });
+        self.failed.retain(|&(_, failure)| !may_pass(failure, breaks));
         self.stored = Some(stored);
+    }
+
+    /// Whether [`Self::relist`] would give a failed copy another turn.
+    pub fn has_copy_to_retry(&self) -> bool {
+        self.failed.iter().any(|&(_, failure)| may_pass(failure, self.breaks))
     }
 
     /// For when a lookup has just listed only copies that had already failed. That is a miss if the node of each said
@@ -159,6 +160,10 @@ impl Slot {
             Some(_) => Cause::Slow.into(),
         }
     }
+}
+
+fn may_pass(failure: Failure, breaks: u32) -> bool {
+    failure == Failure::Refused(Refusal::NotOpen) || failure == Failure::Broken && breaks < MAX_BREAKS
 }
 
 /// Orders copies differently for each `salt`.

@@ -3,7 +3,7 @@
 use kvkeep_client_core::{Status::*, *};
 use kvkeep_protocol::{
     data::{Backlog, Refusal},
-    objects::{Committed, Reply, Request, Reserved},
+    objects::{Committed, Found, Reply, Request, Reserved, Stored},
 };
 
 use crate::stage::*;
@@ -583,4 +583,38 @@ fn spare_turns_are_few_and_cost_an_older_call_no_turn() {
     assert_eq!(stage.running.len(), 32 + 4);
     (0..2).for_each(|_| _ = stage.end(0, Ok(())));
     assert_eq!((stage.running.len(), stage.running[35].call), (32 + 4, older));
+}
+
+/// B1858.
+#[test]
+fn a_copy_whose_session_broke_is_tried_again_though_the_other_is_silent_or_overloaded() {
+    for failure in [Failure::Silent, OVERLOADED] {
+        let mut stage = Stage::new();
+        let call = load(&mut stage, &[1, 2]);
+        let first = stage.end(0, Err(Failure::Broken)).node;
+        stage.end(0, Err(failure));
+        assert!(stage.result(call).is_none());
+        stage.sent.clear();
+        stage.wait_ms(2);
+        stage.answer(Reply::Found(vec![hit(1, MIB, &[1, 2])]));
+        assert_eq!((stage.end(0, Ok(())).node, stage.statuses(call)), (first, vec![Hit]));
+    }
+}
+
+/// B1858.
+#[test]
+fn a_read_from_a_silent_node_finds_a_copy_whose_disk_has_opened_meanwhile() {
+    for is_held in [false, true] {
+        let mut stage = Stage::new();
+        let Found::Hit(stored) = hit(1, MIB, &[1]) else { unreachable!() };
+        let mut call = if is_held { stage.start(Call::Locate { key: keys(1)[0] }) } else { stage.get(&[MIB], false) };
+        stage.answer(Reply::Found(vec![Found::Hit(Stored { has_hidden_copies: true, ..stored })]));
+        if let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() {
+            call = stage.start(Call::Read { location, capacity: MIB, ends_a_get: true });
+        }
+        stage.end(0, Err(Failure::Silent));
+        stage.wait_ms(1);
+        stage.answer(Reply::Found(vec![hit(1, MIB, &[1, 2])]));
+        assert_eq!((stage.end(0, Ok(())).node, stage.statuses(call)), (Some(node(2)), vec![Hit]));
+    }
 }
