@@ -21,3 +21,6 @@ Replacing a hidden block also made all that followed it expendable.
 One of 60 simulated seeds then lost a head too. That walk and a stale standby were blamed, both wrongly: the parent's eviction was in the log before the save arrived. The scene now waits 500 ms between saves, and not 100.
 
 **What is left.** A save names only its parent. So it can't learn that an earlier block was evicted before it arrived. After masters have started from a snapshot, the blocks before that parent are unknown until the prompt is next loaded.
+
+The tester's script for the restart still finds a conversation one block short in 6 of 16 runs. Dumps showed why in one of them. That last block was a run of its own, which the policy ranks low
+since the next turn may replace it. It was evicted six saves later, by another conversation's save, when it was no longer among the newest sixteenth. No block that a save built on was lost.

@@ -1,6 +1,7 @@
 """A whole SGLang server with `keep`, whose conversations begin with a prompt that the cluster has lost."""
 
 import signal
+import time
 
 import pytest
 from harness import PATIENT, Cluster, tiny_model, tokens, wait_for
@@ -53,3 +54,23 @@ def test_a_prompt_whose_save_failed_is_saved_when_it_is_repeated(tmp_path):
             wait_for(lambda: server.ask(prompt) and server.count("saved_objects") >= 20, "it to be saved", 60)
             server.flush()
             server.assert_hit(prompt, expected, 10 * PAGE)
+
+
+def test_a_page_is_not_saved_again_before_its_copy_to_the_host_has_ended(tmp_path):
+    tiny_model().save_pretrained(model := tmp_path / "model")
+    flags = "--chunked-prefill-size", "128", "--max-total-tokens", "1024", "--hicache-ratio", "2"
+    with Cluster(tmp_path, nodes=1, disk_size="256MiB") as cluster:
+        options, prompt = {"masters": cluster.masters, **PATIENT, "keep": 600}, tokens(0, 260)
+        with running(Sglang(tmp_path / "log", model, options, *flags, COPIES_ON_A_STREAM="1")) as (server,):
+            assert cluster.ask("quota", "default", "4096").returncode == 0
+            _, expected = server.ask(prompt)
+            wait_for(lambda: server.count("dropped_saves"), "the save to fail")
+            # These push the prompt out of SGLang's own caches, and leave their state in its slots.
+            for seed in range(1, 8):
+                server.ask(tokens(seed, 400))
+            wait_for(lambda: server.count("dropped_saves") >= 7 * 128 // PAGE, "their saves to fail")
+            time.sleep(2)
+            assert cluster.ask("quota", "default", "none").returncode == 0
+            wait_for(lambda: server.ask(prompt) and server.count("saved_objects") >= 256 // PAGE, "it to be saved", 60)
+            server.flush()
+            server.assert_hit(prompt, expected, 256)

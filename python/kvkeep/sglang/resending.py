@@ -61,7 +61,10 @@ class Resending:
         path = [last]
         while not tree.is_root(parent := tree.tree_core.get_parent_node_id(path[-1])):
             path.append(parent)
+        # A node has its slots on the host before they are filled. SGLang offers it once they are.
+        unfilled = {node for copy in tree.ongoing_write_through.values() for node in copy.publish_node_ids}
         for node in reversed(path):
-            if tree.is_backuped(node) and not self.has(pages := tree.tree_core.get_hash_values(node)):
+            is_on_host = tree.is_backuped(node) and node not in unfilled
+            if is_on_host and not self.has(pages := tree.tree_core.get_hash_values(node)):
                 self._pages.update(pages)
                 tree.write_backup_storage(node)
