@@ -11,6 +11,7 @@ By reading, an overloaded client often does not come back for its turn, and the 
 **Fix.** A chain that has waited half a second goes on block by block, as lone puts do. Each line lets one chain through at a time, and rests for 100 ms before the next, so few are half saved.
 Nothing is held for such a chain while its client is away.
 
-**Test.** `a_prompt_does_not_starve_behind_younger_puts_and_holds_none_up_once_it_has_gone`.
+**Test.** `a_prompt_does_not_starve_behind_younger_puts_and_holds_none_up_once_it_has_gone`, which demands a block in every round once the chain has waited half a second,
+and `no_younger_put_passes_a_prompt_that_waits_at_the_primary`. Until then younger puts may pass while its client is between tries, since forbidding that was B1620.
 
 **Cost.** A line lets at most ten starved prompts through each second. Any more wait as before.

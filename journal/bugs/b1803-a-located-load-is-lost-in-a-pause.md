@@ -9,7 +9,7 @@
 **Fix.** Such a lookup lasts until a load of the expected size is due, and at least half a second. The adapters give that size. Otherwise each key counts as the largest block that the client has saved or found.
 The guess alone would have failed a new worker's first load.
 
-**Tests.** `test_a_prefixs_lookup_outlasts_a_pause_if_its_load_is_due_later` and `a_lookup_may_take_until_a_load_of_the_expected_size_is_due`.
+**Tests.** `test_a_prefixs_lookup_outlasts_a_pause_if_its_load_is_due_later` and `a_lookup_may_take_until_a_load_of_the_expected_size_is_due`, which fails without the fix.
 
 **Cost.** A client that has met large objects waits longer for a small one's lookup than that is worth, though never past its timeout.
 

@@ -19,12 +19,12 @@ The scripts of open bugs now each run in a network of their own.
 
 ## Two more that failed once
 
-Neither has been traced. Both now print what would explain them.
+Both now print what would explain them.
 
 | Test | What is known |
 |---|---|
 | `the_benchmark_gives_every_figure` | A master was gone after the phase with a frozen primary. By the order of the rig's checks it was the frozen one, and it ended while frozen or within one round trip of waking. The kernel logged no kill. That phase then passed 210 times at load averages of 100 to 220 |
-| `a_read_moves_on_from_a_frozen_node` | A read did not hit, about a second after the second node froze, at a load average of 80. It then passed 390 times at those loads, 240 of them at a lower priority |
+| `a_read_moves_on_from_a_frozen_node` | A read did not hit, about a second after the second node froze, at a load average of 80. It then passed 390 times at those loads, 240 of them at a lower priority. Pausing its processes showed [B1858](b1858-a-silent-copy-ends-a-read-too-soon.md) |
 
 `with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable` once counted 624 blocks against its bound of 640. Its scene gave 652 to 708 in 40 runs, in steps of one chain, so it depends on chance. It is unchanged.
 Seed 56 of `a_shared_head_is_copied_while_racks_come_and_go` failed on two commits, and passes only because the seeds have moved. Its writer gave up on the only node of the right rack, which `check_beside` does not allow for.
@@ -35,4 +35,9 @@ Three failed while two runs of the tests shared a machine.
 |---|---|---|
 | `a_tenant_that_a_recovery_gave_up_is_erased` | It killed a standby 26 ms after the first disk opened, before that master's log named a witness. `recover` then rightly refused | It has that master store a later entry first. Waiting only until it had applied the witness was not enough |
 | `a_recovery_that_an_election_overtakes_…` | Since B780's fix the master takes the last step by itself, and refused the test's order when it came second | Either may take the step. The checks after it are the same |
-| `flows_that_a_firewall_has_forgotten_…` | Not traced. A node that has fallen silent gets only 200 ms to answer on its new session, which may also explain `a_read_moves_on_from_a_frozen_node` | None |
+| `flows_that_a_firewall_has_forgotten_…` | [B1855](b1855-a-new-session-gets-too-little-time.md), shown by pausing its node | None |
+
+`test_the_page_shows_late_loads_and_the_busiest_node` once found its loads on time. It counted on a held location naming only the slow node, but those are now looked up again, and the objects had gained copies. Its nodes now share one host, where nothing does.
+
+`a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch` counted one dial too many in 1 of 20 runs while the machine's drive was busy, and in none of 110 later. The cause was not shown.
+A stall of the folder or a dial by the saver would explain it, so its folder is now in memory and its saver is closed first.

@@ -62,10 +62,11 @@ fn a_load_does_not_wait_out_its_deadline_for_a_neighbours_fetch() -> Result<()> 
 /// B1802.
 #[test]
 fn a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch() -> Result<()> {
-    let (mut cluster, drive) = (kvkeep_cluster::Cluster::plan(spec(1))?, tempfile::tempdir()?);
+    // A busy drive that stalled the folder would rightly send the load to the node.
+    let (mut cluster, drive) = (kvkeep_cluster::Cluster::plan(spec(1))?, tempfile::tempdir_in("/dev/shm")?);
     let firewall = Firewall::install(&mut cluster.nodes[0])?;
     let (rig, body) = (Rig::start(cluster)?, b"twelve bytes");
-    assert_eq!(rig.client.put("key", body)?.status, Status::Saved);
+    assert_eq!(rig.new_client()?.with_timeout(kvkeep_cluster::PATIENCE).put("key", body)?.status, Status::Saved);
     let (client, dialled) = (paced(&sharer(&rig, drive.path())?, body.len()), firewall.flows().dialled);
     let neighbour =
         kvkeep_local_cache::LocalCache::open(&drive.path().join("cache"), CACHE_BYTES, TenantId::of(TENANT))?;
