@@ -48,6 +48,7 @@ pub(crate) fn introduction(config: &Config, consensus: &Consensus) -> Announce {
         ticket: None,
         abstains: true,
         purged: None,
+        history: Some(consensus.history()),
     }
 }
 

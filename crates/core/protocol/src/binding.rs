@@ -7,6 +7,7 @@
 //! - One that was given a name counts no master of another name. The name does not replace the vote, since two clusters
 //!   may have been given the same one.
 //! - Two clusters of one name are both refused, except by a node whose disks belong to one of them.
+//! - None of this counts the masters of a backup's trial, which `outsiders` tells from the real ones.
 //!
 //! Invariant: once bound, only that cluster's masters add or take away an address.
 
@@ -21,11 +22,15 @@ use self::outsiders::Outsiders;
 use crate::{
     Address, ClusterId, ClusterName, Epoch,
     control::Announce,
+    mount::Recovery,
     probe::{self, Guard},
 };
 
 const MAX_MEMBERS: usize = 32;
 const MAX_CLUSTERS_MET: usize = 64;
+
+/// The clusters that a process's disks belong to, each with the latest recovery that they have stored.
+pub type Disks = BTreeMap<ClusterId, Recovery>;
 
 /// What has last come of dialling an address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,10 +66,12 @@ pub struct Binding {
     words: BTreeMap<Address, Word>,
     /// The masters that the one at each address counts as its cluster's.
     rosters: BTreeMap<Address, BTreeSet<Address>>,
+    /// The clusters that its disks belonged to at the last review.
+    own: BTreeSet<ClusterId>,
     chosen: Option<ClusterId>,
     /// The cluster that `chosen` succeeds, until `chosen` has had a primary. An interrupted `recover` leaves an id that never has.
     left: Option<ClusterId>,
-    /// Those that have ever answered.
+    /// Those that have ever answered, through a master that was no trial's.
     met: BTreeSet<ClusterId>,
     /// Most of the seeds, or a disk, have named `chosen`. Otherwise it was only the sole one to answer.
     is_firm: bool,
@@ -96,9 +103,9 @@ impl Binding {
         self.chosen.filter(|_| !self.has_rival)
     }
 
-    /// Whether the master there has that cluster's id and is none of its masters. Hang up on it.
+    /// Whether the master there has that cluster's id, or a related one, and is no kin to its masters. Hang up on it.
     pub fn shuns(&self, dialled: &Address) -> bool {
-        self.outsiders.contains(dialled)
+        self.chosen.is_some() && self.is_outsider(dialled)
     }
 
     /// The seeds, for ever, and the members that no seed reaches.
@@ -120,8 +127,8 @@ impl Binding {
     /// As [`Self::heard`].
     pub fn announced(&mut self, dialled: &Address, announce: &Announce) {
         let empty = if announce.voters.is_empty() { Word::Joining } else { Word::Empty };
-        self.heard(dialled, announce.cluster.map_or(empty, Word::Names));
         self.outsiders.announced(dialled, announce);
+        self.heard(dialled, announce.cluster.map_or(empty, Word::Names));
         // Without a name, this is too weak a sign: those addresses may have gone to the cluster that is meant.
         let left_behind = announce.left_behind.iter().filter(|_| self.name.is_some());
         let roster = announce.masters.iter().chain(left_behind).take(MAX_MEMBERS);
@@ -139,9 +146,13 @@ impl Binding {
     pub fn to_resolve(&self) -> BTreeSet<&Address> {
         let mut hosts = BTreeSet::from_iter(self.strangers().filter(|seed| self.word(seed) != Word::Awaited));
         if self.chosen.is_some() || hosts.is_empty() || self.listed().next().is_none() {
-            return BTreeSet::new();
+            hosts.clear();
+        } else {
+            hosts.extend(self.listed());
         }
-        hosts.extend(self.listed());
+        if self.outsiders.doubted_members().next().is_some() {
+            hosts.extend(self.outsiders.doubted_members().chain(self.seeds.keys()));
+        }
         hosts.retain(|host| !self.places.contains_key(host));
         hosts
     }
@@ -164,7 +175,7 @@ impl Binding {
     pub fn learn(&mut self, dialled: &Address, announce: &Announce) {
         // One that is not in its own list may run on a copy of another cluster's folder, and would lead there.
         let is_member = announce.masters.contains(&announce.sender);
-        if announce.cluster.is_none() || announce.cluster != self.cluster() || !is_member {
+        if announce.cluster.is_none() || announce.cluster != self.cluster() || !is_member || self.shuns(dialled) {
             return;
         }
         if let Some(advertised) = self.seeds.get_mut(dialled) {
@@ -181,19 +192,22 @@ impl Binding {
         }
     }
 
-    /// `own` are the clusters that this process's disks belong to.
-    pub fn review(&mut self, own: &BTreeSet<ClusterId>) {
+    pub fn review(&mut self, disks: &Disks) {
+        self.own = disks.keys().copied().collect();
         let dialled: BTreeSet<_> = self.to_dial().into_iter().cloned().collect();
         self.words.retain(|address, _| dialled.contains(address));
         self.rosters.retain(|address, _| dialled.contains(address));
+        self.outsiders.retain(|address, _| dialled.contains(address));
+        self.find_outsiders(disks);
         let (answering, most) = (self.answering(), self.at_most_of(self.seeds.keys()));
-        self.met.extend(answering.iter().take(MAX_CLUSTERS_MET - self.met.len()));
-        let only_own = own.first().copied().filter(|own_id| own.len() == 1 && answering.contains(own_id));
+        let met = dialled.iter().filter(|at| !self.outsiders.doubts(at)).filter_map(|at| self.cluster_at(at));
+        self.met.extend(Vec::from_iter(met.take(MAX_CLUSTERS_MET - self.met.len())));
+        let only_own = self.own.first().copied().filter(|own_id| self.own.len() == 1 && answering.contains(own_id));
         let only_own = only_own.filter(|&own_id| self.may_join(own_id));
         let chosen = match self.chosen {
             // The slowest address may be the one that shows a rival.
             None if dialled.iter().any(|address| self.word(address) == Word::Awaited) => None,
-            None => only_own.or_else(|| self.first_choice(own)),
+            None => only_own.or_else(|| self.first_choice()),
             Some(ours) => only_own.or_else(|| self.successor(ours)),
         };
         let chosen = chosen.filter(|&next| self.may_join(next)).or(self.chosen);
@@ -202,16 +216,17 @@ impl Binding {
             (self.chosen, self.members_epoch) = (chosen, Epoch::default());
         }
         let Some(ours) = chosen else { return };
-        self.outsiders.review(ours, &Vec::from_iter(self.seeds.keys()));
+        self.outsiders.follow(ours);
+        self.find_outsiders(disks);
         self.is_firm |= [only_own, most].contains(&chosen);
         let is_rival = |&other: &ClusterId| other.name() == ours.name() || !self.is_firm && most == Some(other);
-        self.has_rival = only_own.is_none() && answering.iter().filter(|&&other| other != ours).any(is_rival);
+        self.has_rival = only_own.is_none() && self.answering().iter().filter(|&&other| other != ours).any(is_rival);
     }
 
     /// Whether most seeds agree on a cluster that this process will join, unless an awaited address shows a rival.
-    pub fn awaits_only_rivals(&self, own: &BTreeSet<ClusterId>) -> bool {
+    pub fn awaits_only_rivals(&self) -> bool {
         self.chosen.is_none()
-            && self.at_most_of(self.seeds.keys()).is_some_and(|most| own.is_empty() || own.contains(&most))
+            && self.at_most_of(self.seeds.keys()).is_some_and(|most| self.own.is_empty() || self.own.contains(&most))
     }
 
     pub fn dispute(&self) -> Option<Dispute> {
@@ -244,8 +259,21 @@ impl Binding {
         self.chosen == Some(cluster) || !self.met.iter().chain(&self.chosen).any(|other| other.succeeds(cluster))
     }
 
-    fn first_choice(&self, own: &BTreeSet<ClusterId>) -> Option<ClusterId> {
-        let most = self.at_most_of(self.seeds.keys());
+    fn find_outsiders(&mut self, disks: &Disks) {
+        let verdicts = self.outsiders.judge(disks, |theirs| {
+            let is_theirs = |seed| self.is_being_added(seed) || theirs.iter().any(|it| self.is_same_place(it, seed));
+            let others = Vec::from_iter(self.seeds.keys().filter(|&seed| !is_theirs(seed)));
+            2 * others.len() <= self.seeds.len() || others.iter().all(|seed| self.word(seed) == Word::Joining)
+        });
+        self.outsiders.shun(verdicts);
+    }
+
+    fn is_outsider(&self, dialled: &Address) -> bool {
+        self.outsiders.contains(dialled, self.own.iter().copied().chain(self.chosen))
+    }
+
+    fn first_choice(&self) -> Option<ClusterId> {
+        let (own, most) = (&self.own, self.at_most_of(self.seeds.keys()));
         // A late address may yet speak for a disk, which another cluster would stop.
         if !self.has_heard_all() {
             return most.filter(|most| own.is_empty() || own.contains(most));
@@ -288,16 +316,22 @@ impl Binding {
     }
 
     fn is_listed(&self, address: &Address) -> bool {
+        self.listed().any(|member| self.is_same_place(member, address))
+    }
+
+    fn is_same_place(&self, one: &Address, other: &Address) -> bool {
         let places = |host| self.places.get(host).into_iter().flatten();
-        self.listed().any(|member| member == address || places(member).any(|at| places(address).any(|it| it == at)))
+        one == other || places(one).any(|at| places(other).any(|it| it == at))
+    }
+
+    fn is_being_added(&self, seed: &Address) -> bool {
+        self.is_growing && matches!(self.word(seed), Word::Empty | Word::Joining)
     }
 
     /// The seeds that are no masters of a cluster that is answering.
     fn strangers(&self) -> impl Iterator<Item = &Address> {
-        self.seeds.keys().filter(|seed| match self.word(seed) {
-            Word::Empty | Word::Joining if self.is_growing => false,
-            _ => self.cluster_at(seed).is_none() && !self.is_listed(seed),
-        })
+        let is_master = |seed| self.is_being_added(seed) || self.cluster_at(seed).is_some() || self.is_listed(seed);
+        self.seeds.keys().filter(move |&seed| !is_master(seed))
     }
 
     fn at_most_of<'a>(&'a self, addresses: impl Iterator<Item = &'a Address>) -> Option<ClusterId> {
@@ -316,10 +350,10 @@ impl Binding {
         self.words.keys().filter_map(|address| self.cluster_at(address)).collect()
     }
 
-    /// A cluster of another name than the one that was given counts as none.
+    /// A cluster of another name than the one that was given counts as none, and so does an outsider's.
     fn cluster_at(&self, address: &Address) -> Option<ClusterId> {
         let Word::Names(cluster) = self.word(address) else { return None };
-        self.name.is_none_or(|name| name == cluster.name()).then_some(cluster)
+        (self.name.is_none_or(|name| name == cluster.name()) && !self.is_outsider(address)).then_some(cluster)
     }
 }
 

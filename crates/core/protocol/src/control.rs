@@ -4,7 +4,7 @@
 use crate::{
     Address, ClusterId, ConnectionId, Epoch, ExtentGeneration, NamespaceId, RequestId,
     admin::{AdminReply, AdminRequest},
-    mount::{NodeMessage, NodeOrder},
+    mount::{NodeMessage, NodeOrder, Recovery},
     objects::{Reply, Request},
     relay::Relay,
     wire::Wire,
@@ -59,6 +59,17 @@ pub struct Announce {
     /// From the primary: what [`FromMaster::Purged`] is about to say. So a client knows when there is nothing to wait for.
     #[wire(added)]
     pub purged: Option<ExtentGeneration>,
+    #[wire(added)]
+    pub history: Option<History>,
+}
+
+/// What tells a cluster's masters from those of a backup's trial, which have the same id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Wire)]
+pub struct History {
+    /// The latest in the sender's log.
+    pub recovery: Recovery,
+    /// The sender's `--masters`, while its folder is a copy or names it as no member.
+    pub restored_among: Option<Vec<Address>>,
 }
 
 /// Follows announcements to tell which connection leads to the primary.

@@ -31,6 +31,11 @@ impl ClusterId {
         self == earlier.successor(*self.0[NAME_BYTES..].first_chunk().expect("half of the id is left"))
     }
 
+    /// Whether the two are the same, or one succeeds the other.
+    pub fn is_related_to(self, other: Self) -> bool {
+        self == other || self.succeeds(other) || other.succeeds(self)
+    }
+
     pub fn name(self) -> ClusterName {
         ClusterName(*self.0.first_chunk().expect("a name is half of an id"))
     }

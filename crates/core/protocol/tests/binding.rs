@@ -1,11 +1,10 @@
 //! Which cluster a process settles on. Addresses are single letters.
 
-use std::collections::BTreeSet;
-
 use kvkeep_protocol::{
     Address, ClusterId, Epoch, MasterList,
-    binding::{Binding, Word},
-    control::Announce,
+    binding::{Binding, Disks, Word},
+    control::{Announce, History},
+    mount::Recovery,
 };
 
 const OURS: u128 = 7 << 64 | 1;
@@ -20,9 +19,12 @@ fn recovered(from: u128) -> u128 {
 
 struct Process {
     binding: Binding,
-    disks: BTreeSet<ClusterId>,
+    disks: Disks,
     /// What the masters that it meets say a recovery has left behind.
     left_behind: Vec<Address>,
+    /// What they say of their history. Those of 0.4.0 say nothing.
+    history: Option<History>,
+    serves: bool,
 }
 
 fn addresses(letters: &str) -> Vec<Address> {
@@ -31,7 +33,13 @@ fn addresses(letters: &str) -> Vec<Address> {
 
 impl Process {
     fn given(seeds: &str) -> Self {
-        Self { binding: Binding::new(None, &addresses(seeds)), disks: BTreeSet::new(), left_behind: Vec::new() }
+        Self {
+            binding: Binding::new(None, &addresses(seeds)),
+            disks: Disks::new(),
+            left_behind: Vec::new(),
+            history: None,
+            serves: true,
+        }
     }
 
     fn named(seeds: &str) -> Self {
@@ -39,7 +47,7 @@ impl Process {
     }
 
     fn with_disk(seeds: &str) -> Self {
-        Self { disks: [OURS.into()].into(), ..Self::given(seeds) }
+        Self { disks: [(OURS.into(), Recovery::default())].into(), ..Self::given(seeds) }
     }
 
     /// Each of these masters says that it leads. The other cluster has the higher epoch.
@@ -55,14 +63,15 @@ impl Process {
         for sender in addresses(masters) {
             let announce = Announce {
                 cluster: cluster.map(ClusterId::from),
-                leads: cluster.map(|cluster| Epoch(cluster as u32)),
+                leads: cluster.filter(|_| self.serves).map(|cluster| Epoch(cluster as u32)),
                 sender,
                 masters: addresses(members),
                 voters: addresses(voters),
                 left_behind: self.left_behind.clone(),
                 ticket: None,
-                abstains: false,
+                abstains: !self.serves,
                 purged: None,
+                history: self.history.clone(),
             };
             self.binding.announced(&announce.sender, &announce);
             self.binding.review(&self.disks);
@@ -208,7 +217,9 @@ fn no_master_of_another_name_will_do() {
     assert!(dispute.text.contains("a is of cluster") && dispute.text.contains("named 0000000000000007"));
     assert!(!dispute.is_conflict);
     client.meets("a", OURS, "a").is_in(OURS).meets("a", THEIRS, "a").is_in(OURS).dials("a");
-    Process { disks: [OURS.into()].into(), ..Process::named("abc") }.meets("abc", THEIRS, "abc").is_in(None);
+    Process { disks: [(OURS.into(), Recovery::default())].into(), ..Process::named("abc") }
+        .meets("abc", THEIRS, "abc")
+        .is_in(None);
 }
 
 #[test]
@@ -248,7 +259,7 @@ fn the_cluster_that_recover_makes_is_followed_at_any_one_address_once_the_old_on
 
 #[test]
 fn a_disk_keeps_to_its_own_cluster_beside_a_namesake() {
-    let node = || Process { disks: [OURS.into()].into(), ..Process::named("abc") };
+    let node = || Process { disks: [(OURS.into(), Recovery::default())].into(), ..Process::named("abc") };
     node().meets("ab", NAMESAKE, "abc").is_in(None).meets("c", OURS, "abc").is_in(OURS);
     node().hears("ab", Word::Nothing).meets("c", NAMESAKE, "c").is_in(None);
     node().hears("ab", Word::Nothing).meets("c", NAMESAKE, "abc").is_in(None);
@@ -386,4 +397,99 @@ fn a_trial_of_a_backup_at_listed_addresses_is_shunned_even_while_the_real_master
 fn a_new_process_keeps_to_the_masters_that_have_most_of_its_addresses() {
     Process::with_disk("abc").meets("a", OURS, "axy").meets("bc", OURS, "bcd").is_in(OURS).shuns("a");
     Process::given("abc").meets("bc", OURS, "bcd").meets("a", OURS, "axy").is_in(OURS).shuns("a");
+}
+
+impl Process {
+    /// The masters that it meets next are serving, after this many recoveries.
+    fn after(&mut self, recoveries: u32) -> &mut Self {
+        let recovery = Recovery { number: recoveries, id: 0 };
+        (self.history, self.serves) = (Some(History { recovery, restored_among: None }), true);
+        self
+    }
+
+    fn idle(&mut self) -> &mut Self {
+        self.serves = false;
+        self
+    }
+
+    fn restored_among(&mut self, list: &str) -> &mut Self {
+        self.history = Some(History { restored_among: Some(addresses(list)), ..History::default() });
+        self.idle()
+    }
+
+    fn listens_to(&self, master: &str) -> bool {
+        let (binding, master) = (&self.binding, &master.into());
+        binding.cluster().is_some_and(|it| binding.word(master) == Word::Names(it)) && !binding.shuns(master)
+    }
+}
+
+/// The real masters b, c and d have retired x, where a backup is tried. Every sequence of five events is run.
+#[test]
+fn a_trial_at_a_retired_address_is_never_heard_and_never_keeps_a_process_from_the_real_masters() {
+    let events: [fn(&mut Process) -> &mut Process; 8] = [
+        |it| it.restored_among("xy").meets("x", OURS, "bcx"),
+        |it| it.after(1).meets("x", OURS, "xy"),
+        |it| it.after(64).meets("x", recovered(OURS), "xy"),
+        |it| it.hears("x", Word::Nothing),
+        |it| it.after(0).meets("c", OURS, "bcd"),
+        |it| it.after(0).idle().meets("b", OURS, "bcx"),
+        |it| it.hears("bcd", Word::Late),
+        |it| it.hears("bcd", Word::Nothing),
+    ];
+    for (start, run) in [Process::named, Process::with_disk].iter().flat_map(|it| (0..1 << 15).map(move |n| (it, n))) {
+        let (mut process, order) = (start("xbc"), [0, 3, 6, 9, 12].map(|shift| run >> shift & 7));
+        for event in order {
+            assert!(!events[event](&mut process).listens_to("x"), "{order:?}");
+        }
+        if process.binding.word(&"x".into()) == Word::Awaited {
+            process.hears("x", Word::Late);
+        }
+        assert!(process.after(0).meets("bc", OURS, "bcd").listens_to("b"), "{order:?}");
+    }
+}
+
+#[test]
+fn a_trial_without_disks_at_every_listed_address_takes_no_running_process() {
+    let mut client = Process::given("abc");
+    client.after(0).meets("abc", OURS, "abcdef").meets("def", OURS, "def");
+    client.restored_among("abc").meets("abc", OURS, "").shuns("abc").hears("def", Word::Nothing);
+    client.after(64).meets("abc", recovered(OURS), "abc").is_in(OURS).shuns("abc");
+    assert!(client.after(0).meets("def", OURS, "def").listens_to("d"));
+}
+
+#[test]
+fn a_real_recovery_is_followed_by_those_that_knew_a_member_or_list_its_masters() {
+    for id in [OURS, recovered(OURS)] {
+        let mut node = Process::with_disk("abc");
+        node.after(0).meets("abc", OURS, "abc").hears("abc", Word::Nothing);
+        assert!(node.restored_among("a").meets("a", OURS, "a").listens_to("a"));
+        assert!(node.after(64).meets("a", id, "a").listens_to("a"));
+        assert!(
+            Process::with_disk("aBC")
+                .hears("BC", Word::Nothing)
+                .after(64)
+                .meets("a", id, "abc")
+                .resolves()
+                .listens_to("a")
+        );
+    }
+    let mut client = Process::given("abc");
+    client.after(0).meets("ab", OURS, "abc").after(64).meets("c", recovered(OURS), "c").is_in(None);
+    client.hears("c", Word::Nothing).is_in(None);
+}
+
+#[test]
+fn a_disk_finds_masters_at_any_one_address_if_it_knows_of_their_recovery() {
+    let mut node = Process { disks: [(OURS.into(), Recovery { number: 1, id: 0 })].into(), ..Process::given("abc") };
+    assert!(node.hears("ab", Word::Nothing).after(1).meets("c", OURS, "c").listens_to("c"));
+}
+
+#[test]
+fn retired_masters_do_not_outvote_those_that_went_on_with_their_history() {
+    let mut client = Process::given("abci");
+    client.after(0).idle().meets("ab", OURS, "abcd").restored_among("abc").meets("c", OURS, "def");
+    assert!(client.after(0).meets("i", OURS, "ghi").listens_to("i"));
+    let mut thawed = Process::given("abci");
+    thawed.hears("i", Word::Joining).after(0).meets("abc", OURS, "abc").is_in(OURS);
+    assert!(thawed.meets("i", OURS, "ghi").listens_to("i"));
 }

@@ -6,15 +6,15 @@
 mod dialler;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io, mem, process,
     sync::{Arc, RwLock},
     thread::{self, JoinHandle},
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId,
-    binding::{Binding, Dispute},
+    Address, ConnectionId,
+    binding::{Binding, Disks, Dispute},
     control::{FromMaster, ToMaster},
     frame,
 };
@@ -80,14 +80,14 @@ impl MasterLinks {
         masters: &[Address],
         sink: impl FnMut(&LinkSender, LinkEvent) + Send + 'static,
     ) -> io::Result<Self> {
-        Self::start_for_disks(endpoint, masters, BTreeSet::new, sink)
+        Self::start_for_disks(endpoint, masters, Disks::new, sink)
     }
 
     /// As [`Self::start`]. `own` gives the clusters that this process's disks belong to, which no other can outvote.
     pub fn start_for_disks(
         endpoint: Endpoint,
         masters: &[Address],
-        own: impl Fn() -> BTreeSet<ClusterId> + Send + 'static,
+        own: impl Fn() -> Disks + Send + 'static,
         sink: impl FnMut(&LinkSender, LinkEvent) + Send + 'static,
     ) -> io::Result<Self> {
         let binding = Binding::new(endpoint.given_name(), masters);
@@ -97,7 +97,7 @@ impl MasterLinks {
     pub(crate) fn start_with(
         endpoint: Endpoint,
         binding: Binding,
-        own: impl Fn() -> BTreeSet<ClusterId> + Send + 'static,
+        own: impl Fn() -> Disks + Send + 'static,
         sink: impl FnMut(&LinkSender, LinkEvent) + Send + 'static,
     ) -> io::Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

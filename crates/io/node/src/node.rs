@@ -12,7 +12,7 @@ use std::{
 
 use kvkeep_host::ParentOnly;
 use kvkeep_net::{LinkEvent, LinkSender, MasterLinks};
-use kvkeep_protocol::{ClusterId, ConnectionId, control::FromMaster, limits::HEARTBEAT};
+use kvkeep_protocol::{ConnectionId, binding::Disks, control::FromMaster, limits::HEARTBEAT};
 use metrics::gauge;
 
 use crate::{
@@ -122,9 +122,12 @@ impl Drop for Server {
     }
 }
 
-fn own_clusters(shared: &Shared) -> BTreeSet<ClusterId> {
-    let in_use = |volume: &Arc<Volume>| volume.step(|node, _| node.cluster().filter(|_| node.stopped().is_none()));
-    shared.volumes.iter().filter_map(in_use).collect()
+fn own_clusters(shared: &Shared) -> Disks {
+    let in_use = |volume: &Arc<Volume>| {
+        volume.step(|node, _| Some((node.cluster().filter(|_| node.stopped().is_none())?, node.recovery())))
+    };
+    // In order, so that each cluster's latest recovery stays.
+    BTreeSet::from_iter(shared.volumes.iter().filter_map(in_use)).into_iter().collect()
 }
 
 fn start_threads(volume: &Arc<Volume>) -> io::Result<()> {

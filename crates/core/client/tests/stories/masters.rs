@@ -33,6 +33,7 @@ fn announcement(master: u64, crowded: bool) -> Announce {
     let address = |master| Address::from(format!("master{master}:1").as_str());
     Announce {
         purged: None,
+        history: None,
         cluster: Some(1.into()),
         leads: (master == 0).then_some(Epoch(1)),
         sender: address(master),

@@ -163,6 +163,7 @@ impl Stage {
             voters: Vec::new(),
             abstains: false,
             purged: None,
+            history: None,
         };
         self.machine.received(self.now, ConnectionId(connection), FromMaster::Announce(announce));
         self.collect();

@@ -1,4 +1,4 @@
-//! Who may make a cluster.
+//! Who may make a cluster, and what becomes of the one that it replaces.
 //!
 //! Empty folders look the same at a first start and at a boot without the volumes. A second cluster of the same name would
 //! take the first one's clients, and confirm changes that are undone when the volumes return. So masters that have a name
@@ -10,7 +10,8 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    ClusterId,
+    Address, ClusterId,
+    control::History,
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -19,6 +20,7 @@ use super::Consensus;
 use crate::{
     Refused,
     entry::{DiskState, Position},
+    message::{Body, PeerMessage},
 };
 
 /// An order lapses after this many election timeouts, unless it is repeated.
@@ -63,6 +65,23 @@ impl Consensus {
         let until = self.clock + ORDER_LASTS * self.config.timings.election;
         self.founding = Some(Founding { cluster, succeeds, until });
         Ok(())
+    }
+
+    /// What clients and nodes go by, where masters of one id disagree.
+    pub fn history(&self) -> History {
+        let restored_among = self.keeps_to_its_list().then(|| self.config.masters.clone());
+        History { recovery: self.me.forced, restored_among }
+    }
+
+    /// A member that `recover` has taken into a new cluster still greets the masters that it went on without. They must stop
+    /// for good, since a new client that the new cluster does not answer would get removed values from them.
+    pub(super) fn stand_down_if_replaced(&mut self, from: &Address, message: &PeerMessage) {
+        if matches!(message.body, Body::Hello { primary: Some(_), .. })
+            && self.cluster.zip(message.cluster).is_some_and(|(ours, theirs)| theirs.succeeds(ours))
+            && self.members.is_member(from)
+        {
+            self.stand_down_for(message.sender.prevailing);
+        }
     }
 
     /// Whether some node within reach has a disk of an earlier cluster.

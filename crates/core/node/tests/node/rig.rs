@@ -164,6 +164,7 @@ impl Rig {
             voters: Vec::new(),
             abstains: false,
             purged: None,
+            history: None,
         };
         self.node.on_master(self.now, ConnectionId(connection), FromMaster::Announce(announce));
     }

@@ -12,7 +12,7 @@ use std::{
 
 use kvkeep_protocol::{
     Address, ClusterId, ConnectionId,
-    binding::{Binding, Dispute, Word},
+    binding::{Binding, Disks, Dispute, Word},
     control::{Announce, FromMaster},
 };
 use tokio::{
@@ -46,7 +46,7 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(3);
 const MAX_HELD: usize = 64;
 
 type Sink = Box<dyn FnMut(&LinkSender, LinkEvent)>;
-type Own = Box<dyn Fn() -> BTreeSet<ClusterId>>;
+type Own = Box<dyn Fn() -> Disks>;
 
 pub(super) struct Dialler {
     endpoint: Endpoint,
@@ -164,7 +164,7 @@ impl Dialler {
     /// Drops the owner's callbacks, and all that they hold.
     pub fn mute(&self) {
         *self.sink.borrow_mut() = Box::new(|_, _| {});
-        *self.own.borrow_mut() = Box::new(BTreeSet::new);
+        *self.own.borrow_mut() = Box::new(Disks::new);
     }
 
     fn emit(&self, event: LinkEvent) {
@@ -241,7 +241,10 @@ impl Dialler {
                 if self.state.borrow().cluster != Some(listener) {
                     *backoff = REJECTED_BACKOFF;
                 }
-                Word::Names(listener)
+                match endpoint.cluster() {
+                    Some(ours) if ours.is_related_to(listener) => self.ask_who(address).await.unwrap_or(Word::Nothing),
+                    _ => Word::Names(listener),
+                }
             }
             Err(Error::Rejected(Rejection::Name { listener, .. })) => {
                 *backoff = REJECTED_BACKOFF;
@@ -265,6 +268,17 @@ impl Dialler {
         self.heard(address, word);
         let refusal = self.state.borrow().refusal();
         refusal.into_iter().for_each(|event| self.emit(event));
+    }
+
+    /// Hears only a master's announcement, which tells a real successor from a backup's trial.
+    async fn ask_who(self: &Rc<Self>, address: &Address) -> Option<Word> {
+        let mut link = self.endpoint.in_cluster(None).connect_master(address).await.ok()?;
+        let Ok(Ok(FromMaster::Announce(announce))) = timeout(HANDSHAKE_TIMEOUT, link.reader.next()).await else {
+            return None;
+        };
+        self.state.borrow_mut().binding.announced(address, &announce);
+        self.review();
+        Some(self.state.borrow().binding.word(address))
     }
 
     async fn tunnel_if_need_be(self: &Rc<Self>, address: &Address) {
@@ -318,7 +332,6 @@ impl Dialler {
         }
     }
 
-    /// Serves a link through a standby, for as long as its master leads and can't be reached directly. Then serves the direct one.
     async fn serve_tunnel(self: &Rc<Self>, address: &Address, link: Link) -> Option<Link> {
         let endpoint = self.endpoint.in_cluster(self.state.borrow().cluster);
         let direct_way = async {
@@ -415,7 +428,7 @@ impl Dialler {
         self.report_dispute();
         self.pass_on_held();
         let State { binding, dials, resolving, rejections, has_awaited_rivals, .. } = &mut *self.state.borrow_mut();
-        if binding.awaits_only_rivals(&own) && !mem::replace(has_awaited_rivals, true) {
+        if binding.awaits_only_rivals() && !mem::replace(has_awaited_rivals, true) {
             spawn_local(self.clone().await_rivals());
         }
         for host in binding.to_resolve().into_iter().filter(|&host| resolving.insert(host.clone())) {

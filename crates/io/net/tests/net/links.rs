@@ -50,6 +50,7 @@ impl Master {
             voters: Vec::new(),
             abstains: false,
             purged: None,
+            history: None,
         };
         assert!(link.sender.send(&FromMaster::Announce(announce)));
     }
@@ -279,6 +280,7 @@ async fn a_tunnel_is_left_only_once_the_direct_link_is_up() {
     let masters = vec![standby.address.clone(), primary.address.clone()];
     let announce = Announce {
         purged: None,
+        history: None,
         cluster: Some(1.into()),
         leads: None,
         sender: standby.address.clone(),

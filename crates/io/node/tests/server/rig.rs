@@ -131,6 +131,7 @@ impl Rig {
             voters: Vec::new(),
             abstains: false,
             purged: None,
+            history: None,
         };
         orders.send(&FromMaster::Announce(announce));
 
