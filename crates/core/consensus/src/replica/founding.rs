@@ -73,12 +73,15 @@ impl Consensus {
         History { recovery: self.me.forced, restored_among }
     }
 
-    /// A member that `recover` has taken into a new cluster still greets the masters that it went on without. They must stop
-    /// for good, since a new client that the new cluster does not answer would get removed values from them.
+    /// A member that `recover` has taken into a new cluster still greets the masters that it went on without. One that has
+    /// been restarted stops for good, since a new client that the new cluster does not answer would get removed values from it.
+    /// Masters that have served throughout are not overruled.
     pub(super) fn stand_down_if_replaced(&mut self, from: &Address, message: &PeerMessage) {
         if matches!(message.body, Body::Hello { primary: Some(_), .. })
             && self.cluster.zip(message.cluster).is_some_and(|(ours, theirs)| theirs.succeeds(ours))
             && self.members.is_member(from)
+            && self.me.recovering
+            && self.check_that_none_serves().is_ok()
         {
             self.stand_down_for(message.sender.prevailing);
         }
