@@ -297,3 +297,45 @@ def test_update_secrets_waits_for_each_container_however_it_mounts_the_file(api)
     asked = ["plain", "projected", "sidecar", "early", "partly"]
     paths = ["renamed /own/renamed.pem", *(f"{pod} /own/{file}" for pod in asked)]
     assert sorted(Path("asked").read_text().splitlines()) == sorted(paths * 2)
+
+
+def test_a_rollback_to_the_install_makes_no_second_cluster(stack, checkout):
+    def cluster():
+        asked = attempt(f"kvkeep status --json --credentials=credentials --timeout=3s --masters={master(0)}")
+        return json.loads(asked.stdout or "{}").get("cluster", "unknown")
+
+    def signal_disks(sent):
+        for pod in kubelet.running("node") + kubelet.running("witness"):
+            pod.process.send_signal(sent)
+
+    def restart_masters(change):
+        processes = [pod.process for pod in kubelet.running("master")]
+        for process in processes:
+            process.send_signal(signal.SIGSTOP)
+        for folder in folders:
+            change(folder, folder.with_name("away"))
+        for process in processes:
+            process.kill()
+
+    def put_back(folder, away):
+        shutil.rmtree(folder)
+        away.rename(folder)
+
+    kubelet, client = install(stack, checkout, 3)
+    run("kubectl", "wait", "--for=condition=complete", "job/kvkeep-init")
+    first, folders = cluster(), list(checkout.glob("machine?/ssd*/master"))
+    assert len(folders) == 3
+    for _ in range(2):
+        bash("helm upgrade kvkeep deploy/chart --reuse-values --set console.podLabels.team=cache --wait")
+
+    signal_disks(signal.SIGSTOP)
+    restart_masters(Path.rename)
+    wait_for(lambda: cluster() is None, "the masters to start on empty folders")
+    bash("helm rollback kvkeep 1")
+    run("kubectl", "wait", "--for=condition=complete", "--timeout=120s", "job/kvkeep-init")
+    assert cluster() is None
+
+    restart_masters(put_back)
+    signal_disks(signal.SIGCONT)
+    assert_all_hit(client)
+    assert cluster() == first
