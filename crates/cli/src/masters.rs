@@ -166,6 +166,10 @@ fn check_newcomer(operator: &Operator, address: &Address, level: Level) -> anyho
             "{address} runs {}, and the cluster is at {level}. Nothing was changed: install the later release there",
             release.version
         ),
+        Ok(_) if operator.admin.has_gone_its_own_way(address)? => bail!(
+            "{address} was recovered apart from these masters, as in a backup's trial. Nothing was changed: a new master needs \
+             an empty folder and --join"
+        ),
         Ok(_) => Ok(()),
         Err(Error::Rejected(Rejection::Cluster { listener, .. })) => Err(of_another_cluster(address, listener)),
         Err(Error::Rejected(Rejection::Name { listener, .. })) => Err(of_another_cluster(address, listener)),

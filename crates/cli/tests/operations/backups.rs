@@ -185,6 +185,9 @@ fn try_on_spares(state: Real, copies_disks: bool) -> Result<()> {
 
     real.cluster.start_all()?;
     real.cluster.wait_ready()?;
+    for spare in &spares.cluster.masters {
+        real.run(&["masters", "add", spare.address.as_str()]).fails(1, "needs an empty folder");
+    }
     assert_eq!((objects.hits(&real.client("acme"))?, real.cluster.status()?.cluster), (objects, before.cluster));
     assert_eq!(real.run(&["status", "--json"]).json()["tenants"][0]["quota"], 1_000_000_000);
     for master in &real.cluster.masters {

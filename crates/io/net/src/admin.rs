@@ -10,11 +10,14 @@ use kvkeep_protocol::{
     Address, ClusterId, ConnectionId, MasterList, Release, RequestId,
     admin::{AdminReply, AdminRequest, ClusterStatus},
     binding::{Binding, Dispute},
-    control::{FromMaster, PrimaryFinder, ToMaster},
+    control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     frame,
 };
 
-use crate::{Endpoint, Error, LinkEvent, MasterLinks, Rejection, Role, Security, SecurityArgs, handshake::Target};
+use crate::{
+    Endpoint, Error, LinkEvent, MasterLinks, Rejection, Role, Security, SecurityArgs, handshake::Target,
+    master_links::announcement_at,
+};
 
 /// Pages of a dump that may wait in memory.
 const QUEUED_EVENTS: usize = 64;
@@ -128,6 +131,19 @@ impl Admin {
             Err(Error::Rejected(rejection)) if rejection.is_mistake() => Err(rejection.into()),
             Err(_) => Ok(None),
         }
+    }
+
+    /// Whether the master at this address lists none of the cluster's, and serves without them or has been recovered since.
+    /// Such is a backup's trial, for which they would stand down.
+    pub fn has_gone_its_own_way(&self, master: &Address) -> Result<bool, Error> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let Some(its) = runtime.block_on(announcement_at(&self.endpoint, master)) else { return Ok(false) };
+        let recovery = |of: &Announce| of.history.as_ref().map(|it| it.recovery).unwrap_or_default();
+        let is_apart = |ours: &Announce| {
+            !ours.masters.iter().any(|it| its.masters.contains(it))
+                && (!its.abstains || recovery(&its) > recovery(ours))
+        };
+        Ok(self.finder.masters().any(|(_, ours)| ours.leads.is_some() && is_apart(ours)))
     }
 
     /// The primary's view. If there is none within `timeout`, another master's, with `primary` set to `None`.

@@ -15,13 +15,13 @@ use std::{
 use kvkeep_protocol::{
     Address, ConnectionId,
     binding::{Binding, Disks, Dispute},
-    control::{FromMaster, ToMaster},
+    control::{Announce, FromMaster, ToMaster},
     frame,
 };
-use tokio::{sync::oneshot, task::LocalSet};
+use tokio::{sync::oneshot, task::LocalSet, time::timeout};
 
 use self::dialler::Dialler;
-use crate::{Endpoint, FrameSender, Rejection};
+use crate::{Endpoint, FrameSender, HANDSHAKE_TIMEOUT, Rejection};
 
 #[derive(Debug)]
 pub enum LinkEvent {
@@ -123,6 +123,15 @@ impl MasterLinks {
 
     pub fn sender(&self) -> &LinkSender {
         &self.sender
+    }
+}
+
+/// What the master there says first, whichever cluster it is of.
+pub(crate) async fn announcement_at(endpoint: &Endpoint, master: &Address) -> Option<Announce> {
+    let mut link = endpoint.in_cluster(None).connect_master(master).await.ok()?;
+    match timeout(HANDSHAKE_TIMEOUT, link.reader.next()).await {
+        Ok(Ok(FromMaster::Announce(announce))) => Some(announce),
+        _ => None,
     }
 }
 

@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{LinkEvent, LinkSender};
+use super::{LinkEvent, LinkSender, announcement_at};
 use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection, socket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -272,10 +272,7 @@ impl Dialler {
 
     /// Hears only a master's announcement, which tells a real successor from a backup's trial.
     async fn ask_who(self: &Rc<Self>, address: &Address) -> Option<Word> {
-        let mut link = self.endpoint.in_cluster(None).connect_master(address).await.ok()?;
-        let Ok(Ok(FromMaster::Announce(announce))) = timeout(HANDSHAKE_TIMEOUT, link.reader.next()).await else {
-            return None;
-        };
+        let announce = announcement_at(&self.endpoint, address).await?;
         self.state.borrow_mut().binding.announced(address, &announce);
         self.review();
         Some(self.state.borrow().binding.word(address))
