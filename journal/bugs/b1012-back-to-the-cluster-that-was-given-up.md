@@ -19,5 +19,17 @@ It now allows none while a process waits.
 **Cost.** Beside a frozen master, or an address that drops packets, each new client, node and command starts [about 0.2 s later](b1760-a-frozen-standby-failed-short-commands.md). Workers must be restarted to follow a cluster that was made without `--succeeds`,
 or to return to one that was replaced.
 
-**Left.** A new process that can't reach the new cluster sees just what it would if there had been no recovery, and joins the old one. So does one that
-the new cluster answers late, until that answer comes.
+## Later: the old masters stop
+
+A new client that the new cluster answered late still joined the old one. But the new cluster goes on greeting the masters that it lacks.
+One that has restarted and has no primary now stands down at that greeting, and stores that it has (`stand_down_if_replaced`).
+
+**Test.** `masters_that_a_new_cluster_went_on_without_stop_for_good_once_it_has_greeted_them`.
+
+**Tried and undone.** At first serving masters stood down too. `a_new_cluster_beside_a_running_one_takes_neither_its_nodes_nor_its_objects` then failed, since one mistaken `recover` beside a partition ended the healthy cluster.
+
+**Cost.** Going back to a cluster whose masters have stood down takes `recover`.
+
+**What no rule closes.** The old masters may return and elect a primary before any word from the new cluster, as when that is down. Their folders and disks are then just as after a power cut with no recovery,
+in which one master is still away. They must serve in that case, and a new client hears the same in both. `tests/known_bugs/limits/b28_old_cluster_returns.py` shows that.
+Once they serve, a greeting from a successor is the same as after the mistaken `recover` above. Stopping them there is possible, and was given up to keep a serving cluster safe.

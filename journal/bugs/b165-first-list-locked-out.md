@@ -25,3 +25,5 @@ requires `UNAVAILABLE` there. A review (model-run) judged that weaker. It was ke
 
 **After `kvkeep init`.** No cluster now [gets a name by itself](b1003-a-boot-without-the-volumes.md), but an operator can still make two from one folder of credentials.
 A new client holds only the name, so it hears the same in both cases above, and the argument stands.
+
+**After masters came to announce their history.** That [tells a trial from its cluster](b1715-diskless-trial-stops-workers.md), but not a cluster from a namesake, so it changes nothing here.

@@ -1,13 +1,20 @@
-# B1715: a trial with no disks at a listed address stops the real workers (open)
+# B1715: a trial with no disks at a listed address stopped the real workers
 
 **Found by** rerunning [B1590](b1590-trial-at-a-listed-address.md)'s script with gets during the trial (model-run).
 
-**How it shows.** With no spare nodes, `recover --nodes-lost` makes a new cluster. If a spare has an address that real workers still list, they hit none of 30 keys.
-The real masters and nodes are unharmed, and a new worker hits all 30 once the spares have stopped.
-An independent test (model-run) found as B1785 that a node or worker which starts during such a trial refuses the real masters even afterwards.
+**How it showed.** With no spare nodes, `recover --nodes-lost` makes a new cluster. If a spare had an address that real workers still listed, they hit none of 30 keys.
 
-**Cause.** The new id succeeds the real one, and a worker that meets both refuses both.
+**Cause.** The new id succeeds the real one, and a worker that met both refused both. B1590's rule looked only among masters of one id, and only after a process had chosen its cluster.
 
-**A likely fix.** Shun a successor that shares no member with a cluster that is serving, as is done for the same id. It must not let a replaced cluster's return revive removed values. It has not been tried.
+**Fix.** A master announces its latest recovery, and its list if its folder is restored. A process sets a trial's masters aside before it chooses (`binding/outsiders.rs`).
+They are those that neither list one of its masters nor share their history. If the handshake refuses a related id, the process dials again to hear that master's announcement.
+The same rule ends [B1785](b1785-starter-shuns-the-real-masters.md), [B1787](b1787-starter-follows-the-trial.md) and [B1789](b1789-retired-masters-outvote-the-real.md).
 
-**Script.** `tests/known_bugs/recovery/diskless_trial_stops_workers.py`.
+**Tests.** `a_trial_at_a_retired_address_is_never_heard_and_never_keeps_a_process_from_the_real_masters` runs every sequence of five events, for a client and a node.
+`a_real_recovery_is_followed_by_those_that_knew_a_member_or_list_its_masters` guards the other side. The script went from 0 hits of 30 to 30. The simulator obeys the rule, but runs no trial.
+
+**Cost.** `Announce` has one more field. A node that starts after a restore, or missed a recovery, joins only if those masters have at least half of its addresses.
+So does a running process that knew none of them.
+
+**What no rule closes.** A new process whose list is at least half the trial's addresses hears just what it would after a real restore there. It must then not keep to the old masters, which may serve removed values.
+A cluster that is two or more steps from the real id can't be told from a namesake, so clients still refuse both while it runs.

@@ -16,3 +16,7 @@ Fixed in part.
 
 **Left.** If no node with a used disk is up in that time, the masters see just what they would at a first start, which needs no command without a name.
 `tests/known_bugs/operator/nameless_masters_boot_without_volumes.py` shows that.
+
+**Why no rule closes that.** In one history, nameless masters, a witness and a client start for the first time. In the other, they start with their volumes missing and every used node down.
+Every byte that they can read is the same, so if the first confirms a remove, the second does. When the volumes return, every byte in reach is as after a plain restart, which must serve its values.
+The one way out is to demand `init` of nameless masters too. That would stop every script that starts them as 0.4.0 allows. Masters off loopback need credentials, and new ones carry a name.

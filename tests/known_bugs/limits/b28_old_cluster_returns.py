@@ -1,36 +1,15 @@
-"""After `recover --nodes-lost` has made a new cluster, clients that reach both are served by the old one. There is no partition.
+"""B1012: a cluster that `recover --nodes-lost` has replaced returns while the new one is down, and serves a new client.
 
 One master is down when the rack with the other two and most nodes loses power. The first is recovered into a new cluster,
-where the keys are removed and saved anew. The rack then gets its power back. docs/recover.md says that a client or command that
-reaches both clusters refuses both. By default 30 new clients with the name and all three addresses each make one
-get, while the new cluster's master answers 20 ms later than the others. `--no-delay` leaves that to chance.
-
-With `--running` one client, which saved the new values, runs throughout, and the new cluster's master is restarted once.
-`--control` leaves the rack off.
+where the keys are saved anew. It is stopped, and the rack gets its power back. `--control` stops it only afterwards.
 """
 
 import os
-import signal
-import sys
-import threading
 import time
 
-from rig import Cluster, expect, main, names, patiently, tally
-
-import kvkeep
+from rig import Cluster, expect, main, names, patiently
 
 KEYS = names("key", 30)
-
-
-def first_get(masters, key, delay, slow):
-    slow.sig(signal.SIGSTOP if delay else signal.SIGCONT)
-    (timer := threading.Timer(delay, slow.sig, [signal.SIGCONT])).start()
-    with kvkeep.Client(masters, timeout=0.2) as client:
-        buffer = bytearray(64)
-        result = client.get_into(key, buffer)
-    timer.join()
-    word = buffer[: result.size or 0].decode().removesuffix(key)
-    return f"HIT {word}" if result.status.name == "HIT" else result.status.name
 
 
 def run(control):
@@ -53,23 +32,15 @@ def run(control):
         client = c.worker()
         expect(patiently(lambda: client.remove(KEYS)), "MISS")
         expect(patiently(lambda: client.put(KEYS, "new")), "SAVED")
-        for process in [] if control else rack:
+        if not control:
+            lone.stop()
+        for process in rack:
             process.start()
-            time.sleep(1)
         time.sleep(12)
-        if "--running" not in sys.argv:
-            got = tally([first_get(masters, key, 0 if "--no-delay" in sys.argv else 0.02, lone) for key in KEYS])
-            return "HIT removed" in got, f"with both clusters in reach, new clients' first gets give {got}"
-        before = client.get(KEYS)
-        lone.stop()
-        time.sleep(4)
-        meanwhile = client.get(KEYS)
-        lone.start()
-        time.sleep(5)
-        return "HIT removed" in meanwhile, (
-            f"the client that saved 'new' gets {before} beside both clusters, {meanwhile} while its master restarts, "
-            f"and {client.get(KEYS)} afterwards"
-        )
+        if control:
+            lone.stop()
+        got = c.worker().get(KEYS)
+        return "HIT removed" in got, f"a new client gets {got}"
 
 
 os.environ["KVKEEP_LOG"] = "off"
