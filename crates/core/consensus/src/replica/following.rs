@@ -45,12 +45,15 @@ impl Consensus {
         }
         self.leader_spoke(from);
         self.followed_in_term = term;
+        // Heartbeats wait behind the log, so each message must tell of the queue.
+        let queued = self.peers[from].wall_clock.queued;
+        self.me.lagging |= queued > LAGS_AFTER * self.config.timings.election;
         match body {
             Body::Heartbeat { commit, stored, sent_us } => {
                 // The index rests on what some boot acknowledged, and this one may hold less.
                 let commit = if for_this_boot { commit.min(self.log().last().index) } else { 0 };
                 self.step(Message { commit, ..message(MessageType::MsgHeartbeat, from, term) });
-                self.measure_lag(stored, Duration::from_micros(sent_us));
+                self.measure_lag(stored, Duration::from_micros(sent_us), queued);
                 self.send(from, Body::HeartbeatReply { sent_us });
             }
             Body::Append { after, entries, commit } if entries.is_empty() || self.has_room().is_ok() => {
@@ -70,13 +73,13 @@ impl Consensus {
         self.me.lagging
     }
 
-    fn measure_lag(&mut self, stored_by_leader: LogIndex, sent: Duration) {
+    fn measure_lag(&mut self, stored_by_leader: LogIndex, sent: Duration, queued: Duration) {
         let (term, limit) = (self.raft.term, LAGS_AFTER * self.config.timings.election);
         // Heartbeats that have queued behind the log arrive together.
         let by_leader = if term == self.backlog.term { sent.saturating_sub(self.backlog.sent) } else { Duration::ZERO };
         let waited = by_leader.max(self.clock - self.backlog.since);
         if self.raft.raft_log.persisted >= self.backlog.through.min(stored_by_leader) {
-            self.me.lagging &= waited > limit / 2;
+            self.me.lagging &= waited.max(queued) > limit / 2;
             self.backlog = Backlog { through: stored_by_leader, since: self.clock, sent, term };
         } else if waited > limit {
             probe::reached("consensus: a standby lags");

@@ -334,10 +334,11 @@ impl Consensus {
         let peer = self.peers.entry(from.clone()).or_insert_with(|| Peer::new(from));
         let restarted = peer.heard.is_some() && peer.standing.boot != message.sender.boot;
         peer.has_diverged &= !restarted && peer.standing.forced == message.sender.forced;
+        let awake = peer.heard.filter(|_| !restarted).map_or(Duration::ZERO, |heard| self.clock - heard);
         (peer.standing, peer.heard, peer.closed) = (message.sender, Some(self.clock), false);
         (peer.hung_up, peer.cluster) = (false, message.cluster);
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
-        peer.wall_clock = Heard { stamp, arrived: self.last_now };
+        peer.wall_clock = peer.wall_clock.then(stamp, self.last_now, awake);
         // A backup's trial greets any master that dials it, and neither counts the other as a member.
         if self.members.is_member(from) || !matches!(message.body, Body::Hello { .. }) {
             self.stand_down_for(message.sender.prevailing);

@@ -36,8 +36,21 @@ impl Stamp {
 /// A peer's last stamp.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Heard {
-    pub stamp: Stamp,
-    pub arrived: Time,
+    stamp: Stamp,
+    arrived: Time,
+    /// How long it waited on its way, at least. A stall of either master is not counted.
+    pub queued: Duration,
+}
+
+impl Heard {
+    /// This master has been `awake` for that long since the last stamp arrived.
+    pub fn then(self, stamp: Stamp, arrived: Time, awake: Duration) -> Self {
+        let between = |from: i64, to: i64| Duration::from_millis(to.saturating_sub(from).max(0) as u64);
+        let queued = (self.queued + awake).saturating_sub(between(self.stamp.sent_ms, stamp.sent_ms));
+        // The echo keeps a difference in the clocks' rates from adding up.
+        let most = stamp.echo_ms.map_or(Duration::ZERO, |echo_ms| between(echo_ms, ms(arrived)));
+        Self { stamp, arrived, queued: queued.min(most) }
+    }
 }
 
 #[derive(Default)]
@@ -66,7 +79,7 @@ impl Consensus {
     /// This master's first, and then those of the members that can be heard.
     pub fn wall_clocks(&self, now: Time) -> Vec<WallClock> {
         let own_ms = ms(now) + self.own_clock.lead_ms;
-        let read = |Heard { stamp, arrived }: Heard| {
+        let read = |Heard { stamp, arrived, .. }: Heard| {
             let if_taken = |at_ms: i64| stamp.unix_ms.saturating_add(ms(now).saturating_sub(at_ms));
             let echo_ms = stamp.echo_ms.filter(|&echo_ms| echo_ms >= ms(self.own_clock.resumed));
             WallClock { least_ms: if_taken(ms(arrived)), most_ms: echo_ms.map_or(i64::MAX, if_taken) }

@@ -45,6 +45,24 @@ fn it_is_named_and_not_ready_until_it_has_caught_up() {
     assert_eq!(world.elections, 1);
 }
 
+/// K12. The next heartbeats wait behind megabytes of the log.
+#[test]
+fn it_is_named_while_what_was_sent_before_its_link_slowed_is_still_crossing() {
+    let mut world = World::healthy(3);
+    let (primary, slow) = (world.primary().unwrap(), world.standby());
+    (world.load, world.proposal_bytes, world.snapshot_after_bytes) = (1.0, 12_000, 256 << 20);
+    world.delay_ms = 60..=60;
+    world.run(6000);
+    assert_eq!(world.consensus(primary).status().problems, []);
+    narrow_links_to(&mut world, slow);
+    world.run(2500);
+    for _ in 0..50 {
+        assert!(world.consensus(primary).status().problems.iter().any(|it| it.kind == "master_lagging"));
+        assert!(!world.consensus(slow).is_in_touch(), "clients would wait for its lookups");
+        world.run(100);
+    }
+}
+
 #[test]
 fn reads_go_on_while_the_other_standby_is_away() {
     let (mut world, [_, other, _]) = with_a_slow_standby(1);
