@@ -51,7 +51,10 @@ impl Master {
                     self.as_primary(now, |primary, cx| primary.confirmed(cx, up_to));
                 }
                 Output::TakeSnapshot(meta) => self.begin_snapshot(meta),
-                Output::LoadSnapshot(meta) => self.begin_loading(meta),
+                Output::LoadSnapshot(meta) => {
+                    self.deputies = Default::default();
+                    self.begin_loading(meta);
+                }
             }
         }
         self.apply_entries(now, committed)
@@ -117,6 +120,7 @@ impl Master {
         let (mut changes, last_nonce) = (mem::take(&mut self.changes), catalog.nonce());
         self.aftermath.observe(catalog, command);
         catalog.apply(position, command, &mut changes);
+        self.deputies.observe(catalog, position, command, &changes);
         for change in &changes {
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);

@@ -2,7 +2,7 @@
 
 use kvkeep_consensus::PeerMessage;
 use kvkeep_protocol::{
-    Address, Time,
+    Address, NamespaceId, Time,
     admin::Busy,
     mount::{Mark, Recovery},
     wire::Wire,
@@ -26,6 +26,8 @@ pub enum ToPeer {
     Shown(Recovery, Vec<Mark>),
     /// How many records fit in the sender's memory.
     DefaultRecordLimit(u64),
+    /// From the primary: the deputies that every member knows of.
+    Deputies(Vec<NamespaceId>),
 }
 
 impl Master {
@@ -33,7 +35,8 @@ impl Master {
         match message {
             ToPeer::Consensus(message) => self.consensus.receive(now, from, message),
             ToPeer::Briefing(briefing) if self.consensus.primary() == Some(from) => briefing.add_to(&mut self.briefed),
-            ToPeer::Briefing(_) => {}
+            ToPeer::Deputies(agreed) if self.consensus.primary() == Some(from) => self.deputies.agreed = agreed,
+            ToPeer::Briefing(_) | ToPeer::Deputies(_) => {}
             ToPeer::Uses(uses) => self.lookups.add_uses(uses),
             ToPeer::Rack(rack) => self.master_racks.heard(from, rack),
             ToPeer::Shown(recovery, marks) => self.near_disks.note_order(recovery, marks),

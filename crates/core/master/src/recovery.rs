@@ -15,7 +15,7 @@ use kvkeep_consensus::{Bytes, Consensus, Keeps, Order, Refused};
 use kvkeep_protocol::{
     ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
-    mount::{Mark, NodeMessage, NodeOrder, Recovery},
+    mount::{Mark, NodeMessage, NodeOrder, Recovery, TENURE_PINGS},
     probe::{self, Guard},
 };
 use rand::Rng;
@@ -24,6 +24,7 @@ use crate::{
     Effect, Master, ToPeer,
     context::Caller,
     departures::{departed, location},
+    deputies,
     near_disks::{may_be_genuine, sign},
     primary::RECOVERY_WAIT,
     requests::reply_to_begun,
@@ -170,6 +171,18 @@ impl Master {
                     (near.stored, near.seen) = (latest, seen);
                 }
             }
+            NodeMessage::Recovered { latest, is_durable, .. } if self.is_lender(from, disk) => {
+                if latest.number > self.consensus.forced_recoveries() {
+                    self.deputies.dismiss(disk);
+                }
+                if is_durable && !is_primary {
+                    self.near_disks.heard(now, link, disk, true).stored = latest;
+                }
+            }
+            // A clone of a disk that has stored the recovery is renewing the absent masters' tenure.
+            NodeMessage::Pong(ping) if TENURE_PINGS.contains(&ping) && (!is_lent || self.is_lender(from, disk)) => {
+                self.fenced_at.take_if(|(recovery, _)| !is_primary && self.near_disks.has_stored(disk, *recovery));
+            }
             // Any disk may come to be a witness, or be the first to meet a master that returns.
             NodeMessage::Fenced { .. } if is_primary && self.consensus.forced_recoveries() > 0 => {
                 if !is_lent {
@@ -304,8 +317,29 @@ impl Master {
             Some(false) if !self.lacks_most_witnesses() => Err("the witnesses within reach are copies".into()),
             Some(false) => Err("no majority of the witnesses is within reach".into()),
             None if !self.consensus.reaches_a_majority() => Err("this master's log names no witnesses".into()),
+            Some(true) if self.needs_deputies() => self.reaches_deputies(&catalog),
             // With no witness, the absent minority could have gone on only as another cluster.
             Some(true) | None => Ok(()),
+        }
+    }
+
+    fn leaves_a_quorum_behind(&self) -> bool {
+        !self.consensus.reaches_every_member() && !self.consensus.reaches_every_commit()
+    }
+
+    /// A backup's trial does not, since it is meant to leave the real cluster serving.
+    fn needs_deputies(&self) -> bool {
+        self.leaves_a_quorum_behind() && self.consensus.would_keep_an_absent_member()
+    }
+
+    fn reaches_deputies(&self, catalog: &Catalog) -> Result<(), String> {
+        const WHY: &str = "one host or rack has most of the witnesses";
+        if self.consensus.may_have_forgotten() && deputies::may_be_named_by(catalog) {
+            return Err(format!("{WHY}, and a restored or damaged folder may not know of every disk outside it"));
+        }
+        match deputies::named_by(catalog).into_iter().find(|&it| !self.near_disks.has_stored(it, Recovery::default())) {
+            Some(disk) => Err(format!("{WHY}, and disk {disk}, which lies outside it, is out of reach")),
+            None => Ok(()),
         }
     }
 
@@ -407,10 +441,11 @@ impl Master {
     }
 
     /// Whether the absent masters may still be serving, as they may for a while after the witnesses have left them.
-    fn must_outwait_others(&mut self, now: Time, recovery: Recovery) -> bool {
+    fn must_outwait_others(&mut self, recovery: Recovery) -> bool {
+        let now = self.consensus.time_awake();
         self.fenced_at.take_if(|(it, _)| *it != recovery);
         let (_, since) = *self.fenced_at.get_or_insert((recovery, now));
-        now - since < RECOVERY_WAIT && !self.consensus.reaches_every_member() && !self.consensus.reaches_every_commit()
+        now - since < RECOVERY_WAIT && self.leaves_a_quorum_behind()
     }
 
     /// Takes the next step. The operator's command repeats it for as long as it is busy.
@@ -438,9 +473,12 @@ impl Master {
         let has_witnesses = can_be_proved && self.catalog().doubts().names_witnesses();
         let recovery = match self.store_on_witnesses(lost.is_some() || !has_witnesses) {
             Ok(recovery) => recovery,
-            Err(why) => return AdminReply::Busy(why),
+            Err(why) => {
+                self.fenced_at = None;
+                return AdminReply::Busy(why);
+            }
         };
-        if self.must_outwait_others(now, recovery) {
+        if self.must_outwait_others(recovery) {
             return AdminReply::Busy("the absent masters may not have stopped serving yet".into());
         }
         let begun = match lost.filter(|_| matches!(self.role, Role::Primary(_))) {
@@ -478,6 +516,11 @@ impl Master {
         for (disk, near) in self.near_disks.of_nodes().filter(|(_, near)| near.stored != recovery) {
             self.out.order(near.link, disk, NodeOrder::Recover(recovery));
         }
+        let mut deputies = if self.needs_deputies() { deputies::named_by(&self.catalog()) } else { Vec::new() };
+        deputies.retain(|&disk| !self.near_disks.has_stored(disk, recovery));
+        for (disk, near) in self.near_disks.all().filter(|(disk, near)| near.is_lent && deputies.contains(disk)) {
+            self.out.order(near.link, disk, NodeOrder::Recover(recovery));
+        }
         let has_stored = |disk| {
             self.near_disks.of_node(disk).is_some_and(|near| near.stored == recovery) && self.can_fence(disk, recovery)
         };
@@ -489,7 +532,7 @@ impl Master {
         if is_short && !self.consensus.reaches_every_member() {
             return Err("a majority of the witnesses have yet to store the recovery".into());
         }
-        Ok(recovery)
+        deputies.first().map_or(Ok(recovery), |disk| Err(format!("disk {disk} has yet to store the recovery")))
     }
 
     /// On a primary. The promotion finds the number of recoveries raised, and forgets every disk.

@@ -19,9 +19,13 @@ impl Node {
             let (latest, seen) = (self.superblock.recovery, self.superblock.mark);
             let (is_copy, is_unstamped) = (self.is_copy(), self.is_unstamped());
             let word = NodeMessage::Leaderless { latest, seen, is_copy, cluster: self.cluster(), is_unstamped };
-            let message = ToMaster::Node(self.namespace(), word);
-            self.effects.extend(self.session.finder.masters().map(|(master, _)| Effect::Send(master, message.clone())));
+            self.tell_every_master(word);
         }
+    }
+
+    pub(crate) fn tell_every_master(&mut self, word: NodeMessage) {
+        let message = ToMaster::Node(self.namespace(), word);
+        self.effects.extend(self.session.finder.masters().map(|(master, _)| Effect::Send(master, message.clone())));
     }
 
     /// Whether this master may recover the disk. No other may while it has a primary, which could still be asking it to witness.

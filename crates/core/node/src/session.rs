@@ -9,7 +9,7 @@ use kvkeep_protocol::{
     control::{Announce, FromMaster, PrimaryFinder, ToMaster},
     data::{GrantKey, Refusal, Write},
     limits::{HEARTBEAT, LEASE},
-    mount::{CopyId, Disk, Mark, Mount, MountRefusal, Newest, NodeMessage, NodeOrder, report},
+    mount::{CopyId, Disk, Mark, Mount, MountRefusal, Newest, NodeMessage, NodeOrder, TENURE_PINGS, report},
     probe,
 };
 
@@ -277,6 +277,7 @@ impl Node {
                 }
             }
             NodeOrder::Level(level) => self.session.level = level,
+            NodeOrder::Ping(ping) if TENURE_PINGS.contains(&ping) => self.tell_every_master(NodeMessage::Pong(ping)),
             NodeOrder::Ping(ping) => self.send(NodeMessage::Pong(ping)),
             NodeOrder::Open { epoch, mount } => {
                 let ready = self.fence_is_durable();

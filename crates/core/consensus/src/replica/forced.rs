@@ -7,7 +7,7 @@
 //! since the witnesses show whatever was done under them. They can't if the state was emptied, which seats new witnesses
 //! without the old ones. So a recovery that may empty it takes a multiple of [`EMPTYING`], and a log that skips one keeps nothing.
 
-use std::{collections::BTreeSet, ops::RangeInclusive};
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 use kvkeep_protocol::{Address, ClusterId, mount::Recovery};
 use rand::Rng;
@@ -182,7 +182,7 @@ impl Consensus {
     /// A log that is empty, damaged or copied may lack some members, so the listed masters then count too.
     pub fn reaches_every_member(&self) -> bool {
         let members = self.members.members();
-        let listed = self.config.masters.iter().filter(|_| self.me.is_copied || self.me.disk != DiskState::Intact);
+        let listed = self.config.masters.iter().filter(|_| self.may_have_forgotten());
         !members.is_empty()
             && self.lead.as_ref().is_none_or(|lead| !lead.has_dropped_masters)
             && members.into_iter().chain(listed).all(|who| self.is_reachable(who))
@@ -191,6 +191,16 @@ impl Consensus {
     /// Whether a master that is out of reach would still be a member after a recovery.
     pub fn would_keep_an_absent_member(&self) -> bool {
         self.members.members().into_iter().any(|who| self.may_dial(who) && !self.is_reachable(who))
+    }
+
+    /// Whether this master's folder is known to have lost some of what it had stored, or is a copy.
+    pub fn may_have_forgotten(&self) -> bool {
+        self.me.is_copied || self.me.disk != DiskState::Intact
+    }
+
+    /// How long this process has been running, less its stalls and any jumps of its clock.
+    pub fn time_awake(&self) -> Duration {
+        self.clock
     }
 
     /// The latest forced recovery that this master knows to have committed.

@@ -27,7 +27,7 @@ use std::{collections::BTreeSet, time::Duration};
 use kvkeep_catalog::Catalog;
 use kvkeep_consensus::Attendance;
 use kvkeep_namespace::Namespaces;
-use kvkeep_protocol::{ConnectionId, Time, admin::AdminReply};
+use kvkeep_protocol::{ConnectionId, NamespaceId, Time, admin::AdminReply};
 
 use self::{
     admin::Admin,
@@ -139,7 +139,8 @@ impl Primary {
         }
     }
 
-    pub fn hear_members(&mut self, cx: &Context, members: Attendance) {
+    pub fn hear_members(&mut self, cx: &Context, members: Attendance, deputies: &[NamespaceId]) {
+        self.witnesses.tenure.set_deputies(deputies);
         self.witnesses.hear_members(cx.now, members, &Seating { catalog: cx.catalog, namespaces: &self.namespaces });
     }
 

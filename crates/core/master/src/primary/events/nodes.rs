@@ -40,7 +40,7 @@ impl Primary {
             self.drives.heard(cx.now, id, *health, load);
         }
         match message {
-            _ if owner.is_some() => {}
+            _ if catalog.kept_disk(id).is_none_or(|it| it.owner != owner) => {}
             NodeMessage::Mount(_) | NodeMessage::Heartbeat(..) => self.witnesses.tenure.heard(cx, link, id),
             NodeMessage::Pong(ping) => self.witnesses.tenure.ponged(cx.now, id, ping),
             _ => {}

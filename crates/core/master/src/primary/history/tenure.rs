@@ -2,7 +2,8 @@
 //!
 //! A recovery needs a member that has left this primary, and a majority of the witnesses that have left it too. It then
 //! waits for [`RECOVERY_WAIT`]. So the primary serves for [`TERM`] from when it asked a question that every member answered,
-//! or that too many witnesses answered for the rest to be a majority. Only the clocks' rates matter.
+//! or that too many witnesses answered for the rest to be a majority, or that a [deputy](crate::deputies) answered. Only the
+//! clocks' rates matter.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,7 +12,7 @@ use kvkeep_namespace::Directory;
 use kvkeep_protocol::{
     ConnectionId, NamespaceId, Time,
     limits::{HEARTBEAT, LEASE, SILENT_AFTER},
-    mount::NodeOrder,
+    mount::{NodeOrder, TENURE_PINGS},
     objects::Reserved,
     probe::{self, Guard},
 };
@@ -22,8 +23,6 @@ use crate::context::Context;
 const TERM: Duration = Duration::from_secs(2);
 /// The margin is for clocks' rates, and for the standbys to hear that the term has lapsed.
 pub(crate) const RECOVERY_WAIT: Duration = TERM.saturating_add(HEARTBEAT);
-/// These pings have this bit, and below it the millisecond at which they were sent.
-const PING: u64 = 1 << 48;
 
 #[derive(Default)]
 pub(crate) struct Tenure {
@@ -31,7 +30,8 @@ pub(crate) struct Tenure {
     is_sole_master: bool,
     /// A moment by the log's clock and by this one. Some member has yet to answer a heartbeat from after it.
     asked_members: Option<(Duration, Time)>,
-    /// When each witness was sent the last ping that it has answered.
+    deputies: Vec<NamespaceId>,
+    /// When each witness or deputy was sent the last ping that it has answered.
     answered: BTreeMap<NamespaceId, Time>,
     /// When the term was found to have lapsed, and whether waiting has since become of little use.
     lapse: Option<(Time, bool)>,
@@ -48,17 +48,21 @@ impl Tenure {
         self.lapse.is_some_and(|(_, is_long)| is_long)
     }
 
-    /// Call when a node's disk speaks. While every member answers, no witness is asked.
+    pub fn set_deputies(&mut self, agreed: &[NamespaceId]) {
+        agreed.clone_into(&mut self.deputies);
+    }
+
+    /// Call when a disk speaks. While every member answers, none is asked.
     pub fn heard(&self, cx: &mut Context, link: ConnectionId, disk: NamespaceId) {
         if !self.holds(cx.now + (TERM - 2 * HEARTBEAT))
-            && cx.catalog.doubts().panels().any(|it| it.disks.contains(&disk))
+            && (self.deputies.contains(&disk) || cx.catalog.doubts().panels().any(|it| it.disks.contains(&disk)))
         {
-            cx.out.order(link, disk, NodeOrder::Ping(PING | cx.now.0.as_millis() as u64));
+            cx.out.order(link, disk, NodeOrder::Ping(TENURE_PINGS.start + cx.now.0.as_millis() as u64));
         }
     }
 
     pub fn ponged(&mut self, now: Time, disk: NamespaceId, ping: u64) {
-        let asked = Time(Duration::from_millis(ping ^ PING));
+        let asked = Time(Duration::from_millis(ping ^ TENURE_PINGS.start));
         if asked <= now {
             self.answered.insert(disk, asked);
         }
@@ -79,6 +83,7 @@ impl Tenure {
             let rules_out_recovery = |since: &Time| {
                 let may_have_left = |disk| self.answered.get(&disk) < Some(since) && !seating.is_gone(disk);
                 !seating.catalog.doubts().panels().any(|panel| panel.is_heard(may_have_left))
+                    || self.deputies.iter().any(|disk| self.answered.get(disk) >= Some(since))
             };
             let since = self.answered.values().copied().chain([now]).filter(rules_out_recovery).max();
             self.until = since.map_or(self.until, |since| self.until.max(since + TERM));
