@@ -1,0 +1,33 @@
+# B1786: losing one machine stopped every call
+
+**Found by** an independent test of [B28's lease](b28-two-clusters-after-recover.md#the-lease) (model-run).
+
+**How it showed.** One master died with the only witness, or with the rack that had two nodes of three. All 30 gets and 10 puts on the remaining disks were `UNAVAILABLE`.
+
+**Cause.** That master and those witnesses were enough for a `recover`, and the others can't tell dead from cut off. So either they must stop, or such a recovery must need more.
+
+**Fix.** It needs more. Where one host or rack has most of the seats, the two disks that have been mounted longest outside it are deputies (`master/deputies.rs`). They may be lent.
+A deputy's answer renews the lease, and a recovery that leaves a quorum behind must be stored on every deputy that its log names.
+
+The recovering log may be behind. So a deputy counts only once every member has stored an entry from after its own was committed, and only while the log has named it without a break.
+The primary tells the standbys which ones count. Nothing new is logged but a barrier, so the rule needs no level.
+
+**Tests.** `consensus/tests/tenure_model.rs` holds in 56,595 states, and each of six shortcuts lets both sides serve. The stories are in `master/tests/stories/recoveries/tenure.rs`.
+
+**Cost,** only where one host or rack has most seats.
+
+- If most masters and a deputy are lost together, `recover` makes a new, empty cluster, where it kept the remaining disks' objects. The lone master sees the same as if those had been cut off and were serving.
+- A lone master whose folder is restored or damaged can't know the deputies. It must first be joined by the other masters, or drop them from its list.
+- Calls still stop if both deputies leave while that machine is away, until the absent master is removed.
+
+**Not covered.** A master on a drive snapshot does not know that it is old. If it lacks a deputy and is recovered while the others run, they serve beside it.
+
+**Rejected.**
+
+| Rule | Why not |
+|---|---|
+| An absent learner does not count as absent | It can be recovered just as a voter can, and the first 30 s would still be an outage |
+| Seat the witnesses so that no rack has most | A sole witness can't be spread. Two seats would need an operator whenever one node died |
+| Serve if the absent masters and witnesses share a machine | The log does not know a master's machine or rack, and pods on one machine have different addresses |
+| A recovery needs every disk outside | Among many lenders one is always gone |
+| Prefer nodes as deputies | The witness that an operator starts during the outage would displace the only ones that count |
