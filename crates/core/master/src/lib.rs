@@ -14,6 +14,7 @@ mod config;
 mod context;
 mod counts;
 mod departures;
+mod deputies;
 mod effect;
 mod founding;
 pub mod inbox;
@@ -104,11 +105,12 @@ pub struct Master {
     near_disks: near_disks::NearDisks,
     /// The one that the witnesses are being asked to store.
     begun_recovery: Option<Recovery>,
-    /// When enough of them were first seen to hold it.
-    fenced_at: Option<(Recovery, Time)>,
+    /// When enough of them were first seen to hold it, in time awake.
+    fenced_at: Option<(Recovery, Duration)>,
     /// Since when this master has stood down for a recovery that no log within reach holds.
     abandoned_since: Option<(Recovery, Time)>,
     aftermath: aftermath::Aftermath,
+    deputies: deputies::Deputies,
     slack: slack::Slack,
     master_racks: master_racks::MasterRacks,
     releases: upgrade::Releases,
@@ -167,6 +169,7 @@ impl Master {
             fenced_at: None,
             abandoned_since: None,
             aftermath: Default::default(),
+            deputies: Default::default(),
             slack: Default::default(),
             master_racks: Default::default(),
             releases: Default::default(),
@@ -286,6 +289,7 @@ impl Master {
         self.connections = connections;
         self.purge_after_leap(now);
         self.tick_recovery(now);
+        self.agree_on_deputies(now);
         self.brief_standbys(now, true);
         self.pass_on_uses();
         self.slow_disks.tick(now);
@@ -320,8 +324,8 @@ impl Master {
         }
         self.serve_group(now);
         self.drain_consensus(now, watch)?;
-        let members = self.consensus.attendance();
-        self.as_primary(now, |primary, cx| primary.hear_members(cx, members));
+        let (members, deputies) = (self.consensus.attendance(), self.deputies.agreed.clone());
+        self.as_primary(now, |primary, cx| primary.hear_members(cx, members, deputies));
         if self.as_primary(now, |primary, cx| primary.flush(cx)).is_none() {
             self.ranking.begin_turn(now, self.config.least_policy_turn, &mut self.out.effects);
         }

@@ -89,6 +89,12 @@ impl NearDisks {
         files.any(|(_, near)| !near.is_lent && !near.is_false && !near.is_copy && near.stored >= stored)
     }
 
+    /// Whether a file with this id, which may be lent and is no copy, has stored this recovery's number or a higher one.
+    pub fn has_stored(&self, disk: NamespaceId, recovery: Recovery) -> bool {
+        let mut files = self.files.range((disk, ConnectionId(0))..=(disk, ConnectionId(u64::MAX)));
+        files.any(|(_, near)| !near.is_false && !near.is_copy && near.stored.number >= recovery.number)
+    }
+
     /// The panel in which every node's disk within reach sits, as in most small clusters.
     pub fn as_panel(&self) -> Panel {
         Panel::of(self.of_nodes().map(|(disk, _)| disk))

@@ -26,6 +26,8 @@ use crate::{
 
 /// The answer takes at most 1.1 KB for each.
 pub const COPIES_PER_DESCRIBE: usize = 256;
+/// The pings whose answers renew a primary's tenure. A disk answers these to every master, since any may be running a recovery.
+pub const TENURE_PINGS: std::ops::Range<u64> = 1 << 48..1 << 49;
 
 #[derive(Clone, Debug, PartialEq, Wire)]
 #[allow(clippy::large_enum_variant, reason = "nodes send few messages")]

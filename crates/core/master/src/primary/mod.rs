@@ -139,8 +139,8 @@ impl Primary {
         }
     }
 
-    pub fn hear_members(&mut self, cx: &Context, members: Attendance, deputies: &[NamespaceId]) {
-        self.witnesses.tenure.set_deputies(deputies);
+    pub fn hear_members(&mut self, cx: &Context, members: Attendance, deputies: Vec<NamespaceId>) {
+        self.witnesses.tenure.deputies = deputies;
         self.witnesses.hear_members(cx.now, members, &Seating { catalog: cx.catalog, namespaces: &self.namespaces });
     }
 

@@ -1,5 +1,7 @@
 //! Recoveries among three real masters, where it matters which one takes the order and which wins.
 
+mod tenure;
+
 use std::{sync::Arc, time::Duration};
 
 use kvkeep_consensus::{LogStore, MemoryFolder, SnapshotStore};
@@ -27,6 +29,7 @@ struct Group {
     reply: Option<AdminReply>,
     disk: NamespaceId,
     loads_for_ever: bool,
+    lender: Option<tenure::Lender>,
 }
 
 impl Group {
@@ -49,6 +52,7 @@ impl Group {
             reply: None,
             disk: 0.into(),
             loads_for_ever: false,
+            lender: None,
         };
         (0..3).for_each(|master| group.start(master));
         group.pass_ms(2000);
@@ -160,7 +164,7 @@ impl Group {
                 Effect::Send(_, FromMaster::Admin(_, reply)) => self.reply = Some(reply),
                 Effect::LoadSnapshot(_) if self.loads_for_ever => {}
                 Effect::LoadSnapshot(job) => drop(master.snapshot_loaded(job.run(snapshots).unwrap())),
-                Effect::Send(_, FromMaster::Node(_, order)) => self.obey(nth, order),
+                Effect::Send(link, FromMaster::Node(_, order)) => self.obey_on(link, nth, order),
                 Effect::SendToPeer { to, message } => {
                     if let Some((peer, ..)) = &mut self.running[(0..3).find(|&it| address(it) == to).unwrap()] {
                         peer.peer_message(now, &address(nth), message);

@@ -30,7 +30,7 @@ pub(crate) struct Tenure {
     is_sole_master: bool,
     /// A moment by the log's clock and by this one. Some member has yet to answer a heartbeat from after it.
     asked_members: Option<(Duration, Time)>,
-    deputies: Vec<NamespaceId>,
+    pub deputies: Vec<NamespaceId>,
     /// When each witness or deputy was sent the last ping that it has answered.
     answered: BTreeMap<NamespaceId, Time>,
     /// When the term was found to have lapsed, and whether waiting has since become of little use.
@@ -46,10 +46,6 @@ impl Tenure {
 
     pub fn has_long_lapsed(&self) -> bool {
         self.lapse.is_some_and(|(_, is_long)| is_long)
-    }
-
-    pub fn set_deputies(&mut self, agreed: &[NamespaceId]) {
-        agreed.clone_into(&mut self.deputies);
     }
 
     /// Call when a disk speaks. While every member answers, none is asked.

@@ -49,7 +49,7 @@ pub(super) fn problem<'a>(
     let seats = panel.size();
     (2 * held > seats && nodes.any(|node| node.rack() != Some(rack))).then(|| {
         let message = format!(
-            "Rack {rack} holds a majority of the witnesses, {held} of {seats}. While it is away, nothing can be removed and its blocks can't be saved again. If a master is away too, nothing is served. Run nodes or `kvkeep node --witness` in three racks."
+            "Rack {rack} holds a majority of the witnesses, {held} of {seats}. While it is away, nothing can be removed and its blocks can't be saved again. Run nodes or `kvkeep node --witness` in three racks."
         );
         Problem::new("rack_holds_witnesses", rack, message)
     })
