@@ -99,6 +99,7 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
     // The view of the master that took an order, until the cache is seen to have been emptied since.
     let (mut before, mut has_dropped) = (None::<ClusterStatus>, false);
     for _ in 0..TRIES {
+        let was_alarmed = status.primary.is_some() && ahead(&status) > 0;
         match give_order(&args, &mut operator, &status)? {
             Given::Recovery(view) => _ = before.get_or_insert(view),
             Given::Purges => (before, has_dropped) = (None, true),
@@ -115,6 +116,9 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
         if let Some(view) = before.take_if(|view| status.epoch.0.saturating_sub(view.epoch.0) >= EMPTYING_LEAP) {
             has_dropped = true;
             output::line(format_args!("emptied the cache: dropped {} objects", view.objects))?;
+        } else if was_alarmed && ahead(&status) == 0 && before.take().is_some() {
+            has_dropped = true;
+            output::line("dropped the objects from before the last restore or recovery, and kept those saved since")?;
         }
         if is_well(&status) {
             resume_drains(&mut operator, &status, &drains);
@@ -192,7 +196,8 @@ fn give_order(args: &RecoverArgs, operator: &mut Operator, status: &ClusterStatu
         _ if status.primary.is_some() => (
             AdminRequest::Recover { nodes_lost },
             format!(
-                "{} disks or masters have seen history that the primary lacks, so the whole cache would be emptied",
+                "{} disks or masters have seen history that the primary lacks, so the whole cache would be emptied, \
+                 but for any objects that were provably saved after that history ended",
                 ahead(status)
             ),
         ),

@@ -53,14 +53,13 @@ impl Catalog {
     pub(crate) fn replace(
         &mut self,
         home: NamespaceNumber,
-        mut record: Record,
+        record: Record,
         generation: ExtentGeneration,
         extents: &[Extent],
         earlier: &[Slot],
         changes: &mut Vec<Change>,
     ) {
-        record.generation = generation;
-        let slot = self.occupy(home, record, extents);
+        let slot = self.occupy(home, record.copied_to(generation, self.last_seam()), extents);
         changes.push(Change::Inserted { slot, hint: None });
         earlier.iter().for_each(|&earlier| self.remove(earlier, Cause::Surplus, Some(slot), changes));
         self.count_new_copy(slot);

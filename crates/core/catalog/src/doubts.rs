@@ -223,8 +223,8 @@ impl Catalog {
 
     /// The roll calls that began after the record was granted.
     pub(crate) fn calls_since(&self, slot: Slot) -> impl Iterator<Item = &Call> {
-        let granted = self.record(slot).generation;
-        self.doubts.calls.iter().filter(move |call| call.is_about(granted))
+        let record = self.record(slot);
+        self.doubts.calls.iter().filter(move |call| record.dates_from(call.through))
     }
 
     /// The disk, unless it has been forgotten.
@@ -260,6 +260,16 @@ impl Catalog {
         // What an operator has given up stays so.
         self.doubts.calls.retain(|earlier| earlier.panels != call.panels || earlier.state == CallState::Abandoned);
         self.doubts.calls.push(call);
+    }
+
+    pub(crate) fn give_up(&mut self, seam: Epoch) {
+        if self.last_seam() == Some(seam) && self.doubts.calls.is_empty() {
+            probe::reached("catalog: gave up the objects from before a seam");
+            let call = self.new_call(seam, self.doubts.panels().cloned().collect());
+            self.doubts.calls.push(Call { state: CallState::Abandoned, ..call });
+            self.doubts.lost.remove(&None);
+            self.history.cut_at(seam);
+        }
     }
 
     pub(crate) fn new_call(&self, through: Epoch, panels: Vec<Panel>) -> Call {

@@ -60,6 +60,10 @@ impl History {
         self.forgiven.insert(self.latest().epoch, last.unwrap_or_default());
     }
 
+    pub fn cut_at(&mut self, seam: Epoch) {
+        self.starts.iter_mut().filter(|start| start.epoch == seam).for_each(Start::cut);
+    }
+
     /// Whether the log has this mark, or a recovery after it.
     pub fn contains(&self, mark: Mark) -> bool {
         self.is_logged(mark) || self.recoveries_after(mark).next().is_some()
@@ -88,6 +92,7 @@ impl Catalog {
         let history = &self.history;
         let is_past = |last: &(Epoch, u64)| owner.is_none() && (mark.epoch, mark.position) > *last;
         !history.is_logged(mark)
+            && !history.starts.iter().any(|start| start.is_cut() && mark.epoch <= start.epoch)
             && history.recoveries_after(mark).all(|recovery| history.forgiven.get(&recovery).is_some_and(is_past))
     }
 }

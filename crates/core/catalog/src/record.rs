@@ -1,6 +1,6 @@
 //! A record: one copy of one object, in 64 bytes.
 
-use kvkeep_protocol::{ExtentGeneration, KeyDigest, ObjectId, Shape, mount::CopyId, prefetch_whole};
+use kvkeep_protocol::{Epoch, ExtentGeneration, KeyDigest, ObjectId, Shape, mount::CopyId, prefetch_whole};
 
 use crate::StorageOptions;
 
@@ -41,7 +41,9 @@ const PINNED: u8 = 0x80;
 pub(crate) const BEREFT: u8 = 0x40;
 /// And this one, since version 6.
 pub(crate) const ADOPTED: u8 = 0x20;
-const COPIES: u8 = ADOPTED - 1;
+/// And this one, since version 11.
+const CARRIED_OVER: u8 = 0x10;
+const COPIES: u8 = CARRIED_OVER - 1;
 
 impl Record {
     pub(crate) fn new(
@@ -63,7 +65,7 @@ impl Record {
             expires_unix_s: terms.expires_unix_s,
             tenant,
             extent_count: 0,
-            copies_and_flags: terms.copies & COPIES,
+            copies_and_flags: terms.copies & (COPIES | CARRIED_OVER),
         }
     }
 
@@ -153,6 +155,18 @@ impl Record {
     pub(crate) fn with_adopted(self, is_adopted: bool) -> Self {
         let flag = if is_adopted { ADOPTED } else { 0 };
         Self { copies_and_flags: self.copies_and_flags & !ADOPTED | flag, ..self }
+    }
+
+    /// Whether its object is among those of this epoch or before, which must be no earlier than the last
+    /// [seam](crate::Catalog::last_seam). A further copy has a later generation, so it has a flag instead.
+    pub fn dates_from(&self, through: Epoch) -> bool {
+        self.generation.epoch() <= through || self.copies_and_flags & CARRIED_OVER != 0
+    }
+
+    /// As a further copy of the same object.
+    pub(crate) fn copied_to(self, generation: ExtentGeneration, seam: Option<Epoch>) -> Self {
+        let flag = if seam.is_some_and(|seam| self.dates_from(seam)) { CARRIED_OVER } else { 0 };
+        Self { generation, copies_and_flags: self.copies_and_flags | flag, ..self }
     }
 
     pub(crate) fn has_flags_of(&self, other: &Self) -> bool {

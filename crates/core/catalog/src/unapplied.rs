@@ -55,6 +55,7 @@ impl Unapplied {
             Command::Term(TermCommand::Recover)
             | Command::Witness(WitnessCommand::Doubt { .. })
             | Command::Witness(WitnessCommand::HistoryLost { .. })
+            | Command::Witness(WitnessCommand::GiveUp { .. })
             | Command::Witness(WitnessCommand::Upgrade { .. }) => self.forgets = true,
             Command::Term(TermCommand::Promote { .. }) => self.promotes = true,
             Command::Disk(DiskCommand::Mount { namespace, .. } | DiskCommand::SetApart { namespace, .. }) => {

@@ -11,6 +11,8 @@ pub(crate) struct Aftermath {
     needs_note: Option<bool>,
     /// The same, for whether that note is of copied folders.
     is_copied: Option<bool>,
+    /// A recovery or an election on copied folders has been logged since the last promotion.
+    pub is_fresh: bool,
     /// The disks that were being drained at a recovery. Emptying the cache forgets every disk, and so its drain.
     drains: BTreeSet<NamespaceId>,
 }
@@ -22,18 +24,20 @@ impl Aftermath {
         match *command {
             Command::Witness(WitnessCommand::Doubt { is_copied }) => {
                 self.needs_note = Some(is_copied || self.needs_note(catalog));
+                self.is_fresh |= is_copied;
                 self.is_copied = Some(is_copied || self.is_copied(catalog));
             }
             Command::Term(TermCommand::Forced { times, .. } | TermCommand::ForcedApart { times, .. })
                 if times > catalog.times_forced().unwrap_or(0) =>
             {
-                self.needs_note = Some(true);
+                (self.needs_note, self.is_fresh) = (Some(true), true);
                 let disks = catalog.namespaces().map(|(_, it)| &it.mounted);
                 let draining = disks.filter(|it| it.draining && !it.forgetting && !it.is_witness_only());
                 self.drains.extend(draining.map(|it| it.id));
             }
+            Command::Witness(WitnessCommand::GiveUp { .. }) => self.is_fresh = false,
             Command::Term(TermCommand::Promote { .. }) => {
-                (self.needs_note, self.is_copied) = (None, None);
+                (self.needs_note, self.is_copied, self.is_fresh) = (None, None, false);
                 self.drains.retain(|&disk| catalog.kept_disk(disk).is_none_or(|it| !it.draining));
             }
             Command::Disk(DiskCommand::Drain { namespace, .. }) if catalog.kept_disk(namespace).is_some() => {

@@ -62,7 +62,7 @@ impl Filter {
             Self::All => true,
             Self::Dead => frozen.is_dead(record),
             Self::Replicated => record.terms().copies > 1,
-            Self::GrantedThrough(epoch) => record.generation.epoch() <= epoch,
+            Self::GrantedThrough(epoch) => record.dates_from(epoch),
         }
     }
 }

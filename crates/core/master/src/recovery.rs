@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, mem, ops::RangeInclusive, time::Duration};
 use kvkeep_catalog::{Catalog, Command, Mounted, TermCommand, WitnessCommand};
 use kvkeep_consensus::{Bytes, Consensus, Keeps, Order, Refused};
 use kvkeep_protocol::{
-    ConnectionId, Epoch, NamespaceId, Principal, TenantId, Time,
+    ConnectionId, Epoch, Level, NamespaceId, Principal, TenantId, Time,
     admin::{AdminReply, AdminRequest},
     mount::{Mark, NodeMessage, NodeOrder, Recovery, TENURE_PINGS},
     probe::{self, Guard},
@@ -88,7 +88,10 @@ impl Master {
     pub(crate) fn note_for_next_epoch(&self) -> Option<TermCommand> {
         let catalog = self.catalog();
         let is_recovery = self.consensus.forced_recoveries() > catalog.times_forced().unwrap_or(0);
-        (is_recovery || self.aftermath.needs_note(&catalog)).then(|| self.aftermath.note(&catalog))
+        let note = (is_recovery || self.aftermath.needs_note(&catalog)).then(|| self.aftermath.note(&catalog))?;
+        let is_seam =
+            self.aftermath.is_fresh && catalog.level() >= Level::SPARES && !self.consensus.has_dropped_masters();
+        Some(if is_seam { note.into_seam() } else { note })
     }
 
     fn force_recovery(&mut self, order: Order) -> Result<(), Refused> {
@@ -535,11 +538,34 @@ impl Master {
         deputies.first().map_or(Ok(recovery), |disk| Err(format!("disk {disk} has yet to store the recovery")))
     }
 
-    /// On a primary. The promotion finds the number of recoveries raised, and forgets every disk.
+    /// The last seam, if all the history that is known to be lost is from before it, and most witnesses know of none.
+    fn seam_after_loss(&self) -> Option<Epoch> {
+        let (Role::Primary(primary), catalog) = (&self.role, self.catalog()) else { return None };
+        let (seam, first) = (catalog.last_seam()?, *catalog.doubts().lost.get(&None)?);
+        let is_ahead = |disk| primary.disks_ahead().any(|(ahead, _)| ahead == disk);
+        let agrees = |disk| self.near_disks.of_node(disk).is_some() && !is_ahead(disk);
+        let is_sure = is_ahead(first)
+            && primary.epoch_lost_by_nodes()? <= seam
+            && catalog.doubts().calls.is_empty()
+            && are_most_witnesses(&catalog, agrees) == Some(true)
+            && self.recovery_on_disks().number <= self.consensus.forced_recoveries()
+            && !self.has_a_master_diverged();
+        is_sure.then_some(seam)
+    }
+
+    /// On a primary. Unless a seam bounds the loss, the promotion finds the number of recoveries raised, and forgets every disk.
     fn accept_loss(&mut self, now: Time, recovery: Recovery, lost: Epoch) -> Result<(), Refused> {
+        let (seam, numbers) = (self.seam_after_loss(), self.consensus.numbers_through(recovery));
+        let has_later = |seam: &Epoch| self.catalog().namespaces().any(|(_, disk)| disk.newest.epoch() > *seam);
+        let seam = seam.filter(has_later);
         self.consensus.accept_loss(recovery)?;
-        let nonce = self.out.rng.random();
-        self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least: lost }));
+        if let Some(seam) = seam {
+            lossless(numbers).for_each(|command| self.out.propose(&command));
+            self.out.propose(&Command::Witness(WitnessCommand::GiveUp { seam }));
+        } else {
+            let nonce = self.out.rng.random();
+            self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least: lost }));
+        }
         self.promote_with_recovery(now);
         Ok(())
     }

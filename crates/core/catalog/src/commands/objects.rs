@@ -166,7 +166,7 @@ impl Catalog {
         is_move: bool,
         changes: &mut Vec<Change>,
     ) -> Option<()> {
-        let mut record = self.live_holder(name).filter(|record| record.object == object)?.with_adopted(false);
+        let record = self.live_holder(name).filter(|record| record.object == object)?.with_adopted(false);
         // The new copy would pass for a record from after the doubt.
         if self.copies(name).any(|slot| self.is_in_doubt(slot) || self.old_release_refused_copy(slot)) {
             return None;
@@ -181,8 +181,7 @@ impl Catalog {
         {
             return None;
         }
-        record.generation = place.generation;
-        let slot = self.occupy(home, record, &place.extents);
+        let slot = self.occupy(home, record.copied_to(place.generation, self.last_seam()), &place.extents);
         changes.push(Change::Inserted { slot, hint: None });
         if let Some(earlier) = earlier {
             self.remove(earlier, Cause::Surplus, Some(slot), changes);

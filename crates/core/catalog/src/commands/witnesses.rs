@@ -32,10 +32,13 @@ pub enum WitnessCommand {
     Resume = 166,
     /// What the first primary has made of an earlier release's witnesses: see [`Catalog::upgrade`].
     Upgrade { seats: Option<Seats>, calls: Vec<Call>, awaits_operator: bool } = 167,
+    /// Ends the nodes' alarm. The objects from before the [last seam](Catalog::last_seam) are hidden until they have been dropped,
+    /// and the history that was lost before it is forgiven. Since level 2.
+    GiveUp { seam: Epoch } = 168,
 }
 
 impl WitnessCommand {
-    pub(crate) const TAGS: &[u8] = &[23, 160, 161, 162, 163, 164, 165, 166, 167];
+    pub(crate) const TAGS: &[u8] = &[23, 160, 161, 162, 163, 164, 165, 166, 167, 168];
 }
 
 impl Catalog {
@@ -54,6 +57,7 @@ impl Catalog {
             WitnessCommand::Retire => doubts.seats.iter_mut().for_each(|seats| seats.leaving = None),
             WitnessCommand::Witnessed(position) => doubts.unwitnessed.witnessed(position),
             WitnessCommand::Called { through, outcome } => doubts.called(through, outcome),
+            WitnessCommand::GiveUp { seam } => self.give_up(seam),
             WitnessCommand::Resume => doubts.awaits_operator = false,
             WitnessCommand::HistoryLost { owner, witness } => _ = doubts.lost.entry(owner).or_insert(witness),
             WitnessCommand::Upgrade { ref seats, ref calls, awaits_operator } => {

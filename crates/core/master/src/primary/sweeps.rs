@@ -194,11 +194,8 @@ impl Sweeps {
     }
 
     /// Calls `check` with each key that an audit lists.
-    pub fn scanned(&mut self, job: JobId, mut found: Vec<CopyName>, check: impl FnMut(Name)) {
+    pub fn scanned(&mut self, job: JobId, found: Vec<CopyName>, check: impl FnMut(Name)) {
         let Some((_, namespace, purpose)) = self.scanning.take_if(|(ours, ..)| *ours == job) else { return };
-        if let Purpose::DropRestored(last) = purpose {
-            found.retain(|named| named.copy.generation <= last);
-        }
         match purpose {
             Purpose::Forget | Purpose::DropRestored(_) => self.drop(namespace, Cause::Forgotten, &found),
             Purpose::RemoveDead => self.drop(namespace, Cause::Removed, &found),

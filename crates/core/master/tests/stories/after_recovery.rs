@@ -80,6 +80,74 @@ fn and_so_does_history_that_is_lost_after_the_recovery() {
     assert_eq!((stage.node(0).refusal, stage.find(0)), (Some(MountRefusal::HistoryLost), Found::Miss));
 }
 
+/// The last of three witnesses alone has seen the put of key 9, and returns long after a restore. Key 0 has moved meanwhile.
+fn alarmed_by_a_late_disk(mut stage: Stage, restore: impl Fn(&mut Stage, MemoryFolder)) -> Stage {
+    (0..3).for_each(|disk| put_on(&mut stage, disk, disk));
+    let (others, backup) = ([0, 1].map(|disk| (disk, stop(&mut stage, disk))), back_up(&stage));
+    put_on(&mut stage, 2, 9);
+    stage.pass_ms(400);
+    let late = stop(&mut stage, 2);
+    stage.nodes.extend(others.map(|(disk, node)| (disk.into(), node)));
+    restore(&mut stage, backup);
+    [(0, 10), (1, 11)].into_iter().for_each(|(disk, key)| put_on(&mut stage, disk, key));
+    for on in [true, false] {
+        stage.admin(AdminRequest::Drain { namespace: 0.into(), on });
+        stage.pass_ms(5000);
+    }
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..2), stage.hits(10..12)), (0, 2, 2));
+    stage.master.snapshot_now();
+    stage.pass_ms(100);
+    stage.restart();
+    start(&mut stage, 2, late);
+    stage.pass_ms(1000);
+    assert_eq!((stage.node(2).refusal, stage.hits(0..12)), (Some(MountRefusal::HistoryLost), 0));
+    stage
+}
+
+fn restore_in_place(stage: &mut Stage, backup: MemoryFolder) {
+    stage.folder = backup;
+    stage.configure = |config| config.consensus.is_copied = true;
+    stage.restart();
+    stage.configure = |_| {};
+    stage.pass_ms(LEASE_MS + 1000);
+}
+
+/// K2.
+#[test]
+fn a_late_disk_costs_the_objects_from_before_the_restore_wherever_they_have_moved_and_no_others() {
+    for restarts in [false, true] {
+        let mut stage = alarmed_by_a_late_disk(Stage::with_nodes(3), restore_in_place);
+        stage.hold_jobs = restarts;
+        assert!((0..2).any(|_| stage.admin(RECOVER) == AdminReply::Done));
+        if restarts {
+            stage.master.snapshot_now();
+            stage.pass_ms(100);
+            (stage.hold_jobs, stage.held) = (false, Vec::new());
+            stage.restart();
+        }
+        for _ in 0..200 {
+            assert_eq!(stage.hits(0..10), 0);
+            stage.pass_ms(10);
+        }
+        let status = stage.master.status();
+        assert_eq!((stage.hits(10..12), status.objects, status.problems), (2, 2, Vec::new()));
+        (0..3).for_each(|disk| put_on(&mut stage, disk, disk));
+        assert_eq!(stage.hits(0..3), 3);
+    }
+}
+
+/// Masters that were dropped may have run on, and at the first level a copy does not say how old its object is.
+#[test]
+fn but_all_where_nothing_shows_which_are_later() {
+    let at_first_level = Stage::new(3, |config| config.release.level = Default::default());
+    let moved = alarmed_by_a_late_disk(Stage::with_nodes(3), |stage, backup| recover(stage, backup, &[]));
+    for mut stage in [moved, alarmed_by_a_late_disk(at_first_level, restore_in_place)] {
+        assert!((0..2).any(|_| stage.admin(RECOVER) == AdminReply::Done));
+        stage.pass_ms(2000);
+        assert_eq!((stage.hits(0..12), stage.node(2).refusal), (0, None));
+    }
+}
+
 #[test]
 fn no_operator_can_vouch_for_a_copied_or_recovered_log_however_often_it_restarts() {
     for (is_recovered, restarts) in [(false, 0), (false, 2), (true, 0), (true, 2)] {

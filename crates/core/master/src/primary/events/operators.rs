@@ -68,6 +68,11 @@ impl Primary {
         self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).chain(logged).max()
     }
 
+    /// The latest epoch of which a node's disk has shown lost history.
+    pub fn epoch_lost_by_nodes(&self) -> Option<Epoch> {
+        self.mounts.ahead().filter(|it| it.owner.is_none()).filter_map(|it| Some(it.mount.seen?.epoch)).max()
+    }
+
     /// Adds what only the primary knows.
     pub fn describe(&self, catalog: &Catalog, number: NamespaceNumber, status: &mut NamespaceStatus) {
         let namespace = &self.namespaces[number];
