@@ -116,6 +116,7 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
         if let Some(view) = before.take_if(|view| status.epoch.0.saturating_sub(view.epoch.0) >= EMPTYING_LEAP) {
             has_dropped = true;
             output::line(format_args!("emptied the cache: dropped {} objects", view.objects))?;
+            name_forgotten_disks(&view, &status);
         } else if was_alarmed && ahead(&status) == 0 && before.take().is_some() {
             has_dropped = true;
             output::line("dropped the objects from before the last restore or recovery, and kept those saved since")?;
@@ -126,6 +127,17 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
         }
     }
     bail!(Failure::Unavailable("the recovery has not ended; watch `kvkeep status`".into()))
+}
+
+/// No later purge can name them, since the masters no longer know of them.
+fn name_forgotten_disks(before: &ClusterStatus, now: &ClusterStatus) {
+    let is_back = |id| now.namespaces.iter().any(|it| it.id == id && (it.ahead || !it.silent));
+    for disk in before.namespaces.iter().filter(|disk| !is_back(disk.id)) {
+        output::note(format_args!(
+            "disk {} at {} is away and was forgotten. Its bytes, purged ones too, stay on it until it returns",
+            disk.id, disk.address
+        ));
+    }
 }
 
 /// Emptying the cache forgets every disk, and so its drain. The masters resume those, unless they are of 0.4.0 or restart first.

@@ -26,6 +26,10 @@ pub(crate) fn sign(catalog: &Catalog, recovery: Recovery) -> Recovery {
     Recovery { id: recovery.id & !SIGNATURE | catalog.sign(as_mark(recovery)).signature & SIGNATURE, ..recovery }
 }
 
+pub(crate) fn is_signed(catalog: &Catalog, recovery: Recovery) -> bool {
+    catalog.mark().signature != 0 && sign(catalog, recovery) == recovery
+}
+
 pub(crate) fn may_be_genuine(catalog: &Catalog, recovery: Recovery) -> bool {
     sign(catalog, recovery) == recovery || catalog.may_be_genuine(as_mark(recovery), None)
 }
@@ -33,7 +37,7 @@ pub(crate) fn may_be_genuine(catalog: &Catalog, recovery: Recovery) -> bool {
 #[derive(Default)]
 pub(crate) struct NearDisk {
     pub link: ConnectionId,
-    /// A lender's word on recoveries counts for nothing, or one tenant could stop the cluster.
+    /// A lender's word on recoveries counts only with the masters' signature, or one tenant could stop the cluster.
     pub is_lent: bool,
     /// It has named a later recovery that no master signed. It is then neither believed nor mounted.
     pub is_false: bool,

@@ -25,7 +25,7 @@ use crate::{
     context::Caller,
     departures::{departed, location},
     deputies,
-    near_disks::{may_be_genuine, sign},
+    near_disks::{is_signed, may_be_genuine, sign},
     primary::RECOVERY_WAIT,
     requests::reply_to_begun,
     role::Role,
@@ -175,11 +175,18 @@ impl Master {
                 }
             }
             NodeMessage::Recovered { latest, is_durable, .. } if self.is_lender(from, disk) => {
+                let is_signed = is_signed(&self.catalog(), latest);
                 if latest.number > self.consensus.forced_recoveries() {
                     self.deputies.dismiss(disk);
-                }
-                if is_durable && !is_primary {
-                    self.near_disks.heard(now, link, disk, true).stored = latest;
+                    // Each connection gets one try at the signature.
+                    let near = self.near_disks.heard(now, link, disk, true);
+                    near.is_false |= !is_signed;
+                    if is_durable {
+                        near.stored = latest;
+                    }
+                    if !near.is_false && Some(latest) != self.begun_recovery {
+                        self.stand_down_for(latest);
+                    }
                 }
             }
             // A clone of a disk that has stored the recovery is renewing the absent masters' tenure.

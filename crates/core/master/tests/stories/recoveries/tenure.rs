@@ -104,7 +104,13 @@ fn a_recovery_needs_the_deputy_which_then_renews_no_other_tenure() {
     group.assert_cache_was_kept();
 
     group.running = cut_off;
+    let (primary, genuine) = (group.primary(), group.stored);
+    group.lender.as_mut().unwrap().stored.id ^= 1;
     assert!(!group.serves_with_lender());
+    assert_eq!(group.primary(), primary, "a forged number deposes no one");
+    group.lender_says(primary, NodeMessage::Recovered { latest: genuine, is_durable: true, seen: None });
+    group.pass_ms(100);
+    assert_eq!(group.master(primary).announced().leads, None);
 }
 
 /// B1815.
