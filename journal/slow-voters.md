@@ -60,7 +60,7 @@ The fixes were not measured one by one. With all of them 990 rounds pass, 540 of
 
 The test's first draft let messages overtake each other, which TCP does not. A standby with a slow disk then lags at 4 MB/s on any link, so its delays are now constant.
 
-One limit remains. What is in flight when a link slows, up to 8 MiB, must cross it before that master is named or can vote.
+One limit remains. What is in flight when a link slows, up to 8 MiB, must cross it before that master can vote. It is [named](bugs/k12-lagging-master-named-late.md) sooner.
 
 **B773 showed only on real masters,** with one behind a proxy of at most 170 kB/s, under a flood of small puts. When the other standby was killed, every get was `UNAVAILABLE` for 12 s or more.
 The first guess was large entries, but batches of 100 puts failed as those of 1,000 did. Briefings were the cause: they name each put twice, and wait for no window.

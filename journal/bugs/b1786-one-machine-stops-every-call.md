@@ -12,6 +12,9 @@ A deputy's answer renews the lease, and a recovery that leaves a quorum behind m
 The recovering log may be behind. So a deputy counts only once every member has stored an entry from after its own was committed, and only while the log has named it without a break.
 The primary tells the standbys which ones count. Nothing new is logged but a barrier, so the rule needs no level.
 
+A lender used to get no recovery's number. The simulator then showed a primary that met one and raised an alarm, where a node's would have deposed it.
+It now stands down for a lender's too, if that bears the masters' signature.
+
 **Tests.** `consensus/tests/tenure_model.rs` holds in 56,595 states, and each of six shortcuts lets both sides serve. The stories are in `master/tests/stories/recoveries/tenure.rs`.
 
 **Cost,** only where one host or rack has most seats.

@@ -62,7 +62,7 @@ At first a put failed once the lease had lapsed for 0.9 s. A test of the chart m
 **Tests.** `serving_on_without_a_member_and_most_witnesses_is_caught`, and `with_a_master_away_a_put_waits_for_the_only_witness_to_restart_but_not_for_ever`.
 
 **Cost.** With one master and over half of the witnesses away together, gets and puts are `UNAVAILABLE`, where only removes were.
-One fault does that if a machine or rack has a master and most witnesses, as an independent test showed (B1786).
+One fault did that if a machine or rack had a master and most witnesses, until [B1786](b1786-one-machine-stops-every-call.md) was fixed.
 A failover adds no round trip, since the ping goes out ahead of each witness's fence. But no disk serves until half of the witnesses have found the new primary.
 
 **What is left.** A master answers lookups from what its core last published. If the whole far side is frozen and thaws, it can answer some before its next tick.

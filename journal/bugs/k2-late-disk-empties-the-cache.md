@@ -1,4 +1,4 @@
-# K2: a disk that returned after `recover` cost the whole cache (open)
+# K2: a disk that returned after `recover` cost the whole cache (narrowed)
 
 **Found by** reading, and shown by an independent test of the documented limits (model-run).
 
@@ -11,6 +11,23 @@ The script passed, and so did the simulator. But an independent test (model-run)
 The third disk then raised no alarm, and 20 removed values hit for good, where they had hit only until it mounted. No process can tell that case from this one, and a wrong answer is worse than a loss.
 `a_disk_that_a_recovery_went_on_without_raises_the_alarm` guards that.
 
-**A fix that is left to try.** Dropping only the objects from before the recovery is right in both cases. It needs records that say so, since a repair gives an old object a new generation.
+**Fix.** The second `recover` now drops only the objects from before the first, which is right in both cases. A recovery or a restore that reaches every master leaves a seam in the log.
+A repair gives an old object a new generation, so its record gets a flag. The earlier objects are then hidden and swept as those of an abandoned roll call are.
+This needs level 2, most witnesses with no lost mark, and lost marks that are from before the seam and show no change of seats. Otherwise the cache is emptied, as before.
+
+**Tests.** `a_late_disk_costs_the_objects_from_before_the_restore_wherever_they_have_moved_and_no_others` and `but_all_where_nothing_shows_which_are_later`.
+
+**Cost.** One bit of each record, and one command at level 2.
+
+**Guessed wrongly.** The first version left a seam after a minority's recovery too, trusting the lease. `a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm` failed:
+the absent masters had seated another witness, and had removed a key that was saved after the recovery.
+
+**What no rule can keep.** In each pair below, the masters hold the same log and the disks show the same marks, since a mark says neither what happened nor when.
+
+- The earlier objects. The lost entries were three puts of other keys. Or they removed those objects, and the other witnesses were put back with the masters (B1788).
+- The later objects, if a master was absent or dropped. The lost entries came before the recovery. Or that master's side ran on with clones of the witnesses, and they removed a later key.
+
+**What is left.** The cache is also emptied if the lost history had two failovers or more, or if the seats differ from those in the late mark and not every node's disk had one.
+Closing that would take a leap of the epoch at each seam, which would let a backup's trial outrank the real cluster, and a record of the seats at the seam.
 
 **The notes** stayed, for B1013. Each is an empty epoch with a fixed nonce (`history_notes.rs`). A new command would have needed a level, and a restore can lower that.

@@ -89,8 +89,9 @@ impl Master {
         let catalog = self.catalog();
         let is_recovery = self.consensus.forced_recoveries() > catalog.times_forced().unwrap_or(0);
         let note = (is_recovery || self.aftermath.needs_note(&catalog)).then(|| self.aftermath.note(&catalog))?;
+        // An absent master could run on, with clones of the witnesses or with others in their seats.
         let is_seam =
-            self.aftermath.is_fresh && catalog.level() >= Level::SPARES && !self.consensus.has_dropped_masters();
+            self.aftermath.is_fresh && catalog.level() >= Level::SPARES && self.consensus.reaches_every_member();
         Some(if is_seam { note.into_seam() } else { note })
     }
 
@@ -551,8 +552,10 @@ impl Master {
         let (seam, first) = (catalog.last_seam()?, *catalog.doubts().lost.get(&None)?);
         let is_ahead = |disk| primary.disks_ahead().any(|(ahead, _)| ahead == disk);
         let agrees = |disk| self.near_disks.of_node(disk).is_some() && !is_ahead(disk);
+        let near = self.near_disks.as_panel();
+        let is_earlier = |mark: Mark| mark.epoch <= seam && !catalog.has_lost_a_change_of_seats(mark, &near);
         let is_sure = is_ahead(first)
-            && primary.epoch_lost_by_nodes()? <= seam
+            && primary.marks_lost_by_nodes().all(is_earlier)
             && catalog.doubts().calls.is_empty()
             && are_most_witnesses(&catalog, agrees) == Some(true)
             && self.recovery_on_disks().number <= self.consensus.forced_recoveries()

@@ -184,13 +184,8 @@ impl Consensus {
         let members = self.members.members();
         let listed = self.config.masters.iter().filter(|_| self.may_have_forgotten());
         !members.is_empty()
-            && !self.has_dropped_masters()
+            && self.lead.as_ref().is_none_or(|lead| !lead.has_dropped_masters)
             && members.into_iter().chain(listed).all(|who| self.is_reachable(who))
-    }
-
-    /// Whether this leader's forced election dropped masters that no operator has removed, and that may still be running.
-    pub fn has_dropped_masters(&self) -> bool {
-        self.lead.as_ref().is_some_and(|lead| lead.has_dropped_masters)
     }
 
     /// Whether a master that is out of reach would still be a member after a recovery.

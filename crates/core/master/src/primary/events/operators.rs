@@ -4,6 +4,7 @@ use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Level, NamespaceId, TenantId,
     admin::{AdminRequest, NamespaceStatus, Problem},
+    mount::Mark,
 };
 
 use crate::{
@@ -68,9 +69,8 @@ impl Primary {
         self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).chain(logged).max()
     }
 
-    /// The latest epoch of which a node's disk has shown lost history.
-    pub fn epoch_lost_by_nodes(&self) -> Option<Epoch> {
-        self.mounts.ahead().filter(|it| it.owner.is_none()).filter_map(|it| Some(it.mount.seen?.epoch)).max()
+    pub fn marks_lost_by_nodes(&self) -> impl Iterator<Item = Mark> {
+        self.mounts.ahead().filter(|it| it.owner.is_none()).filter_map(|it| it.mount.seen)
     }
 
     /// Adds what only the primary knows.
