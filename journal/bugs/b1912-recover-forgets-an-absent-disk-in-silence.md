@@ -1,0 +1,13 @@
+# B1912: `recover` forgot an absent disk in silence
+
+**Found by** an independent test of the operator's tools (model-run).
+
+**How it showed.** A purge named an offline disk that it had not erased. After a restore and a `recover` that emptied the cache, the repeated purge named nothing, though 24 purged objects were still on that disk.
+
+**Cause.** Emptying the cache forgets every disk, and the masters can't name one that they don't know.
+
+**Fix.** `recover` names each disk that it forgot and that has not come back, and says that its bytes stay on it until it does. A later purge still can't name it, as after `kvkeep forget`.
+
+**Test.** `a_recovery_that_empties_the_cache_names_the_absent_disk_that_it_forgets`.
+
+**Cost.** None.
