@@ -2,6 +2,7 @@
 //!
 //! A node that finds none takes that of the client which came last. One client is of less use than a node, whose objects all
 //! the others need. A lender goes only after all other clients, and may itself take the place of one of its own tenant's.
+//! Failing that, it takes one from the tenant that has the most. Any client can claim to lend, so it does that only while its own has fewer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,12 +37,22 @@ struct Clients {
     /// Each with its tenant. Dropping one tells its client to go.
     admitted: BTreeMap<Rank, (Option<TenantId>, watch::Sender<()>)>,
     by_tenant: BTreeSet<(Option<TenantId>, Rank)>,
+    /// How many places each tenant has.
+    counts: BTreeMap<TenantId, usize>,
     last_number: u64,
 }
 
 impl Clients {
     fn next_to_go_for(&self, server: Server) -> Option<Rank> {
         let Server::Lender(tenant) = server else { return self.admitted.keys().next_back().copied() };
+        self.last_of(tenant).or_else(|| {
+            let larger = self.counts.iter().filter(|&(_, count)| Some(count) > self.counts.get(&tenant));
+            larger.filter_map(|(&other, count)| Some((count, self.last_of(other)?))).max().map(|(_, rank)| rank)
+        })
+    }
+
+    /// Of those that lend nothing.
+    fn last_of(&self, tenant: TenantId) -> Option<Rank> {
         let [first, last] = [0, u64::MAX].map(|number| (Some(tenant), Rank::Other(number)));
         self.by_tenant.range(first..=last).next_back().map(|&(_, rank)| rank)
     }
@@ -49,6 +60,11 @@ impl Clients {
     fn remove(&mut self, rank: Rank) {
         if let Some((tenant, _)) = self.admitted.remove(&rank) {
             self.by_tenant.remove(&(tenant, rank));
+            if let Some(tenant) = tenant
+                && let Some(count @ 2..) = self.counts.remove(&tenant)
+            {
+                self.counts.insert(tenant, count - 1);
+            }
         }
     }
 
@@ -88,6 +104,7 @@ impl Places {
         let (rank, (stay, told)) = (rank(clients.last_number), watch::channel(()));
         clients.admitted.insert(rank, (tenant, stay));
         clients.by_tenant.insert((tenant, rank));
+        tenant.into_iter().for_each(|tenant| *clients.counts.entry(tenant).or_default() += 1);
         Place { places: self, _permit, client: Some((rank, told)) }
     }
 
@@ -129,8 +146,8 @@ impl Place<'_> {
 
 impl Drop for Place<'_> {
     fn drop(&mut self) {
-        if let Some((number, _)) = &self.client {
-            self.places.clients.lock().admitted.remove(number);
+        if let Some((rank, _)) = self.client {
+            self.places.clients.lock().remove(rank);
         }
     }
 }
@@ -150,6 +167,33 @@ mod tests {
         assert!(places.clients.lock().next_to_go_for(Server::Node) == theirs.client.as_ref().map(|it| it.0));
         let _node = tokio::join!(places.for_server(Server::Node), leave(theirs)).0.unwrap();
         assert!(places.has_room_for(Server::Node));
+    }
+
+    /// B1611.
+    #[tokio::test]
+    async fn lenders_take_places_from_the_largest_tenant_until_their_own_has_as_many() {
+        let (places, [own, small, large]) = (Places::new(7), ["own", "small", "large"].map(TenantId::of));
+        let mut clients = Vec::from_iter((0..6).map(|_| places.for_client(Some(large)).unwrap()));
+        let (_latest, mut lenders) = (places.for_client(Some(small)).unwrap(), Vec::new());
+        let leave = async |place: Place<'_>| place.needed().await;
+        while places.has_room_for(Server::Lender(own)) {
+            let last = clients.pop().unwrap();
+            assert!(places.clients.lock().next_to_go_for(Server::Lender(own)) == last.client.as_ref().map(|it| it.0));
+            lenders.push(tokio::join!(places.for_server(Server::Lender(own)), leave(last)).0.unwrap());
+        }
+        assert_eq!((lenders.len(), clients.len()), (3, 3));
+    }
+
+    /// B1835.
+    #[test]
+    fn a_lender_waits_for_no_client_that_has_already_left() {
+        let (places, tenant) = (Places::new(2), TenantId::of("own"));
+        let stays = places.for_client(Some(tenant)).unwrap();
+        drop(places.for_client(Some(tenant)));
+        assert!(places.clients.lock().next_to_go_for(Server::Lender(tenant)) == stays.client.as_ref().map(|it| it.0));
+        drop(stays);
+        let clients = places.clients.lock();
+        assert!(clients.by_tenant.is_empty() && clients.counts.is_empty());
     }
 
     #[tokio::test]
