@@ -80,6 +80,8 @@ pub fn read(peer: &mut Peer, write: &Write) -> Result<(), Refusal> {
 pub struct Rig {
     pub node: Node,
     pub mark: Mark,
+    /// The one that orders and grants are for.
+    disk: usize,
     orders: FrameSender,
     messages: Receiver<NodeMessage>,
     data_offset: u64,
@@ -136,7 +138,7 @@ impl Rig {
         orders.send(&FromMaster::Announce(announce));
 
         let mark = Mark { epoch: Epoch(1), position: 1, nonce: 1, signature: 0 };
-        let mut rig = Self { node, mark, orders, messages, data_offset: 0, counter: 0 };
+        let mut rig = Self { node, mark, disk: 0, orders, messages, data_offset: 0, counter: 0 };
         let NodeMessage::Mount(mount) = rig.next_message() else { panic!("a node mounts first") };
         rig.data_offset = mount.disk.geometry.data.offset;
         rig.fence_and_open();
@@ -157,8 +159,23 @@ impl Rig {
         assert_eq!(self.next_message(), NodeMessage::Pong(0));
     }
 
+    /// It must be of the first one's size. What it says is not heard.
+    pub fn go_on_with_second_disk(&mut self) {
+        self.disk = 1;
+        self.order(NodeOrder::Fence {
+            mark: self.mark,
+            mount: MountGeneration(1),
+            key: KEY,
+            level: Default::default(),
+        });
+        wait_until(|| {
+            self.order(NodeOrder::Open { epoch: self.mark.epoch, mount: MountGeneration(1) });
+            self.node.disks()[1].state == DiskState::Open
+        });
+    }
+
     pub fn order(&self, order: NodeOrder) {
-        assert!(self.orders.send(&FromMaster::Node(self.node.namespaces()[0], order)));
+        assert!(self.orders.send(&FromMaster::Node(self.node.namespaces()[self.disk], order)));
     }
 
     /// The next that is not one of those which a node sends from time to time.
@@ -187,7 +204,7 @@ impl Rig {
         let keys = (1..=u128::from(shape.blocks)).map(KeyDigest::from).collect();
         let blocks = Blocks { object: u128::from(self.counter).into(), block_size: shape.block_size, first: 0, keys };
         let grant = Grant {
-            namespace: self.node.namespaces()[0],
+            namespace: self.node.namespaces()[self.disk],
             address: self.node.address().unwrap().clone(),
             mount: MountGeneration(1),
             generation: ExtentGeneration::new(self.mark.epoch, self.counter),

@@ -190,3 +190,22 @@ fn a_move_within_the_disk_waits_for_no_copy_from_another_node() {
         assert_eq!(receive(&mut peer, id, &original), Ok(()));
     }
 }
+
+/// B1804. A reader that had to wait for memory would cost the stalled one its session.
+#[test]
+fn chunks_that_wait_on_one_drive_take_no_memory_from_the_readers_of_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut rig = Rig::open_with(&dir.path().join("first"), |config| {
+        (config.unsent_bytes, config.cache_bytes) = (4 << 20, 0);
+        config.disks.push(config.disks[0].clone());
+        config.disks[1].path = dir.path().join("second");
+    });
+    let on_first = rig.put(0, 16 << 20);
+    rig.go_on_with_second_disk();
+    let (on_second, mut stalled) = (rig.put(0, 16 << 20), rig.connect());
+    let (id, began) = (ask_for(&mut stalled, &on_first), std::time::Instant::now());
+    while began.elapsed().as_millis() < 1500 {
+        assert_eq!(rig.get(&on_second), Ok(()));
+    }
+    assert_eq!(receive(&mut stalled, id, &on_first), Ok(()));
+}
