@@ -90,6 +90,19 @@ fn nor_does_one_return_from_a_sole_masters_backup() -> Result<()> {
 }
 
 #[test]
+fn a_recovery_that_empties_the_cache_names_the_absent_disk_that_it_forgets() -> Result<()> {
+    let (mut site, objects) = backed_up(3)?;
+    objects.numbered(0..20).remove(&site.client("acme"))?;
+    restore(&mut site, 3)?;
+    site.cluster.nodes[0].kill();
+    let ran = step(&site, "recover", Path::new(""));
+    let is_named = |node: &Process| ran.error.contains(&format!("at {} is away and was forgotten", node.address));
+    assert!(site.cluster.nodes.iter().map(is_named).eq([true, false, false]), "{}", ran.error);
+    assert!(ran.succeeds().contains("emptied the cache"));
+    Ok(())
+}
+
+#[test]
 fn one_restored_master_catches_up_with_the_others() -> Result<()> {
     let (mut site, objects) = backed_up(3)?;
     let client = site.client("acme");
