@@ -10,7 +10,11 @@
 
 mod slots;
 
-use std::{collections::BTreeSet, mem, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Range,
+};
 
 use kvkeep_protocol::{
     Address, KeyDigest, MAX_RUN_BLOCKS, RequestId, Time,
@@ -86,6 +90,8 @@ pub(crate) struct Load {
     backoff: Backoff,
     to_read: BTreeSet<usize>,
     reading: BTreeSet<usize>,
+    /// The local cache's answers that wait for a read to reach them or end. By their first keys: their ends, and whether they loaded.
+    local_answers: BTreeMap<usize, (usize, bool)>,
     /// When to look for overdue reads, if any has another copy or is from a peer.
     watch_at: Option<Time>,
     /// The block that a prefix is waiting for, until when, and its answer if it does not come.
@@ -127,6 +133,7 @@ impl Load {
             backoff,
             to_read,
             reading,
+            local_answers: BTreeMap::new(),
             watch_at,
             awaited,
             head: 0,
@@ -216,7 +223,7 @@ impl Load {
 
     /// A block of a prefix has its answer.
     fn follow_head(&mut self, cx: &Context, index: usize, is_hit: bool) {
-        let Some(recompute) = &mut self.terms.recompute else { return };
+        let (Some(recompute), Goal::Bytes) = (&mut self.terms.recompute, self.goal) else { return };
         if !is_hit {
             self.wanted_bytes = self.wanted_bytes.min(self.bytes_ahead[index]);
             recompute.bytes_after = 0;
@@ -449,6 +456,32 @@ impl Load {
         }
     }
 
+    fn take_local_answer(&mut self, cx: &mut Context, buffers: Range<usize>, loaded: bool) {
+        let mut next = buffers.start;
+        while next < buffers.end {
+            let (index, slot) = (next, &self.slots[next]);
+            next = slot.buffers.end.min(buffers.end);
+            // A read that is under way can lose only its head.
+            if self.reading.contains(&slot.buffers.start) && !(loaded && slot.buffers.start == index) {
+                self.local_answers.insert(index, (next, loaded));
+                continue;
+            }
+            if slot.answer.is_some() {
+                continue;
+            }
+            self.split(index);
+            self.split(next);
+            let was = mem::replace(&mut self.slots[index].local, LocalTry::Answered);
+            if loaded {
+                let bytes = self.slots[index].bytes().expect("it was found");
+                metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(bytes);
+                self.arrived(cx, index, Origin::Local);
+            } else if was == LocalTry::Awaited {
+                self.turn_to_cluster(index);
+            }
+        }
+    }
+
     fn turn_to_cluster(&mut self, index: usize) {
         let bytes = self.slots[index].bytes().expect("it was found");
         metrics::counter!("kvkeep_client_local_miss_bytes_total").increment(bytes);
@@ -503,6 +536,9 @@ fn blocks_to_a_read(block_size: u64) -> usize {
 
 impl Task for Load {
     fn advance(&mut self, cx: &mut Context) -> Step {
+        for (start, (end, loaded)) in mem::take(&mut self.local_answers) {
+            self.take_local_answer(cx, start..end, loaded);
+        }
         if let Some((index, _, answer)) = self.awaited.take_if(|(_, until, _)| *until <= cx.now) {
             self.settle(cx, index, answer);
         }
@@ -574,29 +610,7 @@ impl Task for Load {
     }
 
     fn tried_local_cache(&mut self, cx: &mut Context, buffers: Range<usize>, loaded: bool) {
-        let mut next = buffers.start;
-        while next < buffers.end {
-            let (index, slot) = (next, &self.slots[next]);
-            next = slot.buffers.end.min(buffers.end);
-            // A read that is under way can lose only its head.
-            if self.reading.contains(&slot.buffers.start) && !(loaded && slot.buffers.start == index) {
-                self.slots[index].local = LocalTry::Answered;
-                continue;
-            }
-            if slot.answer.is_some() {
-                continue;
-            }
-            self.split(index);
-            self.split(next);
-            let was = mem::replace(&mut self.slots[index].local, LocalTry::Answered);
-            if loaded {
-                let bytes = self.slots[index].bytes().expect("it was found");
-                metrics::counter!("kvkeep_client_local_hit_bytes_total").increment(bytes);
-                self.arrived(cx, index, Origin::Local);
-            } else if was == LocalTry::Awaited {
-                self.turn_to_cluster(index);
-            }
-        }
+        self.take_local_answer(cx, buffers, loaded);
     }
 
     fn local_cache_is_slow(&mut self, buffers: Range<usize>) {

@@ -75,3 +75,29 @@ fn the_folder_may_give_any_block_while_they_are_looked_up_again() {
         assert_eq!(stage.statuses(call), [Hit; 3]);
     }
 }
+
+/// B1931.
+#[test]
+fn the_folders_blocks_count_in_any_order_whether_or_not_the_node_refuses() {
+    for refuses in [false, true] {
+        let (mut stage, call) = raced();
+        answer_locally(&mut stage, call, 2..3, true);
+        answer_locally(&mut stage, call, 1..2, true);
+        if refuses {
+            stage.end(0, Err(Failure::Refused(Refusal::Overloaded)));
+        }
+        answer_locally(&mut stage, call, 0..1, true);
+        assert_eq!(stage.statuses(call), [Hit; 3]);
+    }
+}
+
+/// B1931.
+#[test]
+fn the_folders_tail_joins_the_nodes_head() {
+    let (mut stage, call) = raced();
+    answer_locally(&mut stage, call, 0..1, false);
+    answer_locally(&mut stage, call, 1..3, true);
+    stage.machine.progressed(stage.now, [(stage.running[0].begin.id, 1)]);
+    stage.collect();
+    assert_eq!(stage.statuses(call), [Hit; 3]);
+}

@@ -260,3 +260,18 @@ fn a_lookup_may_take_until_a_load_of_the_expected_size_is_due() {
         assert!(stage.result(call).is_some());
     }
 }
+
+/// B1930.
+#[test]
+fn a_long_prefixs_second_lookup_follows_a_slow_first() {
+    let (mut stage, batch) = (Stage::new(), kvkeep_protocol::limits::max_lookup_keys(true));
+    let locate = Call::LocatePrefix { keys: keys(batch + 1) };
+    let call = stage.machine.start_against(stage.now, locate, Duration::from_secs(60), Some(recompute())).unwrap();
+    stage.collect();
+    stage.wait_ms(300);
+    let first = stage.next();
+    stage.sent.clear();
+    stage.reply(&first, Reply::Found((0..batch as u128).map(|block| hit(block, MIB, &[1])).collect()));
+    stage.answer(Reply::Found(vec![hit(u128::MAX, MIB, &[1])]));
+    assert!(matches!(stage.result(call), Some(Ok(Outcome::Identified(all))) if all.iter().flatten().count() > batch));
+}
