@@ -6,6 +6,7 @@ import os
 import sys
 import time
 from pathlib import Path
+from types import SimpleNamespace
 from unittest import mock
 
 import numpy as np
@@ -13,6 +14,8 @@ import pytest
 import torch
 from harness import byte_tokenizer, connector, tokens, vllm_environment, wait_for
 from inputs_review import assert_reviewed, vllm_inputs
+
+from kvkeep.vllm.nans import Numbers
 
 os.environ |= vllm_environment(threads=1)
 if not importlib.util.find_spec("triton"):
@@ -114,6 +117,22 @@ def test_state_that_a_nan_has_spread_through_is_not_saved(tmp_path, options, mod
         assert engine.llm.reset_prefix_cache()
         assert engine.ask(prompt)[0] == score.expected
         assert engine.ask(prompt) == (score.expected, 4)
+
+
+@pytest.mark.parametrize("kind", ["fp8", "fp8_e5m2"])
+def test_a_nan_is_seen_in_a_kv_cache_of_8_bits(kind):
+    values = torch.randn(4, 256).to(torch.float8_e5m2 if "e5m2" in kind else torch.float8_e4m3fn).view(torch.uint8)
+    values[2, 100] = 255
+
+    def sound_blocks(kind):
+        layers = {"layer": SimpleNamespace(kv_cache_dtype=kind)}
+        config = SimpleNamespace(compilation_config=SimpleNamespace(static_forward_context=layers))
+        cache = SimpleNamespace(num_blocks=4, kv_cache_groups=[SimpleNamespace(kv_cache_specs=layers)])
+        return [block for block in (1, 2, 3) if Numbers(config, cache, {"layer": values}).are_sound(0, [block])]
+
+    assert sound_blocks(kind) == [1, 3]
+    # There that byte may belong to a scale.
+    assert sound_blocks("fp8_ds_mla") == [1, 2, 3]
 
 
 @pytest.mark.parametrize("is_handed_over", [False, True])

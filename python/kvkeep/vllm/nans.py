@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import torch
+from vllm.platforms import current_platform
 
 from ..adapter.errors import never_raises, warn_once
 from .engine import layer_specs
@@ -22,11 +23,11 @@ class Numbers:
     def __init__(self, config: Any, cache: Any, tensors: dict[str, torch.Tensor]) -> None:
         def typed(name: str) -> torch.Tensor:
             """A recurrent layer's page is raw bytes. Of its states, only the last is always filled."""
-            states = getattr(config.compilation_config.static_forward_context[name], "kv_cache", None)
-            return states[-1] if isinstance(states, (list, tuple)) else tensors[name]
+            states = getattr(layer := config.compilation_config.static_forward_context[name], "kv_cache", None)
+            return states[-1] if isinstance(states, (list, tuple)) else _as_floats(tensors[name], layer)
 
         self._groups = [
-            [it.unflatten(0, (cache.num_blocks, -1)) for it in map(typed, layer_specs(group)) if _is_plain(it)]
+            [it.unflatten(0, (cache.num_blocks, -1)) for it in map(typed, layer_specs(group)) if it.is_floating_point()]
             for group in cache.kv_cache_groups
         ]
 
@@ -36,12 +37,20 @@ class Numbers:
         if not (layers := self._groups[group]) or not len(index):
             return True
         index = index.to(layers[0].device)
-        peaks = [it[part].amax().float() for it in layers for part in index.split(_PIECE_BYTES // it[0].nbytes + 1)]
+        peaks = [_peak(it[part]) for it in layers for part in index.split(_PIECE_BYTES // it[0].nbytes + 1)]
         if has_nan := bool(torch.stack(peaks).isnan().any()):
             warn_once("state that holds a NaN is not saved")
         return not has_nan
 
 
-def _is_plain(tensor: torch.Tensor) -> bool:
-    """Shorter values may be packed with their scales."""
-    return bool(tensor.is_floating_point() and tensor.element_size() > 1)
+def _as_floats(cache: torch.Tensor, layer: Any) -> torch.Tensor:
+    """Or as bytes, if its values may be packed with their scales."""
+    if cache.element_size() > 1:
+        return cache
+    plain = dict.fromkeys(["fp8", "fp8_e4m3"], current_platform.fp8_dtype()) | {"fp8_e5m2": torch.float8_e5m2}
+    return cache.view(plain.get(getattr(layer, "kv_cache_dtype", ""), torch.uint8))
+
+
+def _peak(values: torch.Tensor) -> torch.Tensor:
+    """Torch compares no values of one byte."""
+    return (values.half() if values.element_size() == 1 else values).amax().float()
