@@ -15,8 +15,6 @@ import torch
 from harness import byte_tokenizer, connector, tokens, vllm_environment, wait_for
 from inputs_review import assert_reviewed, vllm_inputs
 
-from kvkeep.vllm.nans import Numbers
-
 os.environ |= vllm_environment(threads=1)
 if not importlib.util.find_spec("triton"):
     # As in test_vllm_memory.py, for the model runner that returns routed experts.
@@ -32,6 +30,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 from vllm.lora.request import LoRARequest
 
 from kvkeep.adapter.facts import unnamed_code
+from kvkeep.vllm.nans import Numbers
 from kvkeep.vllm.uncached import Uncached
 
 IS_OLDEST = vllm.__version__.startswith("0.32.")
