@@ -21,10 +21,11 @@ or to return to one that was replaced.
 
 ## Later: the old masters stop
 
-A new client that the new cluster answered late still joined the old one. But the new cluster goes on greeting the masters that it lacks.
+A new client that the new cluster answered late could still join the old one. But the new cluster goes on greeting the masters that it lacks.
 One that has restarted and has no primary now stands down at that greeting, and stores that it has (`stand_down_if_replaced`).
 
-**Test.** `masters_that_a_new_cluster_went_on_without_stop_for_good_once_it_has_greeted_them`.
+**Test.** `masters_that_a_new_cluster_went_on_without_stop_for_good_once_it_has_greeted_them`, which fails without the rule.
+On real processes no gain was shown: in four runs the earlier code also gave no removed value once the new cluster had been in reach.
 
 **Tried and undone.** At first serving masters stood down too. `a_new_cluster_beside_a_running_one_takes_neither_its_nodes_nor_its_objects` then failed, since one mistaken `recover` beside a partition ended the healthy cluster.
 

@@ -11,3 +11,6 @@
 **Test.** `test_the_guard_can_be_turned_off_and_on_again`.
 
 **Cost, and what is left.** Two objects that do nothing outlast an uninstall. **B1581 is open:** if they are deleted by hand and made again, the guard is blind or refuses everything, until the API server restarts.
+
+**Tried for B1581, and undone.** The policy and its lasting binding got a finalizer, so that the API server would never stop watching. `kubectl delete` then did not finish, and the next `helm install --wait` timed out after 60 s.
+A policy with no parameters would avoid the server's fault, but it sees only the pod that is being deleted, and so can't tell whether another is down.

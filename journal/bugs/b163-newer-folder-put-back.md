@@ -38,4 +38,8 @@ for good, each restart would cost its objects, which was [B83](b83-early-lender.
 An independent test of the documented limits (model-run) showed the same with no snapshot. That is [B1003](b1003-a-boot-without-the-volumes.md), and `kvkeep init` ends it.
 
 The drive snapshot from between `init` and the first node is still open, and its script still shows it. It could now be closed by asking an operator after every restart of the masters
-that comes before their first node. That was not built. It would stop a first trial in which a master is restarted, with or without a name, and a snapshot of the node's drive too would still pass.
+that comes before their first node.
+
+**Tried and undone.** A master deleted its file `identity` while its log named no witnesses, so that every such restart counted as a copy's. The script could then no longer set its scene.
+But after one plain restart of a new master, and then a first node, all 10 puts were `UNAVAILABLE` with `history_unconfirmed`, where they had been `SAVED`. That can happen in any install.
+The way on is `resume`, and an operator who gives it on the snapshot gets the same old value. So the bug stays open, by choice and not because no rule could narrow it.
