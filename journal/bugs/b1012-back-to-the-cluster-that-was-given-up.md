@@ -19,18 +19,18 @@ It now allows none while a process waits.
 **Cost.** Beside a frozen master, or an address that drops packets, each new client, node and command starts [about 0.2 s later](b1760-a-frozen-standby-failed-short-commands.md). Workers must be restarted to follow a cluster that was made without `--succeeds`,
 or to return to one that was replaced.
 
-## Later: the old masters stop
+## What is left
 
-A new client that the new cluster answered late could still join the old one. But the new cluster goes on greeting the masters that it lacks.
-One that has restarted and has no primary now stands down at that greeting, and stores that it has (`stand_down_if_replaced`).
+A new process that can't reach the new cluster joins the old one. So does one that the new cluster answers late, until that answer comes.
 
-**Test.** `masters_that_a_new_cluster_went_on_without_stop_for_good_once_it_has_greeted_them`, which fails without the rule.
-On real processes no gain was shown: in four runs the earlier code also gave no removed value once the new cluster had been in reach.
+**Tried and undone.** The new cluster goes on greeting the masters that it lacks, so they were made to stand down for good at that greeting.
 
-**Tried and undone.** At first serving masters stood down too. `a_new_cluster_beside_a_running_one_takes_neither_its_nodes_nor_its_objects` then failed, since one mistaken `recover` beside a partition ended the healthy cluster.
+| Who stood down | What happened |
+|---|---|
+| Any old master | One mistaken `recover` beside a partition ended the healthy cluster. `a_new_cluster_beside_a_running_one_takes_neither_its_nodes_nor_its_objects` failed |
+| Only one that had restarted, and had heard of no primary | That is true of any master as it starts, and the others obey it. So one restart ended the healthy cluster and cost its cache. An independent test (model-run) found that, as B1952 |
 
-**Cost.** Going back to a cluster whose masters have stood down takes `recover`.
+No gain was shown on real processes: in four runs without the rule, no removed value was served once the new cluster had been in reach.
 
-**What no rule closes.** The old masters may return and elect a primary before any word from the new cluster, as when that is down. Their folders and disks are then just as after a power cut with no recovery,
+**What no rule closes.** The old masters may return while the new cluster is down. Their folders and disks are then just as after a power cut with no recovery,
 in which one master is still away. They must serve in that case, and a new client hears the same in both. `tests/known_bugs/limits/b28_old_cluster_returns.py` shows that.
-Once they serve, a greeting from a successor is the same as after the mistaken `recover` above. Stopping them there is possible, and was given up to keep a serving cluster safe.

@@ -1,4 +1,4 @@
-//! Who may make a cluster, and what becomes of the one that it replaces.
+//! Who may make a cluster.
 //!
 //! Empty folders look the same at a first start and at a boot without the volumes. A second cluster of the same name would
 //! take the first one's clients, and confirm changes that are undone when the volumes return. So masters that have a name
@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use kvkeep_protocol::{
-    Address, ClusterId,
+    ClusterId,
     control::History,
     probe::{self, Guard},
 };
@@ -20,7 +20,6 @@ use super::Consensus;
 use crate::{
     Refused,
     entry::{DiskState, Position},
-    message::{Body, PeerMessage},
 };
 
 /// An order lapses after this many election timeouts, unless it is repeated.
@@ -71,20 +70,6 @@ impl Consensus {
     pub fn history(&self) -> History {
         let restored_among = self.keeps_to_its_list().then(|| self.config.masters.clone());
         History { recovery: self.me.forced, restored_among }
-    }
-
-    /// A member that `recover` has taken into a new cluster still greets the masters that it went on without. One that has
-    /// been restarted stops for good, since a new client that the new cluster does not answer would get removed values from it.
-    /// Masters that have served throughout are not overruled.
-    pub(super) fn stand_down_if_replaced(&mut self, from: &Address, message: &PeerMessage) {
-        if matches!(message.body, Body::Hello { primary: Some(_), .. })
-            && self.cluster.zip(message.cluster).is_some_and(|(ours, theirs)| theirs.succeeds(ours))
-            && self.members.is_member(from)
-            && self.me.recovering
-            && self.check_that_none_serves().is_ok()
-        {
-            self.stand_down_for(message.sender.prevailing);
-        }
     }
 
     /// Whether some node within reach has a disk of an earlier cluster.

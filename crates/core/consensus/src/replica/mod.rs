@@ -325,7 +325,6 @@ impl Consensus {
             if self.foreigner.replace((from.clone(), self.clock)).is_none() {
                 tracing::error!(peer = %from, "ignoring a master whose disk belongs to another cluster");
             }
-            self.stand_down_if_replaced(from, message);
             return false;
         }
         if !self.is_reachable(from) {

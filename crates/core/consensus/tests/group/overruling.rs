@@ -113,24 +113,3 @@ fn a_master_that_crashes_as_a_new_cluster_is_made_takes_its_id_when_it_returns()
     world.run(3000);
     assert_eq!(world.consensus(primary).cluster(), Some(from));
 }
-
-#[test]
-fn masters_that_a_new_cluster_went_on_without_stop_for_good_once_it_has_greeted_them() {
-    let (mut world, [primary, standby, lone], _) = serving();
-    let (rack, from) = ([primary, standby], world.consensus(lone).cluster().unwrap());
-    rack.into_iter().for_each(|master| world.kill(master));
-    world.run(2000);
-    world.force(lone, Keeps::Nothing { from, to: from.successor([1; 4]) }).unwrap();
-    world.run(2000);
-    rack.into_iter().for_each(|master| world.start(master));
-    world.run(3000);
-    assert_eq!(world.consensus(lone).primary(), Some(&address(lone)));
-
-    (0..3).for_each(|master| world.kill(master));
-    rack.into_iter().for_each(|master| world.start(master));
-    world.run(5000);
-    for master in rack {
-        assert_eq!(world.consensus(master).primary(), None);
-        assert!(world.consensus(master).superseded_by().number > 0);
-    }
-}
