@@ -6,8 +6,10 @@
 
 **Cause.** Both commands believed the masters' records, which were known to be old.
 
-**Fix.** Both fail while history is lost. A drain also waits for a roll call to end, since until then the loss may not have shown.
+**Fix.** Both fail while a node's disk shows lost history. They also wait for a roll call to end, since until then the loss may not have shown.
 
 **Test.** `masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup`.
 
-**Cost.** A backup first asks for the status.
+**Cost.** No backup can be taken while a roll call hides objects.
+
+**What failed.** An independent test of the first version (model-run) found that `backup` did not wait (B1944), and that one lender's mark stopped every backup and drain (B1947).

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use kvkeep_protocol::admin::{AdminReply, AdminRequest};
 
 use crate::{
-    operator::{OperatorArgs, explain, require_whole_history},
+    operator::{OperatorArgs, explain, lost_history, require_whole_history},
     output,
 };
 
@@ -63,7 +63,8 @@ fn fetch(args: &OperatorArgs, out: &mut impl Write) -> anyhow::Result<u64> {
         }
     };
     let mut operator = args.open()?;
-    require_whole_history(&operator.status()?)?;
+    let status = operator.wait_until("the witnesses", |it| !it.withholding || lost_history(it).is_some())?;
+    require_whole_history(&status)?;
     operator.admin.stream(AdminRequest::Backup, args.timeout, write).map_err(explain)?;
     written.and_then(|size| out.flush().map(|()| size)).context("the backup could not be written")
 }

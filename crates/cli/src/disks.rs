@@ -91,6 +91,9 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     if chosen.is_empty() {
         chosen.push(find(&status, &args.namespace)?.id);
     }
+    if !args.cancel {
+        require_whole_history(&status)?;
+    }
     for &namespace in &chosen {
         operator.request(AdminRequest::Drain { namespace, on: !args.cancel })?;
     }

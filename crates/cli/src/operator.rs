@@ -103,10 +103,13 @@ pub fn explain(error: AdminError) -> anyhow::Error {
     }
 }
 
+/// A lent disk's mark stops only its own tenant, whose records will be purged.
+pub fn lost_history(status: &ClusterStatus) -> Option<&str> {
+    let is_lent = |id: &str| status.namespaces.iter().any(|it| it.owner.is_some() && it.id.to_string() == id);
+    Some(&status.problems.iter().find(|it| it.kind == "history_lost" && !is_lent(&it.subject))?.message)
+}
+
 /// For a command whose result rests on the masters' records.
 pub fn require_whole_history(status: &ClusterStatus) -> anyhow::Result<()> {
-    match status.problems.iter().find(|problem| problem.kind == "history_lost") {
-        Some(problem) => bail!("{}", problem.message),
-        None => Ok(()),
-    }
+    lost_history(status).map_or(Ok(()), |message| bail!("{message}"))
 }

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from typing import Any
 
 import torch
-from vllm.platforms import current_platform
+from vllm import platforms
 
 from ..adapter.errors import never_raises, warn_once
 from .engine import layer_specs
@@ -47,7 +47,8 @@ def _as_floats(cache: torch.Tensor, layer: Any) -> torch.Tensor:
     """Or as bytes, if its values may be packed with their scales."""
     if cache.element_size() > 1:
         return cache
-    plain = dict.fromkeys(["fp8", "fp8_e4m3"], current_platform.fp8_dtype()) | {"fp8_e5m2": torch.float8_e5m2}
+    e4m3 = platforms.current_platform.fp8_dtype()
+    plain = {"fp8": e4m3, "fp8_e4m3": e4m3, "fp8_e5m2": torch.float8_e5m2}
     return cache.view(plain.get(getattr(layer, "kv_cache_dtype", ""), torch.uint8))
 
 

@@ -322,7 +322,7 @@ fn with_no_node_up_a_remove_is_unavailable() -> Result<()> {
 #[test]
 fn masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup() -> Result<()> {
     let mut rig = Rig::with(as_shipped(1, 3))?;
-    rig.put("early", 1, &[KB])?.remove(&rig.client)?;
+    rig.put("early", 1, &[KB])?;
     rig.back_up(0)?;
     let (objects, file, current) = (rig.put("later", 60, &[KB])?, rig.path("file"), rig.path("current"));
     let (node, back_up) = (rig.nodes[0].address.to_string(), ["backup", file.to_str().unwrap()]);
@@ -332,9 +332,14 @@ fn masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup() -> 
     rig.masters[0].kill();
     rig.masters[0].save_copy(&current)?;
     rig.put_back(0)?;
+    rig.nodes.iter_mut().for_each(|node| node.kill());
     rig.masters[0].start()?;
+    rig.wait_for("the roll call", |status| status.withholding)?;
+    rig.run(&[&back_up[..], &["--timeout=2s"]].concat()).fails(4, "witnesses");
+    rig.nodes.iter_mut().try_for_each(|node| node.start())?;
     rig.wait_for("the alarm", says_history_is_lost)?;
     rig.run(&["drain", &node]).fails(1, "history");
+    assert!(rig.status()?.namespaces.iter().all(|disk| !disk.draining));
     rig.run(&back_up).fails(1, "history");
     assert!(std::fs::read(&file)? == newer);
 

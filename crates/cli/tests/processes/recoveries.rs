@@ -111,6 +111,8 @@ fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
     rig.start_all()?;
     let lender = lend(&rig)?;
     rig.wait_for("the alarm", is_alarmed)?;
+    // It stops only its own tenant.
+    rig.run(&["backup", rig.path("file").to_str().unwrap()]).succeeds();
 
     rig.run(&["purge", TENANT]).succeeds();
     let (new, lent) = (rig.put("new", 10, &[KB])?, Objects::new("lent", 10, &[KB]).version(1));

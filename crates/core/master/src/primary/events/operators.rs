@@ -110,6 +110,7 @@ impl Primary {
         let unknown = self.mounts.ahead().filter(|ahead| catalog.namespace_number(ahead.namespace).is_none());
         unknown.map(|ahead| NamespaceStatus {
             ahead: true,
+            owner: ahead.owner,
             ..NamespaceStatus::unmounted(ahead.namespace, &ahead.mount.disk)
         })
     }
