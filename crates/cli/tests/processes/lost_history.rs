@@ -335,7 +335,7 @@ fn masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup() -> 
     rig.nodes.iter_mut().for_each(|node| node.kill());
     rig.masters[0].start()?;
     rig.wait_for("the roll call", |status| status.withholding)?;
-    rig.run(&[&back_up[..], &["--timeout=2s"]].concat()).fails(4, "witnesses");
+    kvkeep([back_up[0], back_up[1], "--masters", &rig.masters_flag(), "--timeout=5s"]).fails(4, "witnesses");
     rig.nodes.iter_mut().try_for_each(|node| node.start())?;
     rig.wait_for("the alarm", says_history_is_lost)?;
     rig.run(&["drain", &node]).fails(1, "history");
