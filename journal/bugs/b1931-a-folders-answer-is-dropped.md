@@ -7,7 +7,9 @@
 **Cause.** A read that is under way can lose only its head, so the folder's answer for a later block was ignored for good.
 
 **Fix.** Such an answer is kept until the read has reached it or ended.
+One load then still ended with a single block. A load was judged hopeless by the node's pace, which now waits until the folder has answered for its next block.
 
-**Tests.** `the_folders_blocks_count_in_any_order_whether_or_not_the_node_refuses` and `the_folders_tail_joins_the_nodes_head`, which both failed first.
+**Tests.** `the_folders_blocks_count_in_any_order_whether_or_not_the_node_refuses`, `the_folders_tail_joins_the_nodes_head` and
+`a_slow_node_makes_no_load_hopeless_that_the_folder_is_still_reading`, which all failed first.
 
-**Cost.** None is known.
+**Cost.** A load whose folder and node are both slow goes on until it is due.

@@ -240,7 +240,9 @@ impl Load {
         let Terms { id, began, recompute: Some(recompute), .. } = self.terms else { return false };
         let end = recompute.end(began, self.wanted_bytes);
         let seconds = cx.transfers.seconds_to_finish(id, end, recompute.bytes_after);
-        seconds.is_some_and(|seconds| !can_catch_up(seconds, end - cx.now))
+        // The link's pace says nothing of the local cache's.
+        let is_raced = self.slots.from(self.head).first().is_some_and(|next| next.local == LocalTry::Raced);
+        !is_raced && seconds.is_some_and(|seconds| !can_catch_up(seconds, end - cx.now))
     }
 
     fn should_catch_up(&self, cx: &Context) -> bool {

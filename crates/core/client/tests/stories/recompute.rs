@@ -275,3 +275,18 @@ fn a_long_prefixs_second_lookup_follows_a_slow_first() {
     stage.answer(Reply::Found(vec![hit(u128::MAX, MIB, &[1])]));
     assert!(matches!(stage.result(call), Some(Ok(Outcome::Identified(all))) if all.iter().flatten().count() > batch));
 }
+
+/// B1931.
+#[test]
+fn a_slow_node_makes_no_load_hopeless_that_the_folder_is_still_reading() {
+    let mut stage = Stage::with_local_cache();
+    let call = load(&mut stage, 8);
+    stage.machine.local_cache_is_slow(stage.now, call, 0..8);
+    stage.collect();
+    stage.trickle_ms(500);
+    for buffers in [0..1, 1..8] {
+        stage.machine.tried_local_cache(stage.now, call, buffers, true);
+        stage.collect();
+    }
+    assert_eq!(wait_out(&mut stage, call), (0, 8));
+}
