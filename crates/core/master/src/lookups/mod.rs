@@ -8,6 +8,7 @@
 //! A standby says "later" for a key that an unapplied entry bears on. An entry that only adds or moves a copy, or drops
 //! a surplus one, leaves a hit, which names both the old copies and the new.
 
+mod lines;
 mod pauses;
 mod queue;
 mod source;

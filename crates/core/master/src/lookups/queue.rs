@@ -1,18 +1,15 @@
-//! The lookups that wait at a master, and the order in which they are answered.
-//!
-//! The newest go first. In an overload most are then still on time, where in order of arrival all would be late. The rest
-//! stay unanswered, which costs nothing and is what slows their clients: a client sends nothing more to a master that is
-//! late with an answer. They are answered as soon as there is time, so the clients are back when the overload ends.
-//!
-//! A connection that keeps sending regardless would always have the newest, and bury the others' for good. So past a limit, its
-//! lookups go after all others.
+//! The lookups that wait at a master: for a poll, and then in their [`Lines`].
 
 use std::{collections::VecDeque, time::Duration};
 
 use kvkeep_consensus::{LogEnd, PollReply, Polls, Round};
 use kvkeep_protocol::{Address, TenantId, Time, limits::MAX_LOOKUP_WAIT, objects::Lookup};
 
-use super::{Lookups, Source, pauses::Pauses};
+use super::{
+    Lookups, Source,
+    lines::{Class, Lines},
+    pauses::Pauses,
+};
 
 /// By [`Lookup::weight`]: a fraction of a millisecond of work, after which newer lookups get their chance.
 const TURN_WEIGHT: usize = 256;
@@ -20,6 +17,8 @@ const TURN_WEIGHT: usize = 256;
 const BUSY_POLL_PERIOD: Duration = Duration::from_millis(1);
 /// The weight of one connection's unanswered lookups: 256 lone keys, or two prompts of 1,024 blocks.
 const EXCESS_FROM: usize = 2048;
+/// How often the lookups that are too late are dropped.
+const SWEEP_PERIOD: Duration = Duration::from_millis(1);
 /// How often a lookup that was put off is tried again.
 const PUT_OFF_FOR: Duration = Duration::from_millis(3);
 
@@ -28,11 +27,10 @@ pub struct LookupQueue<T> {
     lookups: Lookups,
     polls: Polls,
     pauses: Pauses,
-    /// Each of these is in order of arrival.
+    /// In order of arrival.
     unconfirmed: VecDeque<Waiting<T>>,
-    timely: VecDeque<Waiting<T>>,
-    yielding: VecDeque<Waiting<T>>,
-    excess: VecDeque<Waiting<T>>,
+    confirmed: Lines<T>,
+    next_sweep: Time,
     /// With when to try each again.
     put_off: VecDeque<(Time, Waiting<T>)>,
 }
@@ -57,7 +55,7 @@ pub struct Turn<T> {
 }
 
 impl<T> Waiting<T> {
-    fn is_too_late(&self, now: Time) -> bool {
+    pub(super) fn is_too_late(&self, now: Time) -> bool {
         now - self.arrived >= MAX_LOOKUP_WAIT.min(Duration::from_millis(self.lookup.wait_ms.into()))
     }
 }
@@ -70,9 +68,8 @@ impl<T> LookupQueue<T> {
             polls: Polls::new(random),
             pauses: Pauses::default(),
             unconfirmed: VecDeque::new(),
-            timely: VecDeque::new(),
-            yielding: VecDeque::new(),
-            excess: VecDeque::new(),
+            confirmed: Lines::new(),
+            next_sweep: Time::default(),
             put_off: VecDeque::new(),
         }
     }
@@ -87,7 +84,7 @@ impl<T> LookupQueue<T> {
     }
 
     fn has_confirmed(&self) -> bool {
-        !(self.timely.is_empty() && self.yielding.is_empty() && self.excess.is_empty())
+        !self.confirmed.is_empty()
     }
 
     /// Whether a turn might give more now than the last did, if this master's log has grown.
@@ -123,8 +120,10 @@ impl<T> LookupQueue<T> {
     /// Call after each push or reply, after a turn that cleared any, and every few milliseconds while any wait.
     pub fn take_turn(&mut self, now: Time) -> Turn<T> {
         let mut turn = Turn { polls: Vec::new(), cleared: Vec::new(), dropped: Vec::new() };
-        for queue in [&mut self.unconfirmed, &mut self.timely, &mut self.yielding, &mut self.excess] {
-            turn.dropped.extend(std::iter::from_fn(|| queue.pop_front_if(|oldest| oldest.is_too_late(now))));
+        turn.dropped.extend(std::iter::from_fn(|| self.unconfirmed.pop_front_if(|oldest| oldest.is_too_late(now))));
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_PERIOD;
+            self.confirmed.take_too_late(now, &mut turn.dropped);
         }
         let published = self.lookups.published();
         let can_answer = !matches!(published.source, Source::Abstaining);
@@ -156,9 +155,9 @@ impl<T> LookupQueue<T> {
         let confirmed = self.polls.confirmed(log);
         while let Some(waiting) = self.unconfirmed.pop_front_if(|waiting| waiting.round <= confirmed) {
             match (waiting.is_excess, waiting.lookup.yields) {
-                (true, _) => self.excess.push_back(waiting),
-                (false, true) => self.yielding.push_back(waiting),
-                (false, false) => self.timely.push_back(waiting),
+                (true, _) => self.confirmed.push(Class::Excess, waiting),
+                (false, true) => self.confirmed.push(Class::Yielding, waiting),
+                (false, false) => self.confirmed.push(Class::Timely, waiting),
             }
         }
     }
@@ -168,6 +167,6 @@ impl<T> LookupQueue<T> {
         if due.is_some() || !can_answer {
             return due;
         }
-        self.timely.pop_back().or_else(|| self.yielding.pop_back()).or_else(|| self.excess.pop_back())
+        self.confirmed.pop()
     }
 }

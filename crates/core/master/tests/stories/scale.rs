@@ -299,6 +299,28 @@ fn a_burst_of_puts_on_a_full_disk_takes_little_of_any_one_flush() {
     assert!(growing.iter().all(|&key| catalog.holder(kvkeep_catalog::Name { tenant: tenant(), key }).is_some()));
 }
 
+/// K21.
+#[test]
+fn very_many_connections_that_never_stop_asking_bury_no_other_tenants_lookup() {
+    let victim = TenantId::of("another");
+    let stage = Stage::with_nodes(1);
+    let mut queue = kvkeep_master::LookupQueue::new(stage.master.lookups(), 1);
+    let lookup = |yields| Lookup { yields, wait_ms: 5000, ..Lookup::of(vec![1.into()]) };
+    let at = |turn| kvkeep_protocol::Time(stage.now + std::time::Duration::from_millis(1) * turn);
+    (0..1000).for_each(|_| queue.push(at(0), "flood", tenant(), lookup(false)));
+    queue.push(at(1), "timely", victim, lookup(false));
+    queue.push(at(1), "yielding", victim, lookup(true));
+    let (mut to_ask_again, mut answered) = (1000, 0);
+    for turn in 2..100 {
+        (0..to_ask_again).for_each(|_| queue.push(at(turn), "flood", tenant(), lookup(false)));
+        let cleared = queue.take_turn(at(turn)).cleared;
+        to_ask_again = cleared.iter().filter(|waiting| waiting.caller == "flood").count();
+        answered += cleared.len() - to_ask_again;
+        assert!(to_ask_again > 0);
+    }
+    assert_eq!(answered, 2);
+}
+
 #[test]
 fn a_connection_that_never_stops_asking_buries_no_other_lookup() {
     let stage = Stage::with_nodes(1);
