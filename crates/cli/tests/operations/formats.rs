@@ -1,7 +1,7 @@
 //! Whole clusters' files, in each version of the formats, must open in every later build. The scripts in
 //! `tests/fixtures` made them.
 
-use std::{collections::BTreeSet, fs, path::Path, process::Command};
+use std::{collections::BTreeSet, fs, path::Path, process::Command, time::UNIX_EPOCH};
 
 use kvkeep::{Client, Status};
 use kvkeep_cluster::{Cluster, Port, Spec};
@@ -19,7 +19,7 @@ use crate::support::*;
 
 /// A master's name is in its files. It is never dialled, since the address that leads to it is given.
 const MASTER: &str = "stored.invalid:7100";
-const VERSIONS: [u8; 8] = [1, 2, 3, 6, 7, 8, 9, 10];
+const VERSIONS: [u8; 9] = [1, 2, 3, 6, 7, 8, 9, 10, 11];
 
 /// The master's folder passes for the original, as at an upgrade in place.
 pub fn unpack(fixture: &str, into: &Path) {
@@ -42,7 +42,16 @@ fn open_fixture(name: &str) -> Site {
 }
 
 fn open_stored(version: u8) -> Site {
-    let site = open_fixture(&format!("version-{version}"));
+    let mut site = plan_stored(&format!("version-{version}"));
+    // These files would know that they are copies.
+    for file in site.cluster.nodes.iter().map(|node| &node.data).filter(|_| version >= 11) {
+        let born = fs::metadata(file).unwrap().created().unwrap_or(UNIX_EPOCH).duration_since(UNIX_EPOCH).unwrap();
+        let disk = kvkeep_node::MemoryDisk::from_image(fs::read(file).unwrap());
+        kvkeep_node::forge_stamp(&disk, born.as_nanos() as u64).unwrap();
+        fs::write(file, disk.image()).unwrap();
+    }
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
     if version < 6 {
         resume(&site);
     }

@@ -135,6 +135,29 @@ fn a_sole_nodes_disk_may_be_restored_and_put_back_with_no_command() -> Result<()
     Ok(())
 }
 
+/// B1761.
+#[test]
+fn a_sole_node_gets_no_witness_while_it_could_go_back_to_0_4_0() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let archive = format!("{}/tests/fixtures/version-10-up.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(dir.path()).status()?.success());
+    kvkeep_master_server::identity::renew(&dir.path().join("master-0"))?;
+    let up = Up::start(dir.path(), &[])?;
+    let objects = Objects::new("key", 5, &[KB]);
+    objects.put(&up.client()?)?;
+    assert_eq!(up.description["witnesses"].as_array().unwrap().len(), 0);
+    let master = up.description["masters"][0].as_str().unwrap();
+    kvkeep(["upgrade", "finish", "--masters", master, "--timeout", "60s"]).succeeds();
+    up.end(Signal::TERM)?;
+    for _ in 0..2 {
+        let up = Up::start(dir.path(), &[])?;
+        assert_eq!(up.description["witnesses"].as_array().unwrap().iter().filter(|it| is_alive(it)).count(), 2);
+        assert_eq!(objects.hits(&up.client()?)?, objects);
+        up.end(Signal::TERM)?;
+    }
+    Ok(())
+}
+
 /// B1757.
 #[test]
 fn on_copied_disks_it_says_what_to_run() -> Result<()> {

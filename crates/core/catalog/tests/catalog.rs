@@ -422,6 +422,16 @@ fn format_version_1_still_opens() {
     }
 }
 
+/// One object had a copy on each of disks 1 to 3, the last two as spares. Disk 2 was then emptied and forgotten.
+#[test]
+fn format_version_11_still_opens() {
+    let catalog = Catalog::read(&mut &include_bytes!("fixtures/version-11.snapshot")[..], 1, run_in_turn).unwrap().0;
+    let disk_bytes = catalog.kept_disk(1.into()).unwrap().disk.geometry.data.length;
+    assert_eq!((catalog.level(), catalog.copies(name(1)).count()), (Level::SPARES, 2));
+    assert_eq!(Vec::from_iter(catalog.spares()), [(name(1), 3.into())]);
+    assert_eq!(Vec::from_iter(catalog.forgotten_bytes()), [(None, disk_bytes)]);
+}
+
 #[test]
 fn a_later_format_is_refused_by_its_version() {
     let mut bytes = snapshot(&after([]));
