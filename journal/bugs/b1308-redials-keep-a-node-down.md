@@ -15,3 +15,12 @@ A limit on the handshakes under way was not built, since paused clients could ha
 
 **Tried and dropped.** A client may drop a new session at its next probe. Sparing it for three seconds slowed the return of a path that had dropped large packets, which a story forbids.
 The node now answers that ping before it begins more handshakes. The causes were found by reading, and the test shows only those.
+
+**The tester's script,** at a third of its size (800 clients and 0.04 of a core), one run each on a busy machine:
+
+| Gets that hit, by seconds after the restart | 10 | 20 | 30 | 40 |
+|---|---|---|---|---|
+| 0.4.0 | 45% | 31% | 44% | 48% |
+| With the fix | 45% | 75% | 100% | |
+
+So the clients' redials were left as they are.

@@ -10,4 +10,7 @@
 
 **Test.** `a_lender_takes_the_place_only_of_its_own_tenants_client_and_goes_last`.
 
-**Cost, and what is left.** Any tenant could claim to lend, so a lender displaces no other tenant. It still waits if those have every place, and so does one of 0.4.0.
+**The rest.** It still waited if other tenants had every place. It now takes one from the tenant with the most, while its own has fewer
+(`lenders_take_places_from_the_largest_tenant_until_their_own_has_as_many`).
+
+**Cost.** Any client can claim to lend, so at a full master one tenant can take another's places, until both have as many. A lender of 0.4.0 does not say that it lends, and waits like any client.

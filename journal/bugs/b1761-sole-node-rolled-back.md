@@ -6,8 +6,8 @@
 
 **Cause.** The `up` of 0.4.0 does not start the second witness, and a roll call gives it a lease to speak.
 
-**Fix.** None in the code, since the released program makes that choice. The guide to upgrades says to forget that witness.
+**Fix.** In a folder that an earlier release made, `up` adds a sole node's witnesses only at a start after `kvkeep upgrade finish`, when there is no way back.
 
-**Test.** None.
+**Test.** `a_sole_node_gets_no_witness_while_it_could_go_back_to_0_4_0`.
 
-**Cost.** One command on the way back.
+**Cost.** Until then that node is the only witness, as it was under 0.4.0 ([K15](k15-sole-node-restored.md)).

@@ -6,8 +6,13 @@
 
 **Cause.** The files' attributes still say that they were written over, which is true. 0.4.0 does not clear them.
 
-**Fix.** **Open.** The files look the same whether or not 0.4.0 has served them since, and in the second case they must not vouch. The advice in `status` brings the objects back.
+**Fix.** A second attribute holds the last mount that the file had under 0.4.0 when it was first stamped. No backup from before the upgrade has a later one. So a file with no stamp and a later mount
+has been served by 0.4.0 since, and counts as the original.
 
-**Test.** None.
+**Test.** `a_file_that_was_written_over_is_a_copy_unless_0_4_0_has_served_it_since`.
 
-**Cost.** Nothing has changed.
+**Cost.** One more attribute, written once.
+
+**What is open.** An older backup, on which 0.4.0 has not yet passed that mount, still counts as a copy, and the advice in `status` brings the objects back (`tests/known_bugs/stamps`).
+Ignoring the attribute in every file with no stamp would end that, since [copied folders](b1756-backup-from-before-the-upgrade.md) now refuse such a witness. But masters on a drive's snapshot would then
+believe a backup that is caught today, and a wrong answer is worse than one command.

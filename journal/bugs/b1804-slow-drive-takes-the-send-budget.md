@@ -8,6 +8,6 @@
 
 **Fix.** Each drive has its own, and a lane that waits for one goes on with the others.
 
-**Test.** Only the tester's script, which needs a drive that can be slowed.
+**Test.** `chunks_that_wait_on_one_drive_take_no_memory_from_the_readers_of_another`. A stalled reader stands in for the slow drive.
 
 **Cost.** The bound is 768 MiB for each disk.

@@ -4,10 +4,21 @@
 
 **How it showed.** While 480 readers with one read of 16 MiB each were frozen for 8 s, another got 3 hits of 40. It is the same without that fix.
 
-**Cause.** Not traced. It begins below the budget for unsent chunks, so the scheduler's turns are the suspect.
+**Cause.** A frozen reader looked like a full link. Each kept its turn for over a tenth of a second, and then made the scheduler give out fewer turns, down to three. So the line hardly moved.
 
-**Fix.** **Open.** None has been tried.
+**Fix.** At each tick the node asks TCP about the sessions that have sent nothing since the last. If the peer's host has acknowledged all that it was sent or has room for, the reader itself has paused.
+Three waiting transfers then start in its place, with a short read-ahead, and its time teaches the queue nothing.
 
-**Test.** None.
+**Tests.** `hundreds_of_frozen_readers_cost_another_of_their_tenant_no_load` and `a_peer_that_reads_nothing_is_seen_to_be_full_until_it_speaks`.
 
-**Cost.** Nothing has changed.
+**Cost.** Two system calls a tick for each lane that stands still. A client that gets no CPU for a tick lets up to three more transfers run.
+The frozen readers' sockets must still be filled, and while that is more than the node can move it refuses calls, as in any overload.
+In two runs of the tester's script, the healthy reader got 66 hits of 66, and 60 of 62.
+
+| Tried | Outcome |
+|---|---|
+| Double the turns when a paused reader overstays | No gain. One reader that was still filling its socket shrank them again |
+| Start three others at that moment | It worked with 1 MB socket buffers and not with 6 MB, where a reader lost its turn before it was seen to have paused |
+| Count a few unacknowledged segments as delivered | Dropped by reading. On a congested link that would let more in, and so feed itself |
+
+Frozen writers, and readers whose machines have died, are not told from a full link. Neither case has been tried.

@@ -45,3 +45,11 @@ is still believed below its newest 16,384 gaps, or every large disk would change
 | Count the damaged slots, and excuse as many missing records | A damaged slot may have been empty, or have held an old entry |
 | When the list is full, refuse the grants in its oldest gaps | It would always be exact, but would fail slow puts on a healthy disk |
 | Log each flush's sequence with its puts | Exact in one number, but it passes through clients, and changes every commit |
+
+## Hiding a damaged last copy: tried and undone
+
+A damaged clone of a whole drive is still **open** (`tests/known_bugs/limits/b481_damaged_clone.py`). One act is safe for both a clone and an original: hide the record of a damaged last copy, and don't drop it.
+That was built with the state that a bad sector already has, and the original then served 200 of 200 objects, where it had served 8.
+
+But a damaged original then never mends by itself. Its keys are `UNAVAILABLE` where they are promised to miss, and a drain waits for them for good. By reading, so would a purge's erasure.
+Six tests of damaged disks failed, so it was undone. A real fix needs a third kind of absent record, which reads as a miss, holds up no drain or purge, and ends after the retention.

@@ -1,5 +1,5 @@
-"""An upgrade is rolled back by writing the earlier backup over the files. 0.4.0 (KVKEEP_RELEASED) then serves and takes new objects.
-At the next upgrade the stale attribute makes every disk a copy. --control rolls back without the backup."""
+"""B1764: an upgrade is rolled back by writing a backup from several starts earlier over the files, and 0.4.0 (KVKEEP_RELEASED) serves it.
+At the next upgrade every disk counts as a copy, so an operator is needed. --control takes the backup just before the upgrade."""
 
 from uprig import *
 
@@ -12,14 +12,16 @@ def run(control):
         time.sleep(2)
         u.stop()
         sh("cp", "-a", u.dir, f"{u.root}/backup")
+        for _ in range(0 if control else 3):
+            u.start(old)
+            u.stop()
         u.start()
         with u.client() as c:
             for key in names("other", 100):
                 fill(c, [key], 100)
                 c.remove(key)
         u.stop()
-        if not control:
-            u.put_back(f"{u.root}/backup")
+        u.put_back(f"{u.root}/backup")
         u.start(old)
         with u.client() as c:
             fill(c, KEYS, SIZE)
