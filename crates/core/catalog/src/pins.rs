@@ -174,7 +174,7 @@ struct TenantPins {
     tails: BTreeSet<(u32, KeyDigest)>,
     /// Those that are kept, by the ends of their keeps.
     keeps: BTreeSet<(u32, KeyDigest)>,
-    kept: Pinned,
+    kept_bytes: u64,
 }
 
 impl Pins {
@@ -280,7 +280,7 @@ impl Pins {
         let tenant = self.tenants.entry(name.tenant).or_default();
         tenant.held.count(pin.holds(), step);
         if pin.kept_until_s > 0 {
-            tenant.kept.count(pin.holds(), step);
+            tenant.kept_bytes = step(tenant.kept_bytes, pin.holds().bytes);
         }
         self.all.count(pin.holds(), step);
         if let Some(parent) = pin.follows.map(|key| Name { key, ..name }) {

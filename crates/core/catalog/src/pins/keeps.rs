@@ -5,7 +5,7 @@
 
 use kvkeep_protocol::{KeyDigest, TenantId};
 
-use super::{Pin, Pinned, Pins};
+use super::{Pin, Pins};
 use crate::{Catalog, Name, Record};
 
 impl Pins {
@@ -24,11 +24,7 @@ impl Pins {
     }
 
     pub fn kept_bytes(&self, tenant: TenantId) -> u64 {
-        self.kept_by(tenant).bytes
-    }
-
-    pub fn kept_by(&self, tenant: TenantId) -> Pinned {
-        self.tenants.get(&tenant).map(|it| it.kept).unwrap_or_default()
+        self.tenants.get(&tenant).map_or(0, |it| it.kept_bytes)
     }
 
     pub(crate) fn count_second(&mut self) {

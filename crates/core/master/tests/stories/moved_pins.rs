@@ -1,6 +1,6 @@
 //! Pins outlast new disks and drains.
 
-use kvkeep_protocol::{ConnectionId, Principal, TenantId, admin::AdminRequest, objects::*};
+use kvkeep_protocol::{admin::AdminRequest, objects::*};
 
 use crate::stage::*;
 
@@ -76,41 +76,4 @@ fn a_lender_that_returns_takes_back_its_copies_of_pins_and_none_ends() {
     stage.pass_ms(10_000);
     assert_eq!((stage.pinned_bytes(), stage.master.status().totals.copied), (280 * 4096, 140));
     assert!((0..140).all(|key| stage.homes(key).len() == 2));
-}
-
-/// B1657.
-#[test]
-fn keeps_that_are_drained_off_a_lent_disk_never_end_another_tenants_pins() {
-    // They pass a quarter of the nodes, or three quarters.
-    for kept in [100, 400] {
-        let (mut stage, other) = (Stage::with_nodes(0), ConnectionId(3));
-        stage.master.connected(other, Principal::Tenant(TenantId::of("other")));
-        stage.lent.push(9.into());
-        stage.add_disk(0.into(), 400 * 4096, 1 << 16);
-        stage.add_disk(9.into(), 1000 * 4096, 1 << 16);
-        for key in 0..100 {
-            let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
-            stage.save(other, &pinned);
-        }
-        for key in 0..kept {
-            let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
-            stage.save(CLIENT, &own);
-        }
-        assert_eq!(stage.keep(0..kept), kept as u32);
-        stage.admin(AdminRequest::Drain { namespace: 9.into(), on: true });
-        stage.pass_ms(10_000);
-        assert!(stage.namespace(0).objects >= 200);
-        // A node comes, and goes for good.
-        stage.add_disk(1.into(), if kept == 100 { 1000 } else { 16 } * 4096, 1 << 16);
-        stage.pass_ms(1000);
-        stage.admin(AdminRequest::Drain { namespace: 1.into(), on: true });
-        stage.pass_ms(5000);
-        stage.nodes.remove(&1.into());
-        stage.pass_ms(15_000);
-        stage.admin(AdminRequest::Forget(1.into()));
-        stage.pass_ms(2000);
-        assert!(stage.master.catalog().namespace_number(1.into()).is_none());
-        stage.flood(1000);
-        assert_eq!((0..100).filter(|&key| matches!(stage.find_as(other, key), Found::Hit(_))).count(), 100, "{kept}");
-    }
 }

@@ -60,7 +60,7 @@ impl Room {
         Self { bytes: geometry.data.length, records: geometry.max_extents }
     }
 
-    pub fn held(pinned: Pinned) -> Self {
+    fn held(pinned: Pinned) -> Self {
         Self { bytes: pinned.bytes, records: pinned.extents }
     }
 

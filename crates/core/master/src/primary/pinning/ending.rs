@@ -1,8 +1,5 @@
 //! Which pins end: those that have lapsed, and those that a bound no longer has room for. Either way they go in the order
 //! of their ends, and a chain from its tail.
-//!
-//! Invariant: keeps that hold the nodes past a bound end no other tenant's pins, unless a put could not otherwise fit.
-//! A drain of a lent disk brings them there unasked.
 
 use std::{
     cmp::Reverse,
@@ -38,6 +35,8 @@ pub(super) struct Search {
     steps_left: usize,
     /// What each tenant's pins have brought to the nodes from lent disks, since those last had room for all.
     moved: BTreeMap<TenantId, Room>,
+    /// The bytes by which keeps held the nodes past their bound when this primary began. It can't tell who moved them there.
+    standing: Option<u64>,
     /// When a put last found no room beside the pins, unless some have ended since.
     asked: Option<Time>,
     yields_until: Time,
@@ -69,13 +68,10 @@ pub(super) fn due(
     }
     // A bound that only kept objects pass has to wait for them, and must not hold up the others.
     let bounds = Bounds::of(catalog, cx.config.max_records, departed);
-    let is_for_put = cx.now < search.yields_until;
-    let bounds = if is_for_put { bounds } else { bounds.awaiting_disks() };
-    if bounds.excess(Bound::Nodes) == Room::NONE {
-        search.moved.clear();
-    }
+    let bounds = if cx.now < search.yields_until { bounds } else { bounds.awaiting_disks() };
+    search.review_moves(catalog, bounds.excess(Bound::Nodes));
     search.steps_left = STEPS_PER_ROUND;
-    let each = bounds.excesses().map(|passed| search.past_bound(catalog, &bounds, passed, is_for_put, &being_renewed));
+    let each = bounds.excesses().map(|(bound, excess)| search.past_bound(catalog, bound, excess, &being_renewed));
     let ended = { each }.find(|ended| !ended.is_empty());
     if ended.is_some() || search.steps_left > 0 {
         (search.done, search.paused) = Default::default();
@@ -106,6 +102,15 @@ impl Search {
         now < self.yields_until || !self.paused.is_empty()
     }
 
+    fn review_moves(&mut self, catalog: &Catalog, excess: Room) {
+        if excess == Room::NONE {
+            (self.moved, self.standing) = (BTreeMap::new(), Some(0));
+        } else {
+            let kept = catalog.pins().tenants().map(|(tenant, _)| catalog.pins().kept_bytes(tenant)).sum();
+            self.standing = Some(self.standing.unwrap_or(u64::MAX).min(excess.bytes).min(kept));
+        }
+    }
+
     /// A copy of a pinned object has gone, and was no spare.
     pub fn removed(&mut self, catalog: &Catalog, Removal { namespace, record, heir, .. }: &Removal) {
         let was_lent = catalog.get_namespace(*namespace).is_some_and(|it| it.mounted.owner.is_some());
@@ -118,27 +123,21 @@ impl Search {
     fn past_bound(
         &mut self,
         catalog: &Catalog,
-        bounds: &Bounds,
-        (bound, mut excess): (Bound, Room),
-        is_for_put: bool,
+        bound: Bound,
+        mut excess: Room,
         being_renewed: impl Fn(Name) -> bool,
     ) -> Vec<Name> {
         let (pins, mut ended) = (catalog.pins(), Vec::new());
-        let spares_others = bound == Bound::Nodes || bound == Bound::NodesInService && !is_for_put;
-        let kept_by = |tenant| if spares_others { Room::held(pins.kept_by(tenant)) } else { Room::NONE };
-        let all_kept =
-            pins.tenants().take_while(|_| spares_others).map(|it| kept_by(it.0)).fold(Room::NONE, Room::plus);
+        excess.bytes -= self.standing.filter(|_| bound == Bound::Nodes).unwrap_or(0);
         let tenants = match bound {
             Bound::Tenant(only) => vec![only],
             Bound::LentDisk(number) => Vec::from_iter(catalog.namespace(number).mounted.owner),
             // Under a bound that they share, the tenant with the most goes first, after any whose pins have moved there.
-            // A new primary can tell those only by their being over their part of the nodes.
             _ => {
                 let mut all = Vec::from_iter(pins.tenants());
-                all.sort_by_cached_key(|(id, held)| {
+                all.sort_by_key(|(id, held)| {
                     let has_moved = bound == Bound::Nodes && self.moved.contains_key(id);
-                    let is_over = bound == Bound::Nodes && bounds.excess(Bound::TenantOnNodes(*id)) != Room::NONE;
-                    Reverse((has_moved, is_over, if excess.bytes > 0 { held.bytes } else { held.records }))
+                    Reverse((has_moved, if excess.bytes > 0 { held.bytes } else { held.records }))
                 });
                 all.into_iter().map(|(tenant, _)| tenant).collect()
             }
@@ -148,9 +147,9 @@ impl Search {
             // It answers for what it has moved, and no other tenant does, even if all of that is kept.
             let moved = self.moved.get_mut(&tenant).filter(|_| bound == Bound::Nodes);
             let of_others = moved.as_ref().map_or(Room::NONE, |moved| excess.less(**moved));
-            let mut own = excess.less(if moved.is_some() { of_others } else { all_kept.less(kept_by(tenant)) });
+            let mut own = excess.less(of_others);
             excess = if moved.is_some() { of_others } else { excess };
-            if own == Room::NONE || self.steps_left == 0 || self.done.contains(&(bound, tenant)) {
+            if self.steps_left == 0 || self.done.contains(&(bound, tenant)) {
                 continue;
             }
             let (paused, mut freed) = (self.paused.remove(&(bound, tenant)), Room::NONE);
@@ -177,7 +176,7 @@ impl Search {
             self.done.extend(Some((bound, tenant)).filter(|it| !self.paused.contains_key(it)));
             match moved {
                 Some(moved) => *moved = moved.less(freed),
-                None => excess = excess.less(freed),
+                None => excess = own,
             }
         }
         self.moved.retain(|_, moved| moved.bytes > 0);

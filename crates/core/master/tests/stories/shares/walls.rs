@@ -438,3 +438,15 @@ fn quotas_that_never_fitted_stay_upper_limits_however_many_nodes_are_replaced() 
     put_and_read(&mut stage, 10_000..14_000);
     assert!(hits_as(&mut stage, BUSY, 10_000..14_000) >= 1400);
 }
+
+/// B1942.
+#[test]
+fn the_tenants_share_the_loss_of_a_forgotten_node() {
+    let mut stage = four_nodes(950, 950);
+    (2..4).for_each(|disk| forget(&mut stage, disk));
+    (0..850).for_each(|key| _ = stage.put(key));
+    stage.pass_ms(1000);
+    put_and_read(&mut stage, 10_000..12_000);
+    let held = (stage.hits(0..850), hits_as(&mut stage, BUSY, 10_000..12_000));
+    assert!(held.0 >= 400 && held.1 >= 400, "{held:?}");
+}

@@ -104,8 +104,9 @@ impl Shares {
         let extra = numbers(catalog).map(|it| self.on_nodes(catalog, it).less(self.counted_on_nodes(catalog, it)));
         let room = extra.fold(in_service, Amount::less);
         // The tenants share the loss of the disks that are away. If they claim more than all, the policy chooses among them.
-        let of_nodes =
-            (self.quotas.sum + self.quotas.held_without).clamp(in_service.bytes as f64, node_bytes as f64).max(1.0);
+        let of_nodes = (self.quotas.sum + self.quotas.held_without)
+            .clamp(in_service.bytes as f64, self.quotas.node_bytes as f64)
+            .max(1.0);
         let of_records = self.quotas.sum.max(in_service.bytes as f64).max(1.0);
         self.per_byte =
             Some([room.bytes as f64 / of_nodes, room.extents as f64 / of_nodes, record_line(cx) as f64 / of_records]);
