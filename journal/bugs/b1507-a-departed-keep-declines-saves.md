@@ -24,3 +24,5 @@ A lender that has left for good and one that restarts look alike until it return
 | **Decline it** | The prompt misses for five minutes |
 
 The first two were weighed by reading, and not built. `tests/known_bugs/core/departed_keep_declines_saves.py` shows the third.
+
+An independent test (model-run) refuted this in part. If the same tenant's plain pins fill the limit, those could end, as they do for a drain. That has not been built.

@@ -18,9 +18,7 @@
 
 **Cause.** The primary remembered who had caused an excess only until the limit next had room. After that, the excess fell on whoever had pins that could be ended.
 
-**Fix.** Other tenants' keeps are taken off the excess for which a tenant's pins end, under both bounds on the nodes, unless a put could not otherwise fit. That needs no memory, and replaces the figure that a new primary guessed.
-Where quotas count on lent disks, a tenant that is over its part of the nodes also gives up its pins first. No test shows that order.
+**A fix that was undone.** All other tenants' keeps were taken off the excess for which a tenant's pins end. That spared the pins, but caused [B1940 and B1941](b1940-pins-hold-up-keeps-and-drains.md), which need no lender.
+A right fix must know which keeps came off a lent disk, through failovers too.
 
-**Test.** `keeps_that_are_drained_off_a_lent_disk_never_end_another_tenants_pins`.
-
-**Cost.** After nodes are forgotten, pins and keeps together can stay over a quarter of the rest until the keeps end. Nothing new is granted or extended meanwhile.
+**Test.** This part is open. In `tests/known_bugs/room/drained_keeps_end_anothers_pins.py` the keeps pass three quarters of the nodes, and end 87% of the other tenant's pins.

@@ -20,4 +20,4 @@ Lengthening the time to live was not built, as that is a promise too.
 `kept_conversations_go_on_at_the_limit_while_a_node_is_away`.
 
 **Why that stays.** A run is kept whole, so the rest of the old one still takes its room, and the new value needs more than the limit has. The choices are then those of [B1507](b1507-a-departed-keep-declines-saves.md):
-end a confirmed keep, pass the limit, or decline. `tests/known_bugs/room/part_of_a_kept_run_is_declined.py` shows both cases.
+end a confirmed keep, pass the limit, or decline. As there, the tenant's own plain pins could make way, and do not yet. `tests/known_bugs/room/part_of_a_kept_run_is_declined.py` shows both cases.

@@ -33,4 +33,4 @@ Placing kept objects at one end of the disk was weighed and not built. A keep or
 which [B822](b821-large-puts-evicted-in-vain.md) ended. The process test that expected `DECLINED` among scattered pins now expects `SAVED`.
 
 **On real processes** a healthy node saved the put. With the node frozen just before it, the put evicted 112 objects and was `UNAVAILABLE`, as `tests/known_bugs/room/large_put_evicts_in_vain.py` shows.
-On a full disk the keeps can move only into room that has been evicted, and a node can fail between any two steps. So only declining every such put would prevent that.
+Moving the keeps into the headroom first could spare that case, and was not built. But a node can fail after any eviction, so no order prevents all such cases.
