@@ -14,3 +14,4 @@ Giving every link up sooner was not built, since a primary that is only slow wou
 
 **Cost, and what is left.** A primary that keeps its lead while it answers no ping for a second gets one more handshake from each such process. That was not tried at a fleet's scale.
 A node that is cut off is silent from 0.9 s until its tunnel opens, which took 2.8 s in one run. Meanwhile its objects are hidden, and a remove that needs it as a witness is `UNAVAILABLE`. Until then the primary can't tell it from a dead node.
+Only one standby is tried early. An independent test (model-run) also cut off one standby, and some calls then still ran out of time in 2 of 3 cuts.
