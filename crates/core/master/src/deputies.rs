@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Change, Command, FailureDomain, Mounted, TermCommand, WitnessCommand};
-use kvkeep_protocol::{NamespaceId, Time};
+use kvkeep_protocol::{Level, NamespaceId, Time};
 use rand::Rng;
 
 use crate::{Effect, Master, ToPeer, role::Role};
@@ -44,9 +44,10 @@ pub(crate) fn may_be_named_by(catalog: &Catalog) -> bool {
     crowded_domains(catalog).next().is_some()
 }
 
+/// There are none at the first level, where any master may go back to a release whose recoveries ask for none.
 pub(crate) fn named_by(catalog: &Catalog) -> Vec<NamespaceId> {
     let mut deputies = Vec::new();
-    for (domain_of, crowded) in crowded_domains(catalog) {
+    for (domain_of, crowded) in crowded_domains(catalog).filter(|_| catalog.level() >= Level::SPARES) {
         let disks = catalog.namespaces().map(|(_, it)| &it.mounted);
         let outside = disks.filter(|it| !it.is_dormant() && !it.forgetting && domain_of(it) != crowded);
         let mut by_age = Vec::from_iter(outside.map(|it| (it.mount, it.id)));
@@ -69,7 +70,8 @@ impl Deputies {
                 self.barrier = Some((token, Some(position)));
             }
             Command::Term(TermCommand::Promote { .. }) => self.barrier = None,
-            Command::Witness(WitnessCommand::Seat(_) | WitnessCommand::Retire | WitnessCommand::Upgrade { .. }) => {
+            Command::Witness(WitnessCommand::Seat(_) | WitnessCommand::Retire | WitnessCommand::Upgrade { .. })
+            | Command::Term(TermCommand::RaiseLevel { .. }) => {
                 self.name_again(catalog);
             }
             _ if changes.iter().any(is_of_a_disk) => self.name_again(catalog),

@@ -328,7 +328,7 @@ impl Master {
             Some(false) if !self.lacks_most_witnesses() => Err("the witnesses within reach are copies".into()),
             Some(false) => Err("no majority of the witnesses is within reach".into()),
             None if !self.consensus.reaches_a_majority() => Err("this master's log names no witnesses".into()),
-            Some(true) if self.needs_deputies() => self.reaches_deputies(&catalog),
+            Some(true) if self.needs_deputies(&catalog) => self.reaches_deputies(&catalog),
             // With no witness, the absent minority could have gone on only as another cluster.
             Some(true) | None => Ok(()),
         }
@@ -338,9 +338,11 @@ impl Master {
         !self.consensus.reaches_every_member() && !self.consensus.reaches_every_commit()
     }
 
-    /// A backup's trial does not, since it is meant to leave the real cluster serving.
-    fn needs_deputies(&self) -> bool {
-        self.leaves_a_quorum_behind() && self.consensus.would_keep_an_absent_member()
+    /// A backup's trial does not. It drops the real masters, has only copies of the witnesses, and is meant to leave them serving.
+    fn needs_deputies(&self, catalog: &Catalog) -> bool {
+        let is_witness = |disk| catalog.doubts().panels().any(|panel| panel.disks.contains(&disk));
+        let has_originals = || self.near_disks.of_nodes().any(|(disk, near)| !near.is_copy && is_witness(disk));
+        self.leaves_a_quorum_behind() && (self.consensus.would_keep_an_absent_member() || has_originals())
     }
 
     fn reaches_deputies(&self, catalog: &Catalog) -> Result<(), String> {
@@ -527,7 +529,8 @@ impl Master {
         for (disk, near) in self.near_disks.of_nodes().filter(|(_, near)| near.stored != recovery) {
             self.out.order(near.link, disk, NodeOrder::Recover(recovery));
         }
-        let mut deputies = if self.needs_deputies() { deputies::named_by(&self.catalog()) } else { Vec::new() };
+        let needs_deputies = self.needs_deputies(&self.catalog());
+        let mut deputies = if needs_deputies { deputies::named_by(&self.catalog()) } else { Vec::new() };
         deputies.retain(|&disk| !self.near_disks.has_stored(disk, recovery));
         for (disk, near) in self.near_disks.all().filter(|(disk, near)| near.is_lent && deputies.contains(disk)) {
             self.out.order(near.link, disk, NodeOrder::Recover(recovery));

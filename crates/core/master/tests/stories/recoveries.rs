@@ -29,11 +29,16 @@ struct Group {
     reply: Option<AdminReply>,
     disk: NamespaceId,
     loads_for_ever: bool,
+    configure: fn(&mut Config),
     lender: Option<tenure::Lender>,
 }
 
 impl Group {
     fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    fn with(configure: fn(&mut Config)) -> Self {
         let mount = Mount {
             seen: None,
             replaces: None,
@@ -52,6 +57,7 @@ impl Group {
             reply: None,
             disk: 0.into(),
             loads_for_ever: false,
+            configure,
             lender: None,
         };
         (0..3).for_each(|master| group.start(master));
@@ -63,7 +69,8 @@ impl Group {
 
     fn start(&mut self, nth: usize) {
         let opened = kvkeep_consensus::open(Arc::new(self.folders[nth].clone())).unwrap();
-        let config = Config::new(kvkeep_consensus::Config::new(address(nth), (0..3).map(address).collect()));
+        let mut config = Config::new(kvkeep_consensus::Config::new(address(nth), (0..3).map(address).collect()));
+        (self.configure)(&mut config);
         self.starts += 1;
         let mut master = Master::new(config, opened.restored, [self.starts; 32], Time(self.now), self.now);
         master.connected(OPERATOR, Principal::Operator);

@@ -113,6 +113,26 @@ fn a_recovery_needs_the_deputy_which_then_renews_no_other_tenure() {
     assert_eq!(group.master(primary).announced().leads, None);
 }
 
+/// B1950.
+#[test]
+fn no_deputy_counts_while_a_master_may_run_a_release_that_asks_for_none() {
+    let mut group = Group::with(|config| config.release.level = Level::default());
+    assert!(group.serves_with_lender());
+    group.running[(group.primary() + 1) % 3] = None;
+    assert!(!group.serves_with_lender());
+}
+
+/// B1951.
+#[test]
+fn a_copied_folder_that_drops_the_other_masters_cannot_take_their_only_witness() {
+    let mut group = Group::new();
+    assert!(group.serves_with_lender());
+    let lone = group.stop_all_but_a_standby();
+    group.configure = |it| (it.consensus.is_copied, it.consensus.masters) = (true, vec![it.consensus.me.clone()]);
+    group.start(lone);
+    assert_eq!((group.recover_alone(lone, |_, _| {}), group.stored.number), (None, 0));
+}
+
 /// B1815.
 #[test]
 fn a_jump_of_the_clock_does_not_shorten_a_recoverys_wait() {
