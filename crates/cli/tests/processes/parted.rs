@@ -55,7 +55,7 @@ fn await_refusal(objects: &Objects, client: &Client) -> Result<()> {
 
 #[test]
 fn a_master_that_was_recovered_twice_stands_down_for_a_later_recovery_which_keeps_its_objects() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 2))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 2))?;
     rig.masters[1..].iter_mut().for_each(Process::kill);
     recover_at(&rig, 0, &["--accept-loss"])?.succeeds();
     let backup = rig.path("backup");
@@ -97,7 +97,7 @@ fn leave_one_master(rig: &mut Rig, far_nodes: usize) -> Result<[usize; 3]> {
 
 #[test]
 fn masters_that_thaw_after_a_recovery_with_most_witnesses_confirm_no_remove() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let old = rig.put("old", 30, &[KB])?;
     let far = client_of(rig.primary_process()?)?.with_timeout(3 * BRIEFLY);
     let (cluster, (_, on_near_disks)) = (rig.status()?.cluster, rig.split(&old, rig.disk_of(2)?.id)?);
@@ -132,7 +132,7 @@ fn masters_that_thaw_after_a_recovery_with_most_witnesses_confirm_no_remove() ->
 
 #[test]
 fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_the_old_one() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let objects = rig.put("twice", 10, &[KB])?;
     let old_cluster = rig.status()?.cluster;
     let (early, far) = (Objects::new("early", 1, &[KB]), client_of(rig.primary_process()?)?);
@@ -209,7 +209,7 @@ fn a_new_cluster_beside_a_running_one_takes_neither_its_nodes_nor_its_objects() 
 
 #[test]
 fn two_masters_that_each_go_on_with_one_witness_of_two_are_two_clusters() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 2))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 2))?;
     let objects = rig.put("thrice", 10, &[KB])?;
     for part in 0..2 {
         rig.kill_all();
@@ -228,7 +228,7 @@ fn two_masters_that_each_go_on_with_one_witness_of_two_are_two_clusters() -> Res
 
 #[test]
 fn a_log_that_has_lost_history_and_a_node_becomes_a_new_cluster_which_running_clients_follow() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let (removed, old_cluster) = (rig.put("removed", 10, &[KB])?, rig.status()?.cluster);
     let [primary, standby, lone] = rig.roles()?;
     rig.masters[lone].kill();
@@ -249,7 +249,7 @@ fn a_log_that_has_lost_history_and_a_node_becomes_a_new_cluster_which_running_cl
 /// A key that the other side has replaced must not go back to the recovered side's value.
 #[test]
 fn masters_that_have_moved_the_seats_to_unknown_disks_are_never_merged_with() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let objects = rig.put("thrice", 10, &[KB])?;
     let [primary, standby, lone] = rig.roles()?;
     let far = client_of(&rig.masters[primary])?;
@@ -300,7 +300,7 @@ fn masters_that_have_moved_the_seats_to_unknown_disks_are_never_merged_with() ->
 #[test]
 fn a_recovery_that_was_stored_and_then_interrupted_ends_when_it_is_run_again() -> Result<()> {
     for master_restarts in [false, true] {
-        let mut rig = Rig::with(as_shipped(3, 3))?;
+        let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
         let (kept, removed) = (rig.put("kept", 10, &[KB])?, rig.put("removed", 10, &[KB])?);
         removed.remove(&rig.client)?;
         let [primary, standby, lone] = rig.roles()?;
@@ -380,7 +380,7 @@ fn a_new_cluster_keeps_its_credentials_and_empties_the_disk_of_a_running_lender(
 
 #[test]
 fn a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let kept = rig.put("kept", 10, &[KB])?;
     let [primary, standby, lone] = rig.roles()?;
     rig.masters[standby].kill();
@@ -407,7 +407,7 @@ fn a_recovery_that_an_election_overtakes_is_finished_and_keeps_every_object() ->
 
 #[test]
 fn a_recovery_that_another_masters_election_overtakes_is_finished_unaided_with_every_object() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let kept = rig.put("kept", 10, &[KB])?;
     let [primary, standby, lone] = rig.roles()?;
     // Its log is then too short to win.
@@ -430,7 +430,7 @@ fn a_recovery_that_another_masters_election_overtakes_is_finished_unaided_with_e
 /// The forgotten disk holds no mark of the change of witnesses, so only the other side's disk can show it.
 #[test]
 fn a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 1))?;
     let (early, forgotten) = (rig.put("early", 1, &[KB])?, rig.disk_of(0)?.id);
     let [primary, standby, lone] = rig.roles()?;
     // Only the lone master can complete these commits, so its log has them.

@@ -94,7 +94,7 @@ fn a_recovery_outlasts_a_disk_that_shows_its_mark_late() -> Result<()> {
 
 #[test]
 fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 1))?;
     let lend = |rig: &Rig| {
         let disk = Some(Disk::new(rig.path("lent.disk"), 16 << 20));
         Client::new(Config { disk, ..Config::new(rig.addresses(), TENANT) })
@@ -130,7 +130,7 @@ fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
 
 #[test]
 fn a_lone_master_goes_on_only_if_all_nodes_are_near_and_know_no_primary() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let old = rig.put("old", 10, &[KB])?;
     let [primary, standby, lone] = rig.roles()?;
     let address = rig.masters[lone].address.to_string();
@@ -162,7 +162,7 @@ fn a_lone_master_that_missed_a_removal_recovers_without_its_value() -> Result<()
 }
 
 fn recover_alone(misses_the_removal: bool) -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let (kept, removed) = (rig.put("kept", 30, &[KB])?, rig.put("removed", 30, &[KB])?);
     let [primary, standby, lone] = rig.roles()?;
     rig.masters[if misses_the_removal { lone } else { standby }].kill();
@@ -187,7 +187,7 @@ fn recover_alone(misses_the_removal: bool) -> Result<()> {
 
 #[test]
 fn a_second_recovery_on_another_master_ends_its_alarm_and_outlasts_the_first_ones_return() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 2))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 2))?;
     rig.masters[1..].iter_mut().for_each(|master| master.kill());
     eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
     rig.recover();
@@ -206,7 +206,7 @@ fn a_second_recovery_on_another_master_ends_its_alarm_and_outlasts_the_first_one
 
 #[test]
 fn masters_that_missed_a_recovery_need_every_node_to_go_on_without_its_master() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let [primary, standby, lone] = rig.roles()?;
     [standby, primary].into_iter().for_each(|master| rig.masters[master].kill());
     eventually("the wait", || Ok(rig.status().is_ok_and(|status| status.primary.is_none())))?;
@@ -232,7 +232,7 @@ fn masters_that_missed_a_recovery_need_every_node_to_go_on_without_its_master() 
 
 #[test]
 fn emptied_masters_make_no_new_cluster_beside_one_that_is_out_of_reach() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 1))?;
     let objects = rig.put("kept", 10, &[KB])?;
     let masters = rig.masters_flag();
     rig.masters.iter_mut().for_each(|master| master.kill());
@@ -270,7 +270,7 @@ enum Folders {
 }
 
 fn move_and_recover(folders: Folders, flags: &[&str]) -> Result<()> {
-    let mut old = Rig::with(as_shipped(3, 1))?;
+    let mut old = Rig::with_stored_seats(as_shipped(3, 1))?;
     let objects = old.put("old", 10, &[KB])?;
     let [_, standby, _] = old.roles()?;
     if folders == Folders::CopiesOfAStaleOne {
@@ -302,7 +302,7 @@ fn move_and_recover(folders: Folders, flags: &[&str]) -> Result<()> {
 
 #[test]
 fn a_survivor_counts_a_moved_master_that_its_own_list_lacks() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 1))?;
     let objects = rig.put("old", 10, &[KB])?;
     let [from, dead, survivor] = rig.roles()?;
     [dead, from].into_iter().for_each(|master| rig.masters[master].kill());
@@ -401,7 +401,7 @@ fn a_primary_that_keeps_stalling_confirms_removes_through_a_slow_witness() -> Re
 
 #[test]
 fn a_lone_master_does_not_wait_for_a_disk_that_has_just_been_replaced() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let replaced = rig.disk_of(0)?.id;
     rig.nodes[0].kill();
     rig.nodes[0].wipe()?;
@@ -418,7 +418,7 @@ fn a_lone_master_does_not_wait_for_a_disk_that_has_just_been_replaced() -> Resul
 
 #[test]
 fn a_drive_that_takes_no_writes_does_not_hold_up_the_roll_call_after_a_recovery() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 3))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
     let objects = rig.put("object", 30, &[KB])?;
     let (_, elsewhere) = rig.split(&objects, rig.disk_of(0)?.id)?;
     let [_, one, other] = rig.roles()?;
@@ -449,7 +449,7 @@ fn a_recovery_that_empties_the_cache_says_so_and_ends_no_drain() -> Result<()> {
 
 #[test]
 fn a_primary_that_has_just_lost_its_standbys_is_recovered() -> Result<()> {
-    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 1))?;
     let objects = rig.put("object", 10, &[KB])?;
     let [_, one, other] = rig.roles()?;
     [one, other].into_iter().for_each(|master| rig.masters[master].kill());

@@ -53,6 +53,23 @@ impl Rig {
         Self::start(Cluster::plan(spec)?)
     }
 
+    /// Each of its three masters knows the witnesses even if it is killed at once, and so can be recovered alone.
+    pub fn with_stored_seats(spec: Spec) -> Result<Self> {
+        let mut rig = Self::with(spec)?;
+        rig.wait_for("the witnesses", |status| status.namespaces.iter().all(|disk| disk.seated))?;
+        let [_, standbys @ ..] = rig.roles()?;
+        // With one frozen, the other must store a later entry, and with it how far the log is committed.
+        for standby in standbys {
+            let mut admin = rig.admin()?;
+            admin.status(kvkeep_cluster::PATIENCE)?;
+            rig.masters[standby].freeze();
+            admin.request(kvkeep_protocol::admin::AdminRequest::TakeTicket, kvkeep_cluster::PATIENCE)?;
+            rig.masters[standby].wake();
+            rig.wait_ready()?;
+        }
+        Ok(rig)
+    }
+
     pub fn start(cluster: Cluster) -> Result<Self> {
         let mut rig = Self { client: Client::new(Config::new(cluster.addresses(), TENANT))?, cluster, finished: false };
         rig.revive()?;
