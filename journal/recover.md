@@ -69,6 +69,13 @@ At 1ce9edc that mode failed 10 of 15,000 seeds, and at 6b3d1a5 it failed 3.
 | 12015 at 6b3d1a5 | "made a second cluster unasked" | An empty master won a forced election beside one whose damaged log was empty but still knew its cluster, and drew a new id. The winner now takes a survivor's id |
 | 12242 and 12576 at 6b3d1a5 | "took a disk from another cluster" | A false alarm of the oracle. The disk had stored nothing but its first fence, and then showed the superblock from before that, after damage. So it was a new disk |
 
+### 20,000 seeds of `--turn-back`
+
+At 6ff24334 two failed: [B1815](bugs/b1815-clock-jump-ends-a-recoverys-wait.md) and [B1816](bugs/b1816-clone-renews-the-lease.md). At f9d7c100, after their fixes and with no oracle widened, one of seeds 0 to 19,999 failed.
+
+In seed 12246 (B1817) the last put was refused for pins, though a node's disk was open and empty. By reading, the cause is in placement: a put that prefers its writer's own lent disk
+never leaves it, even if pins fill it. Nothing was lost, and no answer was wrong.
+
 ## Witnesses that the log does not know
 
 The first version listed a third case among those that no rule prevents, and an independent test (model-run) refuted it:

@@ -10,7 +10,7 @@
 A deputy's answer renews the lease, and a recovery that leaves a quorum behind must be stored on every deputy that its log names.
 
 The recovering log may be behind. So a deputy counts only once every member has stored an entry from after its own was committed, and only while the log has named it without a break.
-The primary tells the standbys which ones count. Nothing new is logged but a barrier, so the rule needs no level.
+The primary tells the standbys which ones count. Nothing new is logged but a barrier.
 
 A lender used to get no recovery's number. The simulator then showed a primary that met one and raised an alarm, where a node's would have deposed it.
 It now stands down for a lender's too, if that bears the masters' signature.
@@ -20,8 +20,11 @@ It now stands down for a lender's too, if that bears the masters' signature.
 **Cost,** only where one host or rack has most seats.
 
 - If most masters and a deputy are lost together, `recover` makes a new, empty cluster, where it kept the remaining disks' objects. The lone master sees the same as if those had been cut off and were serving.
-- A lone master whose folder is restored or damaged can't know the deputies. It must first be joined by the other masters, or drop them from its list.
+- A lone master whose folder is restored or damaged can't know the deputies. It must first be joined by the other masters. So a backup of several masters that is restored at new addresses gives a new cluster ([B1951](b1951-restored-master-asks-no-deputy.md)).
 - Calls still stop if both deputies leave while that machine is away, until the absent master is removed.
+
+**What no rule closes.** There are no deputies [until an upgrade from 0.4.0 is finished](b1950-old-release-asks-no-deputy.md). The other masters see the same whether the absent one is dead,
+or has gone back to 0.4.0 and been recovered with those witnesses alone. They must stop in the second case.
 
 **Not covered.** A master on a drive snapshot does not know that it is old. If it lacks a deputy and is recovered while the others run, they serve beside it.
 

@@ -41,3 +41,6 @@ Three failed while two runs of the tests shared a machine.
 
 `a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch` counted one dial too many in 1 of 20 runs while the machine's drive was busy, and in none of 110 later. The cause was not shown.
 A stall of the folder or a dial by the saver would explain it, so its folder is now in memory and its saver is closed first.
+
+`a_second_recovery_on_another_master_…` later failed with the same refusal as the test of a purge that killed a standby too soon. The tests of recovery among three masters and up to three nodes
+now start with `Rig::with_stored_seats`, which has each master store an entry from after the witnesses were seated.
