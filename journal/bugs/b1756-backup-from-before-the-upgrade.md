@@ -11,7 +11,7 @@ The log's note of such an election now says that they were, and is repeated unti
 
 **Tests.** `a_whole_cluster_that_is_put_back_from_0_4_0_serves_nothing_without_an_operators_word` and `a_disks_backup_from_0_4_0_is_a_copy_once_its_original_has_been_upgraded`.
 
-**Cost.** If a master's folder is restored or copied during the very stop in which the nodes are upgraded, the witnesses take new ids, and `--masters-are-current` is needed once.
+**Cost.** If most masters' folders are restored or copied during the very stop in which the nodes are upgraded, the witnesses take new ids, and `--masters-are-current` is needed once.
 
 **Wrong guesses.** A zero stamp did not always mean 0.4.0, and the recovery benchmark's files took new ids. Folders from before 0.4.0 all count as copies, so the rule leaves out their logs, or their upgrade would need an operator.
 A node that still runs 0.4.0 says nothing, and is believed as before.

@@ -187,3 +187,30 @@ fn beside_a_witness_either_of_two_nodes_may_be_dead_at_a_restart() {
         assert!(holds(&client, "kept") && !holds(&client, "removed"));
     }
 }
+
+/// B1953.
+#[test]
+fn a_log_counts_as_copied_only_if_the_original_folders_are_no_majority() {
+    for copied in [1, 2] {
+        let mut site = Site { cluster: Cluster::start(with_a_short_lease(3, 2)).unwrap() };
+        let client = site.client("acme").with_options(kvkeep::PutOptions { copies: 2, ..Default::default() });
+        ["kept", "removed"].into_iter().for_each(|key| save(&client, key));
+        assert_eq!(client.remove("removed").unwrap().status, Status::Removed);
+        site.cluster.kill_all();
+        for master in &site.cluster.masters[..copied] {
+            let aside = master.data.with_extension("aside");
+            master.save_copy(&aside).unwrap();
+            master.restore_copy(&aside).unwrap();
+        }
+        site.cluster.masters.iter_mut().for_each(|master| master.start().unwrap());
+        await_advice(&site, "`--drop-hidden`");
+        let resumed = site.run(&["resume", "--masters-are-current"]);
+        if copied == 1 {
+            resumed.succeeds();
+            site.cluster.nodes[0].start().unwrap();
+            eventually("a hit", || matches!(client.get("kept"), Ok(Some(bytes)) if bytes == body("kept")));
+        } else {
+            resumed.fails(1, "their folders are copies");
+        }
+    }
+}

@@ -33,9 +33,9 @@ pub struct Config {
     pub log_memory_bytes: u64,
     /// A leader that needed every voter, or an operator's order, begins its term with this proposal, since two bad disks
     /// may have cost it history. It comes before the entry that ends its voters' recovery, so every later leader has it too.
-    /// It is made from whether any master that voted [`is_copied`](Self::is_copied).
+    /// It is made from whether a master that voted [`is_copied`](Self::is_copied), and the others may lack a commit.
     pub doubt: Option<fn(bool) -> Bytes>,
-    /// This master's folder is a copy. If it votes in such an election, even an unused log begins with the doubt.
+    /// This master's folder is a copy. If such an election rests on it, even an unused log begins with the doubt.
     pub is_copied: bool,
     /// Makes the proposal with which a leader says that its forced election lost nothing, from the numbers that
     /// it skips and its own. It is stored together with the forced membership, so no crash comes between them.

@@ -299,6 +299,13 @@ impl Consensus {
         })
     }
 
+    /// Whether one of these folders is a copy, and the others may lack a commit.
+    fn rest_on_a_copy(&self, votes: &Votes) -> bool {
+        let mut originals = votes.clone();
+        originals.retain(|_, vote| !vote.is_copied);
+        originals.len() < votes.len() && !self.hold_every_commit(&originals)
+    }
+
     /// Whether this master's disk may be from a time when it was the sole voter, of a group that has since grown.
     /// Joint consensus leaves a witness of each change among two voters or more, but a sole voter has none.
     fn may_have_grown(&self) -> bool {
@@ -447,7 +454,7 @@ impl Consensus {
             }
         });
         let opening = self.opening_membership(forced.map(|it| (it.survivors, it.order.recovery)));
-        let doubt = (!by_majority).then(|| ballot.votes.values().any(|vote| vote.is_copied));
+        let doubt = (!by_majority).then(|| self.rest_on_a_copy(&ballot.votes));
         self.begin_leading(voted, opening, doubt, outcome);
     }
 }
