@@ -188,3 +188,22 @@ fn with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable() -> Result<(
     rig.revive()?;
     rig.finish()
 }
+
+#[test]
+fn a_put_that_its_lenders_own_pins_keep_out_goes_to_a_node() -> Result<()> {
+    let rig = Rig::new(1)?;
+    let disk = Some(kvkeep::Disk::new(rig.path("lent.disk"), 16 << 20));
+    let lender = kvkeep::Client::new(kvkeep::Config {
+        disk,
+        timeout: PATIENCE,
+        ..kvkeep::Config::new(rig.addresses(), TENANT)
+    })?;
+    let pins = Objects::new("pin", 40, &[60 * KB]);
+    pins.put(&pinning(&lender))?;
+    let lent = rig.status()?.namespaces.into_iter().find(|disk| disk.owner.is_some()).unwrap();
+    assert_eq!(lent.objects, 40);
+    let large = Objects::new("large", 1, &[lent.capacity as usize * 9 / 10]);
+    large.put(&lender)?;
+    rig.all_hit(&large)?;
+    rig.all_hit(&pins)
+}

@@ -407,7 +407,13 @@ impl<'a> Search<'a> {
     }
 
     fn is_welcome(&self, number: NamespaceNumber) -> bool {
-        self.open(number).is_some() && !self.need.avoid.contains(&self.mounted(number).id)
+        // A copy never leaves its writer's own disk for want of room.
+        let is_kept_out = || {
+            self.need.is_own(number)
+                && self.catalog.namespace(number).usage.pinned.bytes + self.need.bytes
+                    > self.mounted(number).disk.geometry.data.length
+        };
+        self.open(number).is_some() && !self.need.avoid.contains(&self.mounted(number).id) && !is_kept_out()
     }
 
     /// The answer when no disk is open to the copy.
