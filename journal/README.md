@@ -119,6 +119,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [The audit of 0.4.0](audit-of-0.4.0.md) | Do the promises hold through upgrades, lost racks and restores? |
 | | [Promises settled](promises-settled.md) | Where did the documents disagree, and why are some promises weaker? |
 | | [Loosened checks](loosened-checks.md) | Which checks were widened after they failed, and are they strict now? |
+| | [A review of checks and arguments](review-of-checks-and-arguments.md) | Which changed tests are weaker, and which open bugs have a fix left to try? |
 | | [Leads](leads.md) | What was seen once, and has not been followed up? |
 | | [Trying the manual](manual.md) | Where does a newcomer get stuck? |
 | | [Full scale](full-scale.md) | Do 6,000 clients and 400 nodes stay on time through faults? |

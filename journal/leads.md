@@ -11,6 +11,11 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | Quotas | A node's 3 s reboot under another tenant's flood cost a tenant at 78% of its quota 13 of 318 blocks. Shares shrink while a node is away |
 | | With `copies=3` on uneven hosts, a tenant at two thirds of its quota lost objects to its own saves |
 | Masters | By reading, `masters remove` does not wait for its change to commit |
+| | By reading, both sides of a `recover` serve if a fenced witness is wiped and joins the far side |
+| | By reading, `recover` times out if the master takes the last step before it is asked |
+| | After a restore, two new nodes and a drain, a late disk's second `recover` still emptied the cache (K2) |
+| | `purge` can't name a disk that `recover` has forgotten (B1912) |
+| Clients | With the primary and one standby both cut off, some calls ran out their 5 s (K19) |
 | Kubernetes | By reading, `helm upgrade` may roll a master, a node and a witness at once |
 | Commands | `forget` of a moved disk's old id counts objects that are not lost. Under `history_lost`, `purge` blames the witnesses. Ctrl-C during `backup` leaves a hidden file |
 | transformers | `device_map="cpu"`, and turning gradient checkpointing on and off, change the keys. That costs only misses |
@@ -23,3 +28,19 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | K54, a load that gave up on a block after 50 ms | Not tried |
 | K55, a get of 110,000 keys that ran out of time | One of 90,000 keys took 10 to 12 s with a node down |
 | K56, a save that waited 5 s at a quota | On a slow link none took over 0.91 s |
+
+## The earlier testers' scripts
+
+The 297 runs that need no engine were made on a release build of 6ff24334, on a busy machine, without their controls. A wrapper ran `init` once for named masters. 264 passed.
+
+| Scripts | Why they did not |
+|---|---|
+| B163, K2 (two), K15 | These are open |
+| B1105 | [One last block was evicted](bugs/b1105-a-save-evicts-its-own-chain.md) |
+| B1315 | It has the old limit on records written in |
+| B1003 (two), B1013, B1 (two), B163, B490 (two), K49, B1404, B3, B8, B14, B27, B28, B41 | They could not set their scenes, by reading because the behaviour has changed by design |
+| B1301 | By reading, it starts a sole node without the witnesses that `up` now adds |
+| B1303, for pinned heads | One of its pins is refused, which was not traced |
+| B1201, B1306, B1401, K6, B2 | They need criu, a Python package or another build, which this run lacked |
+| B15, B29 (two) | They ran out of time |
+| B42 | It saw other errors than `ResourceError`, probably because its unprivileged user could not enter the temporary folder |

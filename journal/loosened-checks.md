@@ -1,6 +1,6 @@
 # Checks that were loosened after they failed
 
-A review of 0.4.0 (model-written) listed these as K37 to K45. Each has been restored, or has a reason here.
+A review of 0.4.0 (model-written) listed these as K37 to K45. [A second review](review-of-checks-and-arguments.md) checked this account, and finds parts of K42 to K45 still weaker.
 
 ## Restored
 
@@ -21,8 +21,8 @@ A master can't tell a jump of its steady clock from a pause. After a pause it mu
 | | The check allows | Why |
 |---|---|---|
 | K37, K38 | Any earlier key to miss once the masters have gone back in time | `recover` may rightly empty the cache. That it keeps the cache where it can is checked in the model of recovery, and on real processes |
-| K38 | With `--evicting`, a miss of an object that is not kept | A client's history can't show why an object was evicted. The simulator, which sees the log, needs a cause for each |
-| K40 | A disk to take a new id | Only if it was cloned, put back or miswritten, or has lost its proof |
+| K38 | With `--evicting`, a miss of an object that is not kept | A client's history can't show why an object was evicted. The simulator, which sees the log, needs a cause for the eviction of a last copy |
+| K40 | A disk to take a new id | Only if it was cloned, put back or miswritten, has lost its proof, or released a copy in lost history |
 | K40 | A dead record to be evicted, a pin's link to be refused if it would close a ring, and a node to answer a deposed primary's request for a report | None of these changes what a client is told |
 | K40 | A resting drive to hold up the audit | The audit waits for it, and then requires every hit |
 | K40 | Copies to share a rack that the log named only after their grant | The primary could not know of it. The audit requires that they have been parted |
@@ -34,5 +34,5 @@ A master can't tell a jump of its steady clock from a pause. After a pause it mu
 
 ## Changed since
 
-- `check_beside` passes over a save whose writer asked to avoid a disk. One seed failed because its writer had given up on the only node of the right rack.
+- `check_beside` passes over a save whose writer asked to avoid a disk of the right rack. One seed failed because its writer had given up on the only node of the right rack.
 - `with_one_node_of_four_down…` judges 200 chains, where it had 40, by the same bound of one half. With 40 the share ran from 49 to 55%, since one chain was 2%. With 200 it was 52.7 to 53.6% in 30 runs.

@@ -45,7 +45,7 @@ The verdicts below come from reading the code, the tests and the entries that th
 
 | | Restored | Still weaker, and why |
 |---|---|---|
-| W1 | A named cluster is not mistaken for another, a copied file vouches for nothing, and `--masters-are-current` is refused after a restore | The rest are open bugs |
+| W1 | A named cluster is not mistaken for another, a copied file vouches for nothing, and `--masters-are-current` is refused after a restore unless the witnesses' files were copied too | The rest are open bugs |
 | W8 | A missing copy is reported | On full disks a dormant disk's copies are made as puts arrive. Otherwise one reboot flushed the cache ([B4](bugs/b04-repair-evicts.md)) |
 | W10 | A head's second copy costs only its own tenant | Spares may pass a quota by an eighth, in free room. Counting them made reads evict ([B3](bugs/b03-reads-alone-evict.md)) |
 | W11 | Copies move to a host that has the free room ([B404](bugs/b404-second-copy-evicts-beside-an-empty-host.md)) | Two copies can't share a host. A put that has waited half its time for a node evicts, and does not fail |
