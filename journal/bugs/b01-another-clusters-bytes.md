@@ -41,7 +41,7 @@ more than half of the addresses (`half_of_the_addresses_are_too_few`). It costs 
 
 **In the simulator,** emptied masters make a second cluster at the first one's addresses, and it must take no used disk. With `--neighbour` a second cluster serves at the same time, with an oracle of its own.
 Each process has the real `Binding`, under a copy of the dialler, which is socket code. `listening_to_any_cluster_is_caught` breaks the binding, and requires both a client that gets the other's bytes and a disk that goes over.
-The first runs found [B430](b430-empty-master-of-another-cluster.md). They also reached the last case above by way of `recover`, which leaves a sole master for a while, so the mode has no forced recoveries.
+The first runs found [B430](b430-empty-master-of-another-cluster.md). They also reached the last case above by way of `recover`, which leaves a sole master for a while, so the mode had no forced recoveries [until that was fixed](../loosened-checks.md).
 
 **Running clients.** An independent test of the documented limits (model-run) showed that a running client still moved: to a cluster made from the same credentials, and, if one of its two addresses
 had always been down, to a cluster of any name. It now [moves only to a successor](b1012-back-to-the-cluster-that-was-given-up.md).

@@ -14,3 +14,6 @@
 (`lenders_take_places_from_the_largest_tenant_until_their_own_has_as_many`).
 
 **Cost.** Any client can claim to lend, so at a full master one tenant can take another's places, until both have as many. A lender of 0.4.0 does not say that it lends, and waits like any client.
+
+**B1967.** An independent test of this fix (model-run) saw a lender take another tenant's only connection. That tenant must now be left as many as the lender's.
+The test is `a_lender_does_not_take_another_tenants_only_place`.

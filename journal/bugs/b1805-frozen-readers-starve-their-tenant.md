@@ -1,10 +1,13 @@
 # B1805: hundreds of frozen readers starve a healthy one of their tenant
 
-**Found by** an independent test of B1317's fix (model-run).
+Open. **Found by** an independent test of B1317's fix (model-run).
 
 **How it showed.** While 480 readers with one read of 16 MiB each were frozen for 8 s, another got 3 hits of 40. It is the same without that fix.
 
 **Cause.** A frozen reader looked like a full link. Each kept its turn for over a tenth of a second, and then made the scheduler give out fewer turns, down to three. So the line hardly moved.
+
+**The fix below was undone.** An independent test of it (model-run) put an overloaded node behind a TCP proxy, which acknowledges for its readers. Every reader then looked paused,
+all transfers ran at once, and none was on time, against 98% before (B1965). The code is in the commit "Give away the turn of a reader that has stopped reading".
 
 **Fix.** At each tick the node asks TCP about the sessions that have sent nothing since the last. If the peer's host has acknowledged all that it was sent or has room for, the reader itself has paused.
 Three waiting transfers then start in its place, with a short read-ahead, and its time teaches the queue nothing.

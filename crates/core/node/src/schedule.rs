@@ -49,10 +49,6 @@ const TARGET: Duration = Duration::from_millis(50);
 /// A tenant's further transfers are refused. These take about 100 MB.
 const MAX_TRANSFERS: usize = 1 << 18;
 
-/// So many transfers take the turn of a peer that has paused. They may have paused too, and one for one, a few hundred such would
-/// hold up their line for many seconds.
-const STARTS_FOR_A_PAUSE: usize = 3;
-
 /// Whether work that should take `expected` is worth beginning. A third of the time is kept for bad luck.
 fn fits(expected: Duration, time_left: Duration) -> bool {
     expected <= time_left * 2 / 3
@@ -176,7 +172,6 @@ impl<P: Ord + Clone> Scheduler<P> {
         let shows_the_pace = known_so_far.last_paused.is_none_or(|paused| transfer.started_after(paused));
         if shows_the_pace
             && let Some(lesson) = self.change(name, |flow| flow.learn(now, &transfer, is_whole, &known_so_far))
-            && self.flows[name].last_paused.is_none_or(|paused| transfer.started_after(paused))
         {
             let crowding = self.drives[drive].learn(now, &lesson);
             self.queues[lesson.started_as as usize].learn(&self.drives, drive, &lesson, crowding);
@@ -221,21 +216,6 @@ impl<P: Ord + Clone> Scheduler<P> {
     /// Call it before each tick at which a drive [has paused](crate::Node::has_paused).
     pub fn paused(&mut self, now: Time, drive: usize) {
         self.drives[drive].last_paused = Some(now);
-    }
-
-    /// Call it at each tick in which a peer took nothing, though the network had room. Its delay says nothing of the node.
-    pub fn peer_paused(&mut self, now: Time, peer: &P) {
-        for drive in 0..self.drives.len() {
-            let name = &(peer.clone(), drive);
-            let Some(queue) = self.flows.get(name).filter(|it| it.running_bytes > 0).map(|it| it.started_in) else {
-                continue;
-            };
-            let is_news = self.change(name, |flow| flow.pause(now)) && !self.drives[drive].is_behind;
-            for _ in 0..if is_news { STARTS_FOR_A_PAUSE } else { 0 } {
-                let Some(next) = self.queues[queue as usize].first_in_line(drive) else { break };
-                self.start_or_refuse(now, (next, drive), true);
-            }
-        }
     }
 
     /// Call it at each [`TRANSFER_TICK`](kvkeep_protocol::limits::TRANSFER_TICK).
@@ -345,7 +325,7 @@ impl<P: Ord + Clone> Scheduler<P> {
     fn dispatch(&mut self, now: Time) {
         for pace in [Pace::Fast, Pace::Doubted, Pace::New, Pace::Slow] {
             while let Some(name) = self.next_in(pace) {
-                self.start_or_refuse(now, name, false);
+                self.start_or_refuse(now, name);
             }
         }
     }
@@ -356,7 +336,7 @@ impl<P: Ord + Clone> Scheduler<P> {
         Some((peer, drive))
     }
 
-    fn start_or_refuse(&mut self, now: Time, name: FlowName<P>, follows_a_pause: bool) {
+    fn start_or_refuse(&mut self, now: Time, name: FlowName<P>) {
         let (flow, drive) = (&self.flows[&name], name.1);
         let queue = self.queue_of(flow);
         let next = flow.next().expect("a queue holds only flows that can start a transfer");
@@ -375,8 +355,7 @@ impl<P: Ord + Clone> Scheduler<P> {
             company.on_drive += 1;
             company.on_link += 1;
         }
-        let pace = if follows_a_pause { Pace::Doubted } else { flow.pace };
-        let read_ahead = read_ahead(pace, self.drives[drive].moving_flows);
+        let read_ahead = read_ahead(flow.pace, self.drives[drive].moving_flows);
         let place = self.shares.place(flow.tenant);
         self.shares.charge(flow.tenant, next.bytes);
         self.queues.iter_mut().for_each(|queue| queue.reorder(&self.shares, flow.tenant, place));

@@ -2,7 +2,7 @@
 //!
 //! A node that finds none takes that of the client which came last. One client is of less use than a node, whose objects all
 //! the others need. A lender goes only after all other clients, and may itself take the place of one of its own tenant's.
-//! Failing that, it takes one from the tenant that has the most. Any client can claim to lend, so it does that only while its own has fewer.
+//! Failing that, it takes one from the tenant that has the most. Any client can claim to lend, so that tenant must be left as many as its own.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -46,7 +46,8 @@ impl Clients {
     fn next_to_go_for(&self, server: Server) -> Option<Rank> {
         let Server::Lender(tenant) = server else { return self.admitted.keys().next_back().copied() };
         self.last_of(tenant).or_else(|| {
-            let larger = self.counts.iter().filter(|&(_, count)| Some(count) > self.counts.get(&tenant));
+            let own = self.counts.get(&tenant).map_or(1, |count| count + 1);
+            let larger = self.counts.iter().filter(|&(_, &count)| count > own);
             larger.filter_map(|(&other, count)| Some((count, self.last_of(other)?))).max().map(|(_, rank)| rank)
         })
     }
@@ -182,6 +183,14 @@ mod tests {
             lenders.push(tokio::join!(places.for_server(Server::Lender(own)), leave(last)).0.unwrap());
         }
         assert_eq!((lenders.len(), clients.len()), (3, 3));
+    }
+
+    /// B1967.
+    #[test]
+    fn a_lender_does_not_take_another_tenants_only_place() {
+        let places = Places::new(1);
+        let _only = places.for_client(Some(TenantId::of("other"))).unwrap();
+        assert!(!places.has_room_for(Server::Lender(TenantId::of("own"))));
     }
 
     /// B1835.

@@ -14,7 +14,6 @@ mod admin;
 mod authority;
 mod cipher;
 mod decoder;
-mod delivery;
 mod endpoint;
 mod error;
 mod handshake;
@@ -36,7 +35,6 @@ mod web;
 
 pub use admin::{Admin, AdminError, ConnectArgs};
 pub use authority::{Authority, RotationStep, fingerprint};
-pub use delivery::{Delivery, Standstill};
 pub use endpoint::{Endpoint, Role};
 pub use error::{Error, Rejection};
 pub use handshake::{HANDSHAKE_SHAPES, HANDSHAKE_TIMEOUT};

@@ -15,7 +15,7 @@ use std::{
 };
 
 use kvkeep_host::{ParentOnly, is_shortage, open_file_limit};
-use kvkeep_net::{Delivery, Error, HANDSHAKE_TIMEOUT, Role};
+use kvkeep_net::{Error, HANDSHAKE_TIMEOUT, Role};
 use kvkeep_protocol::{Principal, data::ToNode, limits::TRANSFER_TICK};
 use tokio::{
     net::{TcpListener, TcpStream},
@@ -128,9 +128,6 @@ impl Connections {
     pub async fn keep_ticking(self: Arc<Self>) {
         loop {
             sleep(TRANSFER_TICK).await;
-            let stopped =
-                Vec::from_iter(self.sessions.lock().unwrap().values().filter(|it| it.has_stopped_reading()).cloned());
-            self.turns.stopped_reading(&stopped);
             self.turns.tick(&self.shared);
             let (now, is_crowded) = (Instant::now(), self.count() >= self.limit - self.limit / 16);
             let sessions = self.sessions.lock().unwrap();
@@ -184,7 +181,6 @@ async fn accept(listener: &TcpListener) -> io::Result<ParentOnly<TcpStream>> {
 async fn serve(Admitted(connections, joined): &mut Admitted, socket: ParentOnly<TcpStream>) -> Result<(), Error> {
     let Connections { shared, turns, sessions, .. } = &**connections;
     timeout(HANDSHAKE_TIMEOUT, handshake_turns::wait(&socket)).await.map_err(io::Error::from)??;
-    let delivery = Delivery::of(&*socket);
     let mut lane = Box::pin(shared.endpoint.accept_marked_data(socket)).await?;
     let first = timeout(HANDSHAKE_TIMEOUT, lane.receiver.next()).await.map_err(io::Error::from)??;
     let ToNode::Join { session: number, lane: index } = first else {
@@ -193,8 +189,5 @@ async fn serve(Admitted(connections, joined): &mut Admitted, socket: ParentOnly<
     let name = (if let Principal::Tenant(tenant) = lane.peer { Some(tenant) } else { None }, number);
     let new = || Arc::new(Session::new(shared.clone(), turns.clone(), name, lane.peer.clone()));
     let session = joined.insert(sessions.lock().unwrap().entry(name).or_insert_with(new).clone());
-    session.watch_delivery(index, Some(delivery));
-    let outcome = lane::run(shared, session, &mut lane, index).await;
-    session.watch_delivery(index, None);
-    Ok(outcome?)
+    Ok(lane::run(shared, session, &mut lane, index).await?)
 }

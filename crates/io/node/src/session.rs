@@ -14,7 +14,6 @@ use std::{
 };
 
 use futures_util::future::poll_immediate;
-use kvkeep_net::{Delivery, Standstill};
 use kvkeep_node::Direction;
 use kvkeep_protocol::{
     Principal, TenantId, Time,
@@ -67,8 +66,6 @@ struct State {
     lanes: BTreeMap<u8, Arc<Notify>>,
     /// The lanes that wait for the peer to take what they are sending, and since when.
     blocked: BTreeMap<u8, Instant>,
-    deliveries: BTreeMap<u8, Delivery>,
-    has_sent_this_tick: bool,
     /// The further lanes that owe a pong.
     pinged: BTreeSet<u8>,
     /// The lanes below this one may carry chunks.
@@ -143,8 +140,6 @@ impl Session {
             unsent: Vec::new(),
             lanes: BTreeMap::new(),
             blocked: BTreeMap::new(),
-            deliveries: BTreeMap::new(),
-            has_sent_this_tick: false,
             pinged: BTreeSet::new(),
             width: 1,
             last_busy: Instant::now(),
@@ -216,26 +211,6 @@ impl Session {
 
     pub fn blocked_since(&self) -> Option<Instant> {
         self.state().blocked.values().min().copied()
-    }
-
-    /// Call it with `None` before the lane is dropped.
-    pub fn watch_delivery(&self, lane: u8, delivery: Option<Delivery>) {
-        let deliveries = &mut self.state().deliveries;
-        deliveries.remove(&lane);
-        deliveries.extend(delivery.map(|it| (lane, it)));
-    }
-
-    /// Call it once a tick. Whether its reads have stood still since the last, and wait for nothing but the peer's process.
-    pub fn has_stopped_reading(&self) -> bool {
-        let mut state = self.state();
-        let has_more = |transfer: &Transfer| matches!(transfer.stage, Stage::Read { unsent: 1.., .. });
-        if mem::take(&mut state.has_sent_this_tick) || state.running == 0 || state.unread_bytes == 0 {
-            return false;
-        }
-        let is_full =
-            |lane| state.deliveries.get(lane).is_some_and(|it| it.standstill() == Some(Standstill::PeerIsFull));
-        (state.blocked.keys().any(is_full) || state.blocked.is_empty() && !state.transfers.values().any(has_more))
-            && state.deliveries.values().all(|it| it.standstill().is_some())
     }
 
     pub fn set_width(&self, width: u8) {
@@ -423,7 +398,6 @@ impl Session {
         };
         // A peer that used the id again may get chunks of the earlier read too.
         *unsent = unsent.saturating_sub(1);
-        state.has_sent_this_tick = true;
         true
     }
 

@@ -72,13 +72,6 @@ impl Turns {
         }
     }
 
-    /// Call it before each tick.
-    pub fn stopped_reading(&self, sessions: &[Arc<Session>]) {
-        self.step_for(0..self.unread_bytes.len(), Direction::Read, |scheduler, now| {
-            sessions.iter().for_each(|session| scheduler.peer_paused(now, session));
-        });
-    }
-
     /// Call it at each [`TRANSFER_TICK`](kvkeep_protocol::limits::TRANSFER_TICK).
     pub fn tick(&self, shared: &Shared) {
         for drive in 0..shared.volumes.places() {

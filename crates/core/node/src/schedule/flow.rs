@@ -93,16 +93,10 @@ pub(super) struct Flow {
     /// The queue that it stands in. On a full node this follows `pace` only between calls, or a call that one queue had
     /// admitted would be cut short at the back of another.
     pub queue: Pace,
-    /// The queue that started its last transfer.
-    pub started_in: Pace,
     pub waiting_bytes: u64,
     pub running_bytes: u64,
     /// How long its transfers have run for lately.
     pub typical: Option<Duration>,
-    /// When its peer was last seen to take nothing, though the network had room.
-    pub last_paused: Option<Time>,
-    /// It has been since its last transfer started.
-    has_paused: bool,
     /// The mean size of those transfers.
     typical_bytes: u64,
     admitted_call: Option<u64>,
@@ -137,15 +131,12 @@ impl Flow {
             tenant,
             pace: Pace::New,
             queue: Pace::New,
-            started_in: Pace::New,
             delivered: (0, Time::default()),
             admitted_call: None,
             refused_call: None,
             waiting_bytes: 0,
             running_bytes: 0,
             typical: None,
-            last_paused: None,
-            has_paused: false,
             typical_bytes: 0,
             transfers: BTreeMap::new(),
             waiting: BTreeSet::new(),
@@ -251,7 +242,6 @@ impl Flow {
             bytes_running: self.running_bytes,
         });
         self.turn.get_or_insert(now);
-        (self.started_in, self.has_paused) = (self.queue, false);
     }
 
     pub fn remove(&mut self, id: TransferId) -> Option<Transfer> {
@@ -280,12 +270,6 @@ impl Flow {
         self.window = MIN_WINDOW;
         self.demote(now, node_had_room);
         self.change_queue();
-    }
-
-    /// It gives up its turn, and what it has running goes on. Says whether that is news.
-    pub fn pause(&mut self, now: Time) -> bool {
-        (self.turn, self.last_paused) = (None, Some(now));
-        !std::mem::replace(&mut self.has_paused, true)
     }
 
     pub fn change_queue(&mut self) {

@@ -162,13 +162,6 @@ impl<P: Ord + Clone> Queue<P> {
         may_start.then(|| (drive, peer.clone()))
     }
 
-    /// The peer that a drive's line would start next, if it had a turn to give.
-    pub fn first_in_line(&self, drive: usize) -> Option<P> {
-        let line = &self.lines[drive];
-        let ((_, peer), _) = line.tenants[&line.order.first()?.1].ready.first_key_value()?;
-        Some(peer.clone())
-    }
-
     /// The flows that have turns now.
     pub fn company(&self, drives: &[Drive], drive: usize) -> Company {
         Company { on_drive: self.lines[drive].running.flows, on_link: self.running_on_link(drives).flows }

@@ -24,8 +24,6 @@ struct Link {
     /// Bytes a second, for the node and for peers that are slower.
     rate: u64,
     peer_rates: BTreeMap<Peer, u64>,
-    /// These take nothing, and the scheduler hears so at each tick.
-    frozen: Vec<Peer>,
     /// The bytes left, in each peer's order.
     running: BTreeMap<Peer, BTreeMap<(Time, TransferId), u64>>,
     calls: Vec<Call>,
@@ -81,7 +79,6 @@ impl Link {
             now: Time::default(),
             rate,
             peer_rates: BTreeMap::new(),
-            frozen: Vec::new(),
             running: BTreeMap::new(),
             calls: Vec::new(),
             shared_link: None,
@@ -182,9 +179,6 @@ impl Link {
         if self.now.0.as_millis().is_multiple_of(TRANSFER_TICK.as_millis()) {
             for drive in 0..self.drives as usize {
                 self.scheduler.set_behind(self.now, drive, self.stalled_drive == Some(drive));
-            }
-            for peer in self.frozen.iter().filter(|peer| self.running.contains_key(peer)) {
-                self.scheduler.peer_paused(self.now, peer);
             }
             self.scheduler.tick(self.now);
         }
@@ -514,27 +508,4 @@ fn a_tenant_with_many_peers_gets_no_more_than_one_with_few() {
         }
     });
     assert!(link.usable_bytes(|call| call.peer.0 == 2) >= 12 * link.rate);
-}
-
-/// B1805.
-#[test]
-fn hundreds_of_frozen_readers_cost_another_of_their_tenant_no_load() {
-    let (mut link, healthy) = (Link::new(3000 * MB), (1, 480));
-    for number in 0..=480 {
-        link.load((1, number), MB, 5000);
-        link.run(5);
-    }
-    let mut crowd = (0..480).map(|number| (1, number));
-    for round in 0..110 {
-        for peer in crowd.by_ref().take(20) {
-            link.frozen.push(peer);
-            link.peer_rates.insert(peer, 0);
-            link.load(peer, 2 * MB, 8000);
-        }
-        if round >= 10 {
-            link.load(healthy, MB / 8, 2000);
-        }
-        link.run(100);
-    }
-    assert_eq!(link.calls.iter().filter(|call| call.peer == healthy && call.arrived == BLOCKS).count(), 101);
 }
