@@ -15,6 +15,7 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | | By reading, `recover` times out if the master takes the last step before it is asked |
 | | After a restore, two new nodes and a drain, a late disk's second `recover` still emptied the cache (K2) |
 | | `purge` can't name a disk that `recover` has forgotten (B1912) |
+| Records | A copied disk beside its original left 1,401 records under a limit of 1,000 (B1968) |
 | Clients | With the primary and one standby both cut off, some calls ran out their 5 s (K19) |
 | Kubernetes | By reading, `helm upgrade` may roll a master, a node and a witness at once |
 | Commands | `forget` of a moved disk's old id counts objects that are not lost. Under `history_lost`, `purge` blames the witnesses. Ctrl-C during `backup` leaves a hidden file |

@@ -44,3 +44,11 @@ A stall of the folder or a dial by the saver would explain it, so its folder is 
 
 `a_second_recovery_on_another_master_…` later failed with the same refusal as the test of a purge that killed a standby too soon. The tests of recovery among three masters and up to three nodes
 now start with `Rig::with_stored_seats`, which has each master store an entry from after the witnesses were seated.
+
+## Fifteen at once
+
+In one run, fifteen tests of real processes failed within a few minutes, and their suite took 304 s where it had taken 135. The host was probably taking the machine's CPUs:
+it had taken a large share that day, and connections on loopback took seconds. All fifteen passed when the same programs were run again. None was changed, or traced further.
+In `beside_running_nodes_an_empty_witness…` a get missed where it should have been `UNAVAILABLE`, which may be the open B1758.
+
+`test_asyncio_calls_run_side_by_side` failed once beside several builds, when `match_prefix` gave one of two blocks that had just been saved. It then passed 12 times. That is not traced.
