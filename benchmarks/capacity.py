@@ -2,7 +2,7 @@
 """Capacity through a failover, as deployed, and a plot of on-time traffic against offered load.
 
     benchmarks/capacity.py measure kvkeep older mooncake mooncake-pool --older PATH > capacity.jsonl
-    benchmarks/capacity.py plot capacity.jsonl docs/capacity.svg
+    benchmarks/capacity.py plot capacity.jsonl capacity.svg
 
 The scale model is a hundredth of a fleet: 32 worker machines and 16 nodes, each with its own link of 1 Gbit/s, and
 local caches that together hold an eighth of the cluster. A system takes about 40 GB of memory, and needs idle cores to

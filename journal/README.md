@@ -3,7 +3,7 @@
 Why kvkeep is as it is. Start with [the main job](main-job.md): the target, the number that judges a run, and the first
 commit that met it. Each other file takes one decision, with the options, what was measured and what went wrong.
 
-Figures here are as of the commits that they name. [docs/figures.md](../docs/figures.md) has the current ones, and
+Figures here are as of the commits that they name. [docs/figures.md](../docs/figures.md) has the current ones, [another entry](figures-up-to-0.4.0.md) those up to 0.4.0, and
 `git show 9595fdd:docs/figures.md` those of 0.1.0.
 
 [bugs/](bugs) has a file for each bug since 0.3.0: who found it, its cause, its fix, its test and what is left.

@@ -123,7 +123,7 @@ between were judged on the first half and on generated traffic.
 
 A token bucket admits a save only while it is fuller than the share of saves that are likelier to be read. It settles
 by itself at the right cut-off, with no controller to tune. It met its target at the first try: see
-[figures](../docs/figures.md#eviction-and-space).
+[figures](../docs/figures.md#eviction).
 
 With the first round's policy, a real cluster of 9,356 blocks under a budget hit 22.3% with 50% of LRU's writes, as
 predicted. At 3,740 blocks and no budget, killing the primary halfway cost 0.1 of 15.0.
