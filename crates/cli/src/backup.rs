@@ -1,13 +1,16 @@
 //! `kvkeep backup` and `kvkeep restore`.
 
 use std::{
-    fs::File,
-    io::{self, IsTerminal, Write},
+    fs::{File, Permissions},
+    io::{self, IsTerminal, Seek, Write},
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
 use kvkeep_protocol::admin::{AdminReply, AdminRequest};
+use rustix::fs::{AtFlags, CWD, linkat};
+use tempfile::TempPath;
 
 use crate::{
     operator::{OperatorArgs, explain, lost_history, require_whole_history},
@@ -47,12 +50,28 @@ fn fetch_into(operator: &OperatorArgs, path: &Path) -> anyhow::Result<u64> {
     ensure!(path.is_file() || !path.exists(), "it is not a regular file");
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let folder = path.parent().unwrap_or(&path);
-    let mut file = tempfile::Builder::new().prefix(".kvkeep-").tempfile_in(folder)?;
+    // It has no name until it is whole, so a signal leaves nothing behind.
+    let mut file = tempfile::tempfile_in(folder)?;
+    file.set_permissions(Permissions::from_mode(0o600))?;
     let size = fetch(operator, &mut file)?;
-    file.as_file().sync_data()?;
-    file.persist(&path).map_err(|error| error.error)?;
+    file.sync_data()?;
+    give_a_name(file, folder)?.persist(&path).map_err(|error| error.error)?;
     File::open(folder).map_or(Ok(()), |folder| folder.sync_all())?;
     Ok(size)
+}
+
+/// Some file systems, such as NFS, can't link a file that has no name. It is then copied.
+fn give_a_name(mut file: File, folder: &Path) -> io::Result<TempPath> {
+    let (mut builder, open) = (tempfile::Builder::new(), format!("/proc/self/fd/{}", file.as_raw_fd()));
+    builder.prefix(".kvkeep-");
+    if let Ok(linked) = builder.make_in(folder, |name| Ok(linkat(CWD, &open, CWD, name, AtFlags::SYMLINK_FOLLOW)?)) {
+        return Ok(linked.into_temp_path());
+    }
+    let mut copy = builder.tempfile_in(folder)?;
+    file.rewind()?;
+    io::copy(&mut file, &mut copy)?;
+    copy.as_file().sync_data()?;
+    Ok(copy.into_temp_path())
 }
 
 fn fetch(args: &OperatorArgs, out: &mut impl Write) -> anyhow::Result<u64> {

@@ -91,7 +91,8 @@ pub fn run(args: RecoverArgs) -> anyhow::Result<()> {
         let back =
             status.namespaces.iter().filter(|disk| disk.state == NamespaceState::Open && awaited.contains(&disk.id));
         let are_back = back.count() >= if args.nodes_lost { awaited.len().min(1) } else { awaited.len() };
-        let have_mounted = status.namespaces.iter().all(|disk| disk.state != NamespaceState::Quarantined);
+        let have_mounted =
+            status.namespaces.iter().chain(&status.witnesses).all(|disk| disk.state != NamespaceState::Quarantined);
         ahead(status) > 0 || are_back && have_mounted && !status.withholding
     };
     let drains = Vec::from_iter(status.namespaces.iter().filter(|disk| disk.draining).map(|disk| disk.id));
@@ -271,6 +272,12 @@ fn insist(
     let (began, mut deadline) = (Instant::now(), Instant::now() + patience);
     loop {
         match operator.admin.request_at(master, request.clone(), operator.timeout) {
+            // The masters may take an order's last step by themselves. A standby then refuses it, since there is a primary.
+            Err(AdminError::Refused(_))
+                if matches!(request, AdminRequest::Recover { .. }) && has_recovered(operator) =>
+            {
+                return Ok(AdminReply::Done);
+            }
             Ok(AdminReply::Loading(who)) if began.elapsed() > LONGEST_LOAD => {
                 bail!(Failure::Unavailable(format!("{who} is still loading its log; run `kvkeep recover` again")))
             }
@@ -281,6 +288,10 @@ fn insist(
         }
         thread::sleep(HEARTBEAT / 4);
     }
+}
+
+fn has_recovered(operator: &mut Operator) -> bool {
+    confirmed_status(operator).is_ok_and(|status| is_well(&status))
 }
 
 fn view_of(operator: &mut Operator, master: &Address, timeout: Duration) -> Option<ClusterStatus> {

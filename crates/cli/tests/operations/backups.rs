@@ -4,7 +4,8 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
 
 use anyhow::Result;
 use kvkeep::Status;
-use kvkeep_cluster::{Cluster, Objects, Process};
+use kvkeep_cluster::{Cluster, Objects, Process, spawn_tied};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
 
@@ -145,6 +146,27 @@ fn a_backup_or_a_restore_that_fails_changes_nothing() -> Result<()> {
         fs::write(&file, bytes)?;
         step(&site, "restore", &fresh).fails(1, why);
         assert_eq!(fs::read_dir(&fresh)?.count(), 0);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_that_is_interrupted_leaves_no_file() -> Result<()> {
+    let (mut site, _) = backed_up(1)?;
+    let folder = site.cluster.dir().canonicalize()?.join("backups");
+    fs::create_dir(&folder)?;
+    site.cluster.masters[0].freeze();
+    for signal in [Signal::INT, Signal::KILL] {
+        let mut backup = command(["backup", BACKUP, "--timeout=1m", "--masters", &site.cluster.masters_flag()]);
+        backup.envs(site.credentials().map(|folder| ("KVKEEP_CREDENTIALS", folder))).current_dir(&folder);
+        let mut child = spawn_tied(backup)?;
+        eventually("its file", || {
+            let mut open = fs::read_dir(format!("/proc/{}/fd", child.id())).into_iter().flatten().flatten();
+            open.any(|it| fs::read_link(it.path()).is_ok_and(|to| to.parent() == Some(&folder)))
+        });
+        kill_process(Pid::from_child(&child), signal)?;
+        assert!(!child.wait()?.success());
+        assert_eq!(fs::read_dir(&folder)?.count(), 0);
     }
     Ok(())
 }

@@ -13,11 +13,12 @@ use std::{
 };
 
 use kvkeep::{Client, Config, Disk};
-use kvkeep_cluster::{Cluster, PATIENCE};
+use kvkeep_cluster::{Cluster, PATIENCE, Port, spawn_tied};
 use kvkeep_net::Admin;
 use kvkeep_protocol::admin::{
     AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role,
 };
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
 
@@ -456,4 +457,50 @@ fn a_primary_that_has_just_lost_its_standbys_is_recovered() -> Result<()> {
     let said = kvkeep(["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout", "20s"]).succeeds();
     assert!(said.contains("kept the cache, with 10 objects"), "{said}");
     rig.all_hit(&objects)
+}
+
+#[test]
+fn a_command_that_is_held_up_while_the_masters_finish_its_recovery_reports_that() -> Result<()> {
+    let mut rig = Rig::with_stored_seats(as_shipped(3, 3))?;
+    let kept = rig.put("kept", 10, &[KB])?;
+    let [primary, standby, _] = rig.roles()?;
+    [primary, standby].into_iter().for_each(|master| rig.masters[master].kill());
+    // Most witnesses can't store the order, so it is still under way when the command is stopped.
+    rig.nodes[1..].iter().try_for_each(|node| Rig::limit_writes(node, Some(0)))?;
+    let child = spawn_tied(command(["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout=1m"]))?;
+    eventually("the first step", || Ok(rig.nodes[0].log_tail(20).contains("storing a recovery")))?;
+    kill_process(Pid::from_child(&child), Signal::STOP)?;
+    rig.nodes[1..].iter().try_for_each(|node| Rig::limit_writes(node, None))?;
+    rig.start_all()?;
+    rig.wait_for("the recovery", |status| status.primary.is_some() && status.problems.is_empty())?;
+    rig.wait_ready()?;
+    rig.run(&["handover", "--to", rig.masters[primary].address.as_str()]).succeeds();
+    rig.wait_ready()?;
+    kill_process(Pid::from_child(&child), Signal::CONT)?;
+    let said = Ran::from(child.wait_with_output()?).succeeds();
+    assert!(said.contains("kept the cache, with 10 objects"), "{said}");
+    rig.all_hit(&kept)
+}
+
+#[test]
+fn a_recovery_waits_for_a_witness_where_no_node_stores_objects() -> Result<()> {
+    let mut cluster = Cluster::plan(as_shipped(1, 0))?;
+    cluster.plan_witness(Port::free()?);
+    cluster.start_all()?;
+    cluster.wait_ready()?;
+    let (backup, masters) = (cluster.dir().join("backup"), cluster.masters_flag());
+    let run = |words: &[&str]| kvkeep([words, &["--masters", &masters, "--timeout=1m"]].concat());
+    // A purge is confirmed only once the witness has stored its mark.
+    run(&["purge", TENANT]).succeeds();
+    run(&["backup", backup.to_str().unwrap()]).succeeds();
+    run(&["purge", TENANT]).succeeds();
+    cluster.masters[0].kill();
+    cluster.masters[0].wipe()?;
+    kvkeep(["restore", backup.to_str().unwrap(), "--dir", cluster.masters[0].data.to_str().unwrap()]).succeeds();
+    cluster.masters[0].start()?;
+    let said = run(&["recover", "--accept-loss"]).succeeds();
+    assert!(said.contains("emptied the cache"), "{said}");
+    cluster.wait_ready()?;
+    assert!(!is_alarmed(&cluster.status()?));
+    Ok(())
 }

@@ -77,7 +77,8 @@ impl Tenure {
         if !self.holds(now + (TERM - HEARTBEAT)) {
             self.answered.retain(|_, asked| now - *asked < TERM);
             let rules_out_recovery = |since: &Time| {
-                let may_have_left = |disk| self.answered.get(&disk) < Some(since) && !seating.is_gone(disk);
+                // One that has been wiped since may have stored a recovery first.
+                let may_have_left = |disk| self.answered.get(&disk) < Some(since);
                 !seating.catalog.doubts().panels().any(|panel| panel.is_heard(may_have_left))
                     || self.deputies.iter().any(|disk| self.answered.get(disk) >= Some(since))
             };

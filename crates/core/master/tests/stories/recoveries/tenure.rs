@@ -133,6 +133,27 @@ fn a_copied_folder_that_drops_the_other_masters_cannot_take_their_only_witness()
     assert_eq!((group.recover_alone(lone, |_, _| {}), group.stored.number), (None, 0));
 }
 
+/// B2005. The old file may have stored the absent master's recovery before it was wiped.
+#[test]
+fn a_witness_that_was_replaced_in_place_renews_no_tenure_until_the_absent_master_returns() {
+    let mut group = Group::new();
+    let (primary, absent) = (group.primary(), (group.primary() + 1) % 3);
+    group.running[absent] = None;
+    (group.disk, group.mount.seen, group.mount.replaces, group.mount.newest) =
+        (1.into(), None, None, Newest::default());
+    group.mount();
+    group.mounted_on = Some(primary);
+    let has_lapsed = |group: &mut Group| {
+        group.pass_ms(5000);
+        group.master(primary).status().problems.iter().any(|it| it.message.contains("gets and puts are unavailable"))
+    };
+    assert!(has_lapsed(&mut group));
+    group.start(absent);
+    assert!(!has_lapsed(&mut group));
+    group.running[absent] = None;
+    assert!(!has_lapsed(&mut group), "the new disk is now the witness");
+}
+
 /// B1815.
 #[test]
 fn a_jump_of_the_clock_does_not_shorten_a_recoverys_wait() {
