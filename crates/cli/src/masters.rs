@@ -12,6 +12,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
+    exit::Failure,
     operator::{Operator, OperatorArgs},
     output, upgrade,
 };
@@ -141,7 +142,15 @@ fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterS
     let request = AdminRequest::AddMaster(address.clone());
     let UpgradeStatus { servers, level, .. } = upgrade::status(&mut operator)?;
     if !servers.iter().any(|it| it.role == ServerRole::Master && it.address == *address) {
-        check_newcomer(&operator, address, level)?;
+        let deadline = Instant::now() + operator.timeout;
+        while !check_newcomer(&operator, address, level)? {
+            if Instant::now() >= deadline {
+                bail!(Failure::Unavailable(format!("{address} does not answer. Nothing was changed: start it first")));
+            }
+            thread::sleep(HEARTBEAT);
+            // The check compares the newcomer with the present primary.
+            operator.status()?;
+        }
         operator.begin(request.clone())?;
     }
     // Only a failover can lose the change, and only until it has committed. After that, a repeat would undo a `remove`.
@@ -159,18 +168,20 @@ fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterS
     Ok(status)
 }
 
-/// One that does not answer passes, since it may still be starting.
-fn check_newcomer(operator: &Operator, address: &Address, level: Level) -> anyhow::Result<()> {
+/// Returns whether it has answered. One that is still starting may turn out to be a backup's trial.
+fn check_newcomer(operator: &Operator, address: &Address, level: Level) -> anyhow::Result<bool> {
     match operator.admin.release_at(address) {
         Ok(Some(release)) if release.level < level => bail!(
             "{address} runs {}, and the cluster is at {level}. Nothing was changed: install the later release there",
             release.version
         ),
-        Ok(_) if operator.admin.has_gone_its_own_way(address)? => bail!(
-            "{address} was recovered apart from these masters, as in a backup's trial. Nothing was changed: a new master needs \
-             an empty folder and --join"
-        ),
-        Ok(_) => Ok(()),
+        Ok(release) => match operator.admin.has_gone_its_own_way(address)? {
+            Some(true) => bail!(
+                "{address} was recovered apart from these masters, as in a backup's trial. Nothing was changed: a new master \
+                 needs an empty folder and --join"
+            ),
+            answer => Ok(answer.is_some() && release.is_some()),
+        },
         Err(Error::Rejected(Rejection::Cluster { listener, .. })) => Err(of_another_cluster(address, listener)),
         Err(Error::Rejected(Rejection::Name { listener, .. })) => Err(of_another_cluster(address, listener)),
         Err(error) => bail!("{address} can't join. Nothing was changed: {error}"),

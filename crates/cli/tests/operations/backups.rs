@@ -223,6 +223,11 @@ fn try_on_spares(state: Real, copies_disks: bool) -> Result<()> {
     for spare in &spares.cluster.masters {
         real.run(&["masters", "add", spare.address.as_str()]).fails(1, "needs an empty folder");
     }
+    let spare = &mut spares.cluster.masters[0];
+    spare.kill();
+    kvkeep(["masters", "add", spare.address.as_str(), "--masters", &real.cluster.masters_flag()])
+        .fails(4, "Nothing was changed");
+    assert_eq!(real.cluster.status()?.masters.len(), 3);
     assert_eq!((objects.hits(&real.client("acme"))?, real.cluster.status()?.cluster), (objects, before.cluster));
     assert_eq!(real.run(&["status", "--json"]).json()["tenants"][0]["quota"], 1_000_000_000);
     for master in &real.cluster.masters {

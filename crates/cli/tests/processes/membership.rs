@@ -11,7 +11,7 @@ use std::{
 };
 
 use kvkeep_cluster::{
-    Cluster,
+    Cluster, PATIENCE,
     relay::{before_masters, interpose, pump},
 };
 use kvkeep_protocol::admin::{AdminRequest, ClusterStatus, Role};
@@ -240,11 +240,14 @@ fn a_change_of_masters_that_a_failover_discards_is_made_again() -> Result<()> {
     let ([primary, standbys @ ..], masters) = (rig.roles()?, rig.masters_flag());
     let new = rig.plan_master()?;
     let address = rig.masters[new].address.to_string();
+    rig.masters[new].start()?;
     standbys.into_iter().for_each(|master| rig.masters[master].kill());
     let command = thread::spawn(move || kvkeep(["masters", "add", &address, "--masters", &masters, "--timeout=90s"]));
     eventually("the change to begin", || Ok(rig.masters[primary].log_tail(100).contains("changing masters")))?;
-    rig.masters[primary].kill();
-    rig.masters[primary].wipe()?;
+    for master in [primary, new] {
+        rig.masters[master].kill();
+        rig.masters[master].wipe()?;
+    }
     rig.start_all()?;
     command.join().unwrap().succeeds();
     assert_eq!(rig.status()?.masters.len(), 4);
@@ -255,6 +258,8 @@ fn a_change_of_masters_that_a_failover_discards_is_made_again() -> Result<()> {
 fn a_waiting_add_does_not_undo_a_remove() -> Result<()> {
     let mut rig = Rig::new(1)?;
     let absent = rig.plan_master()?;
+    // As if it had stopped just after it was added.
+    rig.admin()?.request(AdminRequest::AddMaster(rig.masters[absent].address.clone()), PATIENCE)?;
     let (absent, masters) = (rig.masters[absent].address.as_str(), rig.masters_flag());
     thread::scope(|scope| {
         let add = scope.spawn(|| kvkeep(["masters", "add", absent, "--masters", &masters, "--timeout", "60s"]));

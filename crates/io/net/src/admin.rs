@@ -134,16 +134,16 @@ impl Admin {
     }
 
     /// Whether the master at this address lists none of the cluster's, and serves without them or has been recovered since.
-    /// Such is a backup's trial, for which they would stand down.
-    pub fn has_gone_its_own_way(&self, master: &Address) -> Result<bool, Error> {
+    /// Such is a backup's trial, for which they would stand down. `None` if it does not answer.
+    pub fn has_gone_its_own_way(&self, master: &Address) -> Result<Option<bool>, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let Some(its) = runtime.block_on(announcement_at(&self.endpoint, master)) else { return Ok(false) };
+        let Some(its) = runtime.block_on(announcement_at(&self.endpoint, master)) else { return Ok(None) };
         let recovery = |of: &Announce| of.history.as_ref().map(|it| it.recovery).unwrap_or_default();
         let is_apart = |ours: &Announce| {
             !ours.masters.iter().any(|it| its.masters.contains(it))
                 && (!its.abstains || recovery(&its) > recovery(ours))
         };
-        Ok(self.finder.masters().any(|(_, ours)| ours.leads.is_some() && is_apart(ours)))
+        Ok(Some(self.finder.masters().any(|(_, ours)| ours.leads.is_some() && is_apart(ours))))
     }
 
     /// The primary's view. If there is none within `timeout`, another master's, with `primary` set to `None`.
