@@ -4,7 +4,7 @@ use std::fs;
 
 use kvkeep::{Client, Config, Disk};
 use kvkeep_cluster::{Cluster, Port, Process};
-use kvkeep_protocol::admin::AdminRequest;
+use kvkeep_protocol::admin::{AdminRequest, ClusterStatus};
 
 use crate::support::*;
 
@@ -171,6 +171,36 @@ fn the_first_master_of_a_grown_cluster_catches_up_from_a_folder_and_a_list_of_it
     rig.all_hit(&objects)?;
     rig.all_hit(&later)?;
     rig.finish()
+}
+
+/// B2037.
+#[test]
+fn empty_masters_with_no_name_go_on_waiting_when_the_used_disks_fall_silent() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(1, 1))?;
+    let objects = rig.put("kept", 20, &[KB])?;
+    rig.masters[0].kill();
+    unmount(&rig.masters[0])?;
+    // A node that a busy machine holds up may be too late for one start.
+    eventually("a start beside the used disk", || {
+        rig.masters[0].kill();
+        rig.masters[0].wipe()?;
+        rig.masters[0].start()?;
+        let has_advice = |status: &ClusterStatus| format!("{:?}", status.problems).contains("--succeeds");
+        let mut seen = None;
+        eventually("advice or a cluster", || {
+            seen = kvkeep_net::Admin::connect(&rig.security(), &rig.addresses())?.status(BRIEFLY).ok();
+            Ok(seen.as_ref().is_some_and(|status| has_advice(status) || status.cluster.is_some()))
+        })?;
+        Ok(seen.is_some_and(|status| status.cluster.is_none()))
+    })?;
+    for silence in [Process::freeze, Process::kill] {
+        silence(&mut rig.nodes[0]);
+        confirms_nothing(&rig.new_client()?, &objects)?;
+    }
+    assert_eq!(rig.status()?.cluster, None);
+    assert!(run(&rig, "status").out.contains("`kvkeep init`"));
+    run(&rig, "init --timeout=60s").succeeds();
+    Ok(())
 }
 
 #[test]

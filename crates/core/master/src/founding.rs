@@ -21,8 +21,9 @@ impl Master {
     }
 
     pub(crate) fn note_used_disks(&mut self) {
-        let has_any = self.consensus.cluster().is_none() && !self.earlier_clusters().is_empty();
-        self.consensus.set_has_used_disks(has_any);
+        if self.consensus.cluster().is_none() && !self.earlier_clusters().is_empty() {
+            self.consensus.saw_used_disk();
+        }
     }
 
     /// What to tell an operator, if the masters have no cluster and some disks have.

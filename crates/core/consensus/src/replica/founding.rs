@@ -2,8 +2,8 @@
 //!
 //! Empty folders look the same at a first start and at a boot without the volumes. A second cluster of the same name would
 //! take the first one's clients, and confirm changes that are undone when the volumes return. So masters that have a name
-//! make a cluster only on an operator's order. Those with no name need one only beside a used disk, since their cluster's
-//! name is new, and no running process follows it.
+//! make a cluster only on an operator's order. Those with no name need one only once they have seen a used disk, since their
+//! cluster's name is new, and no running process follows it.
 //!
 //! The order is held in memory, and lapses soon, so that it can't take effect after its command has given up.
 
@@ -72,9 +72,9 @@ impl Consensus {
         History { recovery: self.me.forced, restored_among }
     }
 
-    /// Whether some node within reach has a disk of an earlier cluster.
-    pub fn set_has_used_disks(&mut self, has_any: bool) {
-        self.has_used_disks = has_any;
+    /// Some node has shown a disk of an earlier cluster. That cluster is no less real once the node falls silent.
+    pub fn saw_used_disk(&mut self) {
+        self.has_used_disks = true;
     }
 
     /// What to tell an operator, if not even a recovery can take the place of [`Self::init`].

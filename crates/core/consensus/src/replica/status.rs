@@ -244,6 +244,12 @@ impl Consensus {
             )
         } else if let Some(why) = self.why_no_cluster() {
             Some(why.into())
+        } else if self.needs_an_order() {
+            Some(
+                "the masters' folders are empty, and a node has shown a disk of an earlier cluster. Start them on that \
+                 cluster's folders. To make a new cluster, run `kvkeep init`"
+                    .into(),
+            )
         } else if !self.members.is_member(me) && self.primary().is_none() {
             Some(format!("{me} is not a master of any cluster that it knows, and waits to be added"))
         } else if self.is_log_full() {
