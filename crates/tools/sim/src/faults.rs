@@ -173,7 +173,7 @@ impl World {
                 let jump = self.up_to(Duration::from_secs(20));
                 self.hosts[host].skew += jump;
                 if self.master_hosts().contains(&host) {
-                    self.oracle.masters_steady_clock_jumped();
+                    self.oracle.masters_steady_clock_jumped(jump);
                 }
                 let host = self.plan.wrong_clock.unwrap_or(host);
                 self.hosts[host].wall_skew_s = self.rng.random_range(-1_000_000..1_000_000);

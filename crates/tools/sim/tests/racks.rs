@@ -18,6 +18,7 @@ fn racks_that_are_killed_frozen_cut_off_or_relabelled_break_no_promise() {
         "rack: a node moved to another",
         "rack: audited without one",
         "master: two copies shared a rack",
+        "oracle: checked the rack of a save that names another",
     ] {
         assert!(runs_through(path) > 50, "{path}");
     }

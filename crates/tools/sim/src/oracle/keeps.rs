@@ -17,7 +17,8 @@ pub(super) struct Keeps {
     evicted: BTreeSet<ObjectId>,
     /// When the call began that gave each block its time.
     asked: BTreeMap<Name, Moment>,
-    jumped: Moment,
+    /// When each master's steady clock jumped, and how far.
+    jumps: Vec<(Moment, Duration)>,
 }
 
 impl Oracle {
@@ -37,8 +38,16 @@ impl Oracle {
     }
 
     /// A master can't tell that from a pause, so it must end a time to live, even a kept block's.
-    pub fn masters_steady_clock_jumped(&mut self) {
-        self.keeps.jumped = self.moment();
+    pub fn masters_steady_clock_jumped(&mut self, by: Duration) {
+        let now = self.moment();
+        self.keeps.jumps.push((now, by));
+    }
+
+    /// Whether the jumps since its keep was asked for reach the end of that keep. They never reach that of a long life.
+    fn has_jumped_past(&self, name: Name) -> bool {
+        let since = self.keeps.jumps.iter().filter(|(at, _)| *at >= self.keeps.asked[&name]);
+        let has_jumped_past = self.now + since.map(|&(_, by)| by).sum() >= self.keeps.until[&name];
+        has_jumped_past && self.catalog.holder(name).is_some_and(|it| self.expires(it.object))
     }
 
     pub(super) fn is_kept(&self, name: Name) -> bool {
@@ -68,8 +77,7 @@ impl Oracle {
         self.keeps.until.retain(|_, until| is_owed && now < *until);
         let has_expired =
             |&name: &Name| catalog.holder(name).is_some_and(|it| it.terms().expired(catalog.clock_unix_s()));
-        let is_timed_rightly = |name: &Name| self.keeps.jumped < self.keeps.asked[name];
-        let expired = self.keeps.until.keys().copied().filter(is_timed_rightly).find(has_expired);
+        let expired = self.keeps.until.keys().copied().filter(has_expired).find(|&name| !self.has_jumped_past(name));
         self.keeps.until.retain(|&name, _| catalog.live_holder(name).is_some());
         self.require(expired.is_none(), Promise::Kept, || format!("{expired:?} expired while it was kept"));
     }

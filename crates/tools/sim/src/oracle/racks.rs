@@ -64,10 +64,12 @@ impl Oracle {
         let rack_of = |slot| catalog.namespace(catalog.namespace_of(slot)).mounted.rack();
         let [due, used] = [first, follower].map(|name| BTreeSet::from_iter(catalog.copies(name).map(rack_of)));
         let has_room = self.half_empty_nodes(open).count() == self.nodes_among(open).count();
-        // A writer that has given up on a disk of that rack may go elsewhere.
-        let object = catalog.holder(follower).map(|it| it.object);
-        let is_due = |disk| catalog.kept_disk(disk).is_some_and(|it| due.contains(&it.rack()));
-        let gave_up = self.upkeep.avoided.iter().any(|&(it, disk)| Some(it) == object && is_due(disk));
+        // A writer that has given up on every disk of that rack must go elsewhere.
+        let is_avoided =
+            |disk| catalog.holder(follower).is_some_and(|it| self.upkeep.avoided.contains(&(it.object, disk)));
+        let mut there = self.nodes_among(open).map(|it| &it.mounted).filter(|it| due.contains(&it.rack())).peekable();
+        let gave_up = there.peek().is_some() && there.all(|it| is_avoided(it.id));
+        drop(there);
         if has_room && !gave_up && !due.is_empty() && !used.is_empty() {
             probe::reached("oracle: checked the rack of a save that names another");
             let is_beside = !due.is_disjoint(&used);
