@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use kvkeep::{Client, Config};
 use kvkeep_cluster::{
     Cluster, PATIENCE,
     relay::{before_masters, interpose, pump},
@@ -76,7 +77,12 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
         rig.run(&["masters", "remove", rig.masters[index].address.as_str()]).succeeds();
         rig.masters[index].kill();
         if turn == 2 {
-            // A new connection needs most of its list to be members (B165). Running clients and nodes keep their lists.
+            // A new connection needs most of its list to be members (B165), so only this longest list must wait.
+            for left_out in 0..3 {
+                let mut list = rig.addresses();
+                list.remove(left_out);
+                assert_eq!(old.hits(&Client::new(Config::new(list, TENANT))?)?.len(), old.len());
+            }
             let late = rig.new_client()?.with_timeout(BRIEFLY);
             eventually("the cause to be named", || {
                 let answers = old.try_get(&late)?;
@@ -86,6 +92,7 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
             retired.extend(rig.masters.drain(..3));
         }
         rig.wait_ready()?;
+        assert_eq!(old.hits(&rig.new_client()?)?.len(), old.len());
         load.goes_on()?;
     }
     assert_eq!((voters(&rig)?, rig.status()?.masters.len()), (3, 3));

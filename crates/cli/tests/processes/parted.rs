@@ -144,6 +144,8 @@ fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_th
     assert!(objects.hits(&near)?.is_empty());
     objects.version(1).put(&near)?;
     assert_ne!(await_view(&rig, lone, "its view", |_| true)?.cluster, old_cluster);
+    // Only the new cluster has these values.
+    assert_eq!(objects.version(1).hits(&far)?.len(), objects.len());
 
     // The old cluster goes on while the new one is down.
     rig.masters[lone].kill();
@@ -151,17 +153,12 @@ fn with_too_few_witnesses_the_result_is_a_new_cluster_that_takes_nothing_from_th
     rig.nodes[1..].iter_mut().for_each(Process::wake);
     [primary, standby].into_iter().for_each(|master| rig.masters[master].wake());
     objects.remove(&client_of(&rig.masters[primary])?)?;
-    // A client from before the split may have met the new cluster. It removes on the old side, or says that it can't.
-    let left = match far.with_timeout(3 * BRIEFLY).remove(&early.keys()[0])?.status {
-        Status::Removed => 0..=0,
-        Status::Unavailable => 0..=1,
-        other => anyhow::bail!("a remove was {other}"),
-    };
-    assert!(
-        left.contains(&count(&early.try_get(&client_of(&rig.masters[primary])?.with_timeout(BRIEFLY))?, Status::Hit))
-    );
-    // A client that has moved on does not go back.
-    assert_eq!(count(&objects.try_get(&near.with_timeout(3 * BRIEFLY))?, Status::Unavailable), objects.len());
+    // A client that has moved on does not go back, though it was a client of the old cluster.
+    assert_eq!(far.with_timeout(3 * BRIEFLY).remove(&early.keys()[0])?.status, Status::Unavailable);
+    assert_eq!(client_of(&rig.masters[primary])?.remove(&early.keys()[0])?.status, Status::Removed);
+    for client in [&near, &far] {
+        assert_eq!(count(&objects.try_get(&client.with_timeout(3 * BRIEFLY))?, Status::Unavailable), objects.len());
+    }
     start_part(&mut rig, lone, 0)?;
     await_refusal(&objects, &rig.client)?;
     await_refusal(&objects.version(1), &rig.new_client()?)?;
@@ -203,7 +200,10 @@ fn a_new_cluster_beside_a_running_one_takes_neither_its_nodes_nor_its_objects() 
     rig.masters[lone].kill();
     fs::remove_dir_all(&rig.masters[lone].data)?;
     rig.revive()?;
+    // Its own masters answered throughout, so this client from before the split has not moved.
     rig.all_hit(&objects)?;
+    assert_eq!(rig.client.with_timeout(PATIENCE).remove(&objects.keys()[0])?.status, Status::Removed);
+    assert_eq!(objects.hits(&rig.new_client()?)?.len(), objects.len() - 1);
     rig.finish()
 }
 

@@ -1,9 +1,12 @@
 //! An address or a folder of one cluster turns up in another.
 
-use std::time::{Duration, Instant};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use kvkeep::{Cause, Client, Config, Disk};
-use kvkeep_cluster::Cluster;
+use kvkeep_cluster::{Cluster, Process, side_by_side};
 use kvkeep_net::Admin;
 use kvkeep_protocol::Address;
 
@@ -28,7 +31,12 @@ fn named(name: &str, spec: Spec) -> Spec {
 
 #[track_caller]
 fn is_disputed(objects: &Objects, config: Config) -> Result<()> {
-    let client = Client::new(config)?.with_timeout(BRIEFLY);
+    awaits_dispute(objects, &Client::new(config)?)
+}
+
+#[track_caller]
+fn awaits_dispute(objects: &Objects, client: &Client) -> Result<()> {
+    let client = client.with_timeout(BRIEFLY);
     eventually("the cause to be named", || {
         let answers = objects.try_get(&client)?;
         assert_eq!(count(&answers, Status::Unavailable), objects.len());
@@ -213,7 +221,7 @@ fn two_clusters_that_share_an_authority_are_told_apart_by_their_names() -> Resul
 #[test]
 fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
     let objects = Objects::new("shared", 20, &[KB]);
-    let ours = holding(Cluster::plan(with_tls(spec(1)))?, &objects)?;
+    let mut ours = holding(Cluster::plan(with_tls(spec(1)))?, &objects)?;
     let theirs = Cluster::plan(with_tls(as_shipped(1, 1)))?;
     share_credentials(&ours, &theirs)?;
     let mut theirs = holding(theirs, &objects.version(7))?;
@@ -223,15 +231,49 @@ fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
         ..ours.client_config(TENANT)
     };
     is_disputed(&objects, mixed(1))?;
-    // Ours has most of the list. Only a master that answers over 0.2 s after the others is not waited for.
-    let (began, client) = (Instant::now(), Client::new(mixed(2))?);
+    // Ours has most of the list. A namesake that answered before it leaves no moment for a hit.
+    let config = mixed(2);
+    ours.masters.iter_mut().for_each(Process::kill);
+    let client = Client::new(config.clone())?;
+    awaits_dispute(&objects, &client)?;
+    let is_refused = |client: &Client| {
+        let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
+        assert_eq!(count(&answers, Status::Unavailable), objects.len());
+        Ok(())
+    };
+    let restart = || {
+        ours.start_all()?;
+        ours.wait_ready()?;
+        thread::sleep(4 * BRIEFLY);
+        Ok(())
+    };
+    beside(1, |_, _| is_refused(&client), restart)?;
+
+    // A silent one is waited for, though only for 0.2 s. Its answer ends the hits.
+    theirs.masters[0].freeze();
+    let (began, client) = (Instant::now(), Client::new(config.clone())?);
+    assert_eq!(objects.hits(&client)?.len(), objects.len());
+    assert!(began.elapsed() >= Duration::from_millis(200));
+    theirs.masters[0].wake();
     eventually("the dispute", || {
         let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
-        let excused = if began.elapsed() < Duration::from_millis(200) { 0 } else { count(&answers, Status::Hit) };
-        assert_eq!(count(&answers, Status::Unavailable) + excused, objects.len());
+        assert_eq!(count(&answers, Status::Unavailable) + count(&answers, Status::Hit), objects.len());
         Ok(answers.iter().all(|answer| answer.cause == Some(Cause::Disputed)))
     })?;
-    assert_eq!(count(&objects.try_get(&client.with_timeout(BRIEFLY))?, Status::Unavailable), objects.len());
+    is_refused(&client)?;
+
+    // One that answers last, but within that time, is heeded at once. A busy machine may make it later than that.
+    eventually("a new client that gets no hit", || {
+        theirs.masters[0].freeze();
+        let client = Client::new(config.clone())?.with_timeout(3 * BRIEFLY);
+        let wake = || {
+            thread::sleep(Duration::from_millis(100));
+            theirs.masters[0].wake();
+            Ok(())
+        };
+        let (answers, ()) = side_by_side(|| objects.try_get(&client), wake)?;
+        Ok(answers.iter().all(|answer| answer.cause == Some(Cause::Disputed)))
+    })?;
     theirs.masters[0].kill();
     assert_eq!(objects.hits(&client)?.len(), objects.len());
     Ok(())
