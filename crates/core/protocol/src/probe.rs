@@ -31,6 +31,10 @@ pub enum Guard {
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.
     SurvivorsAreHeard,
+    /// Broken: objects are evicted while a disk file and its copy both hold others.
+    TwinsGoFirst,
+    /// Broken: once a node is forgotten, the tenants that lend disks bear all of its loss.
+    ForgottenNodesCountFirst,
     /// Broken: an object's copies go to different hosts, in any racks.
     CopiesInOtherRacks,
     /// Broken: a save that names another chain goes to any rack.

@@ -313,6 +313,7 @@ impl Copies {
         }
         for name in self.untrimmed.split_off(self.untrimmed.len().saturating_sub(CHECKS_PER_FLUSH)) {
             let Some(record) = cx.catalog.holder(name) else { continue };
+            parts.evictions.list_twins(cx.catalog, name);
             if !parts.evictions.has_spare(name) {
                 let found = Found::of(cx.catalog, parts.namespaces, name);
                 found.drop_surplus(cx, parts, name, record.copies_asked());

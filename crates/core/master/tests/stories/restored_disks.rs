@@ -594,3 +594,67 @@ fn an_original_that_starts_while_its_moved_disk_is_away_takes_nothing_from_that(
         assert_eq!((stage.hits(0..3), stage.hits(3..4)), (3, 0));
     }
 }
+
+/// Disk 0 has 400 objects, and runs beside a copy of its file. Gives the copy's id.
+fn beside_its_copy(configure: fn(&mut kvkeep_master::Config), kept: u128) -> (Stage, u128) {
+    let mut stage = Stage::new(0, configure);
+    stage.add_disk(0.into(), 500 * 4096, 1 << 16);
+    for id in WITNESSES {
+        stage.add_node(id.into());
+        stage.node(id).mount.disk.write_budget = Some(0);
+        stage.restart_node(id.into());
+    }
+    (0..400).for_each(|key| save(&mut stage, key, SMALL, 1));
+    assert!(kept == 0 || u128::from(stage.keep(0..kept)) == kept);
+    let mut copy = back_up(&mut stage, 0);
+    (copy.1.mount.newest.is_copy, copy.1.mount.disk.host) = (true, "elsewhere".into());
+    let (moved, original) = swap(&mut stage, 0, copy);
+    let (_, copy) = swap(&mut stage, moved, original);
+    start(&mut stage, copy);
+    assert_eq!(stage.master.catalog().records(), 800);
+    (stage, moved)
+}
+
+/// B1968.
+#[test]
+fn what_a_disk_shares_with_its_copy_goes_before_any_object() {
+    for (others, is_restarted, in_prompts) in [(0, false, false), (0, true, true), (3, true, false), (3, false, true)] {
+        let (mut stage, _) = beside_its_copy(|_| {}, 0);
+        (1..=others).for_each(|id: u128| stage.add_disk(id.into(), 500 * 4096, 1 << 16));
+        is_restarted.then(|| (stage.restart(), stage.pass_ms(3000)));
+        let end = 900 + 450 * others;
+        for first in (400..end).step_by(10) {
+            for key in first..first + 10 {
+                let mut put = stage.wanted(key, SMALL);
+                let (parent, depth) = ((key > first).then(|| (key - 1).into()), (key - first) as u16);
+                put.objects[0].link = in_prompts.then_some(Link { parent, depth, is_last: key == first + 9 });
+                stage.save(CLIENT, &put);
+            }
+            stage.pass_ms(50);
+        }
+        assert_eq!(stage.hits(0..end), end as usize, "beside {others} disks");
+    }
+}
+
+#[test]
+fn a_kept_object_stays_on_a_disk_and_its_copy_until_the_keep_ends() {
+    for retires_original in [true, false] {
+        let (mut stage, moved) = beside_its_copy(|_| {}, 100);
+        stage.flood(3000);
+        let retired = if retires_original { 0 } else { moved };
+        stop(&mut stage, retired);
+        stage.pass_ms(11_000);
+        stage.admin(AdminRequest::Forget(retired.into()));
+        assert_eq!(stage.hits(0..100), 100);
+    }
+}
+
+/// B1968.
+#[test]
+fn at_the_record_limit_an_original_gives_up_what_it_shares_with_its_copy() {
+    let (mut stage, moved) = beside_its_copy(|config| config.max_records = 850, 0);
+    (400..700).for_each(|key| save(&mut stage, key, SMALL, 1));
+    stage.pass_ms(1000);
+    assert_eq!((stage.hits(0..700), stage.master.catalog().records()), (700, 850));
+    assert!((0..400).all(|key| stage.homes(key).contains(&moved.into())));
+}

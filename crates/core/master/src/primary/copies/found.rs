@@ -7,7 +7,7 @@ use kvkeep_namespace::{Namespace, Namespaces, Visibility};
 use kvkeep_protocol::{Few, mount::Health, objects::CopyAt};
 
 use super::Parts;
-use crate::context::Context;
+use crate::{context::Context, primary::room::eviction::was_copied_with_its_file};
 
 /// An object's copies.
 #[derive(Default)]
@@ -45,13 +45,6 @@ fn has_node_hosts(catalog: &Catalog, count: usize) -> bool {
     let disks = catalog.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none() && it.is_in_service());
     let mut hosts = BTreeSet::new();
     disks.filter(|it| hosts.insert(&it.disk.host)).take(count).count() == count
-}
-
-/// Whether one disk's file is a copy of the other's, with this object in it. Either file may be the one that is then retired.
-fn was_copied_with_its_file(catalog: &Catalog, slot: Slot, other: Slot) -> bool {
-    catalog.record(slot).is_adopted()
-        && catalog.record(slot).generation == catalog.record(other).generation
-        && catalog.extents(slot).eq(catalog.extents(other))
 }
 
 impl Found {

@@ -44,6 +44,7 @@ impl Primary {
             Change::Barrier(token) => self.passed(cx, token),
             Change::Pin(name) => {
                 self.pins.changed(cx, name);
+                self.evictions.list_twins(cx.catalog, name);
                 let asked = || cx.catalog.holder(name).map_or(0, |record| record.copies_asked());
                 if cx.catalog.pins().get(name).is_some() && cx.catalog.copies(name).count() < asked() {
                     self.copies.check(name);

@@ -13,6 +13,7 @@ mod growing;
 mod limits;
 mod shares;
 mod surplus;
+mod twins;
 mod unswept;
 mod windows;
 
@@ -35,10 +36,13 @@ pub(in crate::primary) use self::{
     growing::InChain,
     limits::{Charge, records_in_hand},
     surplus::count_hosts,
+    twins::was_copied_with_its_file,
     unswept::Unswept,
     windows::{Grid, TooFew},
 };
-use self::{departed::Departed, growing::Growing, limits::RecordSearch, shares::Shares, surplus::Surplus};
+use self::{
+    departed::Departed, growing::Growing, limits::RecordSearch, shares::Shares, surplus::Surplus, twins::Twins,
+};
 use super::queue::Line;
 pub(crate) use crate::ranking::Effort;
 use crate::{
@@ -58,6 +62,7 @@ pub(crate) struct Evictions {
     /// The bytes that commits have let each scope evict ahead of need.
     debts: FxHashMap<Scope, u64>,
     surplus: Surplus,
+    twins: Twins,
     pub growing: Growing,
     pub endings: FxHashMap<TenantNumber, Endings>,
     shares: Shares,
@@ -94,6 +99,7 @@ impl Evictions {
             freeing: FxHashMap::default(),
             debts: FxHashMap::default(),
             surplus: Surplus::default(),
+            twins: Twins::new(),
             growing: Growing::new(hash_seed),
             endings: FxHashMap::default(),
             shares: Shares::default(),
@@ -144,10 +150,20 @@ impl Evictions {
         self.debts.get(&scope).copied().unwrap_or(0)
     }
 
-    /// Wins back the headroom that a disk is `short` of: from spares, and then as far as its debt covers whole victims.
+    /// Wins back the headroom that a disk is `short` of: from spares, and then as far as its debt covers twins or whole victims.
     pub fn evict_ahead(&mut self, cx: &mut Context, disk: NamespaceNumber, short: Amount, writer: Option<TenantId>) {
         let (scope, short) = (Scope::Namespace(disk), self.drop_spares_past_share(cx, disk, short));
-        let wanted = self.covered_by_debt(scope, short);
+        let due = self.covered_by_debt(scope, short);
+        let (mut wanted, is_node) =
+            (self.drop_twins(cx, disk, due), cx.catalog.namespace(disk).mounted.owner.is_none());
+        // Room on another node does as well, since puts go there before a disk evicts for them.
+        while wanted != Amount::NONE
+            && is_node
+            && let Some(freed) = self.drop_any_twin(cx, true)
+        {
+            wanted = wanted.less(freed);
+        }
+        self.debts.entry(scope).and_modify(|debt| *debt -= due.bytes - wanted.bytes);
         let over = self.over_share(cx.catalog, disk, wanted, writer);
         if over.is_elsewhere {
             return;
@@ -214,7 +230,11 @@ impl Evictions {
     pub fn evict_all_of(&mut self, cx: &mut Context, scope: Scope, wanted: Amount, effort: Effort) -> bool {
         let wanted = match scope {
             Scope::Tenant(tenant) => self.evict_departed_bytes(cx.catalog, tenant, wanted),
-            _ => self.drop_spares(cx, scope, wanted),
+            Scope::Cluster => self.drop_spares(cx, scope, wanted),
+            Scope::Namespace(disk) | Scope::TenantOn(disk, _) => {
+                let missing = self.drop_spares(cx, scope, wanted);
+                self.drop_twins(cx, disk, missing)
+            }
         };
         if wanted == Amount::NONE {
             return true;
@@ -335,6 +355,7 @@ impl Evictions {
     /// A record has gone, for any cause. Returns whether it was a victim.
     pub fn removed(&mut self, catalog: &Catalog, removal: &Removal) -> bool {
         self.surplus.removed(catalog, removal);
+        self.unlist_twin(catalog, removal);
         self.shares.count(removal.namespace, &removal.record, Amount::less);
         self.unmark_victim(removal.slot, removal.namespace, &removal.record)
     }

@@ -272,6 +272,11 @@ impl Evictions {
             return;
         }
         while is_over(self, cx) && (self.drop_any_spare(cx) || self.evict_departed(catalog, Sought::Extra).is_some()) {}
+        for _ in 0..most {
+            if !is_over(self, cx) || self.drop_any_twin(cx, false).is_none() {
+                break;
+            }
+        }
         while self.records_over_limit(cx) > 0 && self.evict_departed(catalog, Sought::Any).is_some() {}
         if self.record_search != RecordSearch::Resting {
             self.keep_to_record_limit(cx, most);

@@ -30,7 +30,7 @@ use crate::{
 };
 
 const LEAST_KEY: KeyDigest = KeyDigest([0; 16]);
-const LEAST_NAME: Name = Name { tenant: TenantId([0; 16]), key: LEAST_KEY };
+pub(super) const LEAST_NAME: Name = Name { tenant: TenantId([0; 16]), key: LEAST_KEY };
 const RETOLD_PER_BRIEFING: usize = 16;
 const UNWATCHED_PER_FLUSH: usize = 256;
 
@@ -42,7 +42,7 @@ pub(super) struct Surplus {
     spares_by_disk: BTreeMap<(NamespaceNumber, Name), (u64, Option<TenantNumber>)>,
     pub(super) spares_of_sole: ByTenant,
     spare_bytes: BTreeMap<NamespaceNumber, u64>,
-    /// The objects whose spares could not go. Those are tried again once the disks have changed.
+    /// The objects whose spares or twins could not go. Those are tried again once the disks have changed.
     in_need: BTreeSet<Name>,
     /// The spares that their nodes will not report as unread. A node does so once, and forgets them when it restarts.
     unwatched: BTreeSet<(NamespaceNumber, Name)>,
@@ -79,6 +79,14 @@ impl Surplus {
                 (home == disk).then_some((name, home))
             }
         }
+    }
+
+    pub(super) fn is_hidden(&self, disk: NamespaceNumber) -> bool {
+        self.hidden.contains(&disk)
+    }
+
+    pub(super) fn try_again_later(&mut self, name: Name) {
+        self.in_need.insert(name);
     }
 
     fn unlist(&mut self, (name, home): (Name, NamespaceNumber)) {
@@ -119,7 +127,12 @@ impl Evictions {
         let hidden = namespaces.iter().filter(|(_, it)| matches!(it.visibility(), Visibility::Hidden));
         self.surplus.hidden = hidden.map(|(number, _)| number).collect();
         self.surplus.untried.extend(mem::take(&mut self.surplus.unwatched));
-        mem::take(&mut self.surplus.in_need).into_iter().for_each(|name| self.list_logged_spares(catalog, name));
+        for name in mem::take(&mut self.surplus.in_need) {
+            if catalog.level() >= Level::SPARES {
+                self.list_logged_spares(catalog, name);
+            }
+            self.list_twins(catalog, name);
+        }
     }
 
     /// The disk has a new mount.
@@ -267,7 +280,7 @@ impl Evictions {
     /// A node's copy goes for lent ones only if it is their spare, and is not pinned.
     fn why_surplus(&self, catalog: &Catalog, slot: Slot, stays: impl Fn(Slot) -> bool) -> Option<Cause> {
         let (name, record) = (catalog.name_of(slot), catalog.record(slot));
-        let is_hidden = |copy| self.surplus.hidden.contains(&catalog.namespace_of(copy));
+        let is_hidden = |copy| self.surplus.is_hidden(catalog.namespace_of(copy));
         let is_worse = |other| is_hidden(other) && !is_hidden(slot) && !probe::broken(Guard::SurvivorsAreHeard);
         let stays = |other| {
             other != slot && catalog.is_in_service(other) && !is_worse(other) && stays(other) && !self.is_victim(other)

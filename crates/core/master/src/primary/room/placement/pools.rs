@@ -96,6 +96,8 @@ pub(super) struct Pools {
     /// Those that are no lenders, and have a disk that is not dormant.
     node_count: usize,
     pub racks: Racks,
+    /// Whether some node gives up twins while the pool is full, so that no other need evict.
+    pub has_twins: bool,
     /// The disks that copies have committed to, or in place of, since the last flush, each with its latest writer.
     owing: BTreeMap<NamespaceNumber, Option<TenantId>>,
     /// That of the namespaces at the last refresh.
@@ -272,6 +274,7 @@ impl Pools {
         if self.version.replace(namespaces.version()) != self.version {
             self.list_disks(cx, namespaces);
         }
+        self.has_twins = evictions.has_twins_on_nodes();
         let mut surveys = BTreeMap::<_, Survey>::new();
         for (number, namespace) in namespaces.iter() {
             let logged = cx.catalog.namespace(number);

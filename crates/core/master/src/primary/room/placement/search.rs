@@ -256,7 +256,7 @@ impl<'a> Search<'a> {
             return roomy.clone().find(|&disk| self.is_welcome(disk)).or_else(|| roomy.next());
         }
         // The gaps of a full pool are only headroom, and not worth leaving a stripe or a plan for.
-        let is_tied = has_waited || matches!(self.need.prefer, Prefer::Node(_));
+        let is_tied = has_waited || matches!(self.need.prefer, Prefer::Node(_)) && !self.pools.has_twins;
         let rack = self.need.prefer.rack().filter(|&rack| self.pools[first].node.rack == Some(rack));
         let mut near = roomy.take_while(|&disk| rack.is_none() || self.pools[disk].node.rack == rack);
         if is_tied { None } else { near.find(|&disk| self.is_welcome(disk)) }
