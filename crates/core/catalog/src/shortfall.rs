@@ -33,6 +33,21 @@ impl Catalog {
         self.shortfall.0.iter().map(|(&owner, &bytes)| (owner, bytes))
     }
 
+    pub fn has_forgotten_disks_of(&self, lender: TenantId) -> bool {
+        self.shortfall.0.contains_key(&Some(lender))
+    }
+
+    /// Call before a quota changes. If the quotas fit the nodes as they are, no later one can have counted on a forgotten disk.
+    pub(crate) fn review_shortfall(&mut self) {
+        if !self.shortfall.0.is_empty() {
+            let nodes = self.namespaces().map(|(_, it)| &it.mounted).filter(|it| it.owner.is_none());
+            let quotas = self.tenants().iter().filter_map(|it| it.quota);
+            if quotas.fold(0, u64::saturating_add) <= nodes.map(bytes_of).fold(0, u64::saturating_add) {
+                self.shortfall.0.clear();
+            }
+        }
+    }
+
     pub(crate) fn count_forgotten(&mut self, disk: &Mounted) {
         let has_quota = |id| self.tenant_number(id).is_some_and(|it| self.tenant(it).quota.is_some());
         // The snapshots of a lower level could not hold it.

@@ -33,6 +33,7 @@ mod transfers;
 mod turning_back;
 mod upgrades;
 mod volumes;
+mod walls;
 mod world;
 
 use std::{
@@ -50,6 +51,7 @@ pub use hot_spares::run_hot_spares;
 pub use oracle::{Promise, Violation};
 pub use plan::Plan;
 pub use saved_again::run_saved_again;
+pub use walls::{DiskChange, run_walls};
 
 use crate::world::World;
 

@@ -46,6 +46,7 @@ impl Catalog {
         match *command {
             TenantCommand::NameTenant(ref name) => self.name_tenant(name.clone()),
             TenantCommand::SetQuota { tenant, bytes } => {
+                self.review_shortfall();
                 if let Some(number) = self.enrol(tenant) {
                     self.tenants[usize::from(number.0)].quota = bytes;
                 }

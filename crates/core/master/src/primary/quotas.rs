@@ -3,7 +3,10 @@
 use std::iter;
 
 use kvkeep_catalog::{Catalog, Tenant};
-use kvkeep_protocol::TenantId;
+use kvkeep_protocol::{
+    TenantId,
+    probe::{self, Guard},
+};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
@@ -24,8 +27,14 @@ impl Quotas {
     /// as they did while those were away.
     pub fn of(catalog: &Catalog, node_bytes: u64) -> Self {
         let present = Self::with(catalog, node_bytes, iter::empty());
-        if present.divide || catalog.forgotten_bytes().next().is_none() {
+        if present.divide && !present.count_on_lent_disks() || catalog.forgotten_bytes().next().is_none() {
             return present;
+        }
+        if present.divide {
+            // Lent disks make up for a forgotten node only if the quotas had counted on them before, and all still fit.
+            let former = Self::with(catalog, node_bytes, catalog.forgotten_bytes().filter(|it| it.0.is_none()));
+            let is_shared = former.divide && (!former.count_on_lent_disks() || former.sum > present.sum);
+            return if is_shared && !probe::broken(Guard::ForgottenNodesCountFirst) { former } else { present };
         }
         Some(Self::with(catalog, node_bytes, catalog.forgotten_bytes())).filter(|it| it.divide).unwrap_or(present)
     }
@@ -52,9 +61,9 @@ impl Quotas {
         let without = catalog.known_tenants().filter(|(_, it)| it.quota.is_none());
         quotas.held_without = without.map(|(number, _)| catalog.counted_bytes(number) as f64).sum();
         quotas.divide = quotas.sum <= all_bytes && quotas.held_without <= all_bytes / 100.0;
-        if quotas.divide && quotas.sum > node_bytes as f64 {
+        if quotas.divide && quotas.sum > quotas.node_bytes as f64 {
             let lendable: f64 = catalog.tenants().iter().map(|it| quotas.lendable(it)).sum();
-            quotas.lent_part = ((quotas.sum - node_bytes as f64) / lendable.max(1.0)).min(1.0);
+            quotas.lent_part = ((quotas.sum - quotas.node_bytes as f64) / lendable.max(1.0)).min(1.0);
         }
         quotas
     }
@@ -77,12 +86,15 @@ impl Quotas {
         tenant.quota.map_or(0, |quota| quota.min(self.lent_by(tenant.id))) as f64
     }
 
-    /// The same as [`Self::on_nodes`], if only so many of its lent bytes are of use.
+    /// The same as [`Self::on_nodes`], if only so many of its lent bytes are of use. The rest may be gone for good, so the tenant
+    /// takes that part of its quota back to the nodes, but only up to what the other tenants' quotas come to.
     pub fn on_nodes_beside(&self, tenant: &Tenant, lent_bytes: u64) -> Option<f64> {
-        Some(self.usable(tenant)? as f64 - self.lent_part * self.lendable(tenant).min(lent_bytes as f64))
+        let usable = self.usable(tenant)? as f64;
+        let wanted = usable - self.lent_part * self.lendable(tenant).min(lent_bytes as f64);
+        Some(wanted.min(self.sum - usable).max(self.on_nodes(tenant)?))
     }
 
     pub fn on_nodes(&self, tenant: &Tenant) -> Option<f64> {
-        self.on_nodes_beside(tenant, u64::MAX)
+        Some(self.usable(tenant)? as f64 - self.lent_part * self.lendable(tenant))
     }
 }

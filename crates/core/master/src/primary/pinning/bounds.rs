@@ -175,6 +175,9 @@ impl Lenders {
                 *bytes += if disk.is_dormant() || disk.draining { 0 } else { disk.disk.geometry.data.length };
             }
         }
+        for owner in catalog.forgotten_bytes().filter_map(|it| it.0).take_while(|_| quotas.count_on_lent_disks()) {
+            lent.entry(owner).or_default();
+        }
         let with_quota = |(id, (held, bytes))| {
             Some((id, (held, quotas.on_nodes_beside(catalog.tenant(catalog.tenant_number(id)?), bytes)? as u64)))
         };
@@ -264,7 +267,8 @@ impl<'a> Bounds<'a> {
     }
 
     fn as_lender(&self, id: TenantId) -> Option<(Room, u64)> {
-        self.quota(id).filter(|_| self.lent_bytes > 0 && self.has_nodes() && self.all_quotas() > self.nodes.bytes)?;
+        let may_lend = self.lent_bytes > 0 || self.catalog.has_forgotten_disks_of(id);
+        self.quota(id).filter(|_| may_lend && self.has_nodes() && self.all_quotas() > self.nodes.bytes)?;
         self.lenders.get_or_init(|| Lenders::of(self.catalog, self.nodes.bytes)).0.get(&id).copied()
     }
 

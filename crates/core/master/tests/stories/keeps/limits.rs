@@ -68,3 +68,27 @@ fn a_lent_disk_stops_no_extension_and_costs_no_room_on_the_nodes_once_it_has_lef
     stage.pass_ms(12_000);
     put_and_keep(&mut stage, 20..45, 600);
 }
+
+/// B1946.
+#[test]
+fn a_tenant_whose_lender_has_left_leaves_a_smaller_quota_its_room_for_keeps() {
+    for is_forgotten in [false, true] {
+        let (mut stage, other) = (Stage::with_nodes(3), ConnectionId(3));
+        stage.master.connected(other, Principal::Tenant(TenantId::of("other")));
+        stage.lent.push(LENT.into());
+        stage.add_disk(LENT.into(), 320 * 4096, 1000);
+        for (tenant, blocks) in [(tenant(), 400), (TenantId::of("other"), 32)] {
+            stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(blocks * 4096) });
+        }
+        stage.nodes.remove(&LENT.into());
+        stage.pass_ms(12_000);
+        is_forgotten.then(|| stage.admin(AdminRequest::Forget(LENT.into())));
+        (0..60).for_each(|key| _ = stage.put(key));
+        assert_eq!(stage.keep(0..60), 40);
+        for key in 0..8 {
+            let put = Reserve { will_keep: true, ..stage.wanted(key, SMALL) };
+            stage.save(other, &put);
+        }
+        assert_eq!(stage.try_ask(other, request(0..8, 600)), Some(Reply::Kept(vec![(Yes, 8)])));
+    }
+}

@@ -450,3 +450,66 @@ fn the_tenants_share_the_loss_of_a_forgotten_node() {
     let held = (stage.hits(0..850), hits_as(&mut stage, BUSY, 10_000..12_000));
     assert!(held.0 >= 400 && held.1 >= 400, "{held:?}");
 }
+
+/// B1966.
+#[test]
+fn quotas_that_are_set_after_a_node_was_replaced_stay_upper_limits() {
+    for had_quotas in [false, true] {
+        let mut stage = one_disk(1000, 1 << 16, |_| {});
+        had_quotas.then(|| (set_quota(&mut stage, 400), give_busy_a_quota(&mut stage, 400)));
+        stage.add_disk(1.into(), 1000 * 4096, 1 << 16);
+        forget(&mut stage, 0);
+        set_quota(&mut stage, 900);
+        give_busy_a_quota(&mut stage, 900);
+        (0..800).for_each(|key| _ = stage.put(key));
+        stage.pass_ms(1000);
+        put_and_read(&mut stage, 10_000..14_000);
+        let held = hits_as(&mut stage, BUSY, 10_000..14_000);
+        assert!(held >= 800, "{held}");
+    }
+}
+
+#[test]
+fn quotas_that_needed_a_forgotten_node_can_be_set_again_and_still_keep_their_tenants_apart() {
+    let mut stage = four_nodes(500, 1440);
+    forget(&mut stage, 3);
+    set_quota(&mut stage, 520);
+    give_busy_a_quota(&mut stage, 1440);
+    (0..280).for_each(|key| _ = stage.put(key));
+    put_and_read(&mut stage, 10_000..14_000);
+    assert_eq!(stage.hits(0..280), 280);
+}
+
+/// B1943.
+#[test]
+fn a_forgotten_node_leaves_a_lender_its_share_of_the_others() {
+    // The quotas fitted the nodes, or else needed a little of the lent disk.
+    for (quota, busy_quota) in [(300, 1680), (300, 1490), (400, 1680)] {
+        let mut stage = four_nodes(quota, busy_quota);
+        stage.lent.push(9.into());
+        stage.add_disk(9.into(), 500 * 4096, 1 << 16);
+        forget(&mut stage, 3);
+        for key in 0..120 {
+            let put = Reserve { avoid: vec![9.into()], will_keep: key < 30, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &put);
+        }
+        assert_eq!((stage.keep(0..30), stage.namespace(9).objects), (30, 0), "{quota} and {busy_quota}");
+        stage.pass_ms(1000);
+        put_and_read(&mut stage, 10_000..14_000);
+        assert_eq!(stage.hits(0..120), 120, "{quota} and {busy_quota}");
+        assert!(hits_as(&mut stage, BUSY, 10_000..14_000) >= 1200);
+    }
+}
+
+#[test]
+fn a_replaced_node_costs_no_tenant_its_share_where_the_quotas_count_on_a_lent_disk() {
+    let mut stage = four_nodes(5000, 400);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 4000 * 4096, 1 << 16);
+    stage.add_disk(4.into(), 500 * 4096, 1 << 16);
+    forget(&mut stage, 3);
+    (0..380).for_each(|key| put_as(&mut stage, BUSY, key, 1));
+    stage.pass_ms(1000);
+    (1000..9000).for_each(|key| _ = stage.put(key));
+    assert_eq!(hits_as(&mut stage, BUSY, 0..380), 380);
+}

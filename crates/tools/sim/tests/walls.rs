@@ -1,0 +1,22 @@
+//! A change of the disks costs no tenant the objects within its share, and the simulator notices if it does.
+
+use kvkeep_protocol::probe::Guard;
+use kvkeep_sim::{DiskChange, run_walls};
+use rayon::prelude::*;
+
+const SEEDS: u64 = 20;
+
+#[test]
+fn a_copied_disk_and_a_forgotten_node_cost_no_tenant_its_share() {
+    for (change, guard) in
+        [(DiskChange::Copied, Guard::TwinsGoFirst), (DiskChange::Forgotten, Guard::ForgottenNodesCountFirst)]
+    {
+        let violations = |broken: &[Guard]| -> Vec<_> {
+            (0..SEEDS).into_par_iter().filter_map(|seed| Some((seed, run_walls(seed, change, broken)?))).collect()
+        };
+        assert_eq!(violations(&[]), [], "{change:?}");
+        let caught = violations(&[guard]).iter().filter(|it| it.1.detail.contains("within its share")).count();
+        println!("{caught} seeds caught {guard:?}");
+        assert!(caught > 0, "no seed noticed {guard:?}");
+    }
+}
