@@ -39,7 +39,7 @@ use self::{
     upgrade::Upgrade,
 };
 pub(super) use self::{
-    moving::may_take_copy,
+    moving::{keep_would_end_pins, may_take_copy},
     terms::{Inheritance, Prospects, Terms},
 };
 use super::{

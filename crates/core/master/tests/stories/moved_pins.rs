@@ -1,6 +1,6 @@
 //! Pins outlast new disks and drains.
 
-use kvkeep_protocol::{admin::AdminRequest, objects::*};
+use kvkeep_protocol::{ConnectionId, Principal, TenantId, admin::AdminRequest, objects::*};
 
 use crate::stage::*;
 
@@ -76,4 +76,56 @@ fn a_lender_that_returns_takes_back_its_copies_of_pins_and_none_ends() {
     stage.pass_ms(10_000);
     assert_eq!((stage.pinned_bytes(), stage.master.status().totals.copied), (280 * 4096, 140));
     assert!((0..140).all(|key| stage.homes(key).len() == 2));
+}
+
+/// B1657.
+#[test]
+fn keeps_are_drained_off_a_lent_disk_only_as_far_as_they_fit_beside_another_tenants_pins() {
+    let (mut stage, client, other) = (Stage::with_nodes(0), ConnectionId(3), TenantId::of("other"));
+    stage.master.connected(client, Principal::Tenant(other));
+    stage.add_disk(0.into(), 400 * 4096, 1 << 16);
+    for key in 0..100 {
+        let pinned = Reserve { pin: true, ..stage.wanted(key, SMALL) };
+        stage.save(client, &pinned);
+    }
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 1000 * 4096, 1 << 16);
+    for key in 0..350 {
+        let put = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &put);
+    }
+    assert_eq!(stage.keep(0..350), 350);
+    stage.admin(AdminRequest::Drain { namespace: 9.into(), on: true });
+    for _ in 0..2 {
+        stage.pass_ms(15_000);
+        assert_eq!((stage.hits(0..350), stage.master.catalog().pins().held_by(other).records), (350, 100));
+        assert_eq!(stage.namespace(9).objects, 150);
+        assert!(stage.master.status().problems.iter().any(|it| it.message.contains("kept")));
+        stage.restart();
+    }
+    stage.add_disk(1.into(), 400 * 4096, 1 << 16);
+    stage.pass_ms(15_000);
+    assert_eq!((stage.hits(0..350), stage.master.catalog().pins().held_by(other).records), (350, 100));
+    assert_eq!(stage.namespace(9).objects, 0);
+}
+
+/// B1977.
+#[test]
+fn a_put_that_does_not_fit_among_its_lenders_own_pins_goes_to_a_node() {
+    for blocks in (5600..6300).step_by(100) {
+        let mut stage = Stage::with_nodes(0);
+        stage.add_disk(0.into(), 20_000 * 4096, 1 << 16);
+        stage.lent.push(9.into());
+        stage.add_disk(9.into(), 8000 * 4096, 1 << 16);
+        for key in 0..400 {
+            let size = if key < 28 { 256 } else { 16 } * 4096 - 96;
+            let put = Reserve { pin: key < 28 && key % 4 == 0, own_disk: Some(9.into()), ..stage.wanted(key, size) };
+            stage.save(CLIENT, &put);
+        }
+        let large = Reserve { own_disk: Some(9.into()), hold_ms: 10_000, ..stage.wanted(1000, blocks * 4096 - 96) };
+        let mut answers = (0..100).map(|_| (stage.pass_ms(100), stage.reserve(CLIENT, &large)).1);
+        let answer = answers.find(|it| *it != Reserved::Later);
+        assert!(matches!(answer, Some(Reserved::Granted(_))), "{answer:?} for {blocks} blocks");
+        assert_eq!(stage.pinned_bytes(), 7 * 256 * 4096);
+    }
 }

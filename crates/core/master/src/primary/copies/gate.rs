@@ -17,7 +17,7 @@ use super::{MAX_UNCHECKED, displaced::Displaced, found::Found};
 use crate::{
     context::Context,
     primary::{
-        pinning::{copy_awaits_keeps, may_take_copy},
+        pinning::{copy_awaits_keeps, keep_would_end_pins, may_take_copy},
         room::{
             eviction::{Charge, Evictions},
             loads::DiskLoad,
@@ -161,9 +161,12 @@ impl Gate {
         // A pinned copy passes a bound only if no disk could otherwise take it.
         let may_take = may_take_copy(cx, namespaces, name, found.is_on_a_node);
         let bounded = may_take.as_ref().map(|it| Need { may_hold: Some(it), ..need });
-        let need = bounded
-            .filter(|it| !matches!(placement.obstacle(cx, namespaces, it), Some(Reserved::Refused(_))))
-            .unwrap_or(need);
+        let bounded =
+            bounded.filter(|it| !matches!(placement.obstacle(cx, namespaces, it), Some(Reserved::Refused(_))));
+        if bounded.is_none() && !found.is_on_a_node && keep_would_end_pins(cx, namespaces, name) {
+            return Err(Reserved::Refused(NoRoom::Pinned).into());
+        }
+        let need = bounded.unwrap_or(need);
         // One that stands in for a hidden or draining copy counts once with that.
         let is_short = cx.catalog.copies(name).count() < record.copies_asked();
         let is_bereft = is_short && (record.is_bereft() || record.is_pinned());

@@ -72,6 +72,19 @@ pub(in crate::primary) fn may_take_copy<'a>(
     })
 }
 
+/// Whether a kept object that lies only on lent disks could come to the nodes only in place of pins, which may be another tenant's.
+pub(in crate::primary) fn keep_would_end_pins(cx: &Context, namespaces: &Namespaces, name: Name) -> bool {
+    let catalog = cx.catalog;
+    let Some(record) = catalog.holder(name).filter(|_| catalog.pins().get(name).is_some_and(|it| it.kept_until_s > 0))
+    else {
+        return false;
+    };
+    let nodes = namespaces.iter().filter(|&(disk, _)| catalog.namespace(disk).mounted.owner.is_none());
+    let room = Room { bytes: record.footprint(), records: 1 };
+    let room = nodes.map(|(disk, _)| being_written(catalog, namespaces, disk)).fold(room, Room::plus);
+    !Bounds::of(catalog, cx.config.max_records, &BTreeSet::new()).has_room(Bound::NodesInService, room)
+}
+
 fn being_written(catalog: &Catalog, namespaces: &Namespaces, disk: NamespaceNumber) -> Room {
     let (logged, geometry) = (catalog.namespace(disk), catalog.namespace(disk).mounted.disk.geometry);
     namespaces[disk].serving().map_or(Room::NONE, |serving| Room {

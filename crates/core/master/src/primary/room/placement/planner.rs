@@ -18,7 +18,7 @@ use kvkeep_space::allowance;
 use super::{
     Placement,
     disk_room::DiskRoom,
-    need::{Need, Unplaced},
+    need::{Need, Prefer, Unplaced},
     pools::Debt,
     search::{Choice, Search},
 };
@@ -70,7 +70,28 @@ struct Draft {
 
 impl Placement {
     /// Gives each copy's disk, with what to [owe](Self::owe) once it has committed. Follow that with [`Self::spend`].
+    /// A put that does not fit among the pins on its writer's own disk goes elsewhere.
     pub fn plan(
+        &mut self,
+        cx: &mut Context,
+        namespaces: &Namespaces,
+        evictions: &mut Evictions,
+        put: &Put,
+    ) -> Result<Few<(NamespaceNumber, Debt)>, Unplaced> {
+        match (self.plan_as_preferred(cx, namespaces, evictions, put), put.need.prefer) {
+            (Err(Unplaced::Answer(Reserved::Declined)), Prefer::OwnDisk(own))
+                if cx.catalog.namespace(own).usage.pinned.bytes > 0
+                    && self.pools[own].is_within_budget(cx.now, &put.need) =>
+            {
+                let avoid = [put.need.avoid, &[cx.catalog.namespace(own).mounted.id]].concat();
+                let need = Need { prefer: Prefer::Apart(&[]), avoid: &avoid, ..put.need };
+                self.plan_as_preferred(cx, namespaces, evictions, &Put { need, ..*put })
+            }
+            (placed, _) => placed,
+        }
+    }
+
+    fn plan_as_preferred(
         &mut self,
         cx: &mut Context,
         namespaces: &Namespaces,
