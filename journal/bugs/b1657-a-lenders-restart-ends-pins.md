@@ -19,6 +19,13 @@
 **Cause.** The primary remembered who had caused an excess only until the limit next had room. After that, the excess fell on whoever had pins that could be ended.
 
 **A fix that was undone.** All other tenants' keeps were taken off the excess for which a tenant's pins end. That spared the pins, but caused [B1940 and B1941](b1940-pins-hold-up-keeps-and-drains.md), which need no lender.
-A right fix must know which keeps came off a lent disk, through failovers too.
 
-**Test.** This part is open. In `tests/known_bugs/room/drained_keeps_end_anothers_pins.py` the keeps pass three quarters of the nodes, and end 87% of the other tenant's pins.
+**How it showed on real processes.** The keeps filled three quarters of the nodes, and ended 87% of the other tenant's pins. The drain waited only once that bound was passed, and then pins ended to make room for more.
+
+**Fix.** A keep that lies only on lent disks comes to the nodes only if it fits under that bound, beside the pins and all that is being written. Otherwise the drain waits, and `status` says why. That needs no memory of where a keep came from.
+
+The first story stays as it is. Once a node has joined and the limit has room for all, those keeps are like any that were saved to the nodes. If that limit then shrinks, pins must end for them, or B1940 returns.
+
+**Test.** `keeps_are_drained_off_a_lent_disk_only_as_far_as_they_fit_beside_another_tenants_pins`, which includes a new primary.
+
+**Cost.** Such a drain waits sooner, by as much as other tenants have pinned.

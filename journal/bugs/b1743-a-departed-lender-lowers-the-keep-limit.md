@@ -10,4 +10,4 @@
 
 **Test.** `a_lent_disk_stops_no_extension_and_costs_no_room_on_the_nodes_once_it_has_left`.
 
-**Cost.** While its lenders are away, a tenant can again take others' room for keeps.
+**Cost.** While its lenders are away, a tenant can again take others' room for keeps. [B1946](b1946-a-departed-lender-takes-all-keeps.md) narrowed that.

@@ -15,4 +15,4 @@ Dropping the original's copies instead would make the undoing of a restore lose 
 
 **The rest.** An original that mounted while its copy was away was let in, and the copy was emptied when it returned. Now an adopted copy is never surplus beside the very copy that it was made from,
 which has the same generation and ranges. So either file can be retired (`an_original_that_starts_while_its_moved_disk_is_away_takes_nothing_from_that`).
-While both run, the objects that they share take room on both, until they are evicted or one disk is drained. One test had asked for those copies to go, and now asks that they stay.
+While both run, the objects that they share take room on both, until [puts need it](b1968-a-copied-disks-duplicates-take-room.md) or one disk is drained. One test had asked for those copies to go, and now asks that they stay.

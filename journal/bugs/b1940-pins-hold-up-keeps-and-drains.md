@@ -6,6 +6,6 @@
 
 **Cause.** A fix of [B1657](b1657-a-lenders-restart-ends-pins.md) let pins stay past the nodes' bounds by as much as other tenants kept. Keeps are neither extended nor copied while those are passed.
 
-**Fix.** That fix was undone, which opens the rest of B1657 again.
+**Fix.** That fix was undone, and B1657 was fixed in another way.
 
 **Test.** The finder's two scripts pass again. None was added to the repo.

@@ -1,11 +1,22 @@
 # B1946: a tenant whose lender has left takes all of the room for keeps
 
-Open. **Found by** an independent test of the fixes of shares and keeps (model-run).
+Open in part. **Found by** an independent test of the fixes of shares and keeps (model-run).
 
 **How it showed.** Another tenant's keeps were declined at 0 of its 10 MiB.
 
-**Cause.** By reading, the fix of [B1743](b1743-a-departed-lender-lowers-the-keep-limit.md) no longer holds such a tenant to its part of the nodes.
+**Cause.** The fix of [B1743](b1743-a-departed-lender-lowers-the-keep-limit.md) no longer held such a tenant to its part of the nodes.
 
-**Fix.** None has been tried.
+**Fix.** When its lent disks have left or been forgotten, a tenant's part of the nodes grows only up to the sum of the other quotas. So if those take at most half of the nodes, they keep all of their room for keeps.
 
-**Test.** `tests/known_bugs/room/departed_lender_takes_all_keeps.py`.
+**Test.** `a_tenant_whose_lender_has_left_leaves_a_smaller_quota_its_room_for_keeps`.
+
+**Cost.** Such a tenant can keep less on the nodes than before. Once its lent disk is forgotten, its requests to pin or keep look at every tenant, as they did while the disk was known.
+
+## What is left
+
+If the other quotas come to more than half of the nodes, the tenant takes some of their room, or all of it. Take two quotas of 94% of the nodes each, and a worker that lends a large disk and leaves.
+If the quotas were meant as upper limits and the lender was a stray, its tenant must get its whole limit back, or it can keep next to nothing (B1743).
+If they counted on the lender, which is only restarting, that limit is the other tenant's room. The masters see the same in both cases, and a keep can't be taken back once they learn more.
+Waiting a while after the lender leaves would only choose B1743 for that while.
+
+`tests/known_bugs/room/departed_lender_takes_all_keeps.py` shows this part.

@@ -1,11 +1,15 @@
 # B1966: after a node was replaced, quotas that never fitted became walls
 
-Open. **Found by** an independent test of the fix of B1678 (model-run), which caused it.
+**Found by** an independent test of the fix of B1678 (model-run), which caused it.
 
 **How it showed.** A node was added, and the old one forgotten. Two quotas of 90% were then set. The idle tenant kept half of the disks, and the busy one, which needed two thirds, got no hit.
 
-**Cause.** The forgotten bytes count until other disks join. A disk that joined before the `forget` does not lower them, so the quotas seem to have fitted once.
+**Cause.** The forgotten bytes counted until other disks joined. A disk that joined before the `forget` did not lower them, so the quotas seemed to have fitted once.
 
-**Fix.** None has been tried. B1678 was worse, since it lost objects within quotas that did fit. The bytes could count only as far as the quotas of that moment needed them.
+**Fix.** Before a quota changes, the catalog drops the count if the present quotas fit the present nodes. Quotas that did need the forgotten disk can still be changed, and go on dividing the rest.
 
-**Test.** `tests/known_bugs/crowds/replaced_node_walls_off_shares.py`.
+Quotas that were set before the new node joined did fit while both ran. The log of that is the log of a cluster that grew to fit its quotas and then lost a node, which is B1678. So those go on dividing the disks, as docs/eviction.md says.
+
+**Tests.** `quotas_that_are_set_after_a_node_was_replaced_stay_upper_limits`. `quotas_that_needed_a_forgotten_node_can_be_set_again_and_still_keep_their_tenants_apart` guards the other side.
+
+**Cost.** While a forgotten disk counts, setting a quota looks at every disk and tenant.

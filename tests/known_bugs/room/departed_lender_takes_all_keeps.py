@@ -1,6 +1,7 @@
 """B1946. Once its lender has left, a tenant whose quota counted on the lent disk takes all of the nodes' room for keeps.
 
-Both tenants have quotas, which fitted. --control: the lender stays. --forget: its disk is also forgotten.
+Both tenants have quotas, which fitted, and each is over half of the nodes.
+--control: the lender stays. --forget: its disk is also forgotten.
 """
 
 from rig import *
@@ -12,7 +13,7 @@ def scene():
     with Cluster("--lease", "2s", "--election-timeout", "2s") as cluster:
         [cluster.node("32MiB") for _ in range(3)], cluster.settle()
         block = os.urandom(100_000)
-        for name, size in ("a", "170MiB"), ("b", "40MiB"):
+        for name, size in ("a", "90MiB"), ("b", "90MiB"):
             need(cluster.cli("quota", name, size).returncode == 0, "no quota")
         client = lambda name, **more: Client(cluster.addresses, tenant=name, timeout=10, **more)
         with client("a") as a, client("b") as b, client("a", disk=f"{cluster.dir}/lent", disk_size="128MiB") as lender:

@@ -1,0 +1,15 @@
+# B2013: a reboot can cost a tenant objects within its quota
+
+Open. **Found by** an independent test that recorded clients' requests (model-run).
+
+**How it showed.** During a reboot of 3 s under another tenant's flood, a tenant at 78% of its quota lost 13 of 318 blocks. In the script, two fifths of the nodes' bytes are away, and it lost 19 of 127 objects.
+
+**Cause.** While a node is away, shares are of the nodes that remain. A tenant that happens to hold more on those than on the absent one is then over its share, and gives up room first.
+In stories, a tenant whose objects were spread evenly lost none.
+
+**What was tried.** Shares were made to count a node until it turns dormant. That spared nothing. A tenant with evenly spread objects then lost 4 to 9 of 320 in the same stories, since the flooding tenant no longer looked over its share.
+
+With the remaining disks full, each save must evict something or be refused, and every tenant may be within its quota. So a rule can only choose who pays. Making the writer pay first during a node's lease was not built.
+It would spare an idle tenant, and not one that saves.
+
+**Test.** `tests/known_bugs/room/reboot_shrinks_a_share.py`.

@@ -1,0 +1,12 @@
+# B2014: several copies fill a small host long before a quota
+
+Open. **Found by** an independent test that recorded clients' requests (model-run).
+
+**How it showed.** With `copies=3` on uneven hosts, a tenant at two thirds of its quota lost objects to its own saves.
+
+**Cause.** Each object needs three hosts. With three hosts, the cluster holds three times the smallest, whatever the sum of the disks is. The next save must evict, be refused, or put two copies on one host.
+
+Placement was checked in stories with five sets of hosts. With one tenant, its first loss came only at its quota or when too few hosts had room.
+Beside another tenant that had filled the small hosts first, it came as early as 30% of the quota. A writer gives up its own objects once it has half of its share of a full disk, so that idle tenants keep theirs.
+
+**Test.** `tests/known_bugs/room/copies_fill_a_small_host.py`.
