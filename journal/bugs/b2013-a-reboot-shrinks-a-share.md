@@ -5,7 +5,7 @@ Open. **Found by** an independent test that recorded clients' requests (model-ru
 **How it showed.** During a reboot of 3 s under another tenant's flood, a tenant at 78% of its quota lost 13 of 318 blocks. In the script, two fifths of the nodes' bytes are away, and it lost 19 of 127 objects.
 
 **Cause.** While a node is away, shares are of the nodes that remain. A tenant that happens to hold more on those than on the absent one is then over its share, and gives up room first.
-In stories, a tenant whose objects were spread evenly lost none.
+In stories, a tenant at 78% whose objects were spread evenly lost none. On real processes, one at 97% lost up to 2 of 591 to the stand-ins for another tenant's keeps.
 
 **What was tried.** Shares were made to count a node until it turns dormant. That spared nothing. A tenant with evenly spread objects then lost 4 to 9 of 320 in the same stories, since the flooding tenant no longer looked over its share.
 
