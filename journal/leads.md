@@ -8,14 +8,11 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | Keeps | By reading, a keep stays on a lent disk if the nodes were dormant or cut off when it was confirmed |
 | Drains | A drained disk held 26 blocks again after its node restarted, probably by adoption |
 | Saves | Beside floods, 43 of 214,868 saves were `SAVED` while the blocks that they had just loaded were evicted |
-| Quotas | A node's 3 s reboot under another tenant's flood cost a tenant at 78% of its quota 13 of 318 blocks. Shares shrink while a node is away |
-| | With `copies=3` on uneven hosts, a tenant at two thirds of its quota lost objects to its own saves |
 | Masters | By reading, `masters remove` does not wait for its change to commit |
 | | By reading, both sides of a `recover` serve if a fenced witness is wiped and joins the far side |
 | | By reading, `recover` times out if the master takes the last step before it is asked |
 | | After a restore, two new nodes and a drain, a late disk's second `recover` still emptied the cache (K2) |
 | | `purge` can't name a disk that `recover` has forgotten (B1912) |
-| Records | A copied disk beside its original left 1,401 records under a limit of 1,000 (B1968) |
 | Clients | With the primary and one standby both cut off, some calls ran out their 5 s (K19) |
 | Kubernetes | By reading, `helm upgrade` may roll a master, a node and a witness at once |
 | Commands | `forget` of a moved disk's old id counts objects that are not lost. Under `history_lost`, `purge` blames the witnesses. Ctrl-C during `backup` leaves a hidden file |
