@@ -5,8 +5,9 @@
 
 import glob
 
-from kvkeep import Client
 from rig import *
+
+from kvkeep import Client
 
 
 def scene():
