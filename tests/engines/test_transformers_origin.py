@@ -20,6 +20,7 @@ from transformers.models.llama import modeling_llama as llama
 from kvkeep.adapter.code import digest_package
 from kvkeep.adapter.identity import Keyspace
 from kvkeep.transformers import PrefixCache, trial
+from kvkeep.transformers.wide import rounding_once
 
 SMALL = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 2, "num_attention_heads": 4}
 SMALL |= {"vocab_size": 1024, "initializer_range": 0.1}
@@ -120,6 +121,36 @@ def test_a_dependence_on_later_tokens_that_is_smaller_than_rounding(named, make,
         assert [run(model, cache)[0] for _ in range(2)] == [0, loaded]
         assert trial._has_gradient_from_later(model, IDS[:, :160]) == (make is experts_model and not loaded)
     assert ("depends slightly" in caplog.text) == (not loaded)
+
+
+class Scaling(torch.nn.SiLU):
+    def __init__(self, share):
+        super().__init__()
+        self.share = share
+
+    def forward(self, values):
+        return super().forward(values * (1 + values.shape[1] * self.share))
+
+
+@pytest.mark.parametrize(("share", "loaded"), [(0, 384), (0.00005, 0)])
+@pytest.mark.parametrize("is_autocast", [False, True])
+def test_a_dependence_on_the_length_that_is_smaller_than_rounding(named, is_autocast, share, loaded, caplog):
+    model = tiny_model() if is_autocast else tiny_model().bfloat16()
+    model.model.layers[0].mlp.act_fn = Scaling(share)
+    with torch.autocast("cpu", enabled=is_autocast), PrefixCache(model.eval(), **named) as cache:
+        assert [run(model, cache)[0] for _ in range(2)] == [0, loaded]
+    assert ("slightly on the length" in caplog.text) == (not loaded)
+
+
+def test_rounding_once_hides_the_order_of_a_sum_and_keeps_types_and_writes():
+    values = torch.randn(4096, generator=torch.Generator().manual_seed(0))
+    assert values.sum() != values.sort().values.sum()
+    with rounding_once():
+        assert values.sum() == values.sort().values.sum()
+        total, count = torch.ones(2, dtype=torch.bfloat16), torch.ones(2, dtype=torch.long)
+        total.add_(total)
+        count.copy_(count + total)
+        assert (total.tolist(), count.tolist(), (total * total).dtype) == ([2, 2], [3, 3], torch.bfloat16)
 
 
 def counting_from_its_pad_token():

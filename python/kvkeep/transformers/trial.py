@@ -17,6 +17,7 @@ from ..adapter.probe import Stamp, distance, tolerance
 from .causality import has_experts, known_obstacle, observed_obstacle, require_causal
 from .eager import eager_in_this_thread
 from .interface import BLOCK_TOKENS
+from .wide import rounding_once
 
 _SUFFIX_TOKENS = 32
 #: The epsilon of the shorter types in which torch may be told to multiply 32-bit matrices.
@@ -86,7 +87,7 @@ def try_model(model: Any, keyspace: Keyspace) -> Trial | str:
     rounding = _rounding(alone)
     pair, limit = _run(model, ids), tolerance(rounding)
     obstacle = observed_obstacle(alone, pair.states, limit) or _obstacle_to_resuming(model, ids[:1], pair, limit)
-    obstacle = obstacle or _slight_obstacle(model, ids)
+    obstacle = obstacle or _slight_obstacle(model, ids) or _obstacle_in_length(model, ids[:1], limit)
     return obstacle or Trial(keyspace, [state[..., ::16, :].clone() for state in alone], rounding)
 
 
@@ -103,6 +104,28 @@ def _slight_obstacle(model: Any, ids: torch.Tensor) -> str | None:
     if may_be_rounding and not _has_gradient_from_later(model, ids[:1]):
         return None
     return "a model that is not causal: a prefix's state depends slightly on what follows it"
+
+
+def _obstacle_in_length(model: Any, ids: torch.Tensor, limit: float) -> str | None:
+    """Calls of two lengths round differently, which in 16 bits hides a slight dependence on the length."""
+    strict = tolerance(torch.finfo(torch.float32).eps)
+    # The kernel for experts has no form in 64 bits. Many of a GPU's bypass torch, and would round as before.
+    if limit <= strict or model.device.type != "cpu" or has_experts(model):
+        return None
+    with contextlib.suppress(Exception):
+        pairs = zip(_exact_prefix(model, ids[:, :BLOCK_TOKENS]), _exact_prefix(model, ids), strict=True)
+        if any(distance(*pair).median() > strict for pair in pairs):
+            return "a model that is not causal: a prefix's state depends slightly on the length of the call"
+    return None
+
+
+def _exact_prefix(model: Any, ids: torch.Tensor) -> list[torch.Tensor]:
+    """Leaves out the logits, whose weights would take much memory in 64 bits."""
+    past = DynamicCache(config=model.config)
+    with eager_in_this_thread(), torch.no_grad(), rounding_once():
+        model.get_decoder()(input_ids=ids, past_key_values=past, use_cache=True)
+    states = (state for layer in past.layers for state in (layer.keys, layer.values))
+    return [state[0, :, :BLOCK_TOKENS].transpose(0, 1).flatten(1) for state in states]
 
 
 def _has_gradient_from_later(model: Any, ids: torch.Tensor) -> bool:
