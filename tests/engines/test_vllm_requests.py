@@ -126,6 +126,30 @@ def test_nothing_is_saved_on_top_of_a_block_that_the_program_wrote_to(tmp_path, 
             assert engine.ask(prompt) == (score.expected, 0 if is_written else 3)
 
 
+@pytest.mark.parametrize("is_async", [False, True])
+def test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted(tmp_path, options, is_async):
+    """The pool is small, so each block is used many times."""
+    small = {"max_num_batched_tokens": 64, "max_num_seqs": 4, "num_gpu_blocks_override": 37}
+    with contextlib.closing(Engine(models.llama(tmp_path / "m"), options, **small, async_scheduling=is_async)) as engine:
+        for is_written in False, True, False:
+            score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
+            engine.add(prompt[:105], max_tokens=8)
+            engine.step_until(lambda: engine.scheduler.running, steps=1)
+            [blocks] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
+            engine.step_until(lambda: not engine.scheduler.has_requests())
+            if is_written:
+                clear(engine, (blocks[1], 1))
+            assert (engine.ask(prompt)[0] != score.expected) == is_written
+            assert engine.ask(prompt) == (score.expected, 0 if is_written else 4)
+
+        # A turn begins in blocks that the last one filled as it ended.
+        for length in range(126, 131):
+            name = engine.add(head := tokens(next(SEEDS), 100), max_tokens=length - 100)
+            engine.step_until(lambda: not engine.scheduler.has_requests())
+            score, _ = engine.ask(talk := head + list(engine.ended[name].outputs[0].token_ids) + prompt_of(2))
+            assert engine.ask(talk) == (score.expected, 3)
+
+
 def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_covers_them(tmp_path):
     with Cluster(tmp_path, nodes=4, disk_size="128MiB", racks=4) as cluster:
         engine = Engine(models.gemma3(tmp_path / "model"), {"masters": cluster.masters, "keep": 600, **PATIENT})

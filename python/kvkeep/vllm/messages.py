@@ -16,6 +16,8 @@ from .checkpoints import Checkpoints
 
 #: The id of a LoRA adapter, and the digest that a save's names assume. A worker that holds another saves nothing.
 Adapter = tuple[int, str | None]
+#: The numbers of a group and of one of its blocks.
+Block = tuple[int, int]
 
 
 @dataclass
@@ -50,6 +52,8 @@ class Save:
     keyspace: Keyspace
     transfers: list[Transfer]
     adapter: Adapter | None = None
+    #: For `Sums`: all of the request's full blocks.
+    context: list[Block] = field(default_factory=list)
 
 
 @dataclass
@@ -62,6 +66,9 @@ class Plan(KVConnectorMetadata):  # type: ignore[misc]
     inspect: bool = False
     #: Rises with each step.
     number: int = 1
+    #: For `Sums`: the blocks that vLLM has given out since the last plan, and those that are full after this step.
+    given_out: list[int] = field(default_factory=list)
+    filled: list[Block] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -26,7 +26,7 @@ from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import fewest_computed_tokens, tp_replicas, wants_every_token
+from .engine import fewest_computed_tokens, is_embedded, tp_replicas, wants_every_token
 from .events import Events
 from .groups import describe_groups
 from .hints import prompts_to_prefetch
@@ -40,6 +40,7 @@ from .prefill_clock import PrefillClock
 from .prefixes import Prefixes
 from .queue_clock import QueueClock
 from .room import Room
+from .sums import FullBlocks
 from .tracked import Tracked
 from .tracker import Tracker
 
@@ -75,6 +76,8 @@ class Scheduler:
         self._room = Room(manager, self._groups, self._config.num_speculative_tokens)
         self._lookups = Lookups(self._store, self._groups)
         self._answers = KeepAnswers(self._tracker.engines_scheduler, self._chunk_tokens)
+        has_sums = self._saves_on and is_embedded() and self._config.device_config.device_type == "cpu"
+        self._full_blocks = FullBlocks(self._pool, self._groups) if has_sums else None
         folder = self._store.settings.local_cache
         if folder and self._pool.enable_kv_cache_events:
             self._events = Events(self._store, folder, manager, self._groups)
@@ -134,6 +137,8 @@ class Scheduler:
         self._room.end_step(step.num_scheduled_tokens)
         self._clock.step(step.num_scheduled_tokens)
         self._queue.step(started=len(step.scheduled_new_reqs))
+        if self._full_blocks:
+            self._full_blocks.note_step(self._plan, self._tracker.requests, step)
         block_state = step.kv_connector_block_state
         for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
             if tracked := self._tracker.requests.get(request_id):
@@ -322,6 +327,8 @@ class Scheduler:
         transfers = tracked.gather(objects, most_blocks, self._groups, bool(self._store.settings.keep or tracked.keep))
         if transfers:
             save = Save(tracked.keyspace, transfers, tracked.assumed_adapter)
+            if self._full_blocks and scheduled_tokens:
+                save.context = self._full_blocks.between(tables, 0, tracked.summed_tokens)
             number, ended = self._holds.take(save)
             self._plan.saves[number] = save
             tracked.saves.append(ended)

@@ -26,6 +26,7 @@ from .engine import context_shards, layer_specs, tp_replicas
 from .groups import CHUNK_TOKENS
 from .inspector import Inspector
 from .messages import Load, Plan, Report, Save, Transfer, object_keys
+from .sums import Sums
 
 _LOAD_THREADS = 16
 _SAVE_THREADS = 4
@@ -44,6 +45,7 @@ class Worker:
         self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
         self._mover: Mover = HostMover(self._store)
         self._pages: dict[int, Pages] = {}
+        self._sums = Sums(self._pages)
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
         self._loads: dict[str, tuple[Load, _Moves]] = {}
@@ -81,6 +83,7 @@ class Worker:
         """Call it before the step is queued: loads follow all the GPU work that is queued by then."""
         # vLLM skips `wait_for_save` in some steps, and a save that never started would hold its blocks for ever.
         self.start_saves()
+        self._sums.begin_step(plan)
         if plan.inspect:
             self._inspector.inspect({number: pages.page_bytes for number, pages in self._pages.items()})
         # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
@@ -95,11 +98,12 @@ class Worker:
 
     def start_saves(self) -> None:
         """Call it once the step that fills their blocks has been queued, the draft model's part too."""
+        self._sums.end_step()
         saves, self._planned_saves = self._planned_saves, {}
         for number, save in saves.items():
             # Ranks that hold the same bytes take turns.
             transfers = [part for part in save.transfers if (number - self._rank) % self._replicas[part.group] == 0]
-            if not self._inspector.may_save(save.adapter):
+            if not (self._inspector.may_save(save.adapter) and self._sums.match(save.context)):
                 counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in transfers))
                 transfers = []
             self._saves[number] = self._start(save.keyspace, transfers, self._store.timeout, saving=True)
@@ -143,6 +147,7 @@ class Worker:
         self._store.close()
 
     def _drop_planned_saves(self) -> None:
+        self._sums.abandon_step()
         saves, self._planned_saves = self._planned_saves, {}
         for number, save in saves.items():
             counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in save.transfers))

@@ -1,4 +1,4 @@
-"""The user's program writes into one block of vLLM's KV cache in a way that torch does not count.
+"""The user's program writes into a block of vLLM's KV cache that is not yet full, in a way that torch does not count.
 
 That state is saved. In the control it writes nothing.
 """
@@ -12,7 +12,7 @@ def scene(folder, options):
     from test_vllm_requests import Engine, clear, models, prompt_of
 
     with contextlib.closing(
-        Engine(models.llama(folder / "model"), options, max_num_batched_tokens=64, max_num_seqs=4)
+        Engine(models.llama(folder / "model"), options, max_num_batched_tokens=24, max_num_seqs=4)
     ) as engine:
         expected, _ = engine.ask(prompt := prompt_of(3), salt="computed")
         name = engine.add(prompt)
