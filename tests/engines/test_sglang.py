@@ -48,7 +48,7 @@ def host_pool(layout="page_first", page=16, dtype=torch.bfloat16, mla=False, fir
     layers = {"device_capacity_tokens": 512, "start_layer": first_layer, "end_layer": first_layer + 3}
     layers |= {"target_layer_num": 3} if mla else {}
     pool = host(info, 2.0, 0, page, layout, pin_memory=False, **layers)
-    pool.kv_buffer.normal_()
+    pool.kv_buffer.view(dtype).copy_(torch.randn(pool.kv_buffer.shape))
     return pool
 
 
@@ -218,6 +218,30 @@ def test_beside_mla_each_rank_keeps_its_own_mamba_states_and_draft_heads(make, n
     for name in source:
         assert torch.equal(contents(target[name], 2), contents(source[name], 5))
     assert other.batch_get_v2(transfers(elsewhere, 2)) == {"mamba": [False], "draft": [False], "indexer": [True]}
+    source["mamba"].temporal_buffer[3].flatten()[0] = source["mamba"].conv_buffer[-1][4].flatten()[-1] = torch.nan
+    for page in 3, 4:
+        assert writer.batch_set_v2(transfers(source, page)) == {"mamba": [False], "draft": [True], "indexer": [True]}
+
+
+@pytest.mark.parametrize("mla", [False, True])
+@pytest.mark.parametrize("layout", ["page_first", "layer_first", "page_first_direct"])
+def test_no_page_is_saved_from_the_first_that_holds_a_nan(make, named, layout, mla):
+    backend = make(named, pool := host_pool(layout, dtype=torch.float16, mla=mla), is_mla_model=mla)
+    (page := contents(pool, 2))[-1] = torch.nan
+    pool.set_from_flat_data_page(2 * pool.page_size, page)
+    assert backend.batch_set_v1(KEYS, slots(pool, [2, 0, 1, 3])) == [False] * 4
+    assert backend.batch_set_v1(KEYS, slots(pool, range(4))) == [True, True, False, False]
+    assert backend.batch_exists(KEYS) == 2
+
+
+@pytest.mark.parametrize("mla", [False, True])
+@pytest.mark.parametrize("dtype", [torch.float8_e4m3fn, torch.float8_e5m2])
+def test_a_nan_is_seen_in_a_kv_cache_of_8_bits(make, named, dtype, mla):
+    (backend := make(named))._kv_type = dtype
+    backend.register_mem_pool_host(pool := host_pool(dtype=dtype, mla=mla))
+    (page := contents(pool, 1)).view(dtype)[-1] = torch.nan
+    pool.set_from_flat_data_page(pool.page_size, page)
+    assert backend.batch_set_v1(KEYS, slots(pool, range(4))) == [True, False, False, False]
 
 
 def test_clear_hides_pages_from_this_server_only(make, named):

@@ -153,6 +153,19 @@ def test_rounding_once_hides_the_order_of_a_sum_and_keeps_types_and_writes():
         assert (total.tolist(), count.tolist(), (total * total).dtype) == ([2, 2], [3, 3], torch.bfloat16)
 
 
+@pytest.mark.parametrize(("last", "saved"), [(8, 256), (7, 0)])
+def test_a_prefix_that_a_later_tokens_nan_has_reached_is_not_saved(options, last, saved):
+    """Token 7 overflows float16."""
+    model, head = tiny_model(), [token for token in IDS[0].tolist() if token != 7][:256]
+    with torch.no_grad():
+        embeddings, first = model.model.embed_tokens.weight, model.model.layers[0]
+        embeddings[:, 0], embeddings[7, 0], first.self_attn.o_proj.weight[0] = 0, 30, 0
+        first.mlp.gate_proj.weight[0, 0] = first.mlp.up_proj.weight[0, 0] = 30
+    with PrefixCache(model.half(), **options) as cache, torch.no_grad():
+        model(ids := torch.tensor([[*head, last]]), past_key_values=(past := cache.load(ids)))
+        assert cache.save(ids, past) == cache.load([*head, 9]).get_seq_length() == saved
+
+
 def counting_from_its_pad_token():
     return transformers.RobertaForCausalLM(transformers.RobertaConfig(**SMALL, is_decoder=True))
 

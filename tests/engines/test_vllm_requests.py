@@ -130,7 +130,9 @@ def test_nothing_is_saved_on_top_of_a_block_that_the_program_wrote_to(tmp_path, 
 def test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted(tmp_path, options, is_async):
     """The pool is small, so each block is used many times."""
     small = {"max_num_batched_tokens": 64, "max_num_seqs": 4, "num_gpu_blocks_override": 37}
-    with contextlib.closing(Engine(models.llama(tmp_path / "m"), options, **small, async_scheduling=is_async)) as engine:
+    with contextlib.closing(
+        Engine(models.llama(tmp_path / "m"), options, **small, async_scheduling=is_async)
+    ) as engine:
         for is_written in False, True, False:
             score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
             engine.add(prompt[:105], max_tokens=8)

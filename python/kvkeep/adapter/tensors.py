@@ -42,6 +42,11 @@ def checksum_each(tensors: Iterable[torch.Tensor]) -> list[str]:
     return [hashlib.sha256(row.cpu().numpy().data).hexdigest() for row in sums]
 
 
+def peak(values: torch.Tensor) -> torch.Tensor:
+    """The greatest of them, which is a NaN if any is. Torch compares no values of one byte."""
+    return (values.half() if values.element_size() == 1 else values).amax().float()
+
+
 def write_count(tensor: torch.Tensor) -> int:
     return 0 if tensor.is_inference() else int(tensor._version)
 

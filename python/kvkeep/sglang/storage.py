@@ -54,6 +54,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         self._pools: dict[str, Pool] = {}
         self._first_pool: Pool | None = None
         scheduler = find_caller("Scheduler")
+        self._kv_type = scheduler.tp_worker.model_runner.kv_cache_dtype if scheduler else None
         self._model = Server(scheduler, settings, self._withdraw) if scheduler else NamedModel(settings.model_id)
         self._store = Store(settings, scheduler.tp_worker.model_runner.gpu_id if scheduler else storage_config.tp_rank)
         self._residency = Residency(self._store)
@@ -77,7 +78,8 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             # It only numbers the pages, whose bytes are all in other pools.
             self._store.settings.require_experimental("DeepSeek V4's compressed pools")
         else:
-            self._pools[host_pool_name] = Pool(str(host_pool_name), host_pool, self._config, self._model.served_name)
+            name, model = str(host_pool_name), self._model.served_name
+            self._pools[host_pool_name] = Pool(name, host_pool, self._config, model, self._kv_type)
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         return self._match([_KV], keys, extra_info)
@@ -200,6 +202,11 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         may_resend = transfer.name == _KV and self._model.resending and not self._model.resending.has(names)
         if may_resend and self._store.has_gap(chain[: -len(names)]):
             return 0
+        if unsound := len(names) - pool.count_sound(transfer.host_indices):
+            counters.add(dropped_saves=unsound)
+            names, chain, pages = names[:-unsound], chain[:-unsound], pages[:-unsound]
+            if not names:
+                return 0
         # No such key is stored. It is the same for every rank and pool that saves up to this page.
         options = SaveOptions(skipped, beside=[keyspace.key(names[-1])])
         saved = self._store.save(chain, pages, deadline, options)

@@ -12,6 +12,7 @@ import torch
 from vllm import platforms
 
 from ..adapter.errors import never_raises, warn_once
+from ..adapter.tensors import peak
 from .engine import layer_specs
 
 _NULL_BLOCK = 0
@@ -37,7 +38,7 @@ class Numbers:
         if not (layers := self._groups[group]) or not len(index):
             return True
         index = index.to(layers[0].device)
-        peaks = [_peak(it[part]) for it in layers for part in index.split(_PIECE_BYTES // it[0].nbytes + 1)]
+        peaks = [peak(it[part]) for it in layers for part in index.split(_PIECE_BYTES // it[0].nbytes + 1)]
         if has_nan := bool(torch.stack(peaks).isnan().any()):
             warn_once("state that holds a NaN is not saved")
         return not has_nan
@@ -50,8 +51,3 @@ def _as_floats(cache: torch.Tensor, layer: Any) -> torch.Tensor:
     e4m3 = platforms.current_platform.fp8_dtype()
     plain = {"fp8": e4m3, "fp8_e4m3": e4m3, "fp8_e5m2": torch.float8_e5m2}
     return cache.view(plain.get(getattr(layer, "kv_cache_dtype", ""), torch.uint8))
-
-
-def _peak(values: torch.Tensor) -> torch.Tensor:
-    """Torch compares no values of one byte."""
-    return (values.half() if values.element_size() == 1 else values).amax().float()
