@@ -119,12 +119,28 @@ def test_state_that_a_nan_has_spread_through_is_not_saved(tmp_path, options, mod
 
 
 @pytest.mark.parametrize("kind", ["fp8", "fp8_e5m2"])
+def test_a_nan_that_later_layers_have_clipped_to_8_bits_is_not_saved(tmp_path, options, kind):
+    more = {"dtype": "bfloat16", "block_size": 128, "kv_cache_dtype": kind, "kv_cache_dtype_skip_layers": ["0"]}
+    with started(models.llama(tmp_path / "m"), options, **more, max_num_batched_tokens=100, max_num_seqs=4) as engine:
+        score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
+        layer = next(iter(engine.scheduler.vllm_config.compilation_config.static_forward_context.values()))
+        # The last block has the canary.
+        (used := layer.kv_cache.data[1:-1]).fill_(torch.nan)
+        name = engine.add(prompt, logprobs=None)
+        engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
+        used.zero_()
+        assert engine.llm.reset_prefix_cache()
+        assert engine.ask(prompt) == (score.expected, 0)
+        assert engine.ask(prompt)[1] == 4
+
+
+@pytest.mark.parametrize("kind", ["fp8", "fp8_e5m2"])
 def test_a_nan_is_seen_in_a_kv_cache_of_8_bits(kind):
     values = torch.randn(4, 256).to(torch.float8_e5m2 if "e5m2" in kind else torch.float8_e4m3fn).view(torch.uint8)
     values[2, 100] = 255
 
     def sound_blocks(kind):
-        layers = {"layer": SimpleNamespace(kv_cache_dtype=kind)}
+        layers = {"layer": SimpleNamespace(kv_cache_dtype=kind, block_size=4)}
         config = SimpleNamespace(compilation_config=SimpleNamespace(static_forward_context=layers))
         cache = SimpleNamespace(num_blocks=4, kv_cache_groups=[SimpleNamespace(kv_cache_specs=layers)])
         return [block for block in (1, 2, 3) if Numbers(config, cache, {"layer": values}).are_sound(0, [block])]
