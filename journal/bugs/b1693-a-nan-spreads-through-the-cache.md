@@ -12,4 +12,4 @@
 
 **Cost.** Each save reads its blocks once more: on a saving thread, or behind LMCache within the step. That was not timed, and no GPU has run it. Servers with `--enable-prompt-embeds` start cold.
 
-**What is left.** A KV cache that packs its values with their scales is not checked. Plain FP8 is, but only `test_a_nan_is_seen_in_a_kv_cache_of_8_bits` shows that, with no engine. SGLang was not tried.
+**What is left.** A KV cache that packs its values with their scales is not checked. Plain FP8 is, but only `test_a_nan_is_seen_in_a_kv_cache_of_8_bits` shows that, with no engine. The other adapters had the same bug (B1985, B1986), and 8 bits could hide it (B1987).

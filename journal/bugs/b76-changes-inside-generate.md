@@ -28,6 +28,11 @@
   But each `save` beside a busy thread paused the program for 0.8 to 1.0 s of CPU (32 narrow layers, three runs), and on Python 3.11 such a program saved nothing. An independent test (model-run) then found four new bugs:
   failed saves under gevent (B1770), a deadlock (B1771), wrong state (B1772), and threads that never ended in a forked child (B1774). Three were mended, but they were worse than this bug, and more were likely.
   The code is in the history, from the commit "Hold the other threads while a save computes its blocks again".
+- **A review's two ways were tried, and neither was kept.** So the bug is open, and not beyond repair.
+  To save only from a pass that ran alone passed the script, but its control saved nothing, although its other thread changes nothing. Any program with a busy thread would always miss.
+  An audit hook that fails the second pass at a write to a noted object's `__class__` or `__code__` also passed the script. It cost little: 72 ms against 69 for a short `generate`.
+  But the same script still gave wrong tokens once its thread flipped an item of a list, and the hook hears nothing of a closure's variable either.
+  It also can't tell a write that changes nothing, so the control missed. It would stay in the user's process for good, and close only the script's own form of the bug.
 - **Other ways that were considered.**
   A private copy of the model would still share its classes, functions and closures. A fork has no other threads, but no CUDA either. Python 3.12's watchers cover no lists or cells.
   A prototype of a net ran a fixed prompt as a second row of the pass itself, so that no change could fall between the two. It showed the script's change of scale (38% apart, with a limit of 0.01%).

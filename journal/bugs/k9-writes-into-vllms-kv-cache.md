@@ -14,6 +14,20 @@ A program that did write between steps needs a new `model_id`: nothing in its ol
 
 **Cost.** Engines that reach LMCache through its own connector get nothing from kvkeep.
 
-**What is left, and why.** A write within a step, or one that torch does not count, as through `.data` or a kernel. vLLM's own kernels write to the same memory in the same way
-and at the same time, so nothing records who wrote a value. A checksum of each block would see changes after its step, but most prompts are computed and saved in one step.
-Only computing the block again would tell. Such code is the user's, so the server shares nothing without a `model_id`, and then only with servers of that name ([B24](b24-what-no-rule-closes.md)).
+**Writes that torch does not count.** A review (model-written) refuted our argument that nothing could see one through `.data` between two steps.
+Where a program holds the engine on the CPU, the direct connector now takes a checksum of each block as the step that fills it ends. It drops a save unless all of the request's full blocks still match.
+The test is `test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted`. Each save reads its request's whole context within the step, at 2.7 GB/s on one loaded core.
+
+A first try summed all of the running requests' blocks before and after every step, which would also cover blocks that are not full. It made a decoding step 3.4 times as long, 515 ms against 151
+(SmolLM2-135M, 8 requests of 900 tokens, one run each). With the kept form the median step took 154 ms, in a stretch with no save.
+
+**What is left, and why.** An uncounted write is still saved in these cases. `write_into_vllms_kv_cache.py` shows the first.
+
+| Case | Why |
+|---|---|
+| The block is not yet full, or holds a recurrent state | vLLM writes to it in each step. Seeing it costs sums at every step |
+| It is undone, or its block leaves a window, before the save. Or it comes while the save copies the block | The sums are compared only as a save begins |
+| On a GPU, or behind LMCache | It was not built. On a GPU each step would wait for its sums, and none was at hand to try |
+| It comes within the step that fills the block | No fix exists. vLLM's kernels write to the same memory at the same time, and only computing the block again would tell |
+
+Such code is the user's, so the server shares nothing without a `model_id`, and then only with servers of that name ([B24](b24-what-no-rule-closes.md)).

@@ -13,6 +13,7 @@ import pytest
 import torch
 
 from kvkeep import Client, InvalidBufferError, Status
+from kvkeep.adapter.tensors import peak
 
 SIZE = 60_000
 MOVES = {
@@ -157,3 +158,10 @@ def test_a_signals_handler_waits_until_the_tensors_are_filled(cache):
         list(map(operator.call, [partial(_thread.interrupt_main, signal.SIGUSR1), partial(queue._native.take, taken)]))
     signal.signal(signal.SIGUSR1, earlier)
     assert taken[0].outcome()[1] is None and torch.equal(tensor, body)
+
+
+@pytest.mark.parametrize("dtype", [torch.float8_e4m3fn, torch.float8_e4m3fnuz, torch.float8_e5m2])
+def test_each_nan_of_8_bits_is_seen_among_all_the_numbers(dtype):
+    every = torch.arange(256, dtype=torch.uint8)
+    is_nan = every.view(dtype).float().isnan()
+    assert [bool(peak(torch.cat([every[~is_nan], it[None]]).view(dtype)).isnan()) for it in every] == is_nan.tolist()

@@ -43,8 +43,13 @@ def checksum_each(tensors: Iterable[torch.Tensor]) -> list[str]:
 
 
 def peak(values: torch.Tensor) -> torch.Tensor:
-    """The greatest of them, which is a NaN if any is. Torch compares no values of one byte."""
-    return (values.half() if values.element_size() == 1 else values).amax().float()
+    """One of them, which is a NaN if any is."""
+    if values.element_size() == 1:
+        # Torch compares no such values, and converts them slowly. In each such type, a NaN is an extreme byte.
+        signed = values.view(torch.int8)
+        extremes = signed.amax(), signed.amin(), values.view(torch.uint8).amax().view(torch.int8)
+        values = torch.stack(extremes).view(values.dtype).half()
+    return values.amax().float()
 
 
 def write_count(tensor: torch.Tensor) -> int:
