@@ -15,4 +15,8 @@ They return to the pool once the server has left them. Resets of the prefix cach
 
 **What is left, and why.** A sleep or a weight update still waits. It may unmap that memory or lend it to the weights, and no process can take back another's mapping.
 To go on would risk wrong weights, and kvkeep must not kill a server that it does not own. The `engine_driven` mode has no such wait.
+A review (model-written) pointed out that the server could write into a buffer that the weights never get, so the bug is open and not beyond repair.
+The `engine_driven` mode is such a design, and with it the update was answered during a stall. But it can't be made the rule: vLLM failed to start against a server in LMCache's default mode, which rejects such a worker.
+A buffer of our own within the default mode was not built. The server knows one set of tensors for each worker, so stores would pass through it too. It would take GPU memory that vLLM has already
+budgeted, and its copies would have to be ordered with two processes' streams, which only a GPU could prove.
 Two more waits could be ended, and were not: a reset that comes before the load is given up, and the wait before a step in a model whose new blocks vLLM clears.
