@@ -130,7 +130,8 @@ def test_a_nan_that_later_layers_have_clipped_to_8_bits_is_not_saved(tmp_path, o
         engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
         used.zero_()
         assert engine.llm.reset_prefix_cache()
-        assert engine.ask(prompt) == (score.expected, 0)
+        # Newer releases clear the blocks of such a cache as they give them out.
+        assert engine.ask(prompt) == (score.expected, 0 if IS_OLDEST else 4)
         assert engine.ask(prompt)[1] == 4
 
 
