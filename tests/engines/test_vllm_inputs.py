@@ -135,6 +135,21 @@ def test_a_nan_that_later_layers_have_clipped_to_8_bits_is_not_saved(tmp_path, o
         assert engine.ask(prompt)[1] == 4
 
 
+@pytest.mark.parametrize("stale", [torch.nan, -torch.inf])
+def test_a_quantised_model_saves_nothing_on_top_of_a_block_that_held_a_nan(tmp_path, options, stale):
+    more = {"dtype": "bfloat16", "block_size": 128, "max_num_batched_tokens": 100, "max_num_seqs": 4}
+    with started(models.static_int8(tmp_path / "m"), options, **more) as engine:
+        score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
+        layer = next(iter(engine.scheduler.vllm_config.compilation_config.static_forward_context.values()))
+        (used := layer.kv_cache.data[1:-1]).fill_(stale)
+        name = engine.add(prompt, logprobs=None)
+        engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
+        used.zero_()
+        assert engine.llm.reset_prefix_cache()
+        assert engine.ask(prompt) == (score.expected, 0)
+        assert engine.ask(prompt)[1] == 4
+
+
 @pytest.mark.parametrize("kind", ["fp8", "fp8_e5m2"])
 def test_a_nan_is_seen_in_a_kv_cache_of_8_bits(kind):
     values = torch.randn(4, 256).to(torch.float8_e5m2 if "e5m2" in kind else torch.float8_e4m3fn).view(torch.uint8)

@@ -45,6 +45,27 @@ def quantised(folder, method):
     return folder
 
 
+def static_int8(folder):
+    """A Llama whose layers, but for the first, round their inputs to 8 bits with a fixed scale."""
+    weights = load((file := llama(folder) / "model.safetensors").read_bytes())
+    for name in [name for name in weights if name.endswith("_proj.weight") and ".0." not in name]:
+        scale = weights[name + "_scale"] = weights[name].abs().amax(1, keepdim=True) / 127
+        weights[name] = (weights[name] / scale).round().to(torch.int8)
+        weights[name.removesuffix("weight") + "input_scale"] = torch.tensor([0.05])
+    save_file(weights, file, {"format": "pt"})
+    how = {"num_bits": 8, "type": "int", "symmetric": True, "dynamic": False}
+    group = {"weights": how | {"strategy": "channel"}, "input_activations": how | {"strategy": "tensor"}}
+    config = json.loads((folder / "config.json").read_text())
+    config["quantization_config"] = {
+        "quant_method": "compressed-tensors",
+        "format": "int-quantized",
+        "ignore": ["lm_head", "re:.*layers.0.*"],
+        "config_groups": {"group_0": {"targets": ["Linear"], **group}},
+    }
+    (folder / "config.json").write_text(json.dumps(config))
+    return folder
+
+
 def qwen3_moe(folder):
     experts = {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
     return _write(folder, transformers.Qwen3MoeConfig(**SHAPE, **experts, num_hidden_layers=2, head_dim=64))

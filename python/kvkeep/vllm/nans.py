@@ -52,6 +52,12 @@ class Numbers:
             warn_once("state that holds a NaN is not saved")
         return not has_nan
 
+    @never_raises(False)
+    def is_clean(self, block: int) -> bool:
+        """Whether what is left in a block on the CPU can't spread. There a layer of 8 bits holds only numbers."""
+        layers = (values for group in self._groups for values, _ in group if values.element_size() > 1)
+        return all(values[block].isfinite().all() for values in layers)
+
 
 def _as_floats(cache: torch.Tensor, layer: Any) -> torch.Tensor:
     """Or as bytes, if its values may be packed with their scales."""

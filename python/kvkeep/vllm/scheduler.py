@@ -76,8 +76,9 @@ class Scheduler:
         self._room = Room(manager, self._groups, self._config.num_speculative_tokens)
         self._lookups = Lookups(self._store, self._groups)
         self._answers = KeepAnswers(self._tracker.engines_scheduler, self._chunk_tokens)
-        has_sums = self._saves_on and is_embedded() and self._config.device_config.device_type == "cpu"
-        self._full_blocks = FullBlocks(self._pool, self._groups) if has_sums else None
+        has_sums, is_on_cpu = is_embedded(), self._config.device_config.device_type == "cpu"
+        is_wanted = self._saves_on and is_on_cpu and (has_sums or self._config.model_config.quantization)
+        self._full_blocks = FullBlocks(self._pool, self._groups, has_sums) if is_wanted else None
         folder = self._store.settings.local_cache
         if folder and self._pool.enable_kv_cache_events:
             self._events = Events(self._store, folder, manager, self._groups)

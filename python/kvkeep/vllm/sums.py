@@ -2,6 +2,9 @@
 
 Each is taken as the step that fills its block ends. A save is dropped unless all of its request's blocks still match.
 This is for a program that holds the engine, and only on the CPU, since on a GPU each step would wait for its sums.
+
+A quantised model can round a NaN to a number, so `Numbers` would not see one that had spread. On the CPU, a block that
+is given out with a NaN or an infinity in it therefore matches nothing, whoever holds the engine.
 """
 
 from __future__ import annotations
@@ -17,11 +20,14 @@ from .groups import Group
 from .messages import Block, Plan
 from .tracked import Tracked
 
+_SPOILT = "no checksum"
+
 
 class FullBlocks:
     """The scheduler's side."""
 
-    def __init__(self, pool: Any, groups: Sequence[Group]) -> None:
+    def __init__(self, pool: Any, groups: Sequence[Group], has_sums: bool) -> None:
+        self._has_sums = has_sums
         # A recurrent layer's state is written in place.
         self._groups = [group for group in groups if not group.is_recurrent]
         self._given_out: list[int] = []
@@ -34,7 +40,7 @@ class FullBlocks:
                 # Scheduled tokens may include guesses.
                 end = min(tracked.request.num_computed_tokens + scheduled, tracked.request.num_tokens)
                 tables = step.kv_connector_block_state.get_block_ids(request_id)
-                plan.filled += self.between(tables, tracked.summed_tokens, end)
+                plan.filled += self.between(tables, tracked.summed_tokens, end) if self._has_sums else ()
                 tracked.summed_tokens = end
 
     def between(self, tables: Sequence[Sequence[int]], start: int, end: int) -> list[Block]:
@@ -60,9 +66,11 @@ class Sums:
         self._sums: dict[int, str] = {}
         self._filled: list[Block] = []
 
-    def begin_step(self, plan: Plan) -> None:
+    def begin_step(self, plan: Plan, is_clean: Callable[[int], bool] | None) -> None:
         for block in plan.given_out:
             self._sums.pop(block, None)
+            if is_clean and not is_clean(block):
+                self._sums[block] = _SPOILT
         self._filled, plan.given_out, plan.filled = plan.filled, [], []
 
     def abandon_step(self) -> None:
@@ -78,7 +86,7 @@ class Sums:
     @never_raises(False)
     def match(self, blocks: Iterable[Block]) -> bool:
         if any(block in self._sums and self._sums[block] != self._sum(group, block) for group, block in blocks):
-            warn_once("the program has written to a block of vLLM's KV cache, so nothing that builds on it is saved")
+            warn_once("nothing is saved on top of a block that the program has written to, or that held a stale NaN")
             return False
         return True
 

@@ -83,7 +83,9 @@ class Worker:
         """Call it before the step is queued: loads follow all the GPU work that is queued by then."""
         # vLLM skips `wait_for_save` in some steps, and a save that never started would hold its blocks for ever.
         self.start_saves()
-        self._sums.begin_step(plan)
+        self._sums.begin_step(
+            plan, self._inspector.numbers.is_clean if self._config.model_config.quantization else None
+        )
         if plan.inspect:
             self._inspector.inspect({number: pages.page_bytes for number, pages in self._pages.items()})
         # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
