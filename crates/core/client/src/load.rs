@@ -71,6 +71,8 @@ pub(crate) struct Load {
     is_fresh: bool,
     /// It asks for one object, and not for whatever its key holds.
     is_of_object: bool,
+    /// Its next lookup counts as a use though it has a location, which its caller may have held for any time.
+    owes_use: bool,
     slots: Slots,
     /// The capacity of the buffers before each key, and then of all.
     bytes_ahead: Vec<u64>,
@@ -122,6 +124,7 @@ impl Load {
             prefix,
             is_fresh: true,
             is_of_object: false,
+            owes_use: false,
             slots: Slots::new(keys),
             bytes_ahead,
             asked: open,
@@ -149,7 +152,7 @@ impl Load {
         let copies = if must_look_up { Vec::new() } else { location.copies.clone() };
         load.slots[0].stored = Some(Stored { copies, ..location.with_next(0) });
         load.unasked_from = 1;
-        load.is_of_object = !ends_a_get;
+        (load.is_of_object, load.owes_use) = (!ends_a_get, !ends_a_get);
         load.is_fresh = must_look_up || probe::broken(Guard::PeersNeedLookup);
         if must_look_up { &mut load.to_look_up } else { &mut load.to_read }.insert(0);
         load
@@ -294,7 +297,8 @@ impl Load {
             return;
         }
         let keys = indexes.iter().map(|index| self.slots.keys[*index]).collect();
-        let probe = !self.goal.is_use() || indexes.iter().all(|index| self.slots[*index].stored.is_some());
+        let is_located = indexes.iter().all(|index| self.slots[*index].stored.is_some());
+        let probe = !mem::take(&mut self.owes_use) && (!self.goal.is_use() || is_located);
         let wait_ms = self.terms.millis_left(cx.now);
         let yields = first == self.len() && cx.now - self.terms.began >= ON_TIME / 2;
         let asked = if self.goal == (Goal::Identity { readers: 0 }) { 0 } else { asked as u32 };

@@ -28,6 +28,7 @@ pub(crate) enum Filter {
     All,
     Dead,
     Replicated,
+    ReplicatedOrPinned,
     GrantedThrough(Epoch),
 }
 
@@ -62,6 +63,7 @@ impl Filter {
             Self::All => true,
             Self::Dead => frozen.is_dead(record),
             Self::Replicated => record.terms().copies > 1,
+            Self::ReplicatedOrPinned => record.terms().copies > 1 || record.is_pinned(),
             Self::GrantedThrough(epoch) => record.dates_from(epoch),
         }
     }

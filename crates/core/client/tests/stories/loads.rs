@@ -46,6 +46,26 @@ fn read_a_replaced_object(ends_a_get: bool) -> Vec<Status> {
     stage.statuses(call)
 }
 
+/// B1975.
+#[test]
+fn each_read_of_a_held_location_counts_as_one_use() {
+    let mut stage = Stage::new();
+    let call = stage.start(Call::Locate { key: keys(1)[0] });
+    stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
+    let Some(Ok(Outcome::Located(location))) = stage.result(call).cloned() else { panic!() };
+    for _ in 0..2 {
+        let call = stage.start(Call::Read { location: location.clone(), capacity: MIB, ends_a_get: false });
+        let first = stage.answer(Reply::Found(vec![hit(1, MIB, &[1])]));
+        assert!(matches!(first, Request::Lookup(lookup) if !lookup.probe && lookup.asked == 0));
+        stage.end(0, Err(Failure::Refused(Refusal::Absent)));
+        stage.wait_ms(1);
+        let again = stage.answer(Reply::Found(vec![hit(1, MIB, &[2])]));
+        assert!(matches!(again, Request::Lookup(lookup) if lookup.probe));
+        stage.finish_all();
+        assert_eq!(stage.statuses(call), [Hit]);
+    }
+}
+
 #[test]
 fn a_read_follows_its_object_to_a_new_copy() {
     let mut stage = Stage::new();

@@ -236,6 +236,11 @@ impl Copies {
                     && !evictions.is_victim(heir)
                     && catalog.copies(name).filter(|&slot| catalog.is_in_service(slot)).count() < record.copies_asked()
             };
+            let was_on_a_node =
+                || catalog.get_namespace(removal.namespace).is_some_and(|it| it.mounted.owner.is_none());
+            if heir.is_some_and(is_left_short) && was_on_a_node() {
+                self.gate.await_puts(name);
+            }
             if heir.is_none() {
                 self.gate.forget(name);
             } else if removal.bereaves() || heir.is_some_and(is_left_short) || shares_a_rack(catalog, name) {
@@ -346,8 +351,11 @@ impl Copies {
             }
             if !matches!(settled, Err(NotAdmitted::RoomIsComing | NotAdmitted::AwaitsTrial)) {
                 self.heads.forget(name);
-                if !self.is_being_copied(name) {
-                    self.kept.was_not_repaired(cx.now, name);
+                match settled {
+                    Err(NotAdmitted::OverBudget) => self.kept.ask_again(cx.now, name),
+                    Err(NotAdmitted::DisksAreAway) if self.kept.awaits_disks(cx, name) => {}
+                    _ if !self.is_being_copied(name) => self.kept.was_not_repaired(cx.now, name),
+                    _ => {}
                 }
             }
             match settled {
@@ -451,6 +459,7 @@ impl Copies {
         }
         if is_whole || catalog.is_dead(record) {
             self.evening.consider(catalog, name, &found);
+            self.kept.consider(catalog, name, &found);
             self.gate.forget(name);
             return Ok(());
         }

@@ -192,16 +192,24 @@ impl Pins {
         let leading = in_order(tenant, own_disk, request.leading.iter().copied().take_while(is_ahead));
         let mut is_in_log = self.cover(cx, &bounds, reservations, leading).contains(&Outcome::InLog);
         let follows = |wanted: &Wanted| wanted.link?.parent;
+        let is_renewed_by_use = |key| pins.get(catalog.object_name(name(key))).is_some_and(Pin::is_renewed_by_use);
         for chain in request.objects.chunk_by(|a, b| follows(b) == Some(a.last_key())) {
             let answers = answers.split_off_mut(..chain.len()).expect("each run has its answer");
+            // The pins before the parent's stay as long as it does.
+            let parent = follows(&chain[0]).filter(|&key| !request.pin && is_renewed_by_use(key));
+            if let Some(key) = parent
+                && reservations.get(name(key)).is_none()
+                && self.is_pinned(catalog, catalog.object_name(name(key)))
+            {
+                self.cover(cx, &bounds, reservations, in_order(tenant, None, [key].into_iter()));
+            }
             let mut parts = Vec::new();
             (0..chain.len()).for_each(|run| Part::add_all(run, &chain[run], &answers[run], &mut parts));
             // Any save renews the pins that it meets, and pins a lost block that a pinned one follows.
             let is_due = |part: &Part| {
                 request.pin
                     || part.keys.iter().any(|&key| pins.followers(name(key)) > 0)
-                    || part.exists
-                        && pins.get(catalog.object_name(name(part.keys[0]))).is_some_and(Pin::is_renewed_by_use)
+                    || part.exists && is_renewed_by_use(part.keys[0])
             };
             let Some(last) = parts.iter().rposition(is_due) else { continue };
             let blocks = parts[..=last].iter().map(|part| {

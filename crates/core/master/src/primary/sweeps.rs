@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, ClockCommand, Command, CopyName, DiskCommand, Name, ObjectCommand};
+use kvkeep_catalog::{Catalog, Cause, ClockCommand, Command, CopyName, DiskCommand, Name, Namespace, ObjectCommand};
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, Time};
 
 use super::{barriers::Barriers, room::eviction::Unswept};
@@ -76,7 +76,7 @@ impl Sweeps {
             && self.in_log.iter().next().is_none()
     }
 
-    /// Starts a look at every object that may have too few copies or too many, unless one is under way.
+    /// Starts a look at every object that may have too few copies or too many, or be kept only on a lent disk, unless one is under way.
     pub fn audit(&mut self, catalog: &Catalog) -> bool {
         if !self.audits.is_empty() {
             return false;
@@ -85,7 +85,7 @@ impl Sweeps {
             let (mounted, usage) = (&namespace.mounted, namespace.usage);
             if mounted.draining && usage.records > 0 || mounted.is_dormant() && usage.replicated > 0 {
                 self.audits.push_front(mounted.id);
-            } else if usage.replicated > 0 {
+            } else if usage.replicated > 0 || may_strand_keeps(catalog, namespace) {
                 self.audits.push_back(mounted.id);
             }
         }
@@ -188,6 +188,7 @@ impl Sweeps {
             Purpose::RemoveDead => Filter::Dead,
             Purpose::DropRestored(last) => Filter::GrantedThrough(last.epoch()),
             Purpose::Audit if mounted.draining => Filter::All,
+            Purpose::Audit if may_strand_keeps(cx.catalog, cx.catalog.namespace(number)) => Filter::ReplicatedOrPinned,
             Purpose::Audit => Filter::Replicated,
         };
         self.scanning = Some((cx.out.run(Work::Scan(Box::new(cx.catalog.freeze(number)), filter)), id, purpose));
@@ -202,4 +203,9 @@ impl Sweeps {
             Purpose::Audit => found.into_iter().map(|named| named.name).for_each(check),
         }
     }
+}
+
+fn may_strand_keeps(catalog: &Catalog, disk: &Namespace) -> bool {
+    let is_lent = disk.mounted.owner.is_some() && disk.mounted.is_in_service();
+    is_lent && disk.usage.pinned.bytes > 0 && catalog.pins().has_keeps()
 }

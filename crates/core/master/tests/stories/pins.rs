@@ -569,6 +569,21 @@ fn saving_a_pinned_key_again_renews_its_pin() {
     assert_eq!((stage.hits(0..1), stage.hits(1..2)), (1, 0));
 }
 
+/// B1975.
+#[test]
+fn a_save_that_only_builds_on_a_pinned_prompt_renews_its_pin() {
+    let mut stage = Stage::with_nodes(1);
+    [0, 10].into_iter().for_each(|head| pin_chain(&mut stage, &Vec::from_iter(head..head + 5), 0, 1, None));
+    stage.pass_ms(20 * 60_000);
+    let mut turn = stage.wanted(5, SMALL);
+    turn.objects[0].link = Some(Link { parent: Some(4.into()), depth: 5, is_last: true });
+    stage.save(CLIENT, &turn);
+    stage.pass_ms(29 * 60_000);
+    assert_eq!(pins(&stage, 0..20), Vec::from_iter(0..5));
+    stage.pass_ms(4 * 60_000);
+    assert_eq!(pins(&stage, 0..20), []);
+}
+
 /// B522. The put is too large for a pin and gives up, or else it fits and is saved last.
 #[test]
 fn a_pin_in_the_log_and_a_put_of_its_key_each_keep_their_room() {

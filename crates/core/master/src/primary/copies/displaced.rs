@@ -1,4 +1,4 @@
-//! The objects that lack a copy which was evicted alone. They are reported, and repaired once there is free room.
+//! The objects that lack a copy which was evicted alone. They are reported, and repaired once there is free room, or puts have paid for that.
 
 use std::{collections::BTreeSet, ops::Bound};
 

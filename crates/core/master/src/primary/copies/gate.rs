@@ -1,9 +1,9 @@
 //! What room a spare, a repair or a drain may take.
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare may also borrow
-//! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that was evicted, or eviction and
-//! repair would feed each other. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or that
-//! a keep waits for, go on to evict as a put does. Any other repair is of a copy that may yet return, or that shares its rack.
+//! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that a lent disk evicted, which would
+//! never end. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or of a kept object, go on
+//! to evict as a put does. Any other repair is of a copy that may yet return, that shares its rack, or that a large put evicted.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 //! A keep waits for such room only while its disk is not dormant.
 
@@ -114,6 +114,12 @@ impl Gate {
         self.forget_starved(name);
     }
 
+    pub fn await_puts(&mut self, name: Name) {
+        if self.starved.len() < MAX_UNCHECKED {
+            self.starved.insert(name);
+        }
+    }
+
     pub fn put_committed(&mut self, bytes: u64) {
         if !self.starved.is_empty() {
             self.earned += bytes;
@@ -178,7 +184,8 @@ impl Gate {
             true => evictions.is_far_from_limits(cx, charge),
             false => !is_counted || evictions.has_free_room(cx, charge),
         };
-        let may_evict = is_move || is_bereft || is_for_head || holds_up_keep;
+        let is_for_keep = holds_up_keep || is_kept(cx.catalog, name) && !is_move && !is_for_rack;
+        let may_evict = is_move || is_bereft || is_for_head || is_for_keep;
 
         // A copy that clients can't reach is better than none, and than an eviction.
         let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, FreeRoom::Lasting);
@@ -194,7 +201,8 @@ impl Gate {
         }
         match placement.obstacle(cx, namespaces, &need) {
             Some(Reserved::Later) => return Err(NotAdmitted::DisksAreAway),
-            None | Some(Reserved::Refused(_)) if was_evicted => return Err(NotAdmitted::Displaced),
+            Some(Reserved::Refused(_)) if was_evicted => return Err(NotAdmitted::Displaced),
+            None if was_evicted && !self.paid.contains(&name) => return Err(NotAdmitted::Displaced),
             Some(Reserved::Refused(NoRoom::TooFewHosts)) => {
                 let draining = found.draining.iter().map(|&slot| cx.catalog.namespace_of(slot));
                 return Err(NotAdmitted::TooFewHosts(draining.collect()));
@@ -208,7 +216,7 @@ impl Gate {
                 "the disks that have room are away, failing, unreachable or over their write budget".into(),
             )
         };
-        let why_wait = if holds_up_keep || self.paid.contains(&name) {
+        let why_wait = if is_for_keep || self.paid.contains(&name) {
             None
         } else if may_evict {
             (is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need)).then(out_of_reach)
@@ -223,8 +231,8 @@ impl Gate {
             Some(NotAdmitted::Stuck(why.into()))
         };
         if let Some(why) = why_wait {
-            if !is_move && !is_for_head && self.starved.len() < MAX_UNCHECKED {
-                self.starved.insert(name);
+            if !is_move && !is_for_head {
+                self.await_puts(name);
             }
             return Err(why);
         }
@@ -284,11 +292,14 @@ pub(super) fn admit_evening(
     Some(Admitted { home, charge: Charge::NONE, debt: None, stands_in_for: None })
 }
 
+pub(super) fn is_kept(catalog: &Catalog, name: Name) -> bool {
+    catalog.pins().get(name).is_some_and(|pin| pin.kept_until_s > 0)
+}
+
 /// A lowered quota waits for such an object, with all of the copies that it asked for.
 fn is_kept_past_quota(catalog: &Catalog, name: Name) -> bool {
     let quota = catalog.tenant_number(name.tenant).and_then(|tenant| catalog.tenant(tenant).quota);
-    catalog.pins().get(name).is_some_and(|pin| pin.kept_until_s > 0)
-        && quota.is_some_and(|quota| catalog.pins().held_by(name.tenant).bytes > quota)
+    is_kept(catalog, name) && quota.is_some_and(|quota| catalog.pins().held_by(name.tenant).bytes > quota)
 }
 
 fn need(name: Name, bytes: u64, found: &Found) -> Need<'_> {

@@ -1,6 +1,7 @@
 //! A keep is confirmed once its object has the copies that it asked for, and one of them is on a node.
 //!
-//! Its client is told to ask again only while those are being made. If they can't be, the object is kept as it is.
+//! Its client is told to ask again only while those are being made, or one is on a silent lent disk. If they
+//! can't be, the object is kept as it is, and each audit tries again.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,12 +9,13 @@ use std::{
 };
 
 use kvkeep_catalog::{Catalog, Name, Slot};
+use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::Time;
 
 use super::{
-    CHECKS_PER_FLUSH, Copies, Errand, LONGEST_STANDSTILL, Parts, RETRY_GAP,
+    CHECKS_PER_FLUSH, Copies, Errand, LONGEST_STANDSTILL, MAX_UNCHECKED, Parts, RETRY_GAP,
     found::{Found, disk_of},
-    gate::NotAdmitted,
+    gate::{NotAdmitted, is_kept},
 };
 use crate::context::Context;
 
@@ -34,12 +36,26 @@ pub(in crate::primary) enum Lack {
 
 impl Lack {
     pub fn of(catalog: &Catalog, copies: &[Slot]) -> Option<Self> {
-        let is_there = |&&slot: &&Slot| !disk_of(catalog, slot).is_dormant() && catalog.absence(slot).is_none();
-        if copies.iter().filter(is_there).count() < catalog.record(*copies.first()?).copies_asked() {
+        if present(catalog, copies).count() < catalog.record(*copies.first()?).copies_asked() {
             return Some(Self::Copy);
         }
-        copies.iter().all(|&slot| disk_of(catalog, slot).owner.is_some()).then_some(Self::Node)
+        let is_lent = |&slot: &Slot| disk_of(catalog, slot).owner.is_some();
+        // A node's hidden copy is for repair to make again.
+        let lack = if copies.iter().all(is_lent) { Self::Node } else { Self::Copy };
+        present(catalog, copies).all(|slot| is_lent(&slot)).then_some(lack)
     }
+}
+
+fn present(catalog: &Catalog, copies: &[Slot]) -> impl Iterator<Item = Slot> {
+    copies.iter().copied().filter(|&slot| !disk_of(catalog, slot).is_dormant() && catalog.absence(slot).is_none())
+}
+
+/// Whether the object needs the copy of a silent lender, which has probably left. That is known by the end of its lease.
+pub(in crate::primary) fn awaits_lender(catalog: &Catalog, namespaces: &Namespaces, copies: &[Slot]) -> bool {
+    let is_in_doubt =
+        |&slot: &Slot| disk_of(catalog, slot).owner.is_some() && namespaces[catalog.namespace_of(slot)].silent;
+    present(catalog, copies).any(|slot| is_in_doubt(&slot))
+        && present(catalog, copies).filter(|slot| !is_in_doubt(slot)).count() < catalog.record(copies[0]).copies_asked()
 }
 
 struct Wanted {
@@ -57,6 +73,8 @@ pub(in crate::primary) struct KeptCopies {
     unmoved: VecDeque<Name>,
     /// Moves that found no room. They are tried again next round.
     postponed: Vec<Name>,
+    /// Kept already, and found only on lent disks.
+    stranded: VecDeque<Name>,
     last_progress: Time,
 }
 
@@ -69,6 +87,22 @@ impl KeptCopies {
                 Lack::Node => self.unmoved.push_back(name),
             }
         }
+    }
+
+    /// A check has found that the object has all of its copies.
+    pub(super) fn consider(&mut self, catalog: &Catalog, name: Name, found: &Found) {
+        if !found.is_on_a_node && is_kept(catalog, name) && self.stranded.len() < MAX_UNCHECKED {
+            self.stranded.push_back(name);
+        }
+    }
+
+    /// A few of those that still lack a node. They come behind the moves that clients wait for.
+    pub fn take_stranded(&mut self, catalog: &Catalog) -> Vec<Name> {
+        let count = if self.unmoved.is_empty() { self.stranded.len().min(CHECKS_PER_FLUSH) } else { 0 };
+        let lacks_node = |&name: &Name| {
+            is_kept(catalog, name) && Lack::of(catalog, &Vec::from_iter(catalog.copies(name))) == Some(Lack::Node)
+        };
+        self.stranded.drain(..count).filter(lacks_node).collect()
     }
 
     /// Whether its copy is wanted, or has lately failed.
@@ -110,6 +144,22 @@ impl KeptCopies {
         }
     }
 
+    /// Its repair waits for a write budget, which always refills. It is tried again when its client asks again.
+    pub(super) fn ask_again(&mut self, now: Time, name: Name) {
+        if self.wanted.get(&name).is_some_and(|it| it.lack == Lack::Copy) {
+            self.made(now, name);
+        }
+    }
+
+    /// Whether its keep goes on waiting for disks that are away. A save with `keep` waits for a node that restarts, too.
+    pub(super) fn awaits_disks(&mut self, cx: &Context, name: Name) -> bool {
+        let waits = self.wanted.get(&name).is_some_and(|it| !it.has_failed && cx.now < it.since + cx.config.lease);
+        if waits {
+            self.last_progress = cx.now;
+        }
+        waits
+    }
+
     /// A check of the object has started no copy, or that has failed.
     pub(super) fn was_not_repaired(&mut self, now: Time, name: Name) {
         if self.wanted.get(&name).is_some_and(|it| it.lack == Lack::Copy) {
@@ -137,16 +187,14 @@ impl Copies {
             let Some(name) = self.kept.unmoved.pop_front().filter(|&name| self.kept.is_wanted(name)) else { continue };
             let found = Found::of(cx.catalog, parts.namespaces, name);
             let leaving = parts.evictions.original(cx, found.readable.iter().copied()).filter(|_| !found.is_on_a_node);
-            if found.readable.is_empty() || cx.catalog.pins().get(name).is_none_or(|pin| pin.kept_until_s == 0) {
+            if found.readable.is_empty() || !is_kept(cx.catalog, name) {
                 // Its keep is over, or else is not confirmed meanwhile, and will ask again.
                 self.kept.wanted.remove(&name);
                 continue;
             }
             match leaving.map(|slot| self.relocate(cx, parts, slot, found, Errand::ToNode)) {
                 Some(Ok(())) if self.is_being_copied(name) => {}
-                // A save with `keep` waits for a node that restarts, too.
-                Some(Err(NotAdmitted::DisksAreAway)) if cx.now < self.kept.wanted[&name].since + cx.config.lease => {
-                    self.kept.progressed(cx.now, name);
+                Some(Err(NotAdmitted::DisksAreAway)) if self.kept.awaits_disks(cx, name) => {
                     self.kept.postponed.push(name);
                 }
                 // A budget always refills.

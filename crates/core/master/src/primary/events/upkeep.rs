@@ -56,7 +56,7 @@ impl Primary {
             self.evictions.review(cx.now);
             self.pins.count_time(cx, gap);
             self.pins.review(cx, &self.reservations);
-            self.pins.review_moves(&self.copies.kept);
+            self.pins.review_moves(cx, &self.namespaces, &self.placement, &mut self.copies.kept);
             let is_census = self.census.begin_if_due(cx.now, cx.catalog);
             if is_census {
                 self.take_census(cx);

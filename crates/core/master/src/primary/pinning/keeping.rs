@@ -24,7 +24,7 @@ use super::{Barriers, Bound, Bounds, Charges, Pins, Reservations, Room};
 use crate::{
     context::{Caller, Context},
     primary::{
-        copies::kept::{KeptCopies, Lack},
+        copies::kept::{KeptCopies, Lack, awaits_lender},
         room::placement::Placement,
     },
 };
@@ -258,22 +258,24 @@ impl Pins {
                 }
             }
             let until_s = until_s.max(earliest_end(catalog, request.seconds));
-            let judge = |name| match refused.get(&name) {
-                _ if kept_until(catalog, name) >= until_s => Kept::Yes,
-                Some(&why) => Kept::No(why),
-                None => Kept::Later,
-            };
             let (now, directory, mut lacking) = ((catalog, cx.unix_s), namespaces.directory(), Vec::new());
+            let judge = |name, copies: &[Slot]| match refused.get(&name) {
+                Some(&why) if kept_until(catalog, name) < until_s => Kept::No(why),
+                _ if kept_until(catalog, name) < until_s || awaits_lender(catalog, namespaces, copies) => Kept::Later,
+                _ => Kept::Yes,
+            };
             let mut answers = survey(now, &directory, reservations, (tenant, &request), |name, _, copies| {
-                let verdict = judge(name);
+                let verdict = judge(name, copies);
                 lacking.extend(Lack::of(catalog, copies).filter(|_| verdict == Kept::Yes).map(|lack| (name, lack)));
                 verdict
             });
             if !lacking.is_empty() {
                 self.secure(cx, &self.prospects(cx, namespaces, placement, caller.connection), kept, &lacking);
-                answers = survey(now, &directory, reservations, (tenant, &request), |name, _, _| match judge(name) {
-                    Kept::Yes if kept.holds_up(cx.now, name) => Kept::Later,
-                    verdict => verdict,
+                answers = survey(now, &directory, reservations, (tenant, &request), |name, _, copies| {
+                    match judge(name, copies) {
+                        Kept::Yes if kept.holds_up(cx.now, name) => Kept::Later,
+                        verdict => verdict,
+                    }
                 });
             }
             cx.out.reply(caller, Reply::Kept(answers));

@@ -8,7 +8,10 @@ use kvkeep_namespace::Namespaces;
 use super::{Bound, Bounds, Charges, Pins, Prospects, Room};
 use crate::{
     context::Context,
-    primary::copies::kept::{KeptCopies, Lack},
+    primary::{
+        copies::kept::{KeptCopies, Lack},
+        room::placement::Placement,
+    },
 };
 
 impl Pins {
@@ -36,11 +39,22 @@ impl Pins {
         }
     }
 
-    /// Gives back the room of the moves that have failed.
-    pub fn review_moves(&mut self, kept: &KeptCopies) {
+    /// Gives back the room of the moves that have failed, and starts some for objects that were kept on a lent disk.
+    pub fn review_moves(
+        &mut self,
+        cx: &Context,
+        namespaces: &Namespaces,
+        placement: &Placement,
+        kept: &mut KeptCopies,
+    ) {
         self.moving
             .extract_if(.., |&name, _| !kept.is_wanted(name))
             .for_each(|(_, charges)| self.promised.take(&charges));
+        let stranded = kept.take_stranded(cx.catalog);
+        if !stranded.is_empty() {
+            let prospects = self.prospects(cx, namespaces, placement, None);
+            stranded.into_iter().for_each(|name| self.secure(cx, &prospects, kept, &[(name, Lack::Node)]));
+        }
     }
 }
 

@@ -109,13 +109,16 @@ impl Pins {
         cx: &Context<'a>,
         namespaces: &Namespaces,
         placement: &Placement,
-        writer: ConnectionId,
+        writer: impl Into<Option<ConnectionId>>,
     ) -> Prospects<'a> {
+        let writer = writer.into();
         let disks = namespaces.iter().map(|(number, it)| (number, it, &cx.catalog.namespace(number).mounted));
         let (mut has_nodes, mut hosts) = (false, Vec::new());
         for (number, namespace, disk) in disks.filter(|(.., disk)| disk.owner.is_none() && !disk.is_witness_only()) {
-            let is_cut_off =
-                || namespace.writable(disk).is_some() && placement.reachability.is_reported_by(writer, number);
+            let is_cut_off = || {
+                namespace.writable(disk).is_some()
+                    && writer.is_some_and(|it| placement.reachability.is_reported_by(it, number))
+            };
             has_nodes = has_nodes || takes_puts_soon(namespace, disk) && !is_cut_off();
             if hosts.len() < MAX_COPIES && namespace.writable(disk).is_some() && !hosts.contains(&&disk.disk.host) {
                 hosts.push(&disk.disk.host);

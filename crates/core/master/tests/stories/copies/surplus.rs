@@ -115,3 +115,60 @@ fn a_spare_is_not_dropped_for_a_node_that_has_just_stopped() {
     (100..190).for_each(|key| _ = stage.put(key));
     assert_eq!(stage.hits(0..190) as u64 + evicted(&stage), 110);
 }
+
+/// B150.
+#[test]
+fn a_large_put_pays_for_the_repair_of_the_copies_that_it_evicted() {
+    let mut stage = Stage::with_nodes(0);
+    (0..3u128).for_each(|disk| stage.add_disk(disk.into(), 2000 * 4096, 10_000));
+    put_twice(&mut stage, 0..4000);
+    let hits = stage.hits(0..4000);
+    for key in 9000..9003 {
+        let large = Reserve { copies: 2, ..stage.wanted(key, 400 * SMALL) };
+        assert!((0..100).any(|_| (stage.pass_ms(10), stage.reserve(CLIENT, &large)).1 != Reserved::Later));
+        stage.save(CLIENT, &large);
+        stage.pass_ms(1000);
+        assert_eq!((with_copies(&mut stage, 0..4000, 1), problems(&stage)), (0, Vec::new()));
+        assert_eq!(with_copies(&mut stage, key..key + 1, 2), 1);
+    }
+    assert!(hits - stage.hits(0..4000) <= 3 * 450);
+}
+
+/// B1976.
+#[test]
+fn a_keep_of_a_lenders_block_waits_for_a_node_if_its_spare_is_on_a_dormant_one() {
+    let mut stage = lender_with_spares(false);
+    stage.add_node(2.into());
+    stage.node(2).slow_copies = Some(Vec::new());
+    stop(&mut stage, 1);
+    stage.pass_ms(15_000);
+    assert_eq!(stage.keep(0..1), 0);
+    stage.end_slow_copies(2);
+    stage.node(2).slow_copies = None;
+    stage.pass_ms(1000);
+    assert_eq!(stage.keep(0..1), 1);
+    assert!(stage.homes(0).contains(&2.into()));
+}
+
+#[test]
+fn a_drained_disk_serves_its_old_copies_only_while_the_new_ones_are_away() {
+    let mut stage = Stage::with_nodes(1);
+    (0..20).for_each(|key| _ = stage.put(key));
+    (1..3u128).for_each(|node| stage.add_node(node.into()));
+    // So its file still lists them, as after a crash.
+    stage.node(0).is_deaf = true;
+    drain(&mut stage, 0);
+    stage.pass_ms(3000);
+    let away = stage.namespace(1).objects;
+    assert!(stage.namespace(0).objects == 0 && away > 0);
+    (stage.node(0).is_deaf, stage.node(2).slow_copies) = (false, Some(Vec::new()));
+    stop(&mut stage, 1);
+    stage.pass_ms(2000);
+    stage.restart_node(0.into());
+    stage.pass_ms(1000);
+    assert_eq!((stage.namespace(0).objects, stage.hits(0..20)), (away, 20));
+    start(&mut stage, 1);
+    stage.end_slow_copies(2);
+    stage.pass_ms(3000);
+    assert_eq!((stage.namespace(0).objects, with_copies(&mut stage, 0..20, 1)), (0, 20));
+}

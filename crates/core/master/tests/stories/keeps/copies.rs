@@ -164,3 +164,100 @@ fn kept_blocks_wait_for_a_nodes_write_budget_before_their_keep_is_confirmed() {
     assert!((0..60).any(|_| keep_in_time(&mut stage, 0..4)));
     assert!((0..4).all(|key| stage.homes(key) == [0.into()]));
 }
+
+/// Two full nodes, and six blocks of two copies. Some or all have one of them on the disk `LENT`, which may be a third node's.
+fn twice_on_full_disks(is_lent: bool) -> Stage {
+    let mut stage = Stage::with_nodes(2);
+    flood(&mut stage);
+    if is_lent {
+        stage.lend()
+    } else {
+        stage.add_node(LENT.into())
+    }
+    for key in 0..6 {
+        let twice = Reserve { copies: 2, own_disk: is_lent.then_some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    stage
+}
+
+fn lie_on_both_nodes(stage: &mut Stage) -> bool {
+    (0..6).all(|key| [0, 1].iter().all(|&node: &u128| stage.homes(key).contains(&node.into())))
+}
+
+/// B1945.
+#[test]
+fn a_keep_counts_no_copy_of_a_lender_that_has_fallen_silent() {
+    for returns in [false, true] {
+        let mut stage = twice_on_full_disks(true);
+        stage.set_beating(&[LENT.into()], false);
+        assert_eq!(keep(&mut stage, 0..6, 600), [(Later, 1)]);
+        stage.node(LENT).beating = returns;
+        assert!((0..3).any(|_| keep_in_time(&mut stage, 0..6)));
+        assert!((0..6).all(|key| stage.homes(key).len() == 2));
+        assert_eq!(lie_on_both_nodes(&mut stage), !returns);
+    }
+}
+
+/// B1945.
+#[test]
+fn a_kept_objects_dormant_copy_is_made_again_on_full_disks_with_no_put_to_pay_for_it() {
+    for (is_lent, stops_first) in [(true, false), (false, false), (false, true)] {
+        let mut stage = twice_on_full_disks(is_lent);
+        stage.set_beating(&[LENT.into()], !stops_first);
+        assert_eq!(keep(&mut stage, 0..6, 600), [(Yes, 6)]);
+        stage.node(LENT).beating = false;
+        stage.restart();
+        stage.pass_ms(20_000);
+        assert!(lie_on_both_nodes(&mut stage));
+    }
+}
+
+/// B1945.
+#[test]
+fn a_keep_waits_for_the_write_budget_or_the_restarting_node_that_its_missing_copy_needs() {
+    for has_budget in [true, false] {
+        let mut stage = Stage::with_nodes(1);
+        stage.lend();
+        for key in 0..6 {
+            let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &twice);
+        }
+        stage.add_node(1.into());
+        if has_budget {
+            // A block in a minute, so two are in hand.
+            stage.node(1).mount.disk.write_budget = Some(4096 * 1440);
+            stage.restart_node(1.into());
+        }
+        stage.node(LENT).beating = false;
+        stage.pass_ms(7000);
+        stage.node(1).beating = has_budget;
+        stage.pass_ms(4000);
+        assert!(!keep_in_time(&mut stage, 0..6));
+        stage.node(1).beating = true;
+        assert!((0..90).any(|_| keep_in_time(&mut stage, 0..6)));
+        assert!(lie_on_both_nodes(&mut stage));
+    }
+}
+
+/// B1976.
+#[test]
+fn blocks_that_were_kept_while_the_nodes_were_dormant_move_to_them_later_within_their_bound() {
+    for (blocks, restarts) in [(10, false), (10, true), (30, false)] {
+        let mut stage = lent(blocks);
+        crate::witnesses::add_witness(&mut stage);
+        stage.node(0).beating = false;
+        stage.pass_ms(15_000);
+        assert!(keep_in_time(&mut stage, 0..blocks));
+        stage.pass_ms(10_000);
+        stage.node(0).beating = true;
+        if restarts {
+            stage.restart()
+        } else {
+            stage.restart_node(0.into())
+        }
+        stage.pass_ms(5000);
+        assert_eq!((0..blocks).filter(|&key| stage.homes(key) == [0.into()]).count() as u128, blocks.min(16));
+        assert_eq!((stage.hits(0..blocks), stage.master.status().problems), (blocks as usize, Vec::new()));
+    }
+}
