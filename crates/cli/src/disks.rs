@@ -125,6 +125,13 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     chosen.iter().try_for_each(|id| Ok(output::line(format_args!("{id} is empty: stop its node, and forget it"))?))
 }
 
+/// A file that was moved joins as a new disk, which has no records until it opens and adopts those of its old id.
+fn may_adopt(status: &ClusterStatus, disk: &NamespaceStatus) -> bool {
+    let is_away = |it: &NamespaceStatus| it.state != NamespaceState::Open || it.silent;
+    disk.state != NamespaceState::Open
+        && status.namespaces.iter().any(|it| it.owner == disk.owner && it.objects > 0 && is_away(it))
+}
+
 /// Fails if waiting would be for ever. A disk that can't be read fails it once the others are empty.
 fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bool) -> anyhow::Result<u64> {
     require_whole_history(status)?;
@@ -134,16 +141,17 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
             status.namespaces.iter().find(|disk| disk.id == *id).with_context(|| format!("{id} was forgotten"))?;
         // First, since a replaced primary's view from before the drain may show the disk as empty.
         ensure!(disk.draining, "the drain of {id} was cancelled");
-        if disk.is_empty() {
+        if disk.is_empty() && !may_adopt(status, disk) {
             continue;
         }
         let has = |kind: &str| status.problems.iter().any(|it| it.kind == kind && it.subject == id.to_string());
         let is_stuck = has("copies_stuck");
+        let held = (disk.objects + disk.writing).max(1);
         match disk.state {
             NamespaceState::Dormant => {
                 unreadable.push(format!("{id} is dormant, and will drain when its node returns and its drive works"));
             }
-            NamespaceState::Quarantined if is_stuck && may_yet_open => left += disk.objects + disk.writing,
+            NamespaceState::Quarantined if is_stuck && may_yet_open => left += held,
             NamespaceState::Quarantined if is_stuck => {
                 unreadable.push(format!("{id} can't open, and will drain when its drive takes writes again"));
             }
@@ -169,10 +177,42 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
                     !is_stuck || may_return,
                     "too few hosts are left for the copies on {id}: add a node on another host, or use --cancel"
                 );
-                left += disk.objects + disk.writing;
+                left += held;
             }
         }
     }
     ensure!(left > 0 || unreadable.is_empty(), "{}. To give up its objects, forget it", unreadable.join(". "));
     Ok(left)
+}
+
+#[cfg(test)]
+mod tests {
+    use kvkeep_protocol::{Extent, Geometry, mount::Disk};
+
+    use super::{NamespaceState::*, *};
+
+    /// Disk 1 is being drained and has no records. Disk 2 has some, and disk 3 has room.
+    fn status(states: [NamespaceState; 2]) -> ClusterStatus {
+        let geometry = Geometry { data: Extent { offset: 0, length: 1 << 20 }, max_extents: 100 };
+        let disk = Disk { address: "node:1".into(), host: "host".into(), geometry, write_budget: None };
+        let disk = |id: u128, state, objects| NamespaceStatus {
+            state,
+            objects,
+            draining: id == 1,
+            ..NamespaceStatus::unmounted(id.into(), &disk)
+        };
+        let namespaces = vec![disk(1, states[0], 0), disk(2, states[1], 10), disk(3, Open, 0)];
+        ClusterStatus { namespaces, ..Default::default() }
+    }
+
+    /// B1996.
+    #[test]
+    fn a_disk_that_may_yet_adopt_anothers_objects_is_not_empty() {
+        let left = |status| objects_left(&status, &[1.into()], false).ok();
+        assert_eq!(left(status([Quarantined, Dormant])), Some(1));
+        assert_eq!(left(status([Dormant, Dormant])), None);
+        for states in [[Open, Dormant], [Quarantined, Open], [Dormant, Open]] {
+            assert_eq!(left(status(states)), Some(0));
+        }
+    }
 }

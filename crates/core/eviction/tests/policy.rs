@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, iter, ops::Range, time::Duration};
 
-use kvkeep_eviction::{Hint, Policy, Queue, Rank, Save, Slot, WriteBudget};
+use kvkeep_eviction::{End, Hint, Policy, Queue, Rank, Save, Slot, WriteBudget};
 use kvkeep_protocol::{KeyDigest, TenantId, Time};
 use proptest::{collection::vec, prelude::*};
 
@@ -137,6 +137,21 @@ fn every_branch_goes_before_the_block_that_it_forks_from() {
             gone.push(victim);
         }
         assert!(!remove_root || gone[..99].iter().all(|&slot| slot > Slot(50)), "{gone:?}");
+    }
+}
+
+/// B1978.
+#[test]
+fn a_growing_chain_keeps_a_head_that_a_newer_branch_shares() {
+    for seed in 0..20 {
+        let mut policy = Policy::new(seed);
+        for slot in 0..13u32 {
+            let parent = if slot == 12 { Some(Slot(2)) } else { slot.checked_sub(1).map(Slot) };
+            let rank = Rank(0).older_by(if (3..12).contains(&slot) { 1000 } else { 0 });
+            policy.insert(Slot(slot), QUEUE, BYTES, &Hint { key: key(slot), rank, parent });
+        }
+        let victims = Vec::from_iter(policy.victims(&[QUEUE], |end| end == End::Tail(Slot(11))));
+        assert!(victims.iter().all(|&slot| slot == Slot(12)), "seed {seed}: {victims:?}");
     }
 }
 

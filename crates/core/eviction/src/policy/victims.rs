@@ -145,11 +145,12 @@ impl<IsGrowing: Fn(End) -> bool> Victims<'_, IsGrowing> {
         // A tail may have children, if its save starts another branch.
         let is_growing = &self.is_growing;
         let onward_grows = onward().map(|it| is_growing(End::Tail(it)) || is_growing(End::Joint(it)));
-        let earlier_grows = earlier.clone().map(|it| is_growing(End::Head(it)) || is_growing(End::Joint(it)));
+        let earlier_grows = earlier.map(|it| is_growing(End::Head(it)) || is_growing(End::Joint(it)));
         if limit == 0 || !onward_grows.chain(earlier_grows).inspect(|_| self.policy.looks += 1).any(|grows| grows) {
             return false;
         }
-        // A walk from an earlier block would stop at the skipped ones, and never see the growing tail.
+        // A walk from an earlier block would stop at the skipped ones, and never see the growing tail. That holds past forks too.
+        let earlier = std::iter::successors(Some(slot), |&slot| table.follows(slot)).take(limit);
         let earlier: Vec<_> = earlier.skip(1).take_while(|&slot| table.get(slot).state() == State::Live).collect();
         for slot in onward().chain(earlier) {
             probe::reached("master: passed over a block of a save under way");
