@@ -19,9 +19,17 @@ lose a copy, and go. In a large cluster nearly any three disks are like that. Th
 | Move the windows' objects to other disks first | The put waits while twice its size crosses the network in small objects, and has evicted already if it times out |
 | Decline the put | A full cache would never store such an object |
 
-**Fix.** The first. Such an object is a copy short until there is free room, since the repair of an evicted copy never evicts. A copy short is better than gone.
+**Fix.** The first. A copy short is better than gone.
 
 **Test.** `a_large_put_takes_only_the_copies_that_lie_in_its_windows`.
 
-**What is left.** One fault can hide or lose an object that is a copy short, and `status` says so with `copies_short`. After three large puts on full disks, 5 of 1,198 stored objects were unavailable with one node down,
-and none without those puts: `tests/known_bugs/room/large_put_leaves_objects_a_copy_short.py`. Letting that repair evict would bring back the first bug, and has not been tried.
+## The copies that it evicted
+
+At first those were made again only in free room. After three large puts on full disks, 5 of 1,198 stored objects were unavailable with one node down.
+
+**Fix.** Their repair may now evict a byte for each byte that puts commit, beginning with the large put itself. It evicts the least valuable objects whole, and the room of their other copies goes to the other repairs.
+So the first bug does not return, and repairs can't outlast the puts.
+
+**Test.** `a_large_put_pays_for_the_repair_of_the_copies_that_it_evicted`. Its first put of 400 blocks left 327 objects short and cost 157. It now leaves none short and costs 387.
+
+**What stays.** Only the primary's memory tells these from the copies that a [lender evicted](k57-two-copies-unavailable-with-one-host-down.md). So after a failover in that moment they wait for free room, and `status` lists `copies_short`.

@@ -25,4 +25,5 @@ A lender that has left for good and one that restarts look alike until it return
 
 The first two were weighed by reading, and not built. `tests/known_bugs/core/departed_keep_declines_saves.py` shows the third.
 
-An independent test (model-run) refuted this in part. If the same tenant's plain pins fill the limit, those could end, as they do for a drain. That has not been built.
+An independent test (model-run) refuted this in part. If the same tenant's plain pins fill the limit, those could end, as they do for a drain. That was weighed again by reading, and not built. It would end a pin that was confirmed, for good, to spare a miss that lasts five minutes.
+The search that ends pins also acts only on a bound that is passed already, so the save would first have to pass it, and hold up other tenants' keeps.

@@ -1,11 +1,19 @@
-# B1945: a keep is still confirmed a copy short just after a lender leaves
+# B1945: a keep was confirmed a copy short just after a lender left
 
-Open. **Found by** an independent test of the fixes of shares and keeps (model-run).
+**Found by** an independent test of the fixes of shares and keeps (model-run).
 
 **How it showed.** A keep of two copies was confirmed 2 s after its lender had closed, and had one copy 25 s later in a full cache. Spent write budgets did the same.
 
-**Cause.** The fix of [B1870](b1870-a-keep-counts-a-departed-copy.md) counts a copy until its disk is dormant, and a repair that is over budget counts as failed.
+**Cause.** The fix of [B1870](b1870-a-keep-counts-a-departed-copy.md) counted a copy until its disk was dormant. The repair then waited for puts to pay for it. And a repair that was over budget, or whose node was restarting, counted as failed.
 
-**Fix.** None has been tried. Waiting for a silent disk would hold up such keeps at each node's restart.
+**Fix.**
 
-**Test.** `tests/known_bugs/room/keep_confirmed_a_copy_short.py`.
+- A keep waits while it needs a silent lender's copy, until that lender returns or its lease ends.
+- It waits for its repair's write budget, and for up to a lease for a restarting node, as its moves did already.
+- The repair of any kept object may evict, whether or not a client waits for it.
+
+**Tests.** The three marked B1945 in `stories/keeps/copies.rs`.
+
+**Cost.** Such a keep can run out of time, where it was confirmed at once. A node's reboot that outlasts its lease can evict as much as that node had kept with several copies.
+
+**What stays.** A copy on a silent node still counts until its lease ends, and is then made again at once. That is the same as a fault just after the keep. Waiting would decline the keeps of nearly all long prompts for a lease, at each node's fault.

@@ -13,4 +13,4 @@ If a move keeps failing, or none makes progress for three seconds, the block is 
 
 **Cost.** Such a keep takes as long as the copy, which may evict as a put does. The worker then reads those blocks over the network.
 
-**What is left.** Keeps that the nodes have no room for, or can't fetch, still leave with their worker.
+**What is left.** Keeps that the nodes have no room for, or can't fetch, still leave with their worker. They are [tried again](b1976-a-keep-stays-on-a-lent-disk.md) when the disks change.

@@ -2,7 +2,17 @@
 
 Open. **Found by** two [audits](../audit.md) of clients' records (model-run), which did not trace it.
 
-**Cause.** Those records were not gone over again. But the same now repeats at will: on full disks, a large put evicts single copies, which are made again only in free room.
-That is the price of the fix of [B150](b150-put-with-copies-evicts-thrice.md), which has the figures and the options.
+**Cause.** Those records were not gone over again, but two ways to the same state were found. A [large put](b150-put-with-copies-evicts-thrice.md) was one, and is fixed.
+The other is a lender, which evicts its own copy alone. That is made again only in free room, so in a full cache most of a lender's older objects have one copy. `status` lists `copies_short`.
 
-**Test.** `tests/known_bugs/room/large_put_leaves_objects_a_copy_short.py`.
+**What was tried.** That repair was allowed to evict a byte for each byte that puts commit. In a story, a lender saved 2,000 objects beside three nodes of 200 blocks:
+
+| | With two copies | With one | Repairs |
+|---|---|---|---|
+| As it is | 64 | 509 | 360 |
+| The attempt | 316 | 0 | 1,939 |
+
+It works, but it turns 257 hits into misses to protect about 170 against one node's fault, and nearly every put is written once more. It also fails `a_full_cache_evicts_nothing_for_the_repair_of_an_evicted_copy`,
+and is much like the first fix of [B145](b145-evicted-lent-copy-not-repaired.md), which was undone. So it was left out. Pinned and kept objects are repaired on full disks too.
+
+**Test.** `tests/known_bugs/room/lender_leaves_objects_a_copy_short.py`.

@@ -1,0 +1,13 @@
+# B1996: `drain` called a moved disk empty before it had opened
+
+**Found by** an independent test of the operator's tools (model-run).
+
+**How it showed.** A disk's file was moved, and its new id drained while it was quarantined. `drain` said to forget it, which lost all 16,000 objects.
+
+**Cause.** A new id has no records until it has adopted those of the old one.
+
+**Fix.** A disk that is not open counts as empty only if no disk of its owner is away with objects. Otherwise `drain` waits for it, or fails if it is dormant.
+
+**Test.** `a_disk_that_may_yet_adopt_anothers_objects_is_not_empty`.
+
+**Cost.** While another disk is away, the drain of an empty disk that can't open waits or fails too.

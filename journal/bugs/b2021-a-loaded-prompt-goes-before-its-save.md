@@ -1,0 +1,12 @@
+# B2021: a prompt is evicted between its load and its next turn's save
+
+Open. **Found by** an independent test that recorded clients' requests (model-run), in 43 of 214,868 saves.
+
+**How it shows.** The conversations that are being read outgrow the cache. One is loaded, and evicted before its next turn is saved. That turn is `SAVED` and does not load.
+
+**Cause.** A load protects nothing, and a save does not say whether it needs its parent. With 100 ms between load and save in a flooded cache, 506 of 2,450 prompts were cut before the save was sent.
+Six more were cut in or just after it, which fits evictions that were in the log already. Those were not traced. One worker whose conversations fit lost none in 800 saves, even beside a flood.
+
+**Fix.** None was built. The ways out are those that [B470](b470-stepped-save-loses-its-head.md) rejects.
+
+**Test.** `tests/known_bugs/room/loaded_prompt_goes_before_its_save.py`.
