@@ -37,7 +37,7 @@ All but the chosen ones were weighed by reading, and not built.
 | A gate on the count of reserved keys | It needs a threshold for each cluster. An experiment with one set by hand kept 0.68 of the best rate |
 | A striped block waits for its own node | One slow disk would hold up the pool's line. The block goes to another disk, which widens that stripe |
 | Scan a disk for dead records on the primary's own thread | With times to live each disk is due each second. At 10 ns a record, 60 million records would take 0.6 s of every second |
-| Evict a window's objects whole (B150) | It costs a put's size for each copy. Now such an object is a copy short until there is free room, as after an eviction from a lent disk |
+| Evict a window's objects whole (B150) | It costs a put's size for each copy. Now such an object is a copy short until the put has paid for its repair |
 
 Quotas and the record limit span all disks, and some disk of a large cluster is always a second behind. So they wait for a purge's whole sweep, but for expired objects only after a gap of over two seconds.
 
