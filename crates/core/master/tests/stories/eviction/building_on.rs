@@ -106,3 +106,20 @@ fn a_block_whose_eviction_is_in_the_log_is_saved_again_and_not_said_to_exist() {
     assert_eq!(leading(&stage, &keys), 0);
     assert!(!answers.contains(&Reserved::Exists), "{answers:?}");
 }
+
+/// B1982.
+#[test]
+fn a_slow_save_keeps_its_head_after_a_quicker_one_on_that_head_has_ended() {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let (mut stage, keys) = (full_nodes(rng), Vec::from_iter((0..13).map(|_| rng.random())));
+    save_from(&mut stage, &keys[..12], 0, rng);
+    let slow = Reserve { hold_ms: 60_000, ..Saving::of(&mut stage, &keys).blocks.remove(12) };
+    assert!((0..10).any(|_| matches!(stage.reserve(CLIENT, &slow), Reserved::Granted(_))));
+    save_from(&mut stage, &[&keys[..12], &[rng.random()]].concat(), 12, rng);
+    for _ in 0..200 {
+        let other = Vec::from_iter((0..12).map(|_| rng.random()));
+        save_from(&mut stage, &other, 0, rng);
+        load(&mut stage, &other);
+    }
+    assert_eq!(leading(&stage, &keys), 12);
+}

@@ -32,6 +32,8 @@ struct Successor {
     deadline: Time,
     /// The tenant that had the block before it, if that was stored.
     parent_of: Option<TenantId>,
+    /// Another save has gone on from the same block, and either may end first. So the entry stays until the later deadline.
+    is_shared: bool,
 }
 
 pub(in crate::primary) struct Growing {
@@ -56,7 +58,10 @@ impl Growing {
     pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
         if self.successors.len() < MAX_ENTRIES {
             let parent_of = (!self.is_awaited(cx.catalog, parent)).then_some(parent.tenant);
-            self.successors.insert(parent.key, Successor { key: successor, deadline, parent_of });
+            let is_of_another = |it: &&Successor| cx.now < it.deadline && (it.key != successor || it.is_shared);
+            let other = self.successors.get(&parent.key).filter(is_of_another);
+            let (deadline, is_shared) = (other.map_or(deadline, |it| it.deadline.max(deadline)), other.is_some());
+            self.successors.insert(parent.key, Successor { key: successor, deadline, parent_of, is_shared });
             cx.catalog.copies(parent).for_each(|slot| cx.ranking.growing(End::Tail(slot), deadline));
         }
     }
@@ -64,13 +69,17 @@ impl Growing {
     /// A block that starts over is asked for without those after it.
     pub fn abandoned(&mut self, block: &InChain) {
         if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
-            self.successors.insert(block.name.key, Successor { key: next, deadline: block.deadline, parent_of: None });
+            self.successors.insert(
+                block.name.key,
+                Successor { key: next, deadline: block.deadline, parent_of: None, is_shared: false },
+            );
         }
     }
 
-    /// No block is expected after this one any more.
+    /// No block is expected after this one any more, unless by another save.
     pub fn end(&mut self, cx: &mut Context, parent: Name) {
-        if self.successors.remove(&parent.key).is_some() {
+        if self.successors.get(&parent.key).is_some_and(|it| !it.is_shared) {
+            self.successors.remove(&parent.key);
             cx.catalog.copies(parent).for_each(|slot| cx.ranking.grown(End::Tail(slot)));
         }
     }
