@@ -4,10 +4,6 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 
 | Part | Lead |
 |---|---|
-| Pins | A pin lapsed after 32 minutes, though it was read by `read_into`. So did one that saves only built on |
-| Keeps | By reading, a keep stays on a lent disk if the nodes were dormant or cut off when it was confirmed |
-| Drains | A drained disk held 26 blocks again after its node restarted, probably by adoption |
-| Saves | Beside floods, 43 of 214,868 saves were `SAVED` while the blocks that they had just loaded were evicted |
 | Masters | By reading, `masters remove` does not wait for its change to commit |
 | | By reading, both sides of a `recover` serve if a fenced witness is wiped and joins the far side |
 | | By reading, `recover` times out if the master takes the last step before it is asked |
@@ -26,6 +22,7 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | K54, a load that gave up on a block after 50 ms | Not tried |
 | K55, a get of 110,000 keys that ran out of time | One of 90,000 keys took 10 to 12 s with a node down |
 | K56, a save that waited 5 s at a quota | On a slow link none took over 0.91 s |
+| A drained disk held 26 blocks again after its node restarted | It adopts its old copies while the new ones are away, and then drains again. Nothing is lost: `a_drained_disk_serves_its_old_copies_only_while_the_new_ones_are_away` |
 
 ## The earlier testers' scripts
 
