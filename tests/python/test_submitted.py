@@ -88,7 +88,8 @@ def test_asyncio_calls_run_side_by_side(cache):
         assert await client.get(keys[0]) is None
         assert await client.put(keys[0], value(keys[0], KIB)) is Status.SAVED
         assert await client.save_prefix(keys, [value(keys[1], KIB)]) == [Status.SAVED]
-        assert await client.match_prefix(keys) == await client.load_prefix(keys, buffers) == 2
+        assert await client.match_prefix(keys) == 2, kvkeep.last_cause()
+        assert await client.load_prefix(keys, buffers) == 2, kvkeep.last_cause()
         assert buffers == [await client.get(key) for key in keys] == [value(key, KIB) for key in keys]
         with pytest.raises(kvkeep.BufferSizeError):
             await client.get_into(keys[0], marked(1))

@@ -123,7 +123,8 @@ fn a_lender_frozen_past_its_lease_wakes_warm() -> Result<()> {
     load.goes_on()?;
     lender.wake();
 
-    rig.all_hit(&lent)?;
+    let woke = rig.all_hit(&lent);
+    woke.inspect_err(|_| eprintln!("--- the lender, with exit {:?}\n{}", lender.exit_status(), lender.log_tail(25)))?;
     load.end_intact(&rig)?;
     rig.finish()
 }
