@@ -4,6 +4,8 @@ An independent review (model-written) reached these verdicts by reading. It ran 
 
 ## Checks and tests
 
+K42 to K45 and `check_beside` have [since been tightened](loosened-checks.md).
+
 | Check | Verdict |
 |---|---|
 | K37, K41 | Both are restored. The entry does not answer the part of K37 in which the oracle follows only one log. |

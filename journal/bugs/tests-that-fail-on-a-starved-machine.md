@@ -1,6 +1,6 @@
 # Tests that failed on a starved machine
 
-**Found by** a run of the tests at a load average of 150 (model-run). None has failed on a quiet machine, and none has been changed.
+**Found by** a run of the tests at a load average of 150 (model-run). None has failed on a quiet machine.
 
 Each was run again on two cores, beside twelve or more busy loops.
 
@@ -13,6 +13,7 @@ Each was run again on two cores, beside twelve or more busy loops.
 
 The first test needs writers that offer several links' worth, so it asserts on the machine's speed. Two replacements were tried and dropped.
 Excusing a link that is under three quarters full is weaker, and would still fail on a machine of middling speed. With links of a fifth of the speed, starved runs still gave 62 to 71%.
+It is unchanged, and can still fail on a starved machine. It has since passed 11 times at load averages near 100, five of them on two cores. The story `new_nodes_among_full_ones_fill_faster_but_are_not_flooded` tests placement with no clock.
 
 A test in `swapped_files` also found its port taken. Local clusters claim their ports from each other, but the testers' scripts that ran beside it do not, which is the likely cause.
 The scripts of open bugs now each run in a network of their own.
@@ -26,8 +27,8 @@ Both now print what would explain them.
 | `the_benchmark_gives_every_figure` | A master was gone after the phase with a frozen primary. By the order of the rig's checks it was the frozen one, and it ended while frozen or within one round trip of waking. The kernel logged no kill. That phase then passed 210 times at load averages of 100 to 220 |
 | `a_read_moves_on_from_a_frozen_node` | A read did not hit, about a second after the second node froze, at a load average of 80. It then passed 390 times at those loads, 240 of them at a lower priority. Pausing its processes showed [B1858](b1858-a-silent-copy-ends-a-read-too-soon.md) |
 
-`with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable` once counted 624 blocks against its bound of 640. Its scene gave 652 to 708 in 40 runs, in steps of one chain, so it depends on chance. It is unchanged.
-Seed 56 of `a_shared_head_is_copied_while_racks_come_and_go` failed on two commits, and passes only because the seeds have moved. Its writer gave up on the only node of the right rack, which `check_beside` does not allow for.
+`with_one_node_of_four_down_half_of_the_prefix_bytes_stay_usable` once counted 624 blocks against its bound of 640. Its scene gave 652 to 708 in 40 runs, in steps of one chain, so it depended on chance. It [now judges 200 chains](../loosened-checks.md#changed-since), and passed those 11 runs too.
+Seed 56 of `a_shared_head_is_copied_while_racks_come_and_go` failed on two commits, and passes only because the seeds have moved. Its writer gave up on the only node of the right rack, which `check_beside` now allows for.
 
 Three failed while two runs of the tests shared a machine.
 
@@ -47,8 +48,26 @@ now start with `Rig::with_stored_seats`, which has each master store an entry fr
 
 ## Fifteen at once
 
-In one run, fifteen tests of real processes failed within a few minutes, and their suite took 304 s where it had taken 135. The host was probably taking the machine's CPUs:
-it had taken a large share that day, and connections on loopback took seconds. All fifteen passed when the same programs were run again. None was changed, or traced further.
-In `beside_running_nodes_an_empty_witness…` a get missed where it should have been `UNAVAILABLE`, which may be the open B1758.
+In one run, fifteen tests of real processes failed within a few minutes, and their suite took 304 s where it had taken 135. All passed when the same programs were run again.
+The host had taken a large share of the machine's CPUs that day. But the servers were not what stalled: the longest pause that a master logged in those tests was 0.32 s.
 
-`test_asyncio_calls_run_side_by_side` failed once beside several builds, when `match_prefix` gave one of two blocks that had just been saved. It then passed 12 times. That is not traced.
+| Tests | Cause |
+|---|---|
+| Ten whose connections pass through relays | The relays run in the tests' own process, and start threads for each connection. Ten of the fourteen tests with relays failed in those minutes, and three of about a hundred without. With each start of a thread delayed by 1.5 s in that process alone, four of the ten were run, and all failed with "no master can be reached", as four had. Two tests without relays passed beside them. That threads did start slowly in that run is an inference, and nothing was changed |
+| `beside_running_nodes_an_empty_witness…` | A bug, [B2037](b2037-empty-masters-forget-a-used-disk.md), which is fixed |
+| `an_empty_node_among_full_ones…` | Its share was 73%, as in the starved runs above. Its writers run in the tests' process |
+| `a_location_held_across_eviction_and_reuse…` | Its writer did not reuse the range within a minute. It is not traced further |
+| Two in `limits` | A get of a saved key gave nothing, well before its timeout. A get does give up on a node that seems silent, but that cause was not shown. Slow starts of threads did not bring it about |
+
+## One of two blocks
+
+`test_asyncio_calls_run_side_by_side` failed once beside several builds, when `match_prefix` gave one of two blocks that had just been saved. It was not reproduced.
+
+Its saves, match and load were repeated 37,000 times, with nodes paused, masters paused, syncs delayed by up to 4.5 s, and with no fault. No saved block was ever a `MISS`.
+A silent node made both blocks `UNAVAILABLE`, which `match_prefix` counts as none. One of two would need the second block alone on a node that had fallen silent. Eviction is ruled out, since the tests' cluster is a tenth full by then.
+The test now prints the cause, which tells that from a miss.
+
+## A lender that did not wake
+
+`a_lender_frozen_past_its_lease_wakes_warm` failed once at a load average of 110. The lender never mounted again in the minute after it was woken, and its objects stayed `UNAVAILABLE`.
+Its log was not kept, so it may have ended, as the benchmark's frozen master did. The test then passed 120 times on two busy cores. The cause is not known, and the test now prints the lender's exit status and log.
