@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, CWD, linkat};
 use tempfile::TempPath;
 
 use crate::{
-    operator::{OperatorArgs, explain, lost_history, require_whole_history},
+    operator::{OperatorArgs, explain, is_unconfirmed, lost_history, require_whole_history},
     output,
 };
 
@@ -82,7 +82,7 @@ fn fetch(args: &OperatorArgs, out: &mut impl Write) -> anyhow::Result<u64> {
         }
     };
     let mut operator = args.open()?;
-    let status = operator.wait_until("the witnesses", |it| !it.withholding || lost_history(it).is_some())?;
+    let status = operator.wait_until("the witnesses", |it| !is_unconfirmed(it) || lost_history(it).is_some())?;
     require_whole_history(&status)?;
     operator.admin.stream(AdminRequest::Backup, args.timeout, write).map_err(explain)?;
     written.and_then(|size| out.flush().map(|()| size)).context("the backup could not be written")

@@ -109,6 +109,11 @@ pub fn lost_history(status: &ClusterStatus) -> Option<&str> {
     Some(&status.problems.iter().find(|it| it.kind == "history_lost" && !is_lent(&it.subject))?.message)
 }
 
+/// Whether the witnesses have yet to show that no history was lost. `withholding` alone ends when the roll call stalls.
+pub fn is_unconfirmed(status: &ClusterStatus) -> bool {
+    status.withholding || status.problems.iter().any(|it| it.kind == "history_unconfirmed")
+}
+
 /// For a command whose result rests on the masters' records.
 pub fn require_whole_history(status: &ClusterStatus) -> anyhow::Result<()> {
     lost_history(status).map_or(Ok(()), |message| bail!("{message}"))

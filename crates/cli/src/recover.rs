@@ -17,7 +17,7 @@ use kvkeep_protocol::{
 use crate::{
     exit::Failure,
     masters::say_who_leads,
-    operator::{Operator, OperatorArgs, explain},
+    operator::{Operator, OperatorArgs, explain, is_unconfirmed},
     output,
 };
 
@@ -151,8 +151,7 @@ fn resume_drains(operator: &mut Operator, status: &ClusterStatus, drains: &[Name
 }
 
 fn report(status: &ClusterStatus, answered: &[Address], has_dropped: bool) -> anyhow::Result<()> {
-    let is_hidden = status.withholding || status.problems.iter().any(|problem| problem.kind == "history_unconfirmed");
-    if is_hidden {
+    if is_unconfirmed(status) {
         output::line("earlier objects stay hidden until more disks have been heard: watch `kvkeep status`")?;
     } else if !has_dropped {
         output::line(format_args!("kept the cache, with {} objects", status.objects))?;

@@ -5,7 +5,10 @@
 use anyhow::{Context, ensure};
 use kvkeep_protocol::admin::{AdminRequest, Choice};
 
-use crate::{operator::OperatorArgs, output};
+use crate::{
+    operator::{OperatorArgs, is_unconfirmed},
+    output,
+};
 
 // Just after a start the masters first give every disk a lease to speak, and the usual timeout is no longer than that.
 #[derive(clap::Args)]
@@ -37,9 +40,7 @@ impl ChoiceArgs {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let choice = args.choice.chosen().context("choose --masters-are-current or --drop-hidden")?;
     let mut operator = args.operator.open()?;
-    let status = operator.status()?;
-    let is_waiting = status.withholding || status.problems.iter().any(|it| it.kind == "history_unconfirmed");
-    ensure!(is_waiting, "the cluster is not waiting for an operator's word");
+    ensure!(is_unconfirmed(&operator.status()?), "the cluster is not waiting for an operator's word");
     operator.request(AdminRequest::Resume(choice))?;
     Ok(output::line(match choice {
         Choice::MastersAreCurrent => "resumed with the earlier objects",

@@ -151,6 +151,24 @@ fn a_backup_or_a_restore_that_fails_changes_nothing() -> Result<()> {
 }
 
 #[test]
+fn no_backup_is_taken_once_the_roll_call_has_stalled_until_the_witnesses_return() -> Result<()> {
+    let (mut site, _) = backed_up(1)?;
+    let file = site.cluster.dir().join(BACKUP);
+    let earlier = fs::read(&file)?;
+    site.cluster.processes().for_each(Process::kill);
+    site.cluster.masters[0].start()?;
+    site.cluster.wait_for("the roll call to stall", |status| {
+        !status.withholding && status.problems.iter().any(|it| it.kind == "history_unconfirmed")
+    })?;
+    step(&site, "backup", Path::new("")).fails(4, "the witnesses");
+    assert!(fs::read(&file)? == earlier);
+    site.cluster.start_all()?;
+    site.cluster.wait_ready()?;
+    step(&site, "backup", Path::new("")).succeeds();
+    Ok(())
+}
+
+#[test]
 fn a_backup_that_is_interrupted_leaves_no_file() -> Result<()> {
     let (mut site, _) = backed_up(1)?;
     let folder = site.cluster.dir().canonicalize()?.join("backups");

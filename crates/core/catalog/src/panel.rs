@@ -38,6 +38,11 @@ impl Panel {
         self.count(counts) > if self.is_unanimous { 0 } else { self.size() / 2 }
     }
 
+    /// Whether they could be [heard](Self::is_heard) by a master that has not learned which seats are vacant.
+    pub fn may_be_heard_elsewhere(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
+        self.count(counts) + usize::from(self.vacant) > if self.is_unanimous { 0 } else { self.size() / 2 }
+    }
+
     /// Whether they include one of any disks that could witness a removal or end a roll call.
     pub fn has_majority(&self, counts: impl Fn(NamespaceId) -> bool) -> bool {
         2 * self.count(counts) > self.size()

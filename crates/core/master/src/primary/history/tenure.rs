@@ -77,9 +77,9 @@ impl Tenure {
         if !self.holds(now + (TERM - HEARTBEAT)) {
             self.answered.retain(|_, asked| now - *asked < TERM);
             let rules_out_recovery = |since: &Time| {
-                // One that has been wiped since may have stored a recovery first.
+                // One that has been wiped or forgotten since may have stored a recovery first.
                 let may_have_left = |disk| self.answered.get(&disk) < Some(since);
-                !seating.catalog.doubts().panels().any(|panel| panel.is_heard(may_have_left))
+                !seating.catalog.doubts().panels().any(|panel| panel.may_be_heard_elsewhere(may_have_left))
                     || self.deputies.iter().any(|disk| self.answered.get(disk) >= Some(since))
             };
             let since = self.answered.values().copied().chain([now]).filter(rules_out_recovery).max();

@@ -154,6 +154,20 @@ fn a_witness_that_was_replaced_in_place_renews_no_tenure_until_the_absent_master
     assert!(!has_lapsed(&mut group), "the new disk is now the witness");
 }
 
+/// B2005. So may one that an operator forgets, and the absent master still counts it.
+#[test]
+fn nor_does_one_that_was_forgotten() {
+    let mut group = Group::new();
+    let (primary, absent) = (group.primary(), (group.primary() + 1) % 3);
+    group.running[absent] = None;
+    assert!(!group.serves_with_lender());
+    group.ask(primary, AdminRequest::Forget(group.disk));
+    assert!(!group.serves_with_lender());
+    assert!(group.master(primary).catalog().kept_disk(0.into()).is_none());
+    assert_eq!(group.ask(primary, AdminRequest::RemoveMaster(address(absent))), Some(AdminReply::Done));
+    assert!(group.serves_with_lender());
+}
+
 /// B1815.
 #[test]
 fn a_jump_of_the_clock_does_not_shorten_a_recoverys_wait() {
