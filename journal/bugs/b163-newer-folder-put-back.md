@@ -43,3 +43,10 @@ that comes before their first node.
 **Tried and undone.** A master deleted its file `identity` while its log named no witnesses, so that every such restart counted as a copy's. The script could then no longer set its scene.
 But after one plain restart of a new master, and then a first node, all 10 puts were `UNAVAILABLE` with `history_unconfirmed`, where they had been `SAVED`. That can happen in any install.
 The way on is `resume`, and an operator who gives it on the snapshot gets the same old value. So the bug stays open, by choice and not because no rule could narrow it.
+
+**Tried and undone, again.** A review (model-written) proposed that `init` wait for a node, so that an earlier snapshot is an empty folder. With that, and with `init` demanded of nameless masters
+([B1758](b1758-a-boot-without-volumes-or-a-name.md)), the snapshot's puts were `UNAVAILABLE`, and `kvkeep up` needed no new step. Without the second rule the script still showed the bug.
+The first rule alone would cover named masters, but a script that ran `init` before its nodes then got no cluster. It also leaves the moment between the first entry and the first seats,
+which only a change to that entry would close. So a fix exists, and was left out. The systemd guide starts the nodes before `init`, which leaves only that moment.
+
+What follows a `resume` is [B2010](b2010-folders-put-back-after-resume.md).

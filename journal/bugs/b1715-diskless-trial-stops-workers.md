@@ -16,5 +16,7 @@ The same rule ends [B1785](b1785-starter-shuns-the-real-masters.md), [B1787](b17
 **Cost.** `Announce` has one more field. A node that starts after a restore, or missed a recovery, joins only if those masters have at least half of its addresses.
 So does a running process that knew none of them.
 
-**What no rule closes.** A new process whose list is at least half the trial's addresses hears just what it would after a real restore there. It must then not keep to the old masters, which may serve removed values.
-A cluster that is two or more steps from the real id can't be told from a namesake, so clients still refuse both while it runs.
+**Still open.** A cluster that is two or more steps from the real id passes for a namesake, so clients refuse both while it runs. `tests/known_bugs/operator/trial_recovered_twice.py` shows that.
+And a new process whose list is at least half the trial's addresses hears just what it would after a real restore there, so it follows the trial. That has no script.
+
+A review (model-written) named a fix for each: masters could announce their ancestors' ids, and a `restore --trial` could announce itself. Both are new mechanisms, and neither was tried.

@@ -17,6 +17,9 @@ Fixed in part.
 **Left.** If no node with a used disk is up in that time, the masters see just what they would at a first start, which needs no command without a name.
 `tests/known_bugs/operator/nameless_masters_boot_without_volumes.py` shows that.
 
-**Why no rule closes that.** In one history, nameless masters, a witness and a client start for the first time. In the other, they start with their volumes missing and every used node down.
-Every byte that they can read is the same, so if the first confirms a remove, the second does. When the volumes return, every byte in reach is as after a plain restart, which must serve its values.
-The one way out is to demand `init` of nameless masters too. That would stop every script that starts them as 0.4.0 allows. Masters off loopback need credentials, and new ones carry a name.
+**Only a command closes that.** In one history, nameless masters, a witness and a client start for the first time. In the other, they start with their volumes missing and every used node down.
+Every byte that they can read is the same, so if the first confirms a remove, the second does.
+
+**Tried and undone.** Nameless masters were made to wait for `init` too, which is one line. The script's remove was then `UNAVAILABLE`, and `kvkeep up` needed no new step.
+But a script that starts masters on loopback, as the docs of 0.4.0 allow, then never got a primary. Nearly all of this project's own scripts start them so.
+A fix therefore exists, and the bug stays open by choice. Masters off loopback need credentials, and new ones carry a name.

@@ -26,7 +26,7 @@ It now stands down for a lender's too, if that bears the masters' signature.
 **What no rule closes.** There are no deputies [until an upgrade from 0.4.0 is finished](b1950-old-release-asks-no-deputy.md). The other masters see the same whether the absent one is dead,
 or has gone back to 0.4.0 and been recovered with those witnesses alone. They must stop in the second case.
 
-**Not covered.** A master on a drive snapshot does not know that it is old. If it lacks a deputy and is recovered while the others run, they serve beside it.
+**Not covered.** A master on a drive snapshot does not know that it is old. If it lacks a deputy and is recovered while the others run, they serve beside it ([B2008](b2008-a-master-recovered-from-a-snapshot.md)).
 
 **Rejected.**
 

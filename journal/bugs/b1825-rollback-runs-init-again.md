@@ -10,4 +10,4 @@
 
 **Test.** `test_a_rollback_to_the_install_makes_no_second_cluster`, which failed before the fix.
 
-**Cost, and what is left.** The Job stays until the uninstall. If it is deleted by hand, or never finished, a rollback to revision 1 still runs it.
+**Cost, and what is left.** The Job stays until the uninstall. If it is deleted by hand, or never finished, a rollback to revision 1 still runs it. That is [a second `init`](b2009-a-second-init.md).

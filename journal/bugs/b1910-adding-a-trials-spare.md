@@ -10,4 +10,4 @@
 
 **Test.** Each trial in `cli/tests/operations/backups.rs` now ends by trying to add its spares.
 
-**Left.** A newcomer that does not answer still passes, since it may be starting. A trial that is then started there runs at a member's address, and the masters take it for a real recovery. The command of 0.4.0 has no such check.
+**Later.** A newcomer that did not answer still passed, which was [B1995](b1995-adding-a-spare-that-is-down.md). The command of 0.4.0 has neither check.

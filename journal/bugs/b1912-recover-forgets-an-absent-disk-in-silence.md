@@ -6,8 +6,11 @@
 
 **Cause.** Emptying the cache forgets every disk, and the masters can't name one that they don't know.
 
-**Fix.** `recover` names each disk that it forgot and that has not come back, and says that its bytes stay on it until it does. A later purge still can't name it, as after `kvkeep forget`.
+**Fix.** `recover` names each disk that it forgot and that has not come back, and says that its bytes stay on it until it does.
 
 **Test.** `a_recovery_that_empties_the_cache_names_the_absent_disk_that_it_forgets`.
 
 **Cost.** None.
+
+**Still open.** A later purge can't name that disk, as after `kvkeep forget`. The log would have to keep forgotten disks, which changes a stored format, and that was not tried.
+`tests/known_bugs/operator/purge_after_a_disk_was_forgotten.py` shows it.

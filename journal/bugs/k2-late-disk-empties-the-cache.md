@@ -22,10 +22,13 @@ This needs level 2, most witnesses with no lost mark, and lost marks that are fr
 **Guessed wrongly.** The first version left a seam after a minority's recovery too, trusting the lease. `a_disk_that_went_on_beside_a_recovery_after_lost_history_raises_the_alarm` failed:
 the absent masters had seated another witness, and had removed a key that was saved after the recovery.
 
-**What no rule can keep.** In each pair below, the masters hold the same log and the disks show the same marks, since a mark says neither what happened nor when.
+**What today's marks can't keep.** In each pair below, the masters hold the same log and the disks show the same marks, since a mark says neither what happened nor when.
 
 - The earlier objects. The lost entries were three puts of other keys. Or they removed those objects, and the other witnesses were put back with the masters (B1788).
 - The later objects, if a master was absent or dropped. The lost entries came before the recovery. Or that master's side ran on with clones of the witnesses, and they removed a later key.
+
+No rule can keep the later objects. A review (model-written) showed that one could keep the earlier ones: a mark could carry the position of the last removal, replacement or purge.
+That changes what disks store, and was not tried.
 
 **What is left.** The cache is also emptied if the lost history had two failovers or more, or if the seats differ from those in the late mark and not every node's disk had one.
 Closing that would take a leap of the epoch at each seam, which would let a backup's trial outrank the real cluster, and a record of the seats at the seam.

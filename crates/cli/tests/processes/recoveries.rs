@@ -112,7 +112,9 @@ fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
     rig.start_all()?;
     let lender = lend(&rig)?;
     rig.wait_for("the alarm", is_alarmed)?;
-    // It stops only its own tenant.
+    // It stops only its own tenant, so a backup waits for nothing but the roll call.
+    crate::common::forget_the_originals(&mut rig)?;
+    assert!(is_alarmed(&rig.status()?));
     rig.run(&["backup", rig.path("file").to_str().unwrap()]).succeeds();
 
     rig.run(&["purge", TENANT]).succeeds();
