@@ -4,14 +4,10 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 
 | Part | Lead |
 |---|---|
-| Masters | By reading, `masters remove` does not wait for its change to commit |
-| | By reading, both sides of a `recover` serve if a fenced witness is wiped and joins the far side |
-| | By reading, `recover` times out if the master takes the last step before it is asked |
-| | After a restore, two new nodes and a drain, a late disk's second `recover` still emptied the cache (K2) |
-| | `purge` can't name a disk that `recover` has forgotten (B1912) |
+| Masters | After a restore, two new nodes and a drain, a late disk's second `recover` still emptied the cache (K2) |
 | Clients | With the primary and one standby both cut off, some calls ran out their 5 s (K19) |
 | Kubernetes | By reading, `helm upgrade` may roll a master, a node and a witness at once |
-| Commands | `forget` of a moved disk's old id counts objects that are not lost. Under `history_lost`, `purge` blames the witnesses. Ctrl-C during `backup` leaves a hidden file |
+| Commands | `forget` of a moved disk's old id counts objects that are not lost. Under `history_lost`, `purge` blames the witnesses, `forget` takes a disk whose node is running, and `status` names a lender's tenant by its hash |
 | transformers | `device_map="cpu"`, and turning gradient checkpointing on and off, change the keys. That costs only misses |
 
 ## Earlier sightings

@@ -1,0 +1,11 @@
+# B2012: both sides serve if the far side removes the recovered master (open)
+
+**Found by** reading the fix of [B2005](b2005-a-wiped-witness-renews-the-far-side.md), and then shown on real processes (model-run).
+
+**How it shows.** A master is cut off with most of the witnesses, and recovered with `--nodes-lost`. The other masters stop serving, until an operator runs `masters remove` among them.
+They then serve values that the recovered side has removed.
+
+**Why no rule closes it.** The other masters hear the same if that master and those nodes were destroyed. The operator then says that the master is gone for good, and the remaining disks must serve again.
+The recovered side hears the same as if the others were destroyed, and `--nodes-lost` says so. Only dropping every object at either command would hide the old values, and each exists to keep them.
+
+**Script.** `tests/known_bugs/limits/recovered_master_is_removed.py`.
