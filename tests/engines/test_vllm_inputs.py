@@ -150,6 +150,23 @@ def test_a_quantised_model_saves_nothing_on_top_of_a_block_that_held_a_nan(tmp_p
         assert engine.ask(prompt)[1] == 4
 
 
+def test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan(tmp_path, options):
+    def ask(head, tail):
+        prompt = {"prompt_embeds": torch.cat([head, torch.full((20, 256), tail)]).bfloat16()}
+        engine.llm.llm_engine.add_request(name := str(next(SEEDS)), prompt, SamplingParams(max_tokens=2, temperature=0))
+        engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
+        return engine.ended[name].num_cached_tokens // CHUNK
+
+    more = {"dtype": "bfloat16", "block_size": 128, "max_num_batched_tokens": 150, "max_num_seqs": 4}
+    with started(models.static_int8(tmp_path / "m"), options, **more, enable_prompt_embeds=True) as engine:
+        for tail, loaded in (0.2, 2), (torch.nan, 1):
+            ask(head := torch.randn(256, 256) / 10, tail)
+            # This one hits vLLM's own cache, and must not save what it found there.
+            assert ask(head, 0.3) == 2
+            assert engine.llm.reset_prefix_cache()
+            assert ask(head, 0.1) == loaded
+
+
 @pytest.mark.parametrize("kind", ["fp8", "fp8_e5m2"])
 def test_a_nan_is_seen_in_a_kv_cache_of_8_bits(kind):
     values = torch.randn(4, 256).to(torch.float8_e5m2 if "e5m2" in kind else torch.float8_e4m3fn).view(torch.uint8)

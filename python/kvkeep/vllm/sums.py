@@ -4,7 +4,8 @@ Each is taken as the step that fills its block ends. A save is dropped unless al
 This is for a program that holds the engine, and only on the CPU, since on a GPU each step would wait for its sums.
 
 A quantised model can round a NaN to a number, so `Numbers` would not see one that had spread. On the CPU, a block that
-is given out with a NaN or an infinity in it therefore matches nothing, whoever holds the engine.
+is given out with a NaN or an infinity in it therefore matches nothing, whoever holds the engine. Nor do a
+request's blocks that one step has written, if it left such a value in any: that spreads to the step's earlier tokens.
 """
 
 from __future__ import annotations
@@ -42,15 +43,18 @@ class FullBlocks:
                 tables = step.kv_connector_block_state.get_block_ids(request_id)
                 plan.filled += self.between(tables, tracked.summed_tokens, end) if self._has_sums else ()
                 tracked.summed_tokens = end
+                if scheduled > 1:
+                    start = tracked.request.num_computed_tokens
+                    plan.written.append(self.between(tables, start, start + scheduled, with_last=True))
 
-    def between(self, tables: Sequence[Sequence[int]], start: int, end: int) -> list[Block]:
-        """Those that the tokens from `start` to `end` complete. Block 0 stands for one that has been dropped."""
-        return [
-            (group.number, block)
-            for group in self._groups
-            for block in tables[group.number][start // group.block_tokens : end // group.block_tokens]
-            if block
-        ]
+    def between(self, tables: Sequence[Sequence[int]], start: int, end: int, with_last: bool = False) -> list[Block]:
+        """Those that the tokens from `start` to `end` complete, or `with_last` reach. Block 0 stands for none."""
+        blocks: list[Block] = []
+        for group in self._groups:
+            full, rest = divmod(end, group.block_tokens)
+            table = tables[group.number][start // group.block_tokens : full + bool(with_last and rest)]
+            blocks += ((group.number, block) for block in table if block)
+        return blocks
 
     def _give_out(self, get_new_blocks: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         blocks = get_new_blocks(*args, **kwargs)
@@ -61,32 +65,42 @@ class FullBlocks:
 class Sums:
     """The worker's side."""
 
-    def __init__(self, pages: Mapping[int, Pages]) -> None:
+    def __init__(self, pages: Mapping[int, Pages], is_clean: Callable[[int], bool]) -> None:
         self._pages = pages
+        self._is_clean = is_clean
         self._sums: dict[int, str] = {}
         self._filled: list[Block] = []
+        self._written: list[list[Block]] = []
 
-    def begin_step(self, plan: Plan, is_clean: Callable[[int], bool] | None) -> None:
+    def begin_step(self, plan: Plan) -> None:
         for block in plan.given_out:
             self._sums.pop(block, None)
-            if is_clean and not is_clean(block):
+            if not self._is_clean(block):
                 self._sums[block] = _SPOILT
-        self._filled, plan.given_out, plan.filled = plan.filled, [], []
+        self._filled, self._written = plan.filled, plan.written
+        plan.given_out, plan.filled, plan.written = [], [], []
 
     def abandon_step(self) -> None:
-        self._filled = []
+        self._filled, self._written = [], []
 
     @never_raises(None)
     def end_step(self) -> None:
-        filled, self._filled = self._filled, []
+        filled, written = self._filled, self._written
+        self.abandon_step()
+        for blocks in written:
+            if not all(self._is_clean(block) for _, block in blocks):
+                self._sums |= {block: _SPOILT for _, block in blocks}
         for group, block in filled:
             if group in self._pages and block not in self._sums:
                 self._sums[block] = self._sum(group, block)
 
     @never_raises(False)
     def match(self, blocks: Iterable[Block]) -> bool:
-        if any(block in self._sums and self._sums[block] != self._sum(group, block) for group, block in blocks):
-            warn_once("nothing is saved on top of a block that the program has written to, or that held a stale NaN")
+        noted = (it for it in blocks if it[0] in self._pages and it[1] in self._sums)
+        if any(self._sums[block] != self._sum(group, block) for group, block in noted):
+            warn_once(
+                "nothing is saved on top of a block that the program has written to, or that a NaN may have spoilt"
+            )
             return False
         return True
 

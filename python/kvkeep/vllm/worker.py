@@ -45,7 +45,7 @@ class Worker:
         self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
         self._mover: Mover = HostMover(self._store)
         self._pages: dict[int, Pages] = {}
-        self._sums = Sums(self._pages)
+        self._sums = Sums(self._pages, self._is_clean)
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
         self._loads: dict[str, tuple[Load, _Moves]] = {}
@@ -83,9 +83,7 @@ class Worker:
         """Call it before the step is queued: loads follow all the GPU work that is queued by then."""
         # vLLM skips `wait_for_save` in some steps, and a save that never started would hold its blocks for ever.
         self.start_saves()
-        self._sums.begin_step(
-            plan, self._inspector.numbers.is_clean if self._config.model_config.quantization else None
-        )
+        self._sums.begin_step(plan)
         if plan.inspect:
             self._inspector.inspect({number: pages.page_bytes for number, pages in self._pages.items()})
         # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
@@ -173,6 +171,10 @@ class Worker:
             for transfer in transfers
             if (pages := self._pages.get(transfer.group))
         ]
+
+    def _is_clean(self, block: int) -> bool:
+        """Unless the model is quantised, a NaN that has spread shows in the state itself."""
+        return not self._config.model_config.quantization or self._inspector.numbers.is_clean(block)
 
     @never_raises(False)
     def _is_sound(self, transfer: Transfer, after: torch.cuda.Event | None) -> bool:
