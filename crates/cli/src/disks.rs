@@ -14,7 +14,7 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    operator::{OperatorArgs, require_whole_history},
+    operator::{OperatorArgs, is_unconfirmed, require_whole_history},
     output,
     resume::ChoiceArgs,
 };
@@ -110,7 +110,7 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
         }
         match objects_left(&status, &chosen, last_open.elapsed() < OPENING_TIME)? {
             // Until a roll call ends, the records may be old ones.
-            0 if !status.withholding => break,
+            0 if !is_unconfirmed(&status) => break,
             left => progress.set_position(total.saturating_sub(left)),
         }
         let holds_it_up = |kind: &str| ["copies_stuck", "history_unconfirmed"].contains(&kind);
