@@ -43,3 +43,36 @@ K42 to K45 and `check_beside` have [since been tightened](loosened-checks.md).
 | B1715 | **It is refuted for a trial that says so.** A `restore --trial` could announce itself, and real processes would ignore it. A cluster could also announce its ancestors' ids, which tells a distant successor from a namesake. |
 | B165 | It holds only for a client that knows no more than the name. If a list could carry the whole id, one serving master of that id that was never restored or recovered would be enough. |
 | The cases in `docs/limits.md` | Three are stated with no argument: a master that is recovered from a drive snapshot, a second `init`, and newer folders that are put back after `resume`. Three more don't belong under that heading, since a rule exists: the snapshot from before the first node, another thread's edit, and the damaged clone. |
+
+## A second review
+
+Another independent review (model-written) read the later changes. It ran only B28's script, as the table says.
+
+| Test | Verdict |
+|---|---|
+| K42, `check_beside` | Both are stricter. Each new excuse lies within the old one, and a test now requires `check_beside` to be reached. |
+| K43, K45 | Both are stricter. The client is shown to have moved, or not to have, and each case has one right answer. K45 still expects `UNAVAILABLE` for the longest list (B165). |
+| K44 | It is stricter, and excuses no hit by the clock. A slow machine can satisfy its wait of 0.2 s by itself, and its third scene needs only one good try. |
+| `a_change_of_masters…`, `a_waiting_add…`, `a_purge_ends_a_lenders_alarm…` | They are as strict, since only their setups changed. |
+| `test_asyncio_calls…`, `a_lender_frozen…`, `host_pool`, `test_a_nan_is_seen…` | They assert what they did. |
+| The scripts of K9 and B19 | They show narrower scenes, and each old scene is now a test. |
+| `test_a_nan_that_later_layers_have_clipped…` | It shows its fix only on the oldest vLLM. On later ones it expects a hit, since no NaN is left. |
+
+The earlier testers' scripts that could no longer set their scenes were adapted outside the repo.
+
+| Scripts | Verdict |
+|---|---|
+| B163, B490, B1301, B1315, the dashboard's, the shrunk group's, and the rig's `init` | They are as strict. B1315's limit follows the present default. |
+| B1's namesakes | The check is the same, but the first cluster's nodes are stopped and so never meet the second. |
+| B1003's empty start, B14 | The check is the same, but a sleep replaces the wait for the fault. They would pass if it never came. |
+| B1303's pinned heads | It is **weaker**. It lets pins be refused, and does not show that the tenant is over its share. The simulator's `Shortage::Records` has that scene. |
+| B1013, K49, B28 | They pass because a command is refused, and accept any refusal. So they show nothing about what follows the operator's next step. B28's was run with `--nodes-lost`. That made a second cluster, as docs/recover.md says, and both sides served. |
+| K11, the spares at the record limit, the drain's budget | The checks are the same. The first two no longer require their trigger, even in K11's control, since the fixes prevent it. |
+| The pruned video, chunked attention | They are as strict, since their controls still require a hit or a save. |
+| Routed experts, embeddings | They are **weaker**. Nothing in them requires a hit, so a cache that always misses would pass. |
+
+| Argument | Verdict |
+|---|---|
+| B2009 | **It is refuted for its own script.** The two histories differ where `init` is run. It could leave the cluster's id beside the operator's credentials, or in a ConfigMap, and a second `init` could then demand `--succeeds`. It holds for a caller that keeps nothing. |
+| B2010 | **It is refuted for its own script,** whose client runs throughout. The entry itself says that a new id at `resume` would protect that client. It holds for a new client. |
+| B2012 | It holds, since two commands that each may be true can't be told from false ones. It could be narrowed. `masters remove` is routine and claims nothing about nodes, so it could refuse while most witnesses are silent. |
