@@ -17,6 +17,7 @@ A program that did write between steps needs a new `model_id`: nothing in its ol
 **Writes that torch does not count.** A review (model-written) refuted our argument that nothing could see one through `.data` between two steps.
 Where a program holds the engine on the CPU, the direct connector now takes a checksum of each block as the step that fills it ends. It drops a save unless all of the request's full blocks still match.
 The test is `test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted`. Each save reads its request's whole context within the step, at 2.7 GB/s on one loaded core.
+To look for false alarms, the sums and the check of [B1988](b1988-int8-hides-a-nan.md) were once forced on in whole servers. The suites of models and hybrids still passed under both releases.
 
 A first try summed all of the running requests' blocks before and after every step, which would also cover blocks that are not full. It made a decoding step 3.4 times as long, 515 ms against 151
 (SmolLM2-135M, 8 requests of 900 tokens, one run each). With the kept form the median step took 154 ms, in a stretch with no save.
