@@ -29,3 +29,5 @@ The first story stays as it is. Once a node has joined and the limit has room fo
 **Test.** `keeps_are_drained_off_a_lent_disk_only_as_far_as_they_fit_beside_another_tenants_pins`, which includes a new primary.
 
 **Cost.** Such a drain waits sooner, by as much as other tenants have pinned.
+
+**A review** (model-written, by reading) could not refute the argument about the first story. A keep can't be ended, so a shrunk limit must either end pins or hold up further keeps.

@@ -14,4 +14,4 @@
 
 **What failed.** An independent test of the first version (model-run) found that `backup` did not wait (B1944), and that one lender's mark stopped every backup and drain (B1947).
 The mend of B1944 then waited only until the absent witnesses turned dormant, which rerunning its script showed. Both commands now wait for as long as `status` lists `history_unconfirmed`
-(`no_backup_is_taken_once_the_roll_call_has_stalled_until_the_witnesses_return`, which failed before).
+(`a_backup_and_a_drain_wait_for_the_witnesses_even_once_the_roll_call_has_stalled`, which failed before).

@@ -20,3 +20,7 @@ If they counted on the lender, which is only restarting, that limit is the other
 Waiting a while after the lender leaves would only choose B1743 for that while.
 
 `tests/known_bugs/room/departed_lender_takes_all_keeps.py` shows this part.
+
+**A review** (model-written, by reading) found that the argument holds for giving both tenants their whole limit, but not for this script. The choice is not between all and next to nothing.
+A tenant whose lender has left could be held to its quota's part of the nodes' room, here half, which would leave room for the other's 30 keeps and narrow B1743.
+The script's check is unchanged, and only its quotas differ. Its control would also pass if those keeps were `UNAVAILABLE`.

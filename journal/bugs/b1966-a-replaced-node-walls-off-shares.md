@@ -13,3 +13,5 @@ Quotas that were set before the new node joined did fit while both ran. The log 
 **Tests.** `quotas_that_are_set_after_a_node_was_replaced_stay_upper_limits`. `quotas_that_needed_a_forgotten_node_can_be_set_again_and_still_keep_their_tenants_apart` guards the other side.
 
 **Cost.** While a forgotten disk counts, setting a quota looks at every disk and tenant.
+
+**A review** (model-written, by reading) could not refute the argument about quotas that were set before the new node joined.

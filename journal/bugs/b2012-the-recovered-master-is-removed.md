@@ -8,4 +8,6 @@ They then serve values that the recovered side has removed.
 **Why no rule closes it.** The other masters hear the same if that master and those nodes were destroyed. The operator then says that the master is gone for good, and the remaining disks must serve again.
 The recovered side hears the same as if the others were destroyed, and `--nodes-lost` says so. Only dropping every object at either command would hide the old values, and each exists to keep them.
 
+A review (model-written) could not refute that, but noted that it could be narrowed. `masters remove` says nothing about nodes, so it could ask for a flag while most witnesses are silent.
+
 **Script.** `tests/known_bugs/limits/recovered_master_is_removed.py`.

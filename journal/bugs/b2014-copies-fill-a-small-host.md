@@ -10,3 +10,5 @@ Placement was checked in stories with five sets of hosts. With one tenant, its f
 Beside another tenant that had filled the small hosts first, it came as early as 30% of the quota. A writer gives up its own objects once it has half of its share of a full disk, so that idle tenants keep theirs.
 
 **Test.** `tests/known_bugs/room/copies_fill_a_small_host.py`.
+
+**A review** (model-written, by reading) found that the argument holds for one tenant, whose hosts are simply full. The loss at 30% beside another tenant is a choice of whose objects go, and another rule could narrow it.

@@ -1,10 +1,17 @@
 //! docs/backup.md, with its own commands.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::Result;
 use kvkeep::Status;
 use kvkeep_cluster::{Cluster, Objects, Process, spawn_tied};
+use kvkeep_protocol::admin::NamespaceState;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::support::*;
@@ -151,7 +158,7 @@ fn a_backup_or_a_restore_that_fails_changes_nothing() -> Result<()> {
 }
 
 #[test]
-fn no_backup_is_taken_once_the_roll_call_has_stalled_until_the_witnesses_return() -> Result<()> {
+fn a_backup_and_a_drain_wait_for_the_witnesses_even_once_the_roll_call_has_stalled() -> Result<()> {
     let (mut site, _) = backed_up(1)?;
     let file = site.cluster.dir().join(BACKUP);
     let earlier = fs::read(&file)?;
@@ -162,8 +169,23 @@ fn no_backup_is_taken_once_the_roll_call_has_stalled_until_the_witnesses_return(
     })?;
     step(&site, "backup", Path::new("")).fails(4, "the witnesses");
     assert!(fs::read(&file)? == earlier);
+
+    let new = site.cluster.plan_node()?;
+    site.cluster.nodes[new].start()?;
+    let address = site.cluster.nodes[new].address.clone();
+    site.cluster.wait_for("an empty disk", |status| {
+        status.namespaces.iter().any(|it| it.address == address && it.state == NamespaceState::Open)
+    })?;
+    let mut drain = command(["drain", address.as_str(), "--masters", &site.cluster.masters_flag()]);
+    drain.envs(site.credentials().map(|folder| ("KVKEEP_CREDENTIALS", folder)));
+    let (mut drain, mut said) = (spawn_tied(drain)?, String::new());
+    let mut errors = BufReader::new(drain.stderr.take().unwrap());
+    errors.read_line(&mut said)?;
+    assert!(said.starts_with("still waiting"), "{said}");
+
     site.cluster.start_all()?;
     site.cluster.wait_ready()?;
+    assert!(drain.wait()?.success());
     step(&site, "backup", Path::new("")).succeeds();
     Ok(())
 }
