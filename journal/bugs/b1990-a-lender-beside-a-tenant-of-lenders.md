@@ -1,13 +1,13 @@
-# B1990: a lender could take no place from a tenant that had only lenders
+# B1990: a lender can take no place from a tenant that has only lenders
 
-**Found by** an independent test of the clients (model-run).
+**Open. Found by** an independent test of the clients (model-run).
 
-**How it showed.** One tenant's lenders held all eight places at a full master. Another tenant's lender restarted, never got in, and its objects stayed `UNAVAILABLE`.
+**How it shows.** One tenant's lenders hold all eight places at a full master. Another tenant's lender restarts, never gets in, and its objects stay `UNAVAILABLE`.
 
-**Cause.** [B1611's fix](b1611-full-master-shuts-a-lender-out.md) took only the places of clients that lend nothing.
+**Cause.** [B1611's fix](b1611-full-master-shuts-a-lender-out.md) takes only the places of clients that lend nothing.
 
-**Fix.** If no larger tenant has such a client, the latest lender of the largest goes. That tenant is still left as many places as the newcomer's, so the two do not take turns.
+**A fix that was undone.** The latest lender of the largest tenant gave way, if no other client could. But a lending worker needs two places, and each was taken alone.
+An independent test of the fix (model-run) saw 16 to 18 workers work where there was room for 20, and as few as 5 of 10 after a master's restart (B2058). The others each held one useless place.
+A right fix must take and give up a worker's two places together.
 
-**Test.** `a_lender_takes_the_place_of_a_larger_tenants_lender_only_when_no_other_client_can_go` failed without the fix.
-
-**Cost.** At a full master, the objects of the lender that goes are `UNAVAILABLE` until it gets a place.
+**Test.** `tests/known_bugs/crowds/lender_beside_a_tenant_of_lenders.py` is expected to fail.

@@ -32,12 +32,6 @@ enum Rank {
     Other(u64),
 }
 
-impl Rank {
-    fn lends_nothing(self) -> bool {
-        matches!(self, Self::Other(_))
-    }
-}
-
 #[derive(Default)]
 struct Clients {
     /// Each with its tenant. Dropping one tells its client to go.
@@ -51,16 +45,16 @@ struct Clients {
 impl Clients {
     fn next_to_go_for(&self, server: Server) -> Option<Rank> {
         let Server::Lender(tenant) = server else { return self.admitted.keys().next_back().copied() };
-        self.last_of(tenant).filter(|rank| rank.lends_nothing()).or_else(|| {
+        self.last_of(tenant).or_else(|| {
             let own = self.counts.get(&tenant).map_or(1, |count| count + 1);
             let larger = self.counts.iter().filter(|&(_, &count)| count > own);
-            let lasts = larger.filter_map(|(&other, count)| Some((count, self.last_of(other)?)));
-            lasts.max_by_key(|&(count, rank)| (rank.lends_nothing(), count, rank)).map(|(_, rank)| rank)
+            larger.filter_map(|(&other, count)| Some((count, self.last_of(other)?))).max().map(|(_, rank)| rank)
         })
     }
 
+    /// Of those that lend nothing.
     fn last_of(&self, tenant: TenantId) -> Option<Rank> {
-        let [first, last] = [Rank::Lender(0), Rank::Other(u64::MAX)].map(|rank| (Some(tenant), rank));
+        let [first, last] = [0, u64::MAX].map(|number| (Some(tenant), Rank::Other(number)));
         self.by_tenant.range(first..=last).next_back().map(|&(_, rank)| rank)
     }
 
@@ -189,26 +183,6 @@ mod tests {
             lenders.push(tokio::join!(places.for_server(Server::Lender(own)), leave(last)).0.unwrap());
         }
         assert_eq!((lenders.len(), clients.len()), (3, 3));
-    }
-
-    /// B1990.
-    #[tokio::test]
-    async fn a_lender_takes_the_place_of_a_larger_tenants_lender_only_when_no_other_client_can_go() {
-        let (places, [own, mixed, large]) = (Places::new(8), ["own", "mixed", "large"].map(TenantId::of));
-        let mut theirs = Vec::new();
-        for _ in 0..6 {
-            theirs.push(places.for_server(Server::Lender(large)).await.unwrap());
-        }
-        let _stays = places.for_client(Some(mixed)).unwrap();
-        theirs.push(places.for_client(Some(mixed)).unwrap());
-        let (leave, mut ours) = (async |place: Place<'_>| place.needed().await, Vec::new());
-        while places.has_room_for(Server::Lender(own)) {
-            let last = theirs.pop().unwrap();
-            assert!(places.clients.lock().next_to_go_for(Server::Lender(own)) == last.client.as_ref().map(|it| it.0));
-            ours.push(tokio::join!(places.for_server(Server::Lender(own)), leave(last)).0.unwrap());
-        }
-        assert_eq!((ours.len(), theirs.len()), (3, 4));
-        assert!(!places.has_room_for(Server::Lender(large)), "a lender that went does not take its place back");
     }
 
     /// B1967.
