@@ -12,4 +12,4 @@
 
 **Cost.** A model whose last layer really clips that many values is not cached in 8 bits on a CPU.
 
-**What is left.** Caches that pack their values with scales are not read, as before. A GPU's kernels are assumed to keep a NaN, and none has been tried.
+**What is left.** The later chunks were still saved (B2067). Caches that pack their values with scales are not read, as before. A GPU's kernels are assumed to keep a NaN, and none has been tried.

@@ -6,12 +6,13 @@ Partly open. **Found by** an independent test of the fix of B1693 (model-run).
 
 **Cause.** Rounding to int8 turns a NaN into ordinary numbers, so no look at the saved state can see it.
 
-**Fix.** For a quantised model on the CPU, the direct connector reads each block as vLLM gives it out. If it holds a NaN or an infinity, nothing that builds on it is saved until it is given out clean.
+**Fix.** For a quantised model on the CPU, the direct connector reads each new block after its first step. If it holds a NaN or an infinity, nothing that builds on it is saved until vLLM gives it out again.
+The first try read it before that step, which caused B2066.
 
 **Test.** `test_a_quantised_model_saves_nothing_on_top_of_a_block_that_held_a_nan`.
 
-**Cost.** Such a server reads each new block once, which was not timed. After a request with a NaN, the next prompts in its blocks are not saved, even if they were not harmed.
+**Cost.** Such a server reads each new block once, which was not timed.
 
 **Considered.** To clear such blocks would also mend vLLM's own answer. But vLLM may already have copied a state into a new block, and a wrong write would be worse than this bug.
 
-**What is left.** The LMCache connector has no such check, which `int8_hides_a_nan_behind_lmcache.py` shows. Nor has a GPU, whose kernels were not tried. A spoilt block that has left a sliding window is forgotten.
+**What is left.** The LMCache connector has no such check, which `int8_hides_a_nan_behind_lmcache.py` shows. By reading, B2029 and B2067 are open there too. Nor has a GPU, whose kernels were not tried.

@@ -150,6 +150,34 @@ def test_a_quantised_model_saves_nothing_on_top_of_a_block_that_held_a_nan(tmp_p
         assert engine.ask(prompt)[1] == 4
 
 
+def test_no_chunk_is_saved_after_one_whose_nan_was_clipped(tmp_path, options):
+    more = {"dtype": "bfloat16", "block_size": 128, "kv_cache_dtype": "fp8", "kv_cache_dtype_skip_layers": ["0"]}
+    with started(models.llama(tmp_path / "m"), options, **more, max_num_batched_tokens=50, max_num_seqs=4) as engine:
+        score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
+        name = engine.add(prompt, logprobs=None)
+        engine.step_until(lambda: engine.scheduler.running, steps=1)
+        [[block, *_]] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
+        layer = next(iter(engine.scheduler.vllm_config.compilation_config.static_forward_context.values()))
+        layer.kv_cache.data[block].flatten()[-1] = torch.nan
+        engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
+        assert engine.llm.reset_prefix_cache()
+        engine.ask(prompt[: CHUNK + 8])
+        assert engine.ask(prompt) == (score.expected, 1)
+        assert engine.ask(prompt) == (score.expected, 4)
+
+
+def test_a_quantised_hybrid_saves_on_top_of_blocks_that_it_loaded(tmp_path, options, monkeypatch):
+    """vLLM does not clear those first, and an old recurrent state in them looks like NaNs."""
+    more = {"mamba_ssm_cache_dtype": "float32", "num_gpu_blocks_override": 40, "max_num_seqs": 4, **FOR_HYBRIDS}
+    for side in "scheduler", "worker":
+        monkeypatch.setattr(f"kvkeep.vllm.{side}.may_hide_nans", lambda config: True)
+    with started(models.qwen3_next(tmp_path / "m"), options, **more) as engine:
+        for _ in range(3):
+            talk = tokens(next(SEEDS), 1090)
+            _, first, second = (engine.ask(talk[:length])[1] for length in (600, 1090, 1090))
+            assert 0 < first < second
+
+
 def test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan(tmp_path, options):
     def ask(head, tail):
         prompt = {"prompt_embeds": torch.cat([head, torch.full((20, 256), tail)]).bfloat16()}

@@ -9,6 +9,7 @@ from typing import Any
 import torch
 
 from ..adapter.causal import why_not_causal
+from ..adapter.code import package_of
 from ..adapter.identity import Unsupported
 from ..adapter.probe import distance
 
@@ -43,6 +44,10 @@ def known_obstacle(model: Any) -> str | None:
 
 def has_experts(model: Any) -> bool:
     return any(re.search("expert|moe", f"{name} {type(part).__name__}", re.I) for name, part in model.named_modules())
+
+
+def has_own_layers(model: Any) -> bool:
+    return any(package_of(type(part)) not in ("torch", "transformers", "peft") for part in model.modules())
 
 
 def observed_obstacle(alone: Sequence[torch.Tensor], pair: Sequence[torch.Tensor], tolerance: float) -> str | None:

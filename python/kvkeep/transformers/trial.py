@@ -14,7 +14,7 @@ from transformers import DynamicCache, DynamicLayer, PreTrainedModel
 
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.probe import Stamp, distance, tolerance
-from .causality import has_experts, known_obstacle, observed_obstacle, require_causal
+from .causality import has_experts, has_own_layers, known_obstacle, observed_obstacle, require_causal
 from .eager import eager_in_this_thread
 from .interface import BLOCK_TOKENS
 from .wide import rounding_once
@@ -111,6 +111,9 @@ def _obstacle_in_length(model: Any, ids: torch.Tensor, limit: float) -> str | No
     strict = tolerance(torch.finfo(torch.float32).eps)
     # The kernel for experts has no form in 64 bits. Many of a GPU's bypass torch, and would round as before.
     if limit <= strict or model.device.type != "cpu" or has_experts(model):
+        return None
+    # transformers' own MPT would fail by rounding alone, since it shifts its bias by the length.
+    if not has_own_layers(model):
         return None
     with contextlib.suppress(Exception):
         pairs = zip(_exact_prefix(model, ids[:, :BLOCK_TOKENS]), _exact_prefix(model, ids), strict=True)

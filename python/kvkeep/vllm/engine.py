@@ -82,6 +82,11 @@ def models_of(worker: Any) -> dict[str, Any]:
     return {name: model for name, model in models.items() if model is not None}
 
 
+def may_hide_nans(config: Any) -> bool:
+    """Otherwise a NaN that has spread shows in the state itself, and in all that is computed from it."""
+    return bool(config.model_config.quantization) or config.cache_config.cache_dtype != "auto"
+
+
 def is_embedded() -> bool:
     """Whether the user's program holds the engine in its own process. Ask while the engine is being built."""
     return type(find_caller("EngineCore")).__name__ == "EngineCore"

@@ -69,8 +69,8 @@ class Plan(KVConnectorMetadata):  # type: ignore[misc]
     #: For `Sums`: the blocks that vLLM has given out since the last plan, and those that are full after this step.
     given_out: list[int] = field(default_factory=list)
     filled: list[Block] = field(default_factory=list)
-    #: For each request that has several tokens in this step, their blocks.
-    written: list[list[Block]] = field(default_factory=list)
+    #: For each request that may meet a new NaN in this step: the blocks of its last token so far, and of its new ones.
+    written: list[tuple[list[Block], list[Block]]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -53,9 +53,9 @@ class Numbers:
         return not has_nan
 
     @never_raises(False)
-    def is_clean(self, block: int) -> bool:
+    def is_clean(self, group: int, block: int) -> bool:
         """Whether what is left in a block on the CPU can't spread. There a layer of 8 bits holds only numbers."""
-        layers = (values for group in self._groups for values, _ in group if values.element_size() > 1)
+        layers = (values for values, _ in self._groups[group] if values.element_size() > 1)
         return all(values[block].isfinite().all() for values in layers)
 
 

@@ -26,7 +26,7 @@ from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import fewest_computed_tokens, is_embedded, tp_replicas, wants_every_token
+from .engine import fewest_computed_tokens, is_embedded, may_hide_nans, tp_replicas, wants_every_token
 from .events import Events
 from .groups import describe_groups
 from .hints import prompts_to_prefetch
@@ -77,7 +77,7 @@ class Scheduler:
         self._lookups = Lookups(self._store, self._groups)
         self._answers = KeepAnswers(self._tracker.engines_scheduler, self._chunk_tokens)
         has_sums, is_on_cpu = is_embedded(), self._config.device_config.device_type == "cpu"
-        is_wanted = self._saves_on and is_on_cpu and (has_sums or self._config.model_config.quantization)
+        is_wanted = self._saves_on and is_on_cpu and (has_sums or may_hide_nans(self._config))
         self._full_blocks = FullBlocks(self._pool, self._groups, has_sums) if is_wanted else None
         folder = self._store.settings.local_cache
         if folder and self._pool.enable_kv_cache_events:

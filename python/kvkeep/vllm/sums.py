@@ -3,9 +3,9 @@
 Each is taken as the step that fills its block ends. A save is dropped unless all of its request's blocks still match.
 This is for a program that holds the engine, and only on the CPU, since on a GPU each step would wait for its sums.
 
-A quantised model can round a NaN to a number, so `Numbers` would not see one that had spread. On the CPU, a block that
-is given out with a NaN or an infinity in it therefore matches nothing, whoever holds the engine. Nor do a
-request's blocks that one step has written, if it left such a value in any: that spreads to the step's earlier tokens.
+Quantised layers can round a NaN to a number, so `Numbers` would not see one that had spread. It spreads to all of a
+step's tokens from any block that they reach. So on the CPU, if a step leaves a NaN or an infinity in one of those,
+they all match nothing, and nor do the blocks that follow them. That holds whoever has the engine.
 """
 
 from __future__ import annotations
@@ -43,9 +43,11 @@ class FullBlocks:
                 tables = step.kv_connector_block_state.get_block_ids(request_id)
                 plan.filled += self.between(tables, tracked.summed_tokens, end) if self._has_sums else ()
                 tracked.summed_tokens = end
-                if scheduled > 1:
-                    start = tracked.request.num_computed_tokens
-                    plan.written.append(self.between(tables, start, start + scheduled, with_last=True))
+                start = tracked.request.num_computed_tokens
+                # One token spreads to no other, but may be the first in its block.
+                if scheduled > 1 or any(start % group.block_tokens == 0 for group in self._groups):
+                    before = self.between(tables, start - 1, start, with_last=True) if start else []
+                    plan.written.append((before, self.between(tables, start, start + scheduled, with_last=True)))
 
     def between(self, tables: Sequence[Sequence[int]], start: int, end: int, with_last: bool = False) -> list[Block]:
         """Those that the tokens from `start` to `end` complete, or `with_last` reach. Block 0 stands for none."""
@@ -65,18 +67,16 @@ class FullBlocks:
 class Sums:
     """The worker's side."""
 
-    def __init__(self, pages: Mapping[int, Pages], is_clean: Callable[[int], bool]) -> None:
+    def __init__(self, pages: Mapping[int, Pages], is_clean: Callable[[int, int], bool]) -> None:
         self._pages = pages
         self._is_clean = is_clean
         self._sums: dict[int, str] = {}
         self._filled: list[Block] = []
-        self._written: list[list[Block]] = []
+        self._written: list[tuple[list[Block], list[Block]]] = []
 
     def begin_step(self, plan: Plan) -> None:
         for block in plan.given_out:
             self._sums.pop(block, None)
-            if not self._is_clean(block):
-                self._sums[block] = _SPOILT
         self._filled, self._written = plan.filled, plan.written
         plan.given_out, plan.filled, plan.written = [], [], []
 
@@ -87,8 +87,9 @@ class Sums:
     def end_step(self) -> None:
         filled, written = self._filled, self._written
         self.abandon_step()
-        for blocks in written:
-            if not all(self._is_clean(block) for _, block in blocks):
+        for before, blocks in written:
+            follows_spoilt = any(self._sums.get(block) == _SPOILT for _, block in before)
+            if follows_spoilt or not all(self._is_clean(*block) for block in blocks):
                 self._sums |= {block: _SPOILT for _, block in blocks}
         for group, block in filled:
             if group in self._pages and block not in self._sums:

@@ -22,7 +22,7 @@ from ..adapter.settings import Settings
 from ..adapter.staging import Mover, mover_for
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import context_shards, layer_specs, tp_replicas
+from .engine import context_shards, layer_specs, may_hide_nans, tp_replicas
 from .groups import CHUNK_TOKENS
 from .inspector import Inspector
 from .messages import Load, Plan, Report, Save, Transfer, object_keys
@@ -172,9 +172,8 @@ class Worker:
             if (pages := self._pages.get(transfer.group))
         ]
 
-    def _is_clean(self, block: int) -> bool:
-        """Unless the model is quantised, a NaN that has spread shows in the state itself."""
-        return not self._config.model_config.quantization or self._inspector.numbers.is_clean(block)
+    def _is_clean(self, group: int, block: int) -> bool:
+        return not may_hide_nans(self._config) or self._inspector.numbers.is_clean(group, block)
 
     @never_raises(False)
     def _is_sound(self, transfer: Transfer, after: torch.cuda.Event | None) -> bool:
