@@ -13,6 +13,6 @@ They then served 10 of 30 values that the recovered side had removed, and saved 
 The script of the wiped node went from 10 removed values to none, and the seed passed.
 
 **Cost.** If most witnesses are wiped or forgotten while a master is away, gets and puts are `UNAVAILABLE` until it returns or is removed. Before, only removes were.
-So after losing a machine with a master and the only witness, remove the master before you forget the witness, which also ends its deputies.
+That let `forget` stop a cluster which its deputies had kept serving ([B2056](b2056-forget-ends-the-deputies.md)).
 
 **What is left** is [B2012](b2012-the-recovered-master-is-removed.md).

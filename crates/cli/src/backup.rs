@@ -1,15 +1,15 @@
 //! `kvkeep backup` and `kvkeep restore`.
 
 use std::{
-    fs::{File, Permissions},
+    fs::File,
     io::{self, IsTerminal, Seek, Write},
-    os::{fd::AsRawFd, unix::fs::PermissionsExt},
+    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
 use kvkeep_protocol::admin::{AdminReply, AdminRequest};
-use rustix::fs::{AtFlags, CWD, linkat};
+use rustix::fs::{AtFlags, CWD, OFlags, linkat};
 use tempfile::TempPath;
 
 use crate::{
@@ -51,8 +51,9 @@ fn fetch_into(operator: &OperatorArgs, path: &Path) -> anyhow::Result<u64> {
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let folder = path.parent().unwrap_or(&path);
     // It has no name until it is whole, so a signal leaves nothing behind.
-    let mut file = tempfile::tempfile_in(folder)?;
-    file.set_permissions(Permissions::from_mode(0o600))?;
+    let unnamed =
+        File::options().read(true).write(true).mode(0o600).custom_flags(OFlags::TMPFILE.bits() as i32).open(folder);
+    let mut file = unnamed.or_else(|_| tempfile::tempfile_in(folder))?;
     let size = fetch(operator, &mut file)?;
     file.sync_data()?;
     give_a_name(file, folder)?.persist(&path).map_err(|error| error.error)?;

@@ -3,7 +3,7 @@
 use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Level, NamespaceId, TenantId,
-    admin::{AdminRequest, NamespaceStatus, Problem},
+    admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
     mount::Mark,
 };
 
@@ -17,6 +17,17 @@ impl Primary {
         match request {
             AdminRequest::Dump => self.reads.push(cx, Read::Dump(caller)),
             AdminRequest::Backup => cx.out.backups_due.push_back(caller),
+            AdminRequest::Forget(disk) | AdminRequest::ForgetAnd(disk, _)
+                if self.witnesses.rests_on_deputies_of(
+                    cx.now,
+                    &Seating { catalog: cx.catalog, namespaces: &self.namespaces },
+                    disk,
+                ) =>
+            {
+                let why = "a master is away, so forgetting this witness would stop every get and put. First start that \
+                           master, or if it is gone for good, run `kvkeep masters remove`";
+                cx.out.answer(caller, AdminReply::Refused(why.into()));
+            }
             AdminRequest::Forget(disk) => {
                 self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, None)
             }
@@ -37,7 +48,7 @@ impl Primary {
             #[cfg(feature = "next-release")]
             AdminRequest::Note(_) if cx.catalog.level() < Level::SUPPORTED => {
                 let why = format!("a note needs {}: run `kvkeep upgrade finish`", Level::SUPPORTED);
-                cx.out.answer(caller, kvkeep_protocol::admin::AdminReply::Refused(why));
+                cx.out.answer(caller, AdminReply::Refused(why));
             }
             #[cfg(feature = "next-release")]
             AdminRequest::Note(note) => {

@@ -142,6 +142,15 @@ impl Witnesses {
         self.awaits_members && self.members.is_anyone_away
     }
 
+    /// Whether only deputies keep the tenure going, and this disk has a seat. Forgetting it could end them.
+    pub fn rests_on_deputies_of(&self, now: Time, seating: &Seating, disk: NamespaceId) -> bool {
+        let is_short = |panel: &Panel| panel.may_be_heard_elsewhere(|it| !seating.is_up(it));
+        self.members.is_anyone_away
+            && self.tenure.holds(now)
+            && !self.tenure.deputies.is_empty()
+            && seating.catalog.doubts().panels().any(|panel| panel.disks.contains(&disk) && is_short(panel))
+    }
+
     pub fn problem(&self) -> Option<Problem> {
         let message = if self.tenure.has_long_lapsed() && self.members.is_anyone_away {
             "A master and most of the witnesses are out of reach, and may have been recovered without this one. So gets and puts are unavailable. Start either, or if the master is gone for good, run `kvkeep masters remove`."

@@ -168,6 +168,24 @@ fn nor_does_one_that_was_forgotten() {
     assert!(group.serves_with_lender());
 }
 
+/// B2056. Its deputies would go with it.
+#[test]
+fn the_only_witness_is_not_forgotten_while_a_deputy_keeps_the_rest_serving() {
+    let mut group = Group::new();
+    assert!(group.serves_with_lender());
+    let (primary, absent) = (group.primary(), (group.primary() + 1) % 3);
+    group.running[absent] = None;
+    assert!(group.serves_with_lender());
+    let reply = group.ask(primary, AdminRequest::Forget(group.disk));
+    assert!(matches!(&reply, Some(AdminReply::Refused(why)) if why.contains("masters remove")), "{reply:?}");
+    assert!(group.serves_with_lender());
+    assert_eq!(group.ask(primary, AdminRequest::RemoveMaster(address(absent))), Some(AdminReply::Done));
+    group.pass_ms(100);
+    group.ask(primary, AdminRequest::Forget(group.disk));
+    assert!(group.serves_with_lender());
+    assert!(group.master(primary).catalog().kept_disk(0.into()).is_none());
+}
+
 /// B1815.
 #[test]
 fn a_jump_of_the_clock_does_not_shorten_a_recoverys_wait() {

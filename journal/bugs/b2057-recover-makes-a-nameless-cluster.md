@@ -1,0 +1,12 @@
+# B2057: `recover` on empty masters with no name makes a second cluster (open)
+
+**Found by** an independent test of the fixes to `recover` (model-run).
+
+**How it shows.** The masters boot without their volumes, and wait since they see used disks. `recover --accept-loss` exits 0, but no node or running worker joins what it made.
+`init --succeeds` is then refused. With the volumes back, the key hit. No wrong value was seen.
+
+**Cause.** In `consensus/src/replica/founding.rs`, a recovery's order lifts the wait of masters that have no name.
+
+**A likely fix.** Refuse `recover` there, as named masters do. It was found too late to be tried.
+
+**Script.** `tests/known_bugs/operator/recover_makes_a_second_cluster.py`.

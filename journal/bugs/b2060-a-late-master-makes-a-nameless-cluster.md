@@ -1,0 +1,11 @@
+# B2060: a master that boots late makes a second cluster with no name (open)
+
+**Found by** an independent test of the fix for B2037 (model-run).
+
+**How it shows.** Two empty masters have seen used disks, and wait. The nodes pause, the third master boots, and the two vote for it. That is the start of [B1758](b1758-a-boot-without-volumes-or-a-name.md). No wrong value was seen.
+
+**Cause.** Having seen a used disk keeps a master from standing, but not from voting for an empty log.
+
+**A likely fix.** `backs_an_empty_log` could refuse that vote without an order. It was found too late to be tried.
+
+**Script.** `tests/known_bugs/operator/late_master_founds_a_second_cluster.py`.
