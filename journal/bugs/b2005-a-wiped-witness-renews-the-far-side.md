@@ -10,7 +10,7 @@ They then served 10 of 30 values that the recovered side had removed, and saved 
 **Fix.** Only a witness that answers renews the lease. One that was replaced in place counts as silent, and so does a vacant seat.
 
 **Tests.** `a_witness_that_was_replaced_in_place_renews_no_tenure_until_the_absent_master_returns` and `nor_does_one_that_was_forgotten` both failed before the fix.
-The script of the wiped node went from 10 removed values to none, and the seed passed.
+The script of the wiped node went from 10 removed values to none, and the seed passed. With the fix, at 3396e1e8, none of 20,000 seeds of `--turn-back` failed.
 
 **Cost.** If most witnesses are wiped or forgotten while a master is away, gets and puts are `UNAVAILABLE` until it returns or is removed. Before, only removes were.
 That let `forget` stop a cluster which its deputies had kept serving ([B2056](b2056-forget-ends-the-deputies.md)).
