@@ -20,6 +20,8 @@ use super::{
 use crate::context::Context;
 
 const CONCURRENT_MOVES: usize = 16;
+/// A move that no client waits for begins only while fewer than this many are under way.
+const CONCURRENT_UNHURRIED: usize = 2;
 /// Each is looked at every round. Further ones are confirmed as they are.
 const MAX_WANTED: usize = 1 << 16;
 /// How long keeps wait with no sign of progress. It takes a second to notice that a node has stopped, and most calls have five.
@@ -64,6 +66,8 @@ struct Wanted {
     has_failed: bool,
     lack: Lack,
     tries: u8,
+    /// No client waits for its move, which has not begun.
+    is_unhurried: bool,
 }
 
 #[derive(Default)]
@@ -71,6 +75,7 @@ pub(in crate::primary) struct KeptCopies {
     wanted: BTreeMap<Name, Wanted>,
     unchecked: Vec<Name>,
     unmoved: VecDeque<Name>,
+    unhurried: VecDeque<Name>,
     /// Moves that found no room. They are tried again next round.
     postponed: Vec<Name>,
     /// Kept already, and found only on lent disks.
@@ -80,13 +85,39 @@ pub(in crate::primary) struct KeptCopies {
 
 impl KeptCopies {
     pub fn want(&mut self, now: Time, name: Name, lack: Lack) {
-        if !self.has(name) && self.wanted.len() < MAX_WANTED {
-            self.wanted.insert(name, Wanted { since: now, has_failed: false, lack, tries: 1 });
+        if self.hurry(name) {
+            self.wanted.entry(name).and_modify(|it| it.since = now);
+            self.unmoved.push_back(name);
+        } else if !self.has(name) && self.wanted.len() < MAX_WANTED {
+            self.wanted.insert(name, Wanted { since: now, has_failed: false, lack, tries: 1, is_unhurried: false });
             match lack {
                 Lack::Copy => self.unchecked.push(name),
                 Lack::Node => self.unmoved.push_back(name),
             }
         }
+    }
+
+    /// No client waits for the move that has just been wanted.
+    pub fn put_last(&mut self, name: Name) {
+        if self.unmoved.pop_back_if(|last| *last == name).is_some() {
+            self.wanted.entry(name).and_modify(|it| it.is_unhurried = true);
+            self.unhurried.push_back(name);
+        }
+    }
+
+    /// Says whether it was unhurried.
+    fn hurry(&mut self, name: Name) -> bool {
+        self.wanted.get_mut(&name).is_some_and(|it| std::mem::take(&mut it.is_unhurried))
+    }
+
+    fn next_move(&mut self, under_way: usize) -> Option<Name> {
+        while self.unmoved.is_empty() && under_way < CONCURRENT_UNHURRIED {
+            let name = self.unhurried.pop_front()?;
+            if self.hurry(name) {
+                return Some(name);
+            }
+        }
+        self.unmoved.pop_front()
     }
 
     /// A check has found that the object has all of its copies.
@@ -96,11 +127,13 @@ impl KeptCopies {
         }
     }
 
-    /// A few of those that still lack a node. They come behind the moves that clients wait for.
+    /// A few of those that still lack a node.
     pub fn take_stranded(&mut self, catalog: &Catalog) -> Vec<Name> {
-        let count = if self.unmoved.is_empty() { self.stranded.len().min(CHECKS_PER_FLUSH) } else { 0 };
+        let count = if self.unhurried.is_empty() { self.stranded.len().min(CHECKS_PER_FLUSH) } else { 0 };
         let lacks_node = |&name: &Name| {
-            is_kept(catalog, name) && Lack::of(catalog, &Vec::from_iter(catalog.copies(name))) == Some(Lack::Node)
+            !self.wanted.contains_key(&name)
+                && is_kept(catalog, name)
+                && Lack::of(catalog, &Vec::from_iter(catalog.copies(name))) == Some(Lack::Node)
         };
         self.stranded.drain(..count).filter(lacks_node).collect()
     }
@@ -180,11 +213,14 @@ impl Copies {
     /// Puts the kept objects that lack a copy first in line, and starts some of the moves.
     pub(super) fn serve_keeps(&mut self, cx: &mut Context, parts: &mut Parts) {
         self.kept.unchecked.drain(..).rev().for_each(|name| self.unchecked.push_front(name));
-        for _ in 0..CHECKS_PER_FLUSH.min(self.kept.unmoved.len()) {
-            if self.count_errands(Errand::ToNode) + self.kept.postponed.len() >= CONCURRENT_MOVES {
+        for _ in 0..CHECKS_PER_FLUSH.min(self.kept.unmoved.len() + self.kept.unhurried.len()) {
+            let under_way = self.count_errands(Errand::ToNode) + self.kept.postponed.len();
+            let Some(name) = (under_way < CONCURRENT_MOVES).then(|| self.kept.next_move(under_way)).flatten() else {
                 break;
+            };
+            if !self.kept.is_wanted(name) {
+                continue;
             }
-            let Some(name) = self.kept.unmoved.pop_front().filter(|&name| self.kept.is_wanted(name)) else { continue };
             let found = Found::of(cx.catalog, parts.namespaces, name);
             let leaving = parts.evictions.original(cx, found.readable.iter().copied()).filter(|_| !found.is_on_a_node);
             if found.readable.is_empty() || !is_kept(cx.catalog, name) {

@@ -53,7 +53,10 @@ impl Pins {
         let stranded = kept.take_stranded(cx.catalog);
         if !stranded.is_empty() {
             let prospects = self.prospects(cx, namespaces, placement, None);
-            stranded.into_iter().for_each(|name| self.secure(cx, &prospects, kept, &[(name, Lack::Node)]));
+            for name in stranded {
+                self.secure(cx, &prospects, kept, &[(name, Lack::Node)]);
+                kept.put_last(name);
+            }
         }
     }
 }

@@ -278,9 +278,7 @@ impl<'cx> Granting<'_, 'cx> {
     fn end_chain_before(&mut self, cx: &mut Context, wanted: &Wanted) {
         let Some(parent) = parent(wanted).map(|key| Name { tenant: self.tenant, key }) else { return };
         self.reservations.forget_next(parent, wanted.identity.key);
-        if self.evictions.growing.expected_after(parent.key) == Some(wanted.identity.key) {
-            self.evictions.growing.end(cx, parent);
-        }
+        self.evictions.growing.end(cx, parent, wanted.identity.key);
     }
 
     fn deadline(&self, now: Time) -> Time {

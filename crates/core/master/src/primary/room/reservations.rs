@@ -70,7 +70,13 @@ impl Reservation {
 
     pub fn in_chain(&self) -> InChain {
         let name = Name { key: self.save.keys()[self.save.keys().len() - 1], ..self.name() };
-        InChain { name, parent: self.save.hint.parent, next: self.next, deadline: self.deadline }
+        InChain {
+            name,
+            first: self.name().key,
+            parent: self.save.hint.parent,
+            next: self.next,
+            deadline: self.deadline,
+        }
     }
 
     fn copies(&self) -> impl Iterator<Item = &Hold> {

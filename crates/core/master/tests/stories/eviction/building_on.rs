@@ -123,3 +123,24 @@ fn a_slow_save_keeps_its_head_after_a_quicker_one_on_that_head_has_ended() {
     }
     assert_eq!(leading(&stage, &keys), 12);
 }
+
+/// B2046.
+#[test]
+fn prompts_that_two_saves_have_built_on_outlast_no_hot_one_once_both_have_ended() {
+    let rng = &mut SmallRng::seed_from_u64(0);
+    let (mut stage, hot) = (full_nodes(rng), Vec::from_iter((0..60).map(|_| rng.random())));
+    save_from(&mut stage, &hot, 0, rng);
+    for round in 0..150 {
+        assert_eq!(load(&mut stage, &hot), 60, "round {round}");
+        let head = Vec::from_iter((0..12).map(|_| rng.random()));
+        save_from(&mut stage, &head, 0, rng);
+        let turns = [(); 2].map(|()| {
+            let keys = [&head[..], &[rng.random()]].concat();
+            Reserve { hold_ms: 60_000, ..Saving::of(&mut stage, &keys).blocks.remove(12) }
+        });
+        for turn in turns.iter().cycle().take(4) {
+            stage.reserve(CLIENT, turn);
+        }
+        [round % 2, 1 - round % 2].into_iter().for_each(|at| _ = stage.save(CLIENT, &turns[at]));
+    }
+}

@@ -261,3 +261,29 @@ fn blocks_that_were_kept_while_the_nodes_were_dormant_move_to_them_later_within_
         assert_eq!((stage.hits(0..blocks), stage.master.status().problems), (blocks as usize, Vec::new()));
     }
 }
+
+/// B2047.
+#[test]
+fn a_keep_waits_behind_no_moves_of_blocks_that_were_kept_earlier() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 1024 * 4096, 10_000);
+    crate::witnesses::add_witness(&mut stage);
+    stage.lend();
+    for key in 0..46 {
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+    stage.node(0).beating = false;
+    stage.pass_ms(15_000);
+    assert!(keep_in_time(&mut stage, 0..45));
+    (stage.node(0).beating, stage.node(0).slow_copies) = (true, Some(Vec::new()));
+    stage.restart_node(0.into());
+    stage.pass_ms(1500);
+    // One of those, and a new one.
+    assert_eq!(keep(&mut stage, 44..46, 600), [(Later, 1)]);
+    stage.end_slow_copies(0);
+    assert_eq!(keep(&mut stage, 44..46, 600), [(Yes, 2)]);
+    assert!((44..46).all(|key| stage.homes(key) == [0.into()]));
+    (0..20).for_each(|_| stage.end_slow_copies(0));
+    assert!((0..46).all(|key| stage.homes(key) == [0.into()]));
+}

@@ -48,9 +48,10 @@ impl Evictions {
             let follows = |next: &&Wanted| next.link.is_some_and(|it| it.parent.as_ref() == keys.last());
             let after = runs.get(at + 1).filter(follows).map(|next| next.identity.key);
             for of_one_object in blocks.chunk_by(|a, b| a == b) {
+                let first = keys[end];
                 end += of_one_object.len();
                 let (copies, name) = (of_one_object[0], Name { tenant, key: keys[end - 1] });
-                let block = InChain { name, parent, next: keys.get(end).copied().or(after), deadline };
+                let block = InChain { name, first, parent, next: keys.get(end).copied().or(after), deadline };
                 parent = Some(name.key);
                 let Some(&slot) = copies.first() else { continue };
                 match namespaces.directory().find(cx.catalog, copies, &mut readable) {

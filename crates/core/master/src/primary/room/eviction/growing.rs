@@ -13,6 +13,8 @@ use crate::context::Context;
 
 /// As many as there may be reservations.
 const MAX_ENTRIES: usize = 1 << 18;
+/// A block that yet more saves go on from is seldom without one.
+const MAX_RIVALS: usize = 8;
 /// An entry may outlast its deadline by this much. Looking over them all takes up to a few milliseconds.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
@@ -20,6 +22,7 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 pub(in crate::primary) struct InChain {
     /// Of its last block.
     pub name: Name,
+    pub first: KeyDigest,
     pub parent: Option<KeyDigest>,
     pub next: Option<KeyDigest>,
     pub deadline: Time,
@@ -32,8 +35,6 @@ struct Successor {
     deadline: Time,
     /// The tenant that had the block before it, if that was stored.
     parent_of: Option<TenantId>,
-    /// Another save has gone on from the same block, and either may end first. So the entry stays until the later deadline.
-    is_shared: bool,
 }
 
 pub(in crate::primary) struct Growing {
@@ -42,6 +43,8 @@ pub(in crate::primary) struct Growing {
     /// Only of stored blocks, aborted ones, and those that a request follows on from. An abort leaves its entry here, since the
     /// client usually starts that block over.
     successors: KeyedMap<KeyDigest, Successor>,
+    /// Likewise, those of earlier saves that go on from the same block. Any of them may end last.
+    rivals: KeyedMap<KeyDigest, Vec<Successor>>,
     /// The hidden or evicted objects that saves are to replace, and so count as not stored, each until a deadline.
     leaving: KeyedMap<ObjectId, Time>,
     /// The last block stored, which is usually the next one's parent.
@@ -52,35 +55,47 @@ pub(in crate::primary) struct Growing {
 impl Growing {
     pub(super) fn new(hash_seed: u64) -> Self {
         let (successors, leaving) = (KeyedHash::map(hash_seed), KeyedHash::map(hash_seed));
-        Self { successors, leaving, newest: None, next_review: Time::default() }
+        Self { successors, rivals: KeyedHash::map(hash_seed), leaving, newest: None, next_review: Time::default() }
     }
 
     pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
         if self.successors.len() < MAX_ENTRIES {
             let parent_of = (!self.is_awaited(cx.catalog, parent)).then_some(parent.tenant);
-            let is_of_another = |it: &&Successor| cx.now < it.deadline && (it.key != successor || it.is_shared);
-            let other = self.successors.get(&parent.key).filter(is_of_another);
-            let (deadline, is_shared) = (other.map_or(deadline, |it| it.deadline.max(deadline)), other.is_some());
-            self.successors.insert(parent.key, Successor { key: successor, deadline, parent_of, is_shared });
-            cx.catalog.copies(parent).for_each(|slot| cx.ranking.growing(End::Tail(slot), deadline));
+            let earlier = self.successors.insert(parent.key, Successor { key: successor, deadline, parent_of });
+            if let Some(earlier) = earlier.filter(|it| it.key != successor) {
+                let rivals = self.rivals.entry(parent.key).or_default();
+                rivals.retain(|it| it.key != successor && it.key != earlier.key);
+                rivals.extend((rivals.len() < MAX_RIVALS).then_some(earlier));
+            }
+            self.tell_policy(cx, parent);
         }
+    }
+
+    fn tell_policy(&self, cx: &mut Context, parent: Name) {
+        let awaited =
+            self.successors.get(&parent.key).into_iter().chain(self.rivals.get(&parent.key).into_iter().flatten());
+        let latest = awaited.map(|it| it.deadline).max();
+        cx.catalog.copies(parent).for_each(|slot| match latest {
+            Some(deadline) => cx.ranking.growing(End::Tail(slot), deadline),
+            None => cx.ranking.grown(End::Tail(slot)),
+        });
     }
 
     /// A block that starts over is asked for without those after it.
     pub fn abandoned(&mut self, block: &InChain) {
         if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
-            self.successors.insert(
-                block.name.key,
-                Successor { key: next, deadline: block.deadline, parent_of: None, is_shared: false },
-            );
+            self.successors.insert(block.name.key, Successor { key: next, deadline: block.deadline, parent_of: None });
         }
     }
 
-    /// No block is expected after this one any more, unless by another save.
-    pub fn end(&mut self, cx: &mut Context, parent: Name) {
-        if self.successors.get(&parent.key).is_some_and(|it| !it.is_shared) {
-            self.successors.remove(&parent.key);
-            cx.catalog.copies(parent).for_each(|slot| cx.ranking.grown(End::Tail(slot)));
+    /// This block is no longer expected after its parent.
+    pub fn end(&mut self, cx: &mut Context, parent: Name, block: KeyDigest) {
+        let was_rival =
+            self.rivals.get_mut(&parent.key).is_some_and(|all| all.extract_if(.., |it| it.key == block).count() > 0);
+        let was_latest =
+            self.expected_after(parent.key) == Some(block) && self.successors.remove(&parent.key).is_some();
+        if was_rival || was_latest {
+            self.tell_policy(cx, parent);
         }
     }
 
@@ -99,7 +114,7 @@ impl Growing {
         let (previous, parent) = (self.newest.replace(block.name.key), block.parent);
         self.expect_next(cx, block);
         let Some(parent) = parent.map(|key| Name { key, ..block.name }) else { return };
-        self.end(cx, parent);
+        self.end(cx, parent, block.first);
         if previous != Some(parent.key) && self.is_awaited(cx.catalog, parent) {
             cx.ranking.awaits_parent(cx.catalog, block.name, parent.key, block.deadline);
         }
@@ -139,6 +154,9 @@ impl Growing {
             self.next_review = now + REVIEW_PERIOD;
             self.successors.retain(|_, it| now < it.deadline);
             self.successors.shrink_to(4 * self.successors.len() + 1024);
+            self.rivals.values_mut().for_each(|all| all.retain(|it| now < it.deadline));
+            self.rivals.retain(|_, all| !all.is_empty());
+            self.rivals.shrink_to(4 * self.rivals.len());
             self.leaving.retain(|_, &mut deadline| now < deadline);
             self.leaving.shrink_to(4 * self.leaving.len());
         }
