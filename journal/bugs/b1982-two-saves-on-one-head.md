@@ -6,8 +6,11 @@
 
 **Cause.** A block has one note of the save that goes on from it, and any save's commit ended that.
 
-**Fix.** A note that two saves have shared stays until the later of their deadlines.
+**Fix.** The notes of up to eight earlier saves are kept beside the latest, and a commit ends only its own.
 
 **Test.** `a_slow_save_keeps_its_head_after_a_quicker_one_on_that_head_has_ended`.
 
-**Cost.** Eviction passes over such a head until then, even if both saves have ended.
+**Cost.** A save that gives up holds its head until its deadline, even if another has since gone on from there.
+
+**What failed (B2046).** The first fix kept a shared note until the later deadline, though both saves had ended. An independent test (model-run) showed that unread prompts then flushed a hot set, from 320 blocks to 0.
+The test is `prompts_that_two_saves_have_built_on_outlast_no_hot_one_once_both_have_ended`.

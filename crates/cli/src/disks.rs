@@ -151,6 +151,10 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
             NamespaceState::Dormant => {
                 unreadable.push(format!("{id} is dormant, and will drain when its node returns and its drive works"));
             }
+            NamespaceState::Quarantined if disk.is_empty() && !may_yet_open => {
+                unreadable
+                    .push(format!("{id} may hold the objects of a disk that is away, and will drain when it opens"));
+            }
             NamespaceState::Quarantined if is_stuck && may_yet_open => left += held,
             NamespaceState::Quarantined if is_stuck => {
                 unreadable.push(format!("{id} can't open, and will drain when its drive takes writes again"));
@@ -208,7 +212,9 @@ mod tests {
     /// B1996.
     #[test]
     fn a_disk_that_may_yet_adopt_anothers_objects_is_not_empty() {
-        let left = |status| objects_left(&status, &[1.into()], false).ok();
+        let left = |status| objects_left(&status, &[1.into()], true).ok();
+        // B2055. It may never open.
+        assert!(objects_left(&status([Quarantined, Dormant]), &[1.into()], false).is_err());
         assert_eq!(left(status([Quarantined, Dormant])), Some(1));
         assert_eq!(left(status([Dormant, Dormant])), None);
         for states in [[Open, Dormant], [Quarantined, Open], [Dormant, Open]] {

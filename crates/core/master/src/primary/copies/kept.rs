@@ -4,7 +4,7 @@
 //! can't be, the object is kept as it is, and each audit tries again.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -80,6 +80,7 @@ pub(in crate::primary) struct KeptCopies {
     postponed: Vec<Name>,
     /// Kept already, and found only on lent disks.
     stranded: VecDeque<Name>,
+    stranded_names: BTreeSet<Name>,
     last_progress: Time,
 }
 
@@ -122,7 +123,9 @@ impl KeptCopies {
 
     /// A check has found that the object has all of its copies.
     pub(super) fn consider(&mut self, catalog: &Catalog, name: Name, found: &Found) {
-        if !found.is_on_a_node && is_kept(catalog, name) && self.stranded.len() < MAX_UNCHECKED {
+        // Each move that fails is followed by a check, which must not start it again.
+        let is_stranded = !found.is_on_a_node && is_kept(catalog, name) && !self.has(name);
+        if is_stranded && self.stranded.len() < MAX_UNCHECKED && self.stranded_names.insert(name) {
             self.stranded.push_back(name);
         }
     }
@@ -135,7 +138,7 @@ impl KeptCopies {
                 && is_kept(catalog, name)
                 && Lack::of(catalog, &Vec::from_iter(catalog.copies(name))) == Some(Lack::Node)
         };
-        self.stranded.drain(..count).filter(lacks_node).collect()
+        self.stranded.drain(..count).inspect(|name| _ = self.stranded_names.remove(name)).filter(lacks_node).collect()
     }
 
     /// Whether its copy is wanted, or has lately failed.

@@ -284,6 +284,38 @@ fn a_keep_waits_behind_no_moves_of_blocks_that_were_kept_earlier() {
     stage.end_slow_copies(0);
     assert_eq!(keep(&mut stage, 44..46, 600), [(Yes, 2)]);
     assert!((44..46).all(|key| stage.homes(key) == [0.into()]));
-    (0..20).for_each(|_| stage.end_slow_copies(0));
+    (0..46).for_each(|_| stage.end_slow_copies(0));
     assert!((0..46).all(|key| stage.homes(key) == [0.into()]));
+}
+
+/// B2048.
+#[test]
+fn moves_that_no_client_waits_for_end_if_they_keep_failing() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 8192 * 4096, 10_000);
+    crate::witnesses::add_witness(&mut stage);
+    stage.lent.push(LENT.into());
+    stage.add_disk(LENT.into(), 1024 * 4096, 10_000);
+    for key in 0..600 {
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+    stage.node(0).beating = false;
+    stage.pass_ms(15_000);
+    assert!(keep_in_time(&mut stage, 0..600));
+    let node = stage.node(0);
+    (node.beating, node.refuses_copies, node.slow_copies) = (true, true, Some(Vec::new()));
+    stage.restart_node(0.into());
+    let mut orders_in = |steps| {
+        let step = |_| {
+            stage.pass_ms(20);
+            let orders = stage.node(0).slow_copies.as_ref().unwrap().len();
+            stage.end_slow_copies(0);
+            orders
+        };
+        (0..steps).map(step).sum::<usize>()
+    };
+    assert!(orders_in(10_000) >= 600);
+    assert_eq!(orders_in(1000), 0);
+    assert_eq!(stage.hits(0..600), 600);
 }
