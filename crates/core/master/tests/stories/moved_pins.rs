@@ -109,12 +109,16 @@ fn keeps_are_drained_off_a_lent_disk_only_as_far_as_they_fit_beside_another_tena
     assert_eq!(stage.namespace(9).objects, 0);
 }
 
-/// B1977.
+/// B1977 and B2045.
 #[test]
 fn a_put_that_does_not_fit_among_its_lenders_own_pins_goes_to_a_node() {
-    for blocks in (5600..6300).step_by(100) {
+    for (blocks, is_full) in (5600..6300).step_by(100).flat_map(|it| [(it, false), (it, true)]) {
         let mut stage = Stage::with_nodes(0);
         stage.add_disk(0.into(), 20_000 * 4096, 1 << 16);
+        for key in (2000..4000).filter(|_| is_full) {
+            let put = stage.wanted(key, 16 * 4096 - 96);
+            stage.save(CLIENT, &put);
+        }
         stage.lent.push(9.into());
         stage.add_disk(9.into(), 8000 * 4096, 1 << 16);
         for key in 0..400 {
@@ -125,7 +129,22 @@ fn a_put_that_does_not_fit_among_its_lenders_own_pins_goes_to_a_node() {
         let large = Reserve { own_disk: Some(9.into()), hold_ms: 10_000, ..stage.wanted(1000, blocks * 4096 - 96) };
         let mut answers = (0..100).map(|_| (stage.pass_ms(100), stage.reserve(CLIENT, &large)).1);
         let answer = answers.find(|it| *it != Reserved::Later);
-        assert!(matches!(answer, Some(Reserved::Granted(_))), "{answer:?} for {blocks} blocks");
+        assert!(matches!(answer, Some(Reserved::Granted(_))), "{answer:?} for {blocks} blocks, {is_full}");
         assert_eq!(stage.pinned_bytes(), 7 * 256 * 4096);
     }
+}
+
+#[test]
+fn a_put_that_does_not_fit_among_the_pins_of_the_only_disk_is_answered() {
+    let mut stage = Stage::with_nodes(0);
+    stage.lent.push(9.into());
+    stage.add_disk(9.into(), 8000 * 4096, 1 << 16);
+    for key in 0..400 {
+        let size = if key < 28 { 256 } else { 16 } * 4096 - 96;
+        let put = Reserve { pin: key < 28 && key % 4 == 0, own_disk: Some(9.into()), ..stage.wanted(key, size) };
+        stage.save(CLIENT, &put);
+    }
+    let large = Reserve { own_disk: Some(9.into()), hold_ms: 10_000, ..stage.wanted(1000, 5600 * 4096 - 96) };
+    let mut answers = (0..20).map(|_| (stage.pass_ms(100), stage.reserve(CLIENT, &large)).1);
+    assert_eq!(answers.find(|it| *it != Reserved::Later), Some(Reserved::Declined));
 }

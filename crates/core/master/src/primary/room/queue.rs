@@ -92,6 +92,8 @@ pub(in crate::primary) struct Waiter {
     pub awaits_large_turn: bool,
     /// The disks that could not join enough holes for it.
     pub unjoinable: Few<NamespaceNumber>,
+    /// Whether its writer's own disk has declined it, so that it waits for the others.
+    pub has_left_own_disk: bool,
     /// `None` once it has waited for half of its time. It then stops waiting for absent disks and for sweeps. It also goes to
     /// the back, or under overload every turn would go to a put that is about to time out.
     patient_until: Option<Time>,
@@ -113,6 +115,7 @@ impl Waiter {
             next_in,
             awaits_large_turn: false,
             unjoinable,
+            has_left_own_disk: false,
             patient_until,
             lapses: now,
             since: now,

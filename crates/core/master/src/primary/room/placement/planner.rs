@@ -78,17 +78,20 @@ impl Placement {
         evictions: &mut Evictions,
         put: &Put,
     ) -> Result<Few<(NamespaceNumber, Debt)>, Unplaced> {
-        match (self.plan_as_preferred(cx, namespaces, evictions, put), put.need.prefer) {
-            (Err(Unplaced::Answer(Reserved::Declined)), Prefer::OwnDisk(own))
-                if cx.catalog.namespace(own).usage.pinned.bytes > 0
-                    && self.pools[own].is_within_budget(cx.now, &put.need) =>
-            {
-                let avoid = [put.need.avoid, &[cx.catalog.namespace(own).mounted.id]].concat();
-                let need = Need { prefer: Prefer::Apart(&[]), avoid: &avoid, ..put.need };
-                self.plan_as_preferred(cx, namespaces, evictions, &Put { need, ..*put })
+        let Prefer::OwnDisk(own) = put.need.prefer else {
+            return self.plan_as_preferred(cx, namespaces, evictions, put, false);
+        };
+        if !self.queue.get(put.need.name).is_some_and(|it| it.has_left_own_disk && it.bytes == put.need.bytes) {
+            match self.plan_as_preferred(cx, namespaces, evictions, put, false) {
+                Err(Unplaced::Answer(Reserved::Declined))
+                    if cx.catalog.namespace(own).usage.pinned.bytes > 0
+                        && self.pools[own].is_within_budget(cx.now, &put.need) => {}
+                placed => return placed,
             }
-            (placed, _) => placed,
         }
+        let avoid = [put.need.avoid, &[cx.catalog.namespace(own).mounted.id]].concat();
+        let need = Need { prefer: Prefer::Apart(&[]), avoid: &avoid, ..put.need };
+        self.plan_as_preferred(cx, namespaces, evictions, &Put { need, ..*put }, true)
     }
 
     fn plan_as_preferred(
@@ -97,13 +100,14 @@ impl Placement {
         namespaces: &Namespaces,
         evictions: &mut Evictions,
         put: &Put,
+        has_left_own_disk: bool,
     ) -> Result<Few<(NamespaceNumber, Debt)>, Unplaced> {
         self.refresh(cx, namespaces, evictions);
         let Need { name, bytes, .. } = put.need;
         let earlier = self.queue.take(name).filter(|it| (it.bytes, it.in_quota) == (bytes, put.charge.in_quota()));
         let has_waited = earlier.is_some();
         let mut waiter = earlier.unwrap_or_else(|| Waiter::new(cx.now, put.ticket, bytes, put.time_left));
-        waiter.in_quota = put.charge.in_quota();
+        (waiter.in_quota, waiter.has_left_own_disk) = (put.charge.in_quota(), has_left_own_disk);
         waiter.has_plan &= waiter.steps.len() == put.copies;
         let victims = evictions.begin_plan();
         let placed = self.place(cx, namespaces, evictions, put, &mut waiter, has_waited);
