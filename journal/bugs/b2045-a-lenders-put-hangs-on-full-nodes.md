@@ -8,6 +8,6 @@
 
 **Fix.** A put that waits remembers that its own disk has declined it.
 
-**Tests.** `a_put_that_does_not_fit_among_its_lenders_own_pins_goes_to_a_node` now has full nodes too. `a_put_that_does_not_fit_among_the_pins_of_the_only_disk_is_answered` covers a cluster with no node.
+**Tests.** `a_put_that_does_not_fit_among_its_lenders_own_pins_goes_to_a_node` now has full nodes too. `a_put_that_does_not_fit_among_the_pins_of_the_only_disk_is_answered` covers a cluster whose only node is a witness.
 
 **Cost.** One more lookup in the queue for each of a lender's puts. It was not timed.

@@ -136,7 +136,9 @@ fn a_put_that_does_not_fit_among_its_lenders_own_pins_goes_to_a_node() {
 
 #[test]
 fn a_put_that_does_not_fit_among_the_pins_of_the_only_disk_is_answered() {
-    let mut stage = Stage::with_nodes(0);
+    let mut stage = Stage::with_nodes(1);
+    stage.node(0).mount.disk.write_budget = Some(0);
+    stage.restart_node(0.into());
     stage.lent.push(9.into());
     stage.add_disk(9.into(), 8000 * 4096, 1 << 16);
     for key in 0..400 {
