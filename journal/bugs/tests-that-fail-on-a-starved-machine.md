@@ -40,8 +40,9 @@ Three failed while two runs of the tests shared a machine.
 
 `test_the_page_shows_late_loads_and_the_busiest_node` once found its loads on time. It counted on a held location naming only the slow node, but those are now looked up again, and the objects had gained copies. Its nodes now share one host, where nothing does.
 
-`a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch` counted one dial too many in 1 of 20 runs while the machine's drive was busy, and in none of 110 later. The cause was not shown.
-A stall of the folder or a dial by the saver would explain it, so its folder is now in memory and its saver is closed first.
+`a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch` counted one dial too many in 1 of 20 runs while the machine's drive was busy. A stall of the folder was the first guess, but it failed again with its folder in memory.
+A neighbour that shows no pulse for 50 ms loses its claim, by design, so the test required seven seconds with no such stall. Pauses of 0.1 s failed it in 4 of 4 runs.
+It now sets its scene again if the load has taken over the claim, which shows because the load then fills the cache. It passed 4 of 4 with the same pauses.
 
 `a_second_recovery_on_another_master_…` later failed with the same refusal as the test of a purge that killed a standby too soon. The tests of recovery among three masters and up to three nodes
 now start with `Rig::with_stored_seats`, which has each master store an entry from after the witnesses were seated.

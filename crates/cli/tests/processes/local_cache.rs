@@ -65,19 +65,28 @@ fn a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch() -> Result<()> {
     // A busy drive that stalled the folder would rightly send the load to the node.
     let (mut cluster, drive) = (kvkeep_cluster::Cluster::plan(spec(1))?, tempfile::tempdir_in("/dev/shm")?);
     let firewall = Firewall::install(&mut cluster.nodes[0])?;
-    let (rig, body) = (Rig::start(cluster)?, b"twelve bytes");
-    assert_eq!(rig.new_client()?.with_timeout(kvkeep_cluster::PATIENCE).put("key", body)?.status, Status::Saved);
-    let (client, dialled) = (paced(&sharer(&rig, drive.path())?, body.len()), firewall.flows().dialled);
+    let (rig, body, mut keys) = (Rig::start(cluster)?, b"twelve bytes", (0..).map(|number| format!("key-{number}")));
     let neighbour =
         kvkeep_local_cache::LocalCache::open(&drive.path().join("cache"), CACHE_BYTES, TenantId::of(TENANT))?;
-    let (blocks, queue) = (rig.locate("key")?.blocks(), Queue::new()?);
-    let fetch = neighbour.fill(&blocks).remove(0);
-    queue.submit(&client, Operation::get_many_into(&["key"], [vec![0; body.len()]]))?;
-    thread::sleep(Duration::from_secs(7));
-    fetch.write(0, body, ChunkHeader::new(TransferId(0), &blocks, 0, body).checksum);
-    let done = queue.poll(kvkeep_cluster::PATIENCE).remove(0);
-    assert_eq!((done.leading_hits(), &done.buffers[0][..]), (1, &body[..]));
-    assert_eq!(firewall.flows().dialled, dialled, "it asked the node too");
+    eventually("a neighbour that keeps its claim", || {
+        let key = keys.next().unwrap();
+        assert_eq!(rig.new_client()?.with_timeout(kvkeep_cluster::PATIENCE).put(&key, body)?.status, Status::Saved);
+        let (client, dialled) = (paced(&sharer(&rig, drive.path())?, body.len()), firewall.flows().dialled);
+        let (blocks, queue) = (rig.locate(&key)?.blocks(), Queue::new()?);
+        let fetch = neighbour.fill(&blocks).remove(0);
+        queue.submit(&client, Operation::get_many_into(&[&key], [vec![0; body.len()]]))?;
+        thread::sleep(Duration::from_secs(7));
+        if firewall.flows().dialled != dialled {
+            // A neighbour that gets no CPU for 50 ms loses its claim. Only a load that has taken the claim fills the cache.
+            eventually("the load that asked the node to fill the cache", || Ok(!neighbour.get(&blocks).is_empty()))?;
+            return Ok(false);
+        }
+        fetch.write(0, body, ChunkHeader::new(TransferId(0), &blocks, 0, body).checksum);
+        let done = queue.poll(kvkeep_cluster::PATIENCE).remove(0);
+        assert_eq!((done.leading_hits(), &done.buffers[0][..]), (1, &body[..]));
+        assert_eq!(firewall.flows().dialled, dialled, "it asked the node too");
+        Ok(true)
+    })?;
     rig.finish()
 }
 
