@@ -53,4 +53,5 @@ Another reader (a model) checked these, and ran what the table says.
 | `Rig::with_stored_seats` | It is as strict, since no assertion changed. It leaves out one scene: a master that is killed before it has stored the witnesses, and is then recovered alone. The tests had met that only by chance, and `recover` rightly refuses there |
 | B1786's script | It is right for what is left of the bug. It shows the outage, and its control does not. The deleted script passes too, with a lender and with `--rack`. But CI runs no controls, so only stories test the part that is fixed |
 | B1802's folder in memory | It is as strict. With the short patience put back on the wait for a neighbour's fetch, the test fails because the node is asked too |
+| B1802's scene that is set again | It is as strict about B1802. With the short patience put back, it failed in its first scene, since the load asked the node and did not fill the cache. It passed without. A load that wrongly took a live neighbour's claim, but only now and then, would now pass |
 | B1967's test | It fails without the fix, and the four tests beside it pass |
