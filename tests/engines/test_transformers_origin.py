@@ -142,11 +142,16 @@ def test_a_dependence_on_the_length_that_is_smaller_than_rounding(named, is_auto
     assert ("slightly on the length" in caplog.text) == (not loaded)
 
 
-def test_a_bias_whose_shift_by_the_length_cancels_is_cached(options):
+class OwnMpt(transformers.MptForCausalLM):
+    pass
+
+
+@pytest.mark.parametrize("kind", [transformers.MptForCausalLM, OwnMpt])
+def test_a_bias_whose_shift_by_the_length_cancels_is_cached(named, kind):
     torch.manual_seed(0)
     config = transformers.MptConfig(d_model=512, n_heads=16, n_layers=8, vocab_size=1024)
-    model = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16).eval()
-    with PrefixCache(model, **options) as cache, torch.no_grad():
+    model = kind(config).bfloat16().eval()
+    with PrefixCache(model, **named) as cache, torch.no_grad():
         model(IDS, past_key_values=(past := cache.load(IDS)), use_cache=True)
         assert cache.save(IDS, past) == 384
 

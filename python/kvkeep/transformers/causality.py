@@ -47,7 +47,8 @@ def has_experts(model: Any) -> bool:
 
 
 def has_own_layers(model: Any) -> bool:
-    return any(package_of(type(part)) not in ("torch", "transformers", "peft") for part in model.modules())
+    layers = model.get_decoder().modules()
+    return any(package_of(type(layer)) not in ("torch", "transformers", "peft") for layer in layers)
 
 
 def observed_obstacle(alone: Sequence[torch.Tensor], pair: Sequence[torch.Tensor], tolerance: float) -> str | None:
