@@ -84,7 +84,8 @@ def models_of(worker: Any) -> dict[str, Any]:
 
 def may_hide_nans(config: Any) -> bool:
     """Otherwise a NaN that has spread shows in the state itself, and in all that is computed from it."""
-    return bool(config.model_config.quantization) or config.cache_config.cache_dtype != "auto"
+    is_plain_cache = config.cache_config.cache_dtype in ("auto", "float16", "bfloat16")
+    return bool(config.model_config.quantization) or not is_plain_cache
 
 
 def is_embedded() -> bool:

@@ -42,11 +42,12 @@ class FullBlocks:
                 end = min(tracked.request.num_computed_tokens + scheduled, tracked.request.num_tokens)
                 tables = step.kv_connector_block_state.get_block_ids(request_id)
                 plan.filled += self.between(tables, tracked.summed_tokens, end) if self._has_sums else ()
-                tracked.summed_tokens = end
+                is_first, tracked.summed_tokens = not tracked.summed_tokens, end
                 start = tracked.request.num_computed_tokens
                 # One token spreads to no other, but may be the first in its block.
                 if scheduled > 1 or any(start % group.block_tokens == 0 for group in self._groups):
-                    before = self.between(tables, start - 1, start, with_last=True) if start else []
+                    # A sound load may follow spoilt blocks from vLLM's own cache.
+                    before = self.between(tables, 0 if is_first else start - 1, start, with_last=True) if start else []
                     plan.written.append((before, self.between(tables, start, start + scheduled, with_last=True)))
 
     def between(self, tables: Sequence[Sequence[int]], start: int, end: int, with_last: bool = False) -> list[Block]:
@@ -100,7 +101,8 @@ class Sums:
         noted = (it for it in blocks if it[0] in self._pages and it[1] in self._sums)
         if any(self._sums[block] != self._sum(group, block) for group, block in noted):
             warn_once(
-                "nothing is saved on top of a block that the program has written to, or that a NaN may have spoilt"
+                "nothing is saved on top of a block that the program has written to, or that a NaN may have spoilt, "
+                "until it leaves vLLM's prefix cache or that is reset"
             )
             return False
         return True

@@ -1,0 +1,11 @@
+# B2089: a load ended the mark of a hidden NaN (vLLM)
+
+**Found by** an independent test of the fix of B2069 (model-run).
+
+**How it showed.** In a static int8 model with a window, a request hit spoilt blocks in vLLM's own cache and loaded a sound chunk on top. Its later chunks were saved.
+
+**Cause.** The mark passed on only from a request's last block, which was the loaded one.
+
+**Fix.** In a request's first step, it passes on from any of its blocks.
+
+**Test.** Only the tester's script has tried it.
