@@ -10,4 +10,4 @@
 
 **Test.** Only the tester's script has tried it.
 
-**What is left.** A quantised server on the CPU still loses those saves after a NaN, as the same test showed with int8 weights. We don't know which values a kernel reads, so that is the price of B1988's fix.
+**What is left.** A quantised server on the CPU still loses those saves after a NaN, which `sound_prefix_stays_marked.py` shows. We don't know which values a kernel reads, so that is the price of B1988's fix.
