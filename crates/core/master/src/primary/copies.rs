@@ -473,7 +473,7 @@ impl Copies {
         if is_trial && !self.has_place_for_trial() {
             return Err(NotAdmitted::AwaitsTrial);
         }
-        let room = match self.gate.admit(cx, parts, name, &found, self.kept.is_wanted(name)) {
+        let room = match self.gate.admit(cx, parts, name, &found, self.kept.is_wanted(name), 0.0) {
             Err(NotAdmitted::TooLarge)
                 if !record.is_pinned() && fits_no_staying_disk(catalog, name, record.footprint()) =>
             {
@@ -501,7 +501,7 @@ impl Copies {
             && !self.are_failing(&found)
             && !awaits_witnesses(cx.catalog, name);
         if can_be_copied && parts.has_another_rack(cx, name, &found) {
-            match self.gate.admit(cx, parts, name, &found, false) {
+            match self.gate.admit(cx, parts, name, &found, false, 0.0) {
                 Ok(room) => {
                     probe::reached("master: copied a shared head to a second rack");
                     self.order(cx, parts, name, found.sources, room);

@@ -74,7 +74,7 @@ impl Copies {
             let may_take = |_: &[_], disk| self.evening.may_take(catalog, disk, catalog.record(slot).copies_asked());
             admit_evening(cx, parts, name, &found, &may_take).ok_or(NotAdmitted::Displaced)?
         } else {
-            self.gate.admit(cx, parts, name, &found, true)?
+            self.gate.admit(cx, parts, name, &found, true, self.kept.standing(name))?
         };
         if self.order(
             cx,

@@ -149,6 +149,7 @@ impl Gate {
         name: Name,
         found: &Found,
         holds_up_keep: bool,
+        standing: f64,
     ) -> Result<Admitted, NotAdmitted> {
         if copy_awaits_keeps(cx, name) {
             return Err(Reserved::Refused(NoRoom::Pinned).into());
@@ -163,7 +164,7 @@ impl Gate {
         let leaving = found.draining.first().filter(|_| found.lasting.is_empty() || is_for_head);
         let prefer =
             leaving.map_or(Prefer::Apart(&[]), |&slot| Prefer::near(placement.node_of(cx.catalog.namespace_of(slot))));
-        let need = Need { needs_reach: is_move, prefer, ..need(name, bytes, found) };
+        let need = Need { needs_reach: is_move, prefer, standing, ..need(name, bytes, found) };
         // A pinned copy passes a bound only if no disk could otherwise take it.
         let may_take = may_take_copy(cx, namespaces, name, found.is_on_a_node);
         let bounded = may_take.as_ref().map(|it| Need { may_hold: Some(it), ..need });

@@ -22,6 +22,8 @@ use crate::context::Context;
 const CONCURRENT_MOVES: usize = 16;
 /// A move that no client waits for begins only while fewer than this many are under way.
 const CONCURRENT_UNHURRIED: usize = 2;
+/// A put's standing in a write budget is 1 at worst. This one needs the budget 94% full.
+const BEHIND_PUTS: f64 = 1.25;
 /// Each is looked at every round. Further ones are confirmed as they are.
 const MAX_WANTED: usize = 1 << 16;
 /// How long keeps wait with no sign of progress. It takes a second to notice that a node has stopped, and most calls have five.
@@ -68,6 +70,8 @@ struct Wanted {
     tries: u8,
     /// No client waits for its move, which has not begun.
     is_unhurried: bool,
+    /// Its place in a write budget. A move that no client waits for stands last.
+    standing: f64,
 }
 
 #[derive(Default)]
@@ -86,11 +90,15 @@ pub(in crate::primary) struct KeptCopies {
 
 impl KeptCopies {
     pub fn want(&mut self, now: Time, name: Name, lack: Lack) {
+        self.wanted.entry(name).and_modify(|it| it.standing = 0.0);
         if self.hurry(name) {
             self.wanted.entry(name).and_modify(|it| it.since = now);
             self.unmoved.push_back(name);
         } else if !self.has(name) && self.wanted.len() < MAX_WANTED {
-            self.wanted.insert(name, Wanted { since: now, has_failed: false, lack, tries: 1, is_unhurried: false });
+            self.wanted.insert(
+                name,
+                Wanted { since: now, has_failed: false, lack, tries: 1, is_unhurried: false, standing: 0.0 },
+            );
             match lack {
                 Lack::Copy => self.unchecked.push(name),
                 Lack::Node => self.unmoved.push_back(name),
@@ -101,9 +109,13 @@ impl KeptCopies {
     /// No client waits for the move that has just been wanted.
     pub fn put_last(&mut self, name: Name) {
         if self.unmoved.pop_back_if(|last| *last == name).is_some() {
-            self.wanted.entry(name).and_modify(|it| it.is_unhurried = true);
+            self.wanted.entry(name).and_modify(|it| (it.is_unhurried, it.standing) = (true, BEHIND_PUTS));
             self.unhurried.push_back(name);
         }
+    }
+
+    pub(super) fn standing(&self, name: Name) -> f64 {
+        self.wanted.get(&name).map_or(0.0, |it| it.standing)
     }
 
     /// Says whether it was unhurried.

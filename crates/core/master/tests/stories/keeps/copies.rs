@@ -319,3 +319,28 @@ fn moves_that_no_client_waits_for_end_if_they_keep_failing() {
     assert_eq!(orders_in(1000), 0);
     assert_eq!(stage.hits(0..600), 600);
 }
+
+/// B2080.
+#[test]
+fn moves_that_no_client_waits_for_leave_the_write_budget_to_puts() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 1024 * 4096, 10_000);
+    crate::witnesses::add_witness(&mut stage);
+    stage.lend();
+    for key in 0..45 {
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+    stage.node(0).beating = false;
+    stage.pass_ms(15_000);
+    assert!(keep_in_time(&mut stage, 0..45));
+    // A block in six seconds, so 20 are in hand.
+    (stage.node(0).beating, stage.node(0).mount.disk.write_budget) = (true, Some(4096 * 14_400));
+    stage.restart_node(0.into());
+    for key in 100..110 {
+        stage.pass_ms(30_000);
+        let put = Reserve { avoid: vec![LENT.into()], ..stage.wanted(key, SMALL) };
+        assert_eq!(stage.save(CLIENT, &put)[0].namespace, 0.into());
+    }
+    assert!((0..45).all(|key| stage.homes(key) == [0.into()]));
+}
