@@ -10,7 +10,9 @@
 
 **Test.** `a_slow_save_keeps_its_head_after_a_quicker_one_on_that_head_has_ended`.
 
-**Cost.** A save that gives up holds its head until its deadline, even if another has since gone on from there.
+**Cost.** One more lookup for each save that goes on from a block.
 
 **What failed (B2046).** The first fix kept a shared note until the later deadline, though both saves had ended. An independent test (model-run) showed that unread prompts then flushed a hot set, from 320 blocks to 0.
 The test is `prompts_that_two_saves_have_built_on_outlast_no_hot_one_once_both_have_ended`.
+
+In the next version a cancelled save held its head though a later one had ended (B2082). An abort now gives way to any other save. Only the tester's script checked that.

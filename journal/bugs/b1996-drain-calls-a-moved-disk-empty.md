@@ -13,3 +13,4 @@
 **Cost.** While another disk is away, the drain of an empty disk that can't open fails too.
 
 **What failed (B2055).** The first version waited for such a disk for ever, as an independent test (model-run) showed.
+It also failed for a node's empty old id that another had replaced (B2093). A node's departed id now counts as empty.

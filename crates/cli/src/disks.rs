@@ -129,6 +129,7 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
 fn may_adopt(status: &ClusterStatus, disk: &NamespaceStatus) -> bool {
     let is_away = |it: &NamespaceStatus| it.state != NamespaceState::Open || it.silent;
     disk.state != NamespaceState::Open
+        && !(disk.departed && disk.owner.is_none())
         && status.namespaces.iter().any(|it| it.owner == disk.owner && it.objects > 0 && is_away(it))
 }
 
@@ -213,6 +214,10 @@ mod tests {
     #[test]
     fn a_disk_that_may_yet_adopt_anothers_objects_is_not_empty() {
         let left = |status| objects_left(&status, &[1.into()], true).ok();
+        // B2093.
+        let mut replaced = status([Dormant, Dormant]);
+        replaced.namespaces[0].departed = true;
+        assert_eq!(left(replaced), Some(0));
         // B2055. It may never open.
         assert!(objects_left(&status([Quarantined, Dormant]), &[1.into()], false).is_err());
         assert_eq!(left(status([Quarantined, Dormant])), Some(1));

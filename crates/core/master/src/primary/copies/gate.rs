@@ -2,8 +2,9 @@
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare may also borrow
 //! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that a lent disk evicted, which would
-//! never end. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or of a kept object, go on
-//! to evict as a put does. Any other repair is of a copy that may yet return, that shares its rack, or that a large put evicted.
+//! never end. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or that a keep waits for or has
+//! lost with a lender, go on to evict as a put does.
+//! Any other repair is of a copy that may yet return, that shares its rack, or that a large put evicted.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 //! A keep waits for such room only while its disk is not dormant.
 
@@ -185,7 +186,10 @@ impl Gate {
             true => evictions.is_far_from_limits(cx, charge),
             false => !is_counted || evictions.has_free_room(cx, charge),
         };
-        let is_for_keep = holds_up_keep || is_kept(cx.catalog, name) && !is_move && !is_for_rack;
+        let mut disks =
+            cx.catalog.copies(name).map(|slot| &cx.catalog.namespace(cx.catalog.namespace_of(slot)).mounted);
+        let has_lost_lender = is_kept(cx.catalog, name) && disks.any(|it| it.owner.is_some() && it.is_dormant());
+        let is_for_keep = holds_up_keep || has_lost_lender && !is_move && !is_for_rack;
         let may_evict = is_move || is_bereft || is_for_head || is_for_keep;
 
         // A copy that clients can't reach is better than none, and than an eviction.

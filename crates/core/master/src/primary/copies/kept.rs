@@ -114,6 +114,13 @@ impl KeptCopies {
         }
     }
 
+    /// A move that failed while no client waited for it is no answer to one that asks now.
+    pub fn forget_unasked_failure(&mut self, name: Name) {
+        if self.wanted.get(&name).is_some_and(|it| it.has_failed && it.standing == BEHIND_PUTS) {
+            self.wanted.remove(&name);
+        }
+    }
+
     pub(super) fn standing(&self, name: Name) -> f64 {
         self.wanted.get(&name).map_or(0.0, |it| it.standing)
     }

@@ -25,6 +25,7 @@ impl Pins {
     ) {
         let mut has_room = true;
         for &(name, lack) in lacking {
+            kept.forget_unasked_failure(name);
             if lack == Lack::Node && !kept.has(name) && !self.moving.contains_key(&name) {
                 let room = Room { bytes: cx.catalog.holder(name).map_or(0, |it| it.footprint()), records: 1 };
                 has_room = has_room && self.nodes_can_keep(prospects, name.tenant, room);

@@ -201,7 +201,7 @@ fn a_keep_counts_no_copy_of_a_lender_that_has_fallen_silent() {
 
 /// B1945.
 #[test]
-fn a_kept_objects_dormant_copy_is_made_again_on_full_disks_with_no_put_to_pay_for_it() {
+fn a_kept_objects_copy_is_made_again_on_full_disks_when_its_lender_leaves_but_not_for_a_reboot() {
     for (is_lent, stops_first) in [(true, false), (false, false), (false, true)] {
         let mut stage = twice_on_full_disks(is_lent);
         stage.set_beating(&[LENT.into()], !stops_first);
@@ -209,7 +209,7 @@ fn a_kept_objects_dormant_copy_is_made_again_on_full_disks_with_no_put_to_pay_fo
         stage.node(LENT).beating = false;
         stage.restart();
         stage.pass_ms(20_000);
-        assert!(lie_on_both_nodes(&mut stage));
+        assert_eq!(lie_on_both_nodes(&mut stage), is_lent);
     }
 }
 
@@ -318,6 +318,14 @@ fn moves_that_no_client_waits_for_end_if_they_keep_failing() {
     assert!(orders_in(10_000) >= 600);
     assert_eq!(orders_in(1000), 0);
     assert_eq!(stage.hits(0..600), 600);
+
+    // B2083. A client's keep starts afresh.
+    stage.node(0).slow_copies = None;
+    stage.restart_node(0.into());
+    stage.pass_ms(2000);
+    stage.node(0).refuses_copies = false;
+    assert!(keep_in_time(&mut stage, 0..600));
+    assert!((0..600).all(|key| stage.homes(key) == [0.into()]));
 }
 
 /// B2080.
@@ -342,5 +350,6 @@ fn moves_that_no_client_waits_for_leave_the_write_budget_to_puts() {
         let put = Reserve { avoid: vec![LENT.into()], ..stage.wanted(key, SMALL) };
         assert_eq!(stage.save(CLIENT, &put)[0].namespace, 0.into());
     }
+    stage.pass_ms(60_000);
     assert!((0..45).all(|key| stage.homes(key) == [0.into()]));
 }

@@ -35,6 +35,8 @@ struct Successor {
     deadline: Time,
     /// The tenant that had the block before it, if that was stored.
     parent_of: Option<TenantId>,
+    /// Its put was aborted, so it gives way to any other save.
+    is_given_up: bool,
 }
 
 pub(in crate::primary) struct Growing {
@@ -61,8 +63,10 @@ impl Growing {
     pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
         if self.successors.len() < MAX_ENTRIES {
             let parent_of = (!self.is_awaited(cx.catalog, parent)).then_some(parent.tenant);
-            let earlier = self.successors.insert(parent.key, Successor { key: successor, deadline, parent_of });
-            if let Some(earlier) = earlier.filter(|it| it.key != successor) {
+            let earlier = self
+                .successors
+                .insert(parent.key, Successor { key: successor, deadline, parent_of, is_given_up: false });
+            if let Some(earlier) = earlier.filter(|it| it.key != successor && !it.is_given_up) {
                 let rivals = self.rivals.entry(parent.key).or_default();
                 rivals.retain(|it| it.key != successor && it.key != earlier.key);
                 rivals.extend((rivals.len() < MAX_RIVALS).then_some(earlier));
@@ -83,8 +87,15 @@ impl Growing {
 
     /// A block that starts over is asked for without those after it.
     pub fn abandoned(&mut self, block: &InChain) {
+        if let Some(parent) = block.parent {
+            self.successors.get_mut(&parent).into_iter().for_each(|it| it.is_given_up |= it.key == block.first);
+            self.rivals.get_mut(&parent).into_iter().for_each(|all| all.retain(|it| it.key != block.first));
+        }
         if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
-            self.successors.insert(block.name.key, Successor { key: next, deadline: block.deadline, parent_of: None });
+            self.successors.insert(
+                block.name.key,
+                Successor { key: next, deadline: block.deadline, parent_of: None, is_given_up: true },
+            );
         }
     }
 
