@@ -24,6 +24,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Levels](levels.md) | When may a new release write what the last can't read, and what does an upgrade cost? |
 | | [Backups](backups.md) | What can a backup of the masters safely bring back? |
 | | [Naming the commit](naming-the-commit.md) | How does `--version` know it, without needless rebuilds? |
+| | [The last checks of 0.5.0](final-record.md) | What did the record and the earlier testers' scripts show? |
 | | [Signed marks](signed-marks.md) | Why can't one disk stop the cluster by claiming lost history? |
 | | [Security](security.md) | What do certificates name, and how are they rotated? |
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |

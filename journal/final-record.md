@@ -1,0 +1,38 @@
+# The last checks of 0.5.0
+
+[docs/figures.md](../docs/figures.md#faults) has the headline counts. All of this ran on one machine, at load averages of 60 to 265.
+
+## The record
+
+An independent tester (model-run) ran every mode of [the recorder](../tests/recorder/README.md) on a release build of 85ebe3e0, with `resave_pins` on.
+
+| Tool | Runs | Checked | Faults and commands | Flags |
+|---|---|---|---|---|
+| The recorder | 15 | 11,537,599 answers, and 2,505,781 bodies | 1,868 | Three calls returned 0.31 to 0.37 s late, and one save was `DECLINED` with no fault. Starvation is likely, but was not shown |
+| `lockstep.py` | 21 | 83,398 blocks | 124 | Two runs lost objects to a node's reboot. That was B2075, a regression, which was then fixed |
+| Another tester's checker of keeps | 7 | 24,082 checks | 176 | Four keeps left with their lender. In reruns that happened only past the nodes' limit on keeps, as documented |
+
+The checker can fail. It caught all 94 planted violations, and flagged 34,814 in one run of 0.4.0. It excused 6 broken chains of 59,155, which fits B470 and B2021.
+It excuses most misses on full disks, so it missed B2075. It does not check scale, power cuts, clocks, write budgets, drives' errors, a pin's lifetime, fairness, other clusters,
+the Rust client, engines, upgrades, backups, deployment or most of security.
+
+**The testers never ran dry.** Each group of them found new bugs, many of which came from the fixes before. No new tester tried the mends of B2075, B2080, B2082, B2083, B2088 to B2090 and B2093 before this was written.
+
+## The earlier testers' scripts
+
+A wrapper ran `init` once for named masters.
+
+| Scripts | Commit | Passed | The others |
+|---|---|---|---|
+| Those that need no engine, but for four heavy ones | 85ebe3e0 | 289 of 293 | B163, K2 with `--minority` and K15 are open. B1201 needs criu, which does not start on this kernel |
+| Their controls | a5866786 | 291 of 293 | B1201 as above. B1306 lacked an image to run |
+| The heavy ones, of B15, B29 and B1315 | 85ebe3e0 | 0 of 4 | The machine was too busy for two to set their scenes, and two were stopped. B1315's passed on a5866786, with today's limit on records |
+| Those that need an engine, without their controls | a5866786, or a later build if adapted | 63 of 65 | Two of B1213's look for a note that no longer exists |
+
+Twenty-one scripts were adapted, since a fix kept them from setting their scenes. Most now accept a refusal where they had required a step to work.
+[A review](review-of-checks-and-arguments.md) found three of them weaker, for B1208, B1212 and B1303's pinned heads. Three more pass on any refusal, and two sleep where they had waited for the fault to show.
+
+## The scale model
+
+A comparison with 0.4.0 at a19717ce gave 74 to 80% on time for 0.4.0, and 63 to 97% for 0.5.0, while the machine's CPUs waited up to 314 s a run for their host.
+It was repeated once, at 7b9cd479, with waits of at most 43 s. That gave 96.8 to 97.3% for 0.4.0, and 96.8 to 97.1% for 0.5.0. The figures page has the medians of the repeat.
