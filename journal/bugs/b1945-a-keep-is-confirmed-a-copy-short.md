@@ -10,12 +10,11 @@
 
 - A keep waits while it needs a silent lender's copy, until that lender returns or its lease ends.
 - It waits for its repair's write budget, and for up to a lease for a restarting node, as its moves did already.
-- The repair of a kept copy whose lender has left may evict, whether or not a client waits for it.
 
-**Tests.** The three marked B1945 in `stories/keeps/copies.rs`.
+**Tests.** The two marked B1945 in `stories/keeps/copies.rs`.
 
-**Cost.** Such a keep can run out of time, where it was confirmed at once. A lender's restart that outlasts its lease can evict as much as it had kept with several copies.
+**Cost.** Such a keep can run out of time, where it was confirmed at once.
 
-**What failed (B2075).** At first any kept object's repair could evict. An independent test (model-run) showed that a node's reboot then evicted with no put, which breaks a promise.
+**What failed (B2075).** At first any kept object's repair could evict. An independent test (model-run) showed that a node's reboot then evicted with no put, which breaks a promise. That part was undone.
 
 **What stays.** A copy on a silent node still counts until its lease ends, and is then made again in free room, as puts pay for it, or when the keep is extended. That is the same as a fault just after the keep. Waiting would decline the keeps of nearly all long prompts for a lease, at each node's fault.

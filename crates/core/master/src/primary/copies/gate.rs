@@ -2,8 +2,8 @@
 //!
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare may also borrow
 //! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that a lent disk evicted, which would
-//! never end. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or that a keep waits for or has
-//! lost with a lender, go on to evict as a put does.
+//! never end. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or that a keep waits for,
+//! go on to evict as a put does.
 //! Any other repair is of a copy that may yet return, that shares its rack, or that a large put evicted.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 //! A keep waits for such room only while its disk is not dormant.
@@ -186,11 +186,7 @@ impl Gate {
             true => evictions.is_far_from_limits(cx, charge),
             false => !is_counted || evictions.has_free_room(cx, charge),
         };
-        let mut disks =
-            cx.catalog.copies(name).map(|slot| &cx.catalog.namespace(cx.catalog.namespace_of(slot)).mounted);
-        let has_lost_lender = is_kept(cx.catalog, name) && disks.any(|it| it.owner.is_some() && it.is_dormant());
-        let is_for_keep = holds_up_keep || has_lost_lender && !is_move && !is_for_rack;
-        let may_evict = is_move || is_bereft || is_for_head || is_for_keep;
+        let may_evict = is_move || is_bereft || is_for_head || holds_up_keep;
 
         // A copy that clients can't reach is better than none, and than an eviction.
         let mut place = |need| placement.place_in_free_room(cx, namespaces, evictions, need, FreeRoom::Lasting);
@@ -221,7 +217,7 @@ impl Gate {
                 "the disks that have room are away, failing, unreachable or over their write budget".into(),
             )
         };
-        let why_wait = if is_for_keep || self.paid.contains(&name) {
+        let why_wait = if holds_up_keep || self.paid.contains(&name) {
             None
         } else if may_evict {
             (is_within_limits && placement.is_room_out_of_reach(cx, namespaces, &need)).then(out_of_reach)

@@ -199,17 +199,20 @@ fn a_keep_counts_no_copy_of_a_lender_that_has_fallen_silent() {
     }
 }
 
-/// B1945.
+/// B2075.
 #[test]
-fn a_kept_objects_copy_is_made_again_on_full_disks_when_its_lender_leaves_but_not_for_a_reboot() {
+fn a_reboot_evicts_nothing_for_a_kept_object_until_its_keep_is_extended() {
     for (is_lent, stops_first) in [(true, false), (false, false), (false, true)] {
         let mut stage = twice_on_full_disks(is_lent);
         stage.set_beating(&[LENT.into()], !stops_first);
         assert_eq!(keep(&mut stage, 0..6, 600), [(Yes, 6)]);
         stage.node(LENT).beating = false;
         stage.restart();
+        stage.pass_ms(1000);
+        let evicted = stage.master.status().totals.evicted;
         stage.pass_ms(20_000);
-        assert_eq!(lie_on_both_nodes(&mut stage), is_lent);
+        assert_eq!((lie_on_both_nodes(&mut stage), stage.master.status().totals.evicted), (false, evicted));
+        assert!(keep_in_time(&mut stage, 0..6) && lie_on_both_nodes(&mut stage));
     }
 }
 
