@@ -16,7 +16,19 @@ The checker can fail. It caught all 94 planted violations, and flagged 34,814 in
 It excuses most misses on full disks, so it missed B2075. It does not check scale, power cuts, clocks, write budgets, drives' errors, a pin's lifetime, fairness, other clusters,
 the Rust client, engines, upgrades, backups, deployment or most of security.
 
-**The testers never ran dry.** Each group of them found new bugs, many of which came from the fixes before. No new tester tried the mends of B2075, B2080, B2082, B2083, B2088 to B2090 and B2093 before this was written.
+**The testers never ran dry.** Each group of them found new bugs, many of which came from the fixes before. No new tester tried the mends of B2088 to B2090.
+
+## The record after the last fix
+
+Another independent tester (model-run) repeated it at 1126a407, and found B2094 to B2096. [The figures](../docs/figures.md#faults) have its counts.
+Four of its eight runs of the recorder raised seven flags, at load averages of up to 175. None is explained.
+
+| Flags | What was seen |
+|---|---|
+| 2 | A lent disk had 65 objects after `drain` had succeeded, amid its lender's restart and a failover. It may have adopted old copies. That could not be repeated |
+| 3 | A call was `UNAVAILABLE` under one fault |
+| 1 | A call returned 0.31 s late |
+| 1 | A save was `DECLINED` with no need |
 
 ## The earlier testers' scripts
 
@@ -24,7 +36,7 @@ A wrapper ran `init` once for named masters.
 
 | Scripts | Commit | Passed | The others |
 |---|---|---|---|
-| Those that need no engine, but for four heavy ones | 85ebe3e0 | 289 of 293 | B163, K2 with `--minority` and K15 are open. B1201 needs criu, which does not start on this kernel |
+| Those that need no engine, but for four heavy ones | 1126a407 | 289 of 293 | B163, K2 with `--minority` and K15 are open. B1201 needs criu, which does not start on this kernel |
 | Their controls | a5866786 | 291 of 293 | B1201 as above. B1306 lacked an image to run |
 | The heavy ones, of B15, B29 and B1315 | 85ebe3e0 | 0 of 4 | The machine was too busy for two to set their scenes, and two were stopped. B1315's passed on a5866786, with today's limit on records |
 | Those that need an engine, without their controls | a5866786, or a later build if adapted | 63 of 65 | Two of B1213's look for a note that no longer exists |
