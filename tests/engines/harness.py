@@ -75,6 +75,13 @@ def launch(command, log, environment):
         return subprocess.Popen(["nice", "-n", "5", *command], env=environment, process_group=0, **streams)
 
 
+@functools.cache
+def _end_group(process):
+    """Only once, since the group's id may later be another engine's."""
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+
+
 def end(process, first_signal=signal.SIGTERM):
     """Stops what `launch` started. Engines kill their own children, so their shared memory is removed here."""
     if process.returncode is None:
@@ -84,8 +91,7 @@ def end(process, first_signal=signal.SIGTERM):
             process.wait(30)
     else:
         files = []
-    with contextlib.suppress(ProcessLookupError):
-        os.killpg(process.pid, signal.SIGKILL)
+    _end_group(process)
     process.wait()
     for file in files:
         file.unlink(missing_ok=True)

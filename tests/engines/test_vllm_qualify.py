@@ -27,6 +27,14 @@ class Hook(importlib.abc.MetaPathFinder):
             HostMover.load = lambda self, keys, *rest, **more: load(self, keys[:1] * len(keys), *rest, **more)
 sys.meta_path.insert(0, Hook())
 """
+#: While a server starts, another program takes its port if that is free.
+RIVAL = """
+import contextlib, socket
+if "--port" in sys.argv:
+    rival = socket.socket()
+    with contextlib.suppress(OSError):
+        rival.bind(("127.0.0.1", int(sys.argv[sys.argv.index("--port") + 1])))
+"""
 
 
 @pytest.fixture
@@ -54,7 +62,7 @@ def failures(lines):
 
 
 def test_a_sound_release_is_safe(try_release):
-    code, lines = try_release()
+    code, lines = try_release(site=RIVAL)
     assert (code, failures(lines)) == (0, set())
     assert "ok     hits: the second server loaded at least 512 of each prompt's 516 tokens" in lines
     assert any(line.startswith("ok     keeps:") for line in lines)

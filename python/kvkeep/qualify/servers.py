@@ -35,9 +35,11 @@ class Server:
     """It writes `<name>.log`, and the facts in its keys to the folder `name`."""
 
     def __init__(self, command: Sequence[str], options: Mapping[str, Any], name: Path, patience_s: float) -> None:
-        with socket.socket() as probe:
-            probe.bind(("127.0.0.1", 0))
-            self._port = probe.getsockname()[1]
+        # An engine binds its port late. Until then this keeps the kernel from giving it to another program.
+        self._held = socket.socket()
+        self._held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self._held.bind(("127.0.0.1", 0))
+        self._port = self._held.getsockname()[1]
         self._name, self._patience_s = name, patience_s
         self.log_file = name.with_suffix(".log")
         command = [*command, "--host", "127.0.0.1", "--port", str(self._port), *self._flags(options)]
@@ -57,6 +59,7 @@ class Server:
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self._process.pid, signal.SIGKILL)
         self._process.wait()
+        self._held.close()
 
     def wait(self) -> None:
         deadline = time.monotonic() + self._patience_s
