@@ -48,10 +48,14 @@ pub struct DrainArgs {
     no_wait: bool,
 }
 
+/// A `--witness` node's disk is listed apart, once it has no records.
+fn all_disks(status: &ClusterStatus) -> impl Iterator<Item = &NamespaceStatus> {
+    status.namespaces.iter().chain(&status.witnesses)
+}
+
 fn find<'a>(status: &'a ClusterStatus, prefix: &str) -> anyhow::Result<&'a NamespaceStatus> {
     let digits = prefix.trim().to_lowercase();
-    let disks = status.namespaces.iter().chain(&status.witnesses);
-    let mut named = disks.filter(|disk| disk.id.to_string().starts_with(&digits));
+    let mut named = all_disks(status).filter(|disk| disk.id.to_string().starts_with(&digits));
     match (named.next().filter(|_| digits.len() >= SHORTEST_PREFIX), named.next()) {
         (Some(disk), None) => Ok(disk),
         (Some(_), Some(_)) => bail!("several namespaces begin with {prefix:?}: give more digits"),
@@ -65,7 +69,7 @@ fn find<'a>(status: &'a ClusterStatus, prefix: &str) -> anyhow::Result<&'a Names
 fn disks_at(status: &ClusterStatus, address: &str) -> anyhow::Result<Vec<NamespaceId>> {
     let is_there =
         |disk: &&NamespaceStatus| disk.address.as_str() == address && !(disk.departed && disk.owner.is_some());
-    let there = || status.namespaces.iter().filter(is_there);
+    let there = || all_disks(status).filter(is_there);
     let is_heard = |disk: &&NamespaceStatus| disk.state == NamespaceState::Open && !disk.silent;
     let mut hosts = BTreeSet::from_iter(there().filter(is_heard).map(|disk| &disk.host));
     if hosts.is_empty() {
@@ -105,7 +109,7 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
     let (mut said, mut last_open) = (None, Instant::now());
     loop {
         let status = operator.status()?;
-        if !status.namespaces.iter().any(|it| chosen.contains(&it.id) && it.state == NamespaceState::Quarantined) {
+        if !all_disks(&status).any(|it| chosen.contains(&it.id) && it.state == NamespaceState::Quarantined) {
             last_open = Instant::now();
         }
         match objects_left(&status, &chosen, last_open.elapsed() < OPENING_TIME)? {
@@ -138,8 +142,7 @@ fn objects_left(status: &ClusterStatus, chosen: &[NamespaceId], may_yet_open: bo
     require_whole_history(status)?;
     let (mut left, mut unreadable) = (0, Vec::new());
     for id in chosen {
-        let disk =
-            status.namespaces.iter().find(|disk| disk.id == *id).with_context(|| format!("{id} was forgotten"))?;
+        let disk = all_disks(status).find(|disk| disk.id == *id).with_context(|| format!("{id} was forgotten"))?;
         // First, since a replaced primary's view from before the drain may show the disk as empty.
         ensure!(disk.draining, "the drain of {id} was cancelled");
         if disk.is_empty() && !may_adopt(status, disk) {
@@ -225,5 +228,16 @@ mod tests {
         for states in [[Open, Dormant], [Quarantined, Open], [Dormant, Open]] {
             assert_eq!(left(status(states)), Some(0));
         }
+    }
+
+    /// B2130.
+    #[test]
+    fn a_witness_is_found_by_its_address_and_is_empty() {
+        let mut status = status([Open, Open]);
+        status.witnesses.push(NamespaceStatus { address: "witness:1".into(), ..status.namespaces.remove(0) });
+        assert_eq!(objects_left(&status, &[1.into()], true).unwrap(), 0);
+        assert_eq!(disks_at(&status, "witness:1").unwrap(), [1.into()]);
+        status.witnesses.clear();
+        assert!(objects_left(&status, &[1.into()], true).unwrap_err().to_string().contains("was forgotten"));
     }
 }
