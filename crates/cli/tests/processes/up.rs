@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    net::TcpListener,
+    net::{SocketAddr, TcpListener},
     path::Path,
     process::{Child, Command, Stdio},
 };
@@ -29,6 +29,9 @@ impl Up {
             Ok(dir.join("cluster.json").exists())
         })?;
         up.description = serde_json::from_slice(&fs::read(dir.join("cluster.json"))?)?;
+        for process in up.processes().iter().chain(up.description["witnesses"].as_array().unwrap()) {
+            Port::set_aside(process["address"].as_str().unwrap().parse::<SocketAddr>()?.port());
+        }
         Ok(up)
     }
 

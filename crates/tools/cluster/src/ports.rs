@@ -1,6 +1,7 @@
 //! Loopback ports that stay ours while the process that listens on them is down.
 
 use std::{
+    io,
     net::{Ipv4Addr, SocketAddrV4},
     ops::Range,
     os::{
@@ -51,8 +52,20 @@ impl Port {
 
     pub fn free() -> anyhow::Result<Self> {
         let start = rand::random_range(0..CANDIDATES.len());
-        let mut candidates = CANDIDATES.cycle().skip(start).take(CANDIDATES.len());
-        candidates.find_map(|number| Self::claim(number).ok()).context("found no free port, or too many files are open")
+        let candidates = CANDIDATES.cycle().skip(start).take(CANDIDATES.len());
+        Self::first_free(candidates).context("found no free port, or too many files are open")
+    }
+
+    fn first_free(candidates: impl Iterator<Item = u16>) -> Option<Self> {
+        let is_set_aside = |number| UnixDatagram::unbound()?.connect_addr(&set_aside_name(number)?);
+        candidates.filter(|&number| is_set_aside(number).is_err()).find_map(|number| Self::claim(number).ok())
+    }
+
+    /// Until this process ends, the port can be claimed only by its number. A test that stops `kvkeep up` needs that,
+    /// since the claim ends with `up`, and the next start must have the same port.
+    pub fn set_aside(number: u16) {
+        // It may be set aside already.
+        std::mem::forget(set_aside_name(number).and_then(|name| UnixDatagram::bind_addr(&name)));
     }
 
     pub fn number(&self) -> u16 {
@@ -63,6 +76,10 @@ impl Port {
         let ip = self.machine.as_ref().map_or(Ipv4Addr::LOCALHOST, |machine| machine.ip);
         format!("{ip}:{}", self.number).as_str().into()
     }
+}
+
+fn set_aside_name(number: u16) -> io::Result<SocketAddr> {
+    SocketAddr::from_abstract_name(format!("kvkeep-port-aside-{number}"))
 }
 
 #[cfg(test)]
@@ -76,6 +93,20 @@ mod tests {
         let port = Port::free().unwrap();
         assert!(Port::claim(port.number()).unwrap_err().to_string().contains("in use"));
         TcpListener::bind(port.address().as_str()).unwrap();
+    }
+
+    #[test]
+    fn a_port_that_is_set_aside_can_be_claimed_but_is_never_chosen() {
+        let port = Port::free().unwrap();
+        let number = port.number();
+        Port::set_aside(number);
+        drop(port);
+        // A child that is being started may keep a copy of a claim open for a moment.
+        crate::eventually("the claim to end", || {
+            assert!(Port::first_free([number].into_iter()).is_none());
+            Ok(Port::claim(number).is_ok())
+        })
+        .unwrap();
     }
 
     #[test]
