@@ -23,7 +23,8 @@ RELEASED = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "kvk
 LONGEST_S = 300
 AT_ONCE = max(1, os.cpu_count() // 4)
 OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
-OWN_NETWORK += ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "-"]
+# The engines name files in /dev/shm after process ids, which repeat from one script to the next.
+OWN_NETWORK += ["sh", "-c", 'mount -t tmpfs none /dev/shm && ip link set lo up && "$@"; exit $?', "-"]
 CASES = [line for line in (HERE / "open.txt").read_text().splitlines() if line and not line.startswith("#")]
 
 
