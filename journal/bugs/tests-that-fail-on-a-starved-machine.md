@@ -72,3 +72,13 @@ The test now prints the cause, which tells that from a miss.
 
 `a_lender_frozen_past_its_lease_wakes_warm` failed once at a load average of 110. The lender never mounted again in the minute after it was woken, and its objects stayed `UNAVAILABLE`.
 Its log was not kept, so it may have ended, as the benchmark's frozen master did. The test then passed 120 times on two busy cores. The cause is not known, and the test now prints the lender's exit status and log.
+
+## Found by a search for such failures
+
+These had not yet failed a whole run. A review of the tests, with repeated runs at load averages of 60 to 140, found them (model-run).
+
+| Test | Cause | Change |
+|---|---|---|
+| The script of [B470](b470-stepped-save-loses-its-head.md), which must show its bug every time | It did not in 3 of 120 runs. Once, eviction spared all three heads. Twice, a save was `DECLINED`, probably because its parent was evicted while it waited for room | It sets its scene up to six times, and judges each as before. It then showed the bug in 210 of 210 runs, one of them at the second try |
+| The tests that stop `kvkeep up` and start it again | The claims on its ports end with `up`, so another test could choose one before the next start. Beside a process that claimed ports at a high rate, one of eleven tests failed with "port is in use" | `Port::set_aside` keeps others from choosing them. All eleven passed beside the same process once it honoured that |
+| The scripts of the engines' open bugs | Each has its own process ids, but they shared `/dev/shm`, where OpenMP and LMCache name files after those ids. No failure was seen | Each has its own `/dev/shm` |

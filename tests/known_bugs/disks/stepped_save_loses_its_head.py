@@ -12,7 +12,8 @@ from kvkeep import Client
 SIZE, STEP = 4000, 334
 
 
-def scene():
+def attempt():
+    """Whether the bug showed, or None if a save was declined, and what was seen."""
     with Cluster() as cluster, Client(cluster.addresses, timeout=30) as client:
         [cluster.node(size="64MiB") for _ in range(2)]
         cluster.settle()
@@ -25,9 +26,24 @@ def scene():
         for first in range(0, 1000, STEP):
             for keys in prompts:
                 saw = tally(client.save_prefix(keys[: first + STEP], blocks[first : first + STEP]))
+                if "DECLINED" in saw and not CONTROL:
+                    return None, f"a save gave {saw}, with {sum(client.exists(keys[:first]))} of {first} earlier blocks"
                 need(set(saw) == {"SAVED"}, f"a save gave {saw}")
         counts = [(client.match_prefix(keys), sum(client.exists(keys))) for keys in prompts]
         return any(loads < stored for loads, stored in counts), f"blocks that load, and that are stored: {counts}"
+
+
+def scene():
+    """Victims are chosen by sampling, so about one attempt in 40 spares all three heads or declines a save."""
+    spared = None
+    for _ in range(6):
+        shown, saw = attempt()
+        if shown:
+            return True, saw
+        print(saw)
+        spared = spared if shown is None else saw
+    need(spared, "every attempt had a save declined")
+    return False, spared
 
 
 main(scene)
