@@ -353,6 +353,18 @@ def test_a_model_with_recurrent_layers_runs_without_the_cache(options, tmp_path,
         assert "RUNNING WITHOUT THE CACHE, as the model has recurrent layers" in server.log()
 
 
+def test_a_model_that_can_hide_a_nan_runs_without_the_cache(options, tmp_path):
+    model, prompt = models.static_int8(tmp_path / "model"), tokens(0, 600)
+    with (
+        serving(tmp_path, options, "default") as (port, page),
+        in_mode("lmcache_driven", tmp_path, port, model, "--dtype", "bfloat16") as server,
+    ):
+        server.complete(prompt)
+        server.post("/reset_prefix_cache")
+        assert (server.ask(prompt)[1], count(page, "saved_objects")) == (0, 0)
+        assert server.log().count("RUNNING WITHOUT THE CACHE, as the model has quantised layers") == 1
+
+
 def test_lmcaches_prefetch_finds_what_our_connector_saved(cluster, options, tmp_path):
     """The second server is new, and has seen no lookup to learn the engine's key space from."""
     prompt, model = tokens(3, 600), models.llama(tmp_path / "model")

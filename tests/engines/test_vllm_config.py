@@ -663,7 +663,29 @@ def test_only_position_encodings_that_ignore_later_tokens_are_cached(
     config.model_config.hf_config.rope_parameters = {"rope_type": rope, "factor": 2.0}
     config.model_config.max_model_len = 8192
     monkeypatch.setattr(type(config.model_config), "using_transformers_backend", lambda _: by_transformers)
-    tracker = Tracker(config, None, "finish", on_forget=None)
+    assert_cached(Tracker(config, None, "finish", on_forget=None), is_cached)
+
+
+@pytest.mark.parametrize(
+    ("device", "quantization", "cache_dtype", "can_hide"),
+    [
+        ("cpu", None, "auto", False),
+        ("cpu", None, "bfloat16", False),
+        ("cpu", None, "fp8", True),
+        ("cpu", "compressed-tensors", "auto", True),
+        ("cuda", "compressed-tensors", "fp8", False),
+    ],
+)
+@pytest.mark.parametrize(("stages", "has_marks"), [(1, True), (2, True), (1, False)])
+def test_a_model_that_can_hide_a_nan_is_cached_only_where_a_mark_stops_every_save(
+    config, device, quantization, cache_dtype, can_hide, stages, has_marks
+):
+    config.device_config.device_type, config.parallel_config.pipeline_parallel_size = device, stages
+    config.model_config.quantization, config.cache_config.cache_dtype = quantization, cache_dtype
+    assert_cached(Tracker(config, None, "finish", None, has_marks), not can_hide or (stages == 1 and has_marks))
+
+
+def assert_cached(tracker, is_cached):
     tracker._chunk_tokens, tracker.engines_scheduler = 128, None
     tracker.start_inspection({})
     tracker.update(Report(inspections=[Inspection(0, [], {}, Weights((None, None), None, None, is_unstable=False))]))

@@ -166,6 +166,55 @@ def test_no_chunk_is_saved_after_one_whose_nan_was_clipped(tmp_path, options):
         assert engine.ask(prompt) == (score.expected, 4)
 
 
+def ask_beside_a_nan(engine, prompt, **params):
+    """Its first step leaves one in the unfilled part of its last block. vLLM's own cache is not reset."""
+    layer = next(iter(engine.scheduler.vllm_config.compilation_config.static_forward_context.values()))
+    name = engine.add(prompt, max_tokens=1, logprobs=None, **params)
+
+    def leave_a_nan(save=get_kv_transfer_group().wait_for_save):
+        for request in engine.scheduler.running:
+            [[*_, block]] = engine.scheduler.kv_cache_manager.get_block_ids(request.request_id)
+            layer.kv_cache.data[block].flatten()[-1] = torch.nan
+        save()
+
+    with mock.patch.object(get_kv_transfer_group(), "wait_for_save", leave_a_nan):
+        engine.step_until(lambda: engine.scheduler.running or name in engine.ended, steps=1)
+    assert layer.kv_cache.isnan().any()
+    layer.kv_cache.data[1:-1].nan_to_num_()
+    engine.step_until(lambda: not engine.scheduler.has_requests())
+
+
+def keep_marked_blocks(engine, monkeypatch):
+    """As for a request that hits them before the scheduler has heard of the mark."""
+    monkeypatch.setattr(engine.scheduler.kv_cache_manager.block_pool, "evict_blocks", lambda blocks: None)
+
+
+def test_the_mark_of_a_nan_outlasts_a_window_and_a_load(tmp_path, options, monkeypatch):
+    # A server has no checksums, which would pass the mark on too.
+    monkeypatch.setattr("kvkeep.vllm.scheduler.is_embedded", lambda: False)
+    more = {"dtype": "bfloat16", "block_size": 128, "max_num_batched_tokens": 100, "max_num_seqs": 4}
+    with started(models.static_int8(tmp_path / "m", models.mistral, window=3 * CHUNK), options, **more) as engine:
+        keep_marked_blocks(engine, monkeypatch)
+        ask_beside_a_nan(engine, prompt := prompt_of(8))
+        assert engine.llm.reset_prefix_cache()
+        assert [engine.ask(prompt)[1] for _ in range(2)] == [0, 8]
+
+        engine.ask((prompt := prompt_of(8))[: 3 * CHUNK + 8])
+        ask_beside_a_nan(engine, prompt[: 2 * CHUNK + 8], max_load_tokens=0)
+        # The first loads a sound chunk on top of two marked ones.
+        assert [engine.ask(prompt)[1] for _ in range(3)] == [3, 3, 8]
+
+
+@pytest.mark.parametrize(("model", "reused"), [(models.llama, 2), (models.static_int8, 0)])
+def test_a_nan_beside_a_system_prompt_stops_no_later_save(tmp_path, options, model, reused):
+    """A quantised model could have hidden its spread, so it computes the system prompt again."""
+    more = {"dtype": "bfloat16", "kv_cache_dtype": "bfloat16", "block_size": 128, "max_num_seqs": 4}
+    with started(model(tmp_path / "m"), options, **more) as engine:
+        ask_beside_a_nan(engine, first := prompt_of(2))
+        later = first[: 2 * CHUNK] + prompt_of(3)
+        assert [engine.ask(later)[1] for _ in range(2)] == [reused, 5]
+
+
 def test_a_quantised_hybrid_saves_on_top_of_blocks_that_it_loaded(tmp_path, options, monkeypatch):
     """vLLM does not clear those first, and an old recurrent state in them looks like NaNs."""
     more = {"mamba_ssm_cache_dtype": "float32", "num_gpu_blocks_override": 40, "max_num_seqs": 4, **FOR_HYBRIDS}
@@ -178,7 +227,7 @@ def test_a_quantised_hybrid_saves_on_top_of_blocks_that_it_loaded(tmp_path, opti
             assert 0 < first < second
 
 
-def test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan(tmp_path, options):
+def test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan(tmp_path, options, monkeypatch):
     def ask(head, tail):
         prompt = {"prompt_embeds": torch.cat([head, torch.full((20, 256), tail)]).bfloat16()}
         engine.llm.llm_engine.add_request(name := str(next(SEEDS)), prompt, SamplingParams(max_tokens=2, temperature=0))
@@ -187,6 +236,7 @@ def test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan(tmp_path
 
     more = {"dtype": "bfloat16", "block_size": 128, "max_num_batched_tokens": 150, "max_num_seqs": 4}
     with started(models.static_int8(tmp_path / "m"), options, **more, enable_prompt_embeds=True) as engine:
+        keep_marked_blocks(engine, monkeypatch)
         for tail, loaded in (0.2, 2), (torch.nan, 1):
             ask(head := torch.randn(256, 256) / 10, tail)
             # This one hits vLLM's own cache, and must not save what it found there.

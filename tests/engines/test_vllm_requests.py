@@ -11,6 +11,7 @@ os.environ |= vllm_environment(threads=1)
 
 import vllm_models as models
 from vllm import LLM, SamplingParams
+from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.logging_utils.dump_input import prepare_object_to_dump
 from vllm.v1.engine import EngineCoreOutputs
 
@@ -150,6 +151,23 @@ def test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted(tmp_path
             engine.step_until(lambda: not engine.scheduler.has_requests())
             score, _ = engine.ask(talk := head + list(engine.ended[name].outputs[0].token_ids) + prompt_of(2))
             assert engine.ask(talk) == (score.expected, 3)
+
+
+@pytest.mark.parametrize("model", [models.mistral, models.gemma3])
+def test_nothing_is_saved_on_top_of_a_block_that_changed_and_then_left_the_window(tmp_path, options, model):
+    small_steps = {"max_num_batched_tokens": 64, "max_num_seqs": 4}
+    with contextlib.closing(Engine(model(tmp_path / "m", window=128), options, **small_steps)) as engine:
+        manager = engine.scheduler.kv_cache_manager
+        window = [bool(it.get_num_skipped_tokens(1000)) for it in manager.coordinator.single_type_managers].index(True)
+        for is_written in False, True, False:
+            score, _ = engine.ask(prompt := prompt_of(3), salt="computed")
+            name = engine.add(prompt)
+            engine.step_until(lambda: any(it.num_computed_tokens >= CHUNK for it in engine.scheduler.running), steps=1)
+            get_kv_transfer_group()._worker.finish()
+            if is_written:
+                clear(engine, manager.get_block_ids(engine.scheduler.running[0].request_id)[window][1])
+            assert (engine.finish(name)[0] != score.expected) == is_written
+            assert engine.ask(prompt) == (score.expected, 1 if is_written else 3)
 
 
 def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_covers_them(tmp_path):

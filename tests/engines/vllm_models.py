@@ -45,9 +45,9 @@ def quantised(folder, method):
     return folder
 
 
-def static_int8(folder):
-    """A Llama whose layers, but for the first, round their inputs to 8 bits with a fixed scale."""
-    weights = load((file := llama(folder) / "model.safetensors").read_bytes())
+def static_int8(folder, model=llama, **changes):
+    """A model whose layers, but for the first, round their inputs to 8 bits with a fixed scale."""
+    weights = load((file := model(folder, **changes) / "model.safetensors").read_bytes())
     for name in [name for name in weights if name.endswith("_proj.weight") and ".0." not in name]:
         scale = weights[name + "_scale"] = weights[name].abs().amax(1, keepdim=True) / 127
         weights[name] = (weights[name] / scale).round().to(torch.int8)
@@ -78,9 +78,9 @@ def gemma3(folder, window=200):
     return _write(folder, transformers.Gemma3TextConfig(**SHAPE, **shape, tie_word_embeddings=False))
 
 
-def mistral(folder):
+def mistral(folder, window=128):
     """A sliding window in every layer, and so one KV cache group."""
-    return _write(folder, transformers.MistralConfig(**SHAPE, num_hidden_layers=3, head_dim=64, sliding_window=128))
+    return _write(folder, transformers.MistralConfig(**SHAPE, num_hidden_layers=3, head_dim=64, sliding_window=window))
 
 
 def gpt_oss(folder):

@@ -21,7 +21,7 @@ from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
 from .cpu_lora import leaks_adapters
-from .engine import context_shards, has_draft, layer_specs, tp_replicas
+from .engine import context_shards, has_draft, layer_specs, may_hide_nans, tp_replicas
 from .harmless import HARMLESS
 
 #: vLLM's variables, and those that single models read.
@@ -77,6 +77,16 @@ def why_not_cached(config: Any) -> str | None:
 
         fixed = ("longrope",) if hasattr(utils, "maybe_disable_dynamic_rope_update") else ()
     return why_not_causal(model.hf_config, model.max_model_len, fixed)
+
+
+def why_nans_go_unseen(config: Any, has_marks: bool) -> str | None:
+    """Only the marks of `Sums` keep state that a hidden NaN has spoilt from being saved. Each worker has its own."""
+    if config.device_config.device_type != "cpu" or not may_hide_nans(config):
+        return None
+    cause = "quantised layers or a quantised KV cache, which on a CPU can hide a NaN"
+    if config.parallel_config.pipeline_parallel_size > 1:
+        return f"{cause} from a later pipeline stage. Use one stage"
+    return None if has_marks else f"{cause} from this connector. Use KvkeepConnector"
 
 
 def _has_reusable_prefixes(config: Any) -> bool:

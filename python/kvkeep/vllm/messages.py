@@ -18,6 +18,8 @@ from .checkpoints import Checkpoints
 Adapter = tuple[int, str | None]
 #: The numbers of a group and of one of its blocks.
 Block = tuple[int, int]
+#: Some of a request's blocks, and those that can't be trusted unless they can.
+Dependence = tuple[list[Block], list[Block]]
 
 
 @dataclass
@@ -70,7 +72,9 @@ class Plan(KVConnectorMetadata):  # type: ignore[misc]
     given_out: list[int] = field(default_factory=list)
     filled: list[Block] = field(default_factory=list)
     #: For each request that may meet a new NaN in this step: the blocks of its last token so far, and of its new ones.
-    written: list[tuple[list[Block], list[Block]]] = field(default_factory=list)
+    written: list[Dependence] = field(default_factory=list)
+    #: For each window that moves on after this step: the blocks that leave it, and all from those on.
+    leaving: list[Dependence] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -107,6 +111,8 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
     loads: list[Measurement] = field(default_factory=list)
     #: The KV cache has lost its contents since the last inspection, as in a sleep.
     has_lost_cache: bool = False
+    #: Nothing that builds on these is saved.
+    spoilt_blocks: set[int] = field(default_factory=set)
 
     def aggregate(self, other: Report) -> Report:
         return Report(
@@ -115,6 +121,7 @@ class Report(KVConnectorWorkerMetadata):  # type: ignore[misc]
             self.adapters | other.adapters,
             self.loads + other.loads,
             self.has_lost_cache or other.has_lost_cache,
+            self.spoilt_blocks | other.spoilt_blocks,
         )
 
 

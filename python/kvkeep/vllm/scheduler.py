@@ -57,7 +57,7 @@ class Scheduler:
         self._saves_on: bool = config.kv_transfer_config.is_kv_producer
         self._store = Store(settings, rank=None)
         self._store.reach()
-        self._tracker = Tracker(config, settings.model_id, finish_method(settings), self._forget)
+        self._tracker = Tracker(config, settings.model_id, finish_method(settings), self._forget, has_marks=True)
         self._weights, self._barrier = self._tracker.weights, self._tracker.barrier
         self._clock = PrefillClock(self._store.costs.computed)
         self._queue = QueueClock()
@@ -158,6 +158,9 @@ class Scheduler:
             return
         for number in report.saves:
             self._holds.release(number)
+        # A recurrent state has no mark of its own, and would pass for sound beside blocks that were computed again.
+        if report.spoilt_blocks and not self._cache.has_mamba_layers:
+            self._pool.evict_blocks(report.spoilt_blocks)
         for load in report.loads:
             self._store.costs.loaded(load.sizes, load.seconds)
         earlier = self._weights.keyspace if self._weights.workers else None

@@ -1,16 +1,19 @@
 """A full block does not change until vLLM gives it out again. So its checksum shows a write that torch did not count.
 
 Each is taken as the step that fills its block ends. A save is dropped unless all of its request's blocks still match.
+One that leaves a window is compared in the last step that reads it. If it differs, the blocks after it match nothing.
 This is for a program that holds the engine, and only on the CPU, since on a GPU each step would wait for its sums.
 
 Quantised layers can round a NaN to a number, so `Numbers` would not see one that had spread. It spreads to all of a
 step's tokens from any block that they reach. So on the CPU, if a step leaves a NaN or an infinity in one of those,
 they all match nothing, and nor do the blocks that follow them. That holds whoever has the engine.
+
+The scheduler hears of such blocks and takes them out of vLLM's prefix cache, so that their tokens are computed again.
 """
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 from ..adapter.errors import never_raises, warn_once
@@ -18,7 +21,7 @@ from ..adapter.intercept import intercept
 from ..adapter.pages import Pages
 from ..adapter.tensors import checksum_tensors
 from .groups import Group
-from .messages import Block, Plan
+from .messages import Block, Dependence, Plan
 from .tracked import Tracked
 
 _SPOILT = "no checksum"
@@ -44,8 +47,9 @@ class FullBlocks:
                 plan.filled += self.between(tables, tracked.summed_tokens, end) if self._has_sums else ()
                 is_first, tracked.summed_tokens = not tracked.summed_tokens, end
                 start = tracked.request.num_computed_tokens
+                plan.leaving += self._leaving(tables, start, start + scheduled) if self._has_sums else ()
                 # One token spreads to no other, but may be the first in its block.
-                if scheduled > 1 or any(start % group.block_tokens == 0 for group in self._groups):
+                if is_first or scheduled > 1 or any(start % group.block_tokens == 0 for group in self._groups):
                     # A sound load may follow spoilt blocks from vLLM's own cache.
                     before = self.between(tables, 0 if is_first else start - 1, start, with_last=True) if start else []
                     plan.written.append((before, self.between(tables, start, start + scheduled, with_last=True)))
@@ -58,6 +62,12 @@ class FullBlocks:
             table = tables[group.number][start // group.block_tokens : full + bool(with_last and rest)]
             blocks += ((group.number, block) for block in table if block)
         return blocks
+
+    def _leaving(self, tables: Sequence[Sequence[int]], start: int, end: int) -> Iterator[Dependence]:
+        for group in self._groups:
+            first, kept = (group.skipped_tokens(tokens) // group.block_tokens for tokens in (start, end))
+            if blocks := [(group.number, block) for block in tables[group.number][first:kept] if block]:
+                yield blocks, self.between(tables, first * group.block_tokens, end, with_last=True)
 
     def _give_out(self, get_new_blocks: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         blocks = get_new_blocks(*args, **kwargs)
@@ -73,28 +83,38 @@ class Sums:
         self._is_clean = is_clean
         self._sums: dict[int, str] = {}
         self._filled: list[Block] = []
-        self._written: list[tuple[list[Block], list[Block]]] = []
+        self._written: list[Dependence] = []
+        self._leaving: list[Dependence] = []
+        self._unreported: set[int] = set()
 
     def begin_step(self, plan: Plan) -> None:
         for block in plan.given_out:
             self._sums.pop(block, None)
-        self._filled, self._written = plan.filled, plan.written
-        plan.given_out, plan.filled, plan.written = [], [], []
+        self._filled, self._written, self._leaving = plan.filled, plan.written, plan.leaving
+        plan.given_out, plan.filled, plan.written, plan.leaving = [], [], [], []
 
     def abandon_step(self) -> None:
-        self._filled, self._written = [], []
+        self._filled, self._written, self._leaving = [], [], []
 
     @never_raises(None)
     def end_step(self) -> None:
-        filled, written = self._filled, self._written
+        filled, written, leaving = self._filled, self._written, self._leaving
         self.abandon_step()
+        for before, blocks in leaving:
+            if not self.match(before):
+                self._spoil(blocks)
         for before, blocks in written:
-            follows_spoilt = any(self._sums.get(block) == _SPOILT for _, block in before)
-            if follows_spoilt or not all(self._is_clean(*block) for block in blocks):
-                self._sums |= {block: _SPOILT for _, block in blocks}
+            # One that was not full when it was reported has come into vLLM's prefix cache since.
+            spoilt = [it for it in before if self._sums.get(it[1]) == _SPOILT]
+            if spoilt or not all(self._is_clean(*block) for block in blocks):
+                self._spoil(spoilt + blocks)
         for group, block in filled:
             if group in self._pages and block not in self._sums:
                 self._sums[block] = self._sum(group, block)
+
+    def take_spoilt(self) -> set[int]:
+        spoilt, self._unreported = self._unreported, set()
+        return spoilt
 
     @never_raises(False)
     def match(self, blocks: Iterable[Block]) -> bool:
@@ -106,6 +126,11 @@ class Sums:
             )
             return False
         return True
+
+    def _spoil(self, blocks: Iterable[Block]) -> None:
+        for _, block in blocks:
+            self._sums[block] = _SPOILT
+            self._unreported.add(block)
 
     def _sum(self, group: int, block: int) -> str:
         return checksum_tensors(("", tensor[block]) for tensor in self._pages[group].tensors)

@@ -20,7 +20,7 @@ from .barrier import Barrier
 from .calls import CANARY_METHOD, DUMMY_STEPS, accept_method, idle_method, leaves_cache_alone, leaves_weights_alone
 from .cpu_lora import leaks_adapters
 from .engine import dies_of_loads, is_embedded
-from .identity import why_not_cached
+from .identity import why_nans_go_unseen, why_not_cached
 from .inputs import clean_transfer_params, unnamed_input
 from .lora import ServerAdapters
 from .messages import Report
@@ -37,7 +37,12 @@ _UNSETTLED = Keyspace().narrow(weights="not yet inspected")
 
 class Tracker:
     def __init__(
-        self, config: Any, model_id: str | None, finish_method: str, on_forget: Callable[[Tracked], None]
+        self,
+        config: Any,
+        model_id: str | None,
+        finish_method: str,
+        on_forget: Callable[[Tracked], None],
+        has_marks: bool = False,
     ) -> None:
         engine = find_caller("EngineCore")
         self._executor = executor = engine and engine.model_executor
@@ -54,7 +59,7 @@ class Tracker:
         self._provenance = Provenance()
         self._admitted: list[Tracked] = []
         self._is_asked = False
-        if reason := why_not_cached(config):
+        if reason := why_not_cached(config) or why_nans_go_unseen(config, has_marks):
             log.error("kvkeep: RUNNING WITHOUT THE CACHE, as the model has %s", reason)
         self._is_cached = reason is None
         self._leaks_adapters = leaks_adapters(config)

@@ -137,6 +137,7 @@ class Worker:
         return failed - {DISCARD}
 
     def take_report(self) -> Report | None:
+        self._report.spoilt_blocks |= self._sums.take_spoilt()
         report, self._report = self._report.aggregate(self._inspector.take_report()), Report()
         return None if report == self._report else report
 
