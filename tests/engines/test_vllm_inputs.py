@@ -98,6 +98,18 @@ def test_another_connectors_load_of_less_than_a_block_is_not_saved(tmp_path, nam
     assert bool(cluster.objects() - before) != is_handed_over
 
 
+def test_a_recurrent_state_is_that_of_its_blocks_end_after_the_servers_handshake(tmp_path, options):
+    more = {"max_num_batched_tokens": 2 * CHUNK, "max_num_seqs": 4, **FOR_HYBRIDS}
+    with started(models.qwen3_next(tmp_path / "m", kv_heads=2), options, **more) as engine:
+        assert engine.scheduler.block_size == 3 * CHUNK
+        branch = (prompt := prompt_of(4))[: 3 * CHUNK] + tokens(0, 3)
+        score, _ = engine.ask(branch, salt="computed")
+        # The server does so after its handshake.
+        engine.scheduler.vllm_config.__post_init__()
+        engine.ask(prompt)
+        assert engine.ask(branch) == (score.expected, 3)
+
+
 @pytest.mark.parametrize("model", [models.llama, models.qwen3_next])
 def test_state_that_a_nan_has_spread_through_is_not_saved(tmp_path, options, model):
     more = {"max_num_batched_tokens": 256, "max_num_seqs": 4, **FOR_HYBRIDS}
@@ -170,8 +182,9 @@ def ask_beside_a_nan(engine, prompt, **params):
     """Its first step leaves one in the unfilled part of its last block. vLLM's own cache is not reset."""
     layer = next(iter(engine.scheduler.vllm_config.compilation_config.static_forward_context.values()))
     name = engine.add(prompt, max_tokens=1, logprobs=None, **params)
+    save = get_kv_transfer_group().wait_for_save
 
-    def leave_a_nan(save=get_kv_transfer_group().wait_for_save):
+    def leave_a_nan():
         for request in engine.scheduler.running:
             [[*_, block]] = engine.scheduler.kv_cache_manager.get_block_ids(request.request_id)
             layer.kv_cache.data[block].flatten()[-1] = torch.nan

@@ -200,4 +200,6 @@ def shard_keyspaces(config: Any, cache: Any, tensors: dict[str, torch.Tensor], r
         whole = whole.narrow(interleave=parallel.cp_kv_cache_interleave_size)
     if hashes_parts_of_blocks(config, cache):
         whole = whole.narrow(revision=2)
+    if cache.has_mamba_layers and device.type == "cpu":
+        whole = whole.narrow(revision=4)
     return [whole.narrow(part=rank // tp_replicas(config, group)) for group in cache.kv_cache_groups]

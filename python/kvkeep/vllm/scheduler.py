@@ -67,6 +67,7 @@ class Scheduler:
 
     def bind(self, manager: Any) -> None:
         self._pool = manager.block_pool
+        self._block_tokens: int = self._config.cache_config.block_size
         self._groups = describe_groups(self._cache, manager.coordinator.single_type_managers)
         self._chunk_tokens = self._groups[0].chunk_tokens
         counted = next((group for group in self._groups if group.is_full), self._groups[0])
@@ -96,6 +97,10 @@ class Scheduler:
 
     @never_raises(None)
     def arrive(self, request: Any) -> None:
+        if self._cache.has_mamba_layers:
+            # Once it has started, vLLM 0.32's server on a CPU puts its default back. Its steps would then end within
+            # blocks, and it would take the state at a step's end for that at the block's.
+            self._config.cache_config.block_size = self._block_tokens
         self._tracker.arrive(request)
         if self._weights.settled:
             self._look_up(self._tracker.track(request))
