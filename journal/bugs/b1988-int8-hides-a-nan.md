@@ -1,6 +1,6 @@
 # B1988: int8 layers hid a NaN that had spread (vLLM)
 
-Partly open. **Found by** an independent test of the fix of B1693 (model-run).
+**Found by** an independent test of the fix of B1693 (model-run).
 
 **How it showed.** As [B1987](b1987-fp8-hides-a-nan.md) did, with a 16-bit KV cache. The checkpoint was W8A8 with static scales, and left its first layer in 16 bits.
 
@@ -15,4 +15,7 @@ The first try read it before that step, which caused B2066.
 
 **Considered.** To clear such blocks would also mend vLLM's own answer. But vLLM may already have copied a state into a new block, and a wrong write would be worse than this bug.
 
-**What is left.** The LMCache connector has no such check, which `int8_hides_a_nan_behind_lmcache.py` shows. By reading, B2029 and B2067 are open there too. Nor has a GPU, whose kernels were not tried.
+**Behind LMCache.** That connector has no such check, and stored the spoilt state. On a CPU it now runs a quantised model or KV cache without the cache, and says so once. That covers B2029 and B2067 there too.
+The test is `test_a_model_that_can_hide_a_nan_runs_without_the_cache`, which failed before. Those servers must use the direct connector to get hits.
+
+**Not tried.** Neither connector has the check on a GPU. Nobody has seen whether its kernels spread a NaN and then hide it.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan`.
 
-**Cost.** One more read of those blocks in each such step, which was not timed. What is left is as for B1988.
+**Cost.** One more read of those blocks in each such step, which was not timed. Other set-ups are as for B1988.

@@ -8,6 +8,6 @@
 
 **Fix.** B1988's check also runs for any KV cache type that the user has set. Its mark passes from a request's last block to its new ones.
 
-**Test.** `test_no_chunk_is_saved_after_one_whose_nan_was_clipped`. Only the tester's script, with `--window`, has tried a window.
+**Test.** `test_no_chunk_is_saved_after_one_whose_nan_was_clipped`. [B2069](b2069-a-spoilt-block-left-the-window.md)'s has a window.
 
-**Cost.** Those servers read their new 16-bit blocks once more, which was not timed. What is left is as for [B1988](b1988-int8-hides-a-nan.md).
+**Cost.** Those servers read their new 16-bit blocks once more, which was not timed. Other set-ups are as for [B1988](b1988-int8-hides-a-nan.md).

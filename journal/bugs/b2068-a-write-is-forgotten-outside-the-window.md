@@ -1,9 +1,14 @@
-# B2068: a program's write is forgotten once its block leaves the window (vLLM)
+# B2068: a program's write was forgotten once its block left the window (vLLM)
 
-Open, as a part of [K9](k9-writes-into-vllms-kv-cache.md). **Found by** an independent test of K9's checksums (model-run).
+**Found by** an independent test of [K9](k9-writes-into-vllms-kv-cache.md)'s checksums (model-run).
 
-**How it showed.** A program cleared a full block of a Mistral between two steps. The later chunks were saved, and their hit was wrong. `write_forgotten_outside_the_window.py` shows it.
+**How it showed.** A program cleared a full block of a Mistral between two steps. The later chunks were saved, and their hit was wrong.
 
-**Cause.** The sums are compared only as a save begins, and by then the request no longer has that block.
+**Cause.** The sums were compared only as a save began, and by then the request no longer had that block.
 
-**Not fixed.** No attempt was made. Each block would have to be compared as it leaves the window, and a failure passed on to the later blocks.
+**Fix.** A block is also compared after the last step that reads it. If it differs, it and all of the request's later blocks are marked, as for a NaN.
+To mark only that step's blocks would not do, since those in between were computed from it too.
+
+**Test.** `test_nothing_is_saved_on_top_of_a_block_that_changed_and_then_left_the_window`, which failed before the fix.
+
+**Cost.** Where a program holds the engine on a CPU, each block of a window is read once more. That was not timed.

@@ -8,4 +8,4 @@
 
 **Fix.** In a request's first step, it passes on from any of its blocks.
 
-**Test.** Only the tester's script has tried it.
+**Test.** The second half of `test_the_mark_of_a_nan_outlasts_a_window_and_a_load`, which failed with the fix taken out.

@@ -6,8 +6,13 @@
 
 **Cause.** Such a server can't hide a NaN, but was checked as if it could. A marked block stays so while vLLM's own cache holds it.
 
-**Fix.** Caches of 16 bits are not checked unless the model is quantised. The warning says that a reset ends it.
+**Fix.** Caches of 16 bits are not checked unless the model is quantised.
+For one that is, we don't know which values a kernel reads, so the mark stays. But the workers report it, and the scheduler takes those blocks out of vLLM's prefix cache. The next request computes the prefix again, and saves it.
 
-**Test.** Only the tester's script has tried it.
+**Test.** `test_a_nan_beside_a_system_prompt_stops_no_later_save` has a case for each half, and each failed without it.
+`test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan` needs a hit on marked blocks, so it now turns the eviction off. Its assertions are the same.
 
-**What is left.** A quantised server on the CPU still loses those saves after a NaN, which `sound_prefix_stays_marked.py` shows. We don't know which values a kernel reads, so that is the price of B1988's fix.
+**Cost.** The request that met the NaN is not saved, and its prefix is computed once more.
+
+**Left out.** A model with recurrent layers evicts nothing. Its states have no marks, so a spoilt one would pass for sound beside attention blocks that were computed again.
+vLLM clears such a model's blocks of full attention as it gives them out, so by reading it meets no stale NaN there.
