@@ -32,8 +32,9 @@ A new process that can't reach the new cluster joins the old one. So does one th
 
 No gain was shown on real processes: in four runs without the rule, no removed value was served once the new cluster had been in reach.
 
-**Not tried.** Old masters that have been greeted could store that, and tell new processes without standing down. That needs a new field in their folders.
-By reading, one mistaken `recover` would then turn every new client away from the healthy cluster.
+**Tried and undone, again.** An old master that had been greeted remembered that in memory. It went on serving its running processes, and turned new clients away.
+The script still showed the bug, with 20 removed values of 30, since its two clusters never meet. In its control, where they do, the new client was refused, but it gets no value there today either.
+So again no gain was shown. The greeting is forgotten at a restart, unless the folders get a new field. And by reading, a greeting after one mistaken `recover` would turn new clients away from the healthy cluster.
 
 **What no rule closes.** The two may never meet. The old masters may return while the new cluster is down. Their folders and disks are then just as after a power cut with no recovery,
 in which one master is still away. They must serve in that case, and a new client hears the same in both. `tests/known_bugs/limits/b28_old_cluster_returns.py` shows that.

@@ -4,9 +4,20 @@
 
 **How it shows.** A folder from before the first node is resumed beside a new node, and saves 10 keys. The newer folder is put back with that node down, and serves their earlier values.
 
-**Why no rule closes it for a new client.** `resume` exists for a folder that names no witnesses, so it must take puts with none of the newer folder's disks in reach. Those disks and that folder are then untouched.
+**Why a new client can't tell.** `resume` exists for a folder that names no witnesses, so it must take puts with none of the newer folder's disks in reach. Those disks and that folder are then untouched.
 Once they are back, a new client and every server hear just what they would after a plain restart, which must serve its values.
 
-**A fix that was not tried.** If `resume` made a new cluster, running clients would refuse to go back, and the script's is one of those. New clients would still be served.
+That argument does not cover a running client, such as the script's.
+
+**Tried and undone.** Where the folder awaited an operator, `resume --drop-hidden` first made a successor cluster, as `recover --nodes-lost` does. Each scene ran once, on real processes.
+
+| Scene | Today | With the new id |
+|---|---|---|
+| The script's running client, once the newer folder is back | 10 earlier values | 10 `UNAVAILABLE` |
+| A new client there | 10 earlier values | 10 earlier values |
+| A node that had joined is down during `resume`, and returns | It opens | It exits, until its disk file is deleted |
+
+The last row is a new step after a correct `resume`, so the change stayed out. By reading, `--masters-are-current` could not take a new id at all, since a new cluster keeps no object.
+A fix needs a successor that accepts its predecessor's disks, and that would still protect only running clients.
 
 **Script.** `tests/known_bugs/limits/folder_put_back_after_resume.py`.

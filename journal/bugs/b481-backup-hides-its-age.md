@@ -53,3 +53,14 @@ That was built with the state that a bad sector already has, and the original th
 
 But a damaged original then never mends by itself. Its keys are `UNAVAILABLE` where they are promised to miss, and a drain waits for them for good. By reading, so would a purge's erasure.
 Six tests of damaged disks failed, so it was undone. A real fix needs a third kind of absent record, which reads as a miss, holds up no drain or purge, and ends after the retention.
+
+A second try took `Absence::Lacking` for that kind, since the format still has it. A corrupt last copy was marked so, and lookups read it as a miss. The next mount sets such records apart, and an intact file adopts them.
+The script passed: 192 of 200 keys missed on the clone, and all hit on the original. The 31 stories and 6 process tests that were picked by name for damage passed too. But a damaged original, with 92 of 100 bodies zeroed, fared worse:
+
+| | Today | With the change |
+|---|---|---|
+| Objects in `status` | 8 | 100 |
+| `drain` | It ends | It was still waiting after 30 s |
+| After a plain restart of the node | 92 misses | 92 `UNAVAILABLE`, under a dormant disk that never existed |
+
+Plain damage is far likelier than a damaged clone, so this was undone too. Drains and the records that are set apart would each need a rule for the new kind.

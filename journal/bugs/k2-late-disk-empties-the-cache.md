@@ -30,6 +30,11 @@ the absent masters had seated another witness, and had removed a key that was sa
 No rule can keep the later objects. A review (model-written) showed that one could keep the earlier ones: a mark could carry the position of the last removal, replacement or purge.
 That changes what disks store, and was not tried.
 
+**Tried and undone, with no change of format.** A disk took a mark only from a fence or when it was asked to witness, and no longer from puts and heartbeats. Three lost puts then leave no mark.
+The script passed, with all 60 objects and no alarm. But a disk that has no seat then learns of no removal, and its mark is what ends [K7](k07-everything-put-back.md).
+A master and seven witnesses were put back to a drive snapshot, beside an eighth disk with no seat. Today that disk raises the alarm, and 10 removed keys miss. With the change all 10 hit, and `status` listed nothing.
+Each of those ran once. The simulator's `--turn-back` failed too, at seed 2, on its check that a disk shows the mark that it was given.
+
 **What is left.** The cache is also emptied if the lost history had two failovers or more, or if the seats differ from those in the late mark and not every node's disk had one.
 Closing that would take a leap of the epoch at each seam, which would let a backup's trial outrank the real cluster, and a record of the seats at the seam.
 
