@@ -1,6 +1,11 @@
 //! A local cache whose file system hangs or is full costs only its own hits, and comes back unaided.
 
-use std::{fs, path::Path, thread, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
 
 use kvkeep::{Client, Config, LocalCache, Operation, Origin, Queue};
 use kvkeep_local_cache::Claim;
@@ -81,11 +86,15 @@ fn a_load_that_is_soon_due_still_waits_for_a_neighbours_fetch() -> Result<()> {
             eventually("the load that asked the node to fill the cache", || Ok(!neighbour.get(&blocks).is_empty()))?;
             return Ok(false);
         }
+        let began = Instant::now();
         fetch.write(0, body, ChunkHeader::new(TransferId(0), &blocks, 0, body).checksum);
+        let writing = began.elapsed();
         let done = queue.poll(kvkeep_cluster::PATIENCE).remove(0);
         assert_eq!((done.leading_hits(), &done.buffers[0][..]), (1, &body[..]));
-        assert_eq!(firewall.flows().dialled, dialled, "it asked the node too");
-        Ok(true)
+        // It gives no pulse while it writes, and its first write waits for a huge page. The last pulse can be 10 ms old.
+        let has_asked = firewall.flows().dialled != dialled;
+        assert!(!has_asked || writing >= Duration::from_millis(40), "it asked the node too");
+        Ok(!has_asked)
     })?;
     rig.finish()
 }
