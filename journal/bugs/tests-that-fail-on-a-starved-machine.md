@@ -44,6 +44,9 @@ Three failed while two runs of the tests shared a machine.
 A neighbour that shows no pulse for 50 ms loses its claim, by design, so the test required seven seconds with no such stall. Pauses of 0.1 s failed it in 4 of 4 runs.
 It now sets its scene again if the load has taken over the claim, which shows because the load then fills the cache. It passed 4 of 4 with the same pauses.
 
+That mended only the seven seconds of waiting, and the test still failed in 2 of 120 runs, just after the neighbour's write. A neighbour gives no pulse while it writes, and a first write to a folder in memory
+waits for a huge page. With that call delayed by 80 ms, it failed in 3 of 3 runs. It now also sets its scene again if the write took 40 ms or more and the load asked the node. It passed 3 of 3 with the same delay.
+
 `a_second_recovery_on_another_master_…` later failed with the same refusal as the test of a purge that killed a standby too soon. The tests of recovery among three masters and up to three nodes
 now start with `Rig::with_stored_seats`, which has each master store an entry from after the witnesses were seated.
 
