@@ -30,6 +30,8 @@ use crate::{Effect, misses::MissTracker};
 
 /// A save's blocks commit within milliseconds of each other, so few wait for their parent at once.
 const MAX_EARLY: usize = 16_384;
+/// For one parent, so 16 MB at most in all. A run may be listed by two keys. Older ones are passed over until their deadlines.
+const MAX_EARLY_CHILDREN: usize = 64;
 /// The master's own thread takes in this many notes at most, in a few milliseconds, for a put that needs room at once.
 const MAX_CAUGHT_UP: usize = 1 << 13;
 /// Between two turns it also starts no search for victims once those have looked at this many blocks, which takes about as long.
@@ -50,8 +52,8 @@ pub(crate) struct Ranking {
     orders: Vec<Order>,
     /// The log position that this was built at, which tells its turns from those of a ranking that it replaced.
     origin: u64,
-    /// Blocks that committed before their parent, by the parent's key.
-    early: KeyedMap<KeyDigest, KeyDigest>,
+    /// Blocks that committed before their parent, by the parent's key, oldest first.
+    early: KeyedMap<KeyDigest, Few<KeyDigest>>,
     /// The last block saved, which is usually the next one's parent.
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The object whose copy the present command replaced last, and which of its copies that was.
@@ -234,9 +236,10 @@ impl Ranking {
         }
         self.newest = Some((record.tenant, last, slot));
         if !self.early.is_empty()
-            && let Some(child) = self.early.get(&last).and_then(|&child| copies(child).nth(nth))
+            && let Some(children) = self.early.get(&last)
         {
-            self.note(Note::Adopted { parent: slot, child });
+            let children = children.iter().filter_map(|&child| copies(child).nth(nth));
+            self.notes.all.extend(children.map(|child| Note::Adopted { parent: slot, child }));
         }
         if let Some(missing) = follows.filter(|_| parent.is_none()) {
             self.link_later(missing, record.key);
@@ -247,12 +250,17 @@ impl Ranking {
         if self.early.len() >= MAX_EARLY {
             self.early.clear();
         }
-        self.early.insert(parent, child);
+        let children = self.early.entry(parent).or_default();
+        children.retain(|it| *it != child);
+        if children.len() == MAX_EARLY_CHILDREN {
+            children.remove(0);
+        }
+        children.push(child);
     }
 
     /// The object that was lately stored after this block, while that was not.
     pub fn early_child(&self, parent: KeyDigest) -> Option<KeyDigest> {
-        self.early.get(&parent).copied()
+        self.early.get(&parent)?.last().copied()
     }
 
     /// A save goes on from this block, if it is stored.

@@ -144,3 +144,49 @@ fn prompts_that_two_saves_have_built_on_outlast_no_hot_one_once_both_have_ended(
         [round % 2, 1 - round % 2].into_iter().for_each(|at| _ = stage.save(CLIENT, &turns[at]));
     }
 }
+
+/// B2082.
+#[test]
+fn prompts_that_a_cancelled_save_built_on_outlast_no_hot_one_once_another_save_on_them_has_ended() {
+    for is_cancelled_first in [true, false] {
+        let rng = &mut SmallRng::seed_from_u64(0);
+        let (mut stage, hot) = (full_nodes(rng), Vec::from_iter((0..60).map(|_| rng.random())));
+        save_from(&mut stage, &hot, 0, rng);
+        for round in 0..150 {
+            assert_eq!(load(&mut stage, &hot), 60, "round {round}");
+            let head = Vec::from_iter((0..12).map(|_| rng.random()));
+            save_from(&mut stage, &head, 0, rng);
+            let [cancelled, other] = [(); 2].map(|()| next_block(&mut stage, &head, rng.random()));
+            for turn in [&cancelled, &other].into_iter().take(if is_cancelled_first { 1 } else { 2 }) {
+                assert!((0..10).any(|_| matches!(stage.reserve(CLIENT, turn), Reserved::Granted(_))));
+            }
+            let identity = cancelled.objects[0].identity;
+            stage.try_ask(CLIENT, Request::Abort(vec![(identity.key, identity.object)]));
+            stage.save(CLIENT, &other);
+        }
+    }
+}
+
+/// B2081.
+#[test]
+fn prompts_whose_endings_were_stored_before_their_head_outlast_no_hot_one_once_that_is_stored() {
+    for workers in [2, 4, 20] {
+        let rng = &mut SmallRng::seed_from_u64(0);
+        let (mut stage, hot) = (full_nodes(rng), Vec::from_iter((0..60).map(|_| rng.random())));
+        save_from(&mut stage, &hot, 0, rng);
+        for round in 0..500 {
+            assert_eq!(load(&mut stage, &hot), 60, "{workers} workers, round {round}");
+            let head = Vec::from_iter((0..4).map(|_| rng.random()));
+            for _ in 0..workers {
+                let ending = next_block(&mut stage, &head, rng.random());
+                stage.save(CLIENT, &ending);
+            }
+            save_from(&mut stage, &head, 0, rng);
+        }
+    }
+}
+
+/// The request of a save with a long timeout.
+fn next_block(stage: &mut Stage, head: &[u128], key: u128) -> Reserve {
+    Reserve { hold_ms: 60_000, ..Saving::of(stage, &[head, &[key]].concat()).blocks.remove(head.len()) }
+}
