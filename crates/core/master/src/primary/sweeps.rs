@@ -188,6 +188,8 @@ impl Sweeps {
             Purpose::RemoveDead => Filter::Dead,
             Purpose::DropRestored(last) => Filter::GrantedThrough(last.epoch()),
             Purpose::Audit if mounted.draining => Filter::All,
+            // Stand-ins take free room in this order. One that a keep waits for later would have to evict.
+            Purpose::Audit if mounted.is_dormant() => Filter::ReplicatedPinsFirst,
             Purpose::Audit if may_strand_keeps(cx.catalog, cx.catalog.namespace(number)) => Filter::ReplicatedOrPinned,
             Purpose::Audit => Filter::Replicated,
         };
