@@ -1,6 +1,7 @@
 //! Copies that take none of the places of repairs and drains. Each kind has a few of its own.
 
 use kvkeep_catalog::{Name, Slot};
+use kvkeep_eviction::WriteBudget;
 use kvkeep_protocol::probe;
 
 use super::{
@@ -76,6 +77,7 @@ impl Copies {
         } else {
             self.gate.admit(cx, parts, name, &found, true, self.kept.standing(name))?
         };
+        let home = room.home;
         if self.order(
             cx,
             parts,
@@ -89,6 +91,9 @@ impl Copies {
                 "master: a kept object left a lent disk"
             });
             self.errands.insert(name, errand);
+            if errand == Errand::ToNode && self.kept.standing(name) == WriteBudget::BACKGROUND {
+                parts.placement.count_as_background(cx.now, home, catalog.record(slot).footprint());
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use kvkeep_catalog::{Catalog, Name, Slot};
+use kvkeep_eviction::WriteBudget;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::Time;
 
@@ -22,8 +23,6 @@ use crate::context::Context;
 const CONCURRENT_MOVES: usize = 16;
 /// A move that no client waits for begins only while fewer than this many are under way.
 const CONCURRENT_UNHURRIED: usize = 2;
-/// A put's standing in a write budget is 1 at worst. This one needs the budget 94% full.
-const BEHIND_PUTS: f64 = 1.25;
 /// Each is looked at every round. Further ones are confirmed as they are.
 const MAX_WANTED: usize = 1 << 16;
 /// How long keeps wait with no sign of progress. It takes a second to notice that a node has stopped, and most calls have five.
@@ -70,7 +69,7 @@ struct Wanted {
     tries: u8,
     /// No client waits for its move, which has not begun.
     is_unhurried: bool,
-    /// Its place in a write budget. A move that no client waits for stands last.
+    /// Its place in a write budget. A move that no client waits for stands last, once it has had its share.
     standing: f64,
 }
 
@@ -109,14 +108,14 @@ impl KeptCopies {
     /// No client waits for the move that has just been wanted.
     pub fn put_last(&mut self, name: Name) {
         if self.unmoved.pop_back_if(|last| *last == name).is_some() {
-            self.wanted.entry(name).and_modify(|it| (it.is_unhurried, it.standing) = (true, BEHIND_PUTS));
+            self.wanted.entry(name).and_modify(|it| (it.is_unhurried, it.standing) = (true, WriteBudget::BACKGROUND));
             self.unhurried.push_back(name);
         }
     }
 
     /// A move that failed while no client waited for it is no answer to one that asks now.
     pub fn forget_unasked_failure(&mut self, name: Name) {
-        if self.wanted.get(&name).is_some_and(|it| it.has_failed && it.standing == BEHIND_PUTS) {
+        if self.wanted.get(&name).is_some_and(|it| it.has_failed && it.standing == WriteBudget::BACKGROUND) {
             self.wanted.remove(&name);
         }
     }

@@ -193,6 +193,11 @@ impl Placement {
         self.pools[home].budget.iter_mut().for_each(|budget| budget.charge(now, bytes));
     }
 
+    /// Nobody waits for what has just been [spent](Self::spend).
+    pub fn count_as_background(&mut self, now: Time, home: NamespaceNumber, bytes: u64) {
+        self.pools[home].budget.iter_mut().for_each(|budget| budget.count_as_background(now, bytes));
+    }
+
     /// Undoes a [`Self::spend`], since nothing was written.
     pub fn refund(&mut self, now: Time, home: NamespaceNumber, bytes: u64) {
         self.pools[home].budget.iter_mut().for_each(|budget| budget.refund(now, bytes));

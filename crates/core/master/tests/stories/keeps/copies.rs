@@ -356,3 +356,76 @@ fn moves_that_no_client_waits_for_leave_the_write_budget_to_puts() {
     stage.pass_ms(60_000);
     assert!((0..45).all(|key| stage.homes(key) == [0.into()]));
 }
+
+/// B2094.
+#[test]
+fn moves_that_no_client_waits_for_and_puts_that_would_spend_the_write_budget_each_get_half() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_disk(0.into(), 1024 * 4096, 10_000);
+    crate::witnesses::add_witness(&mut stage);
+    stage.lend();
+    for key in 0..45 {
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &own);
+    }
+    stage.node(0).beating = false;
+    stage.pass_ms(15_000);
+    assert!(keep_in_time(&mut stage, 0..45));
+    // A block in two seconds.
+    (stage.node(0).beating, stage.node(0).mount.disk.write_budget) = (true, Some(4096 * 43_200));
+    stage.restart_node(0.into());
+    for key in 100..900 {
+        stage.pass_ms(250);
+        let put = Reserve { avoid: vec![LENT.into()], ..stage.wanted(key, SMALL) };
+        if let Reserved::Granted(grants) = stage.reserve(CLIENT, &put) {
+            stage.commit(CLIENT, &put, &grants);
+        }
+    }
+    assert!((0..45).all(|key| stage.homes(key) == [0.into()]));
+    // Of the 80 blocks that the budget earned in these 160 seconds.
+    assert!((36..=44).contains(&stage.hits(140..780)), "{}", stage.hits(140..780));
+}
+
+/// B2095.
+#[test]
+fn the_stand_ins_of_kept_objects_get_the_free_room_first_so_that_an_extension_evicts_nothing() {
+    let (mut stage, kept) = (Stage::with_nodes(4), 95..110);
+    for key in 0..110 {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    assert_eq!(keep(&mut stage, kept.clone(), 100), [(Yes, 15)]);
+    stage.node(0).beating = false;
+    stage.pass_ms(20_000);
+    assert!((0..110).any(|key| stage.homes(key).len() == 1));
+    assert!(kept.clone().all(|key| stage.homes(key).len() == 2));
+    assert!(keep_in_time(&mut stage, kept));
+    assert_eq!((stage.hits(0..110), stage.master.status().totals.evicted), (110, 0));
+}
+
+/// B2096.
+#[test]
+fn a_departed_nodes_kept_copies_are_made_again_on_full_idle_disks_and_no_others_are() {
+    let mut stage = Stage::with_nodes(4);
+    flood(&mut stage);
+    for key in 0..6 {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    let lie_with_it = Vec::from_iter((0..6).filter(|&key| stage.homes(key).contains(&0.into())));
+    let [kept, unkept, ..] = lie_with_it[..] else { panic!() };
+    assert_eq!(keep(&mut stage, kept..kept + 1, 7200), [(Yes, 1)]);
+    stage.node(0).beating = false;
+    let evicted = stage.master.status().totals.evicted;
+    stage.pass_ms(3_590_000);
+    assert_eq!((stage.homes(kept).len(), stage.master.status().totals.evicted), (1, evicted));
+    assert_eq!(stage.hits(0..6), 6);
+    stage.pass_ms(40_000);
+    assert_eq!((stage.homes(kept).len(), stage.homes(unkept).len()), (2, 1));
+
+    // The departed copy has its stand-in, so another node's reboot evicts nothing.
+    let (evicted, rebooting) = (stage.master.status().totals.evicted, stage.homes(kept)[0]);
+    stage.set_beating(&[rebooting], false);
+    stage.pass_ms(20_000);
+    assert_eq!((stage.homes(kept).len(), stage.master.status().totals.evicted), (1, evicted));
+}
