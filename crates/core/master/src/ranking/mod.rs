@@ -54,6 +54,8 @@ pub(crate) struct Ranking {
     origin: u64,
     /// Blocks that committed before their parent, by the parent's key, oldest first.
     early: KeyedMap<KeyDigest, Few<KeyDigest>>,
+    /// Those of these parents that the present command has saved.
+    adopting: Vec<KeyDigest>,
     /// The last block saved, which is usually the next one's parent.
     newest: Option<(TenantNumber, KeyDigest, Slot)>,
     /// The object whose copy the present command replaced last, and which of its copies that was.
@@ -78,6 +80,7 @@ impl Ranking {
             orders: Vec::new(),
             origin: catalog.mark().position,
             early: KeyedHash::map(seed),
+            adopting: Vec::new(),
             newest: None,
             replaced: None,
             news: Vec::new(),
@@ -172,9 +175,7 @@ impl Ranking {
             Change::Pin(name) => self.follow_pin(catalog, name),
             // By now each of its copies has adopted one of its child's.
             Change::Stored(ref verdict) if verdict.accepted => {
-                if !self.early.is_empty() {
-                    self.early.remove(&self.newest.map_or(verdict.name.key, |(_, last_block, _)| last_block));
-                }
+                self.adopting.drain(..).for_each(|key| _ = self.early.remove(&key));
                 if self.replaced.take().is_some() {
                     let copies = Few::from_iter(catalog.copies(verdict.name)).into_iter().enumerate();
                     self.notes.all.extend(copies.rev().map(|(nth, slot)| Note::Succeeded { slot, nth }));
@@ -235,11 +236,13 @@ impl Ranking {
             self.notes.all.extend(returned.map(Note::Returned));
         }
         self.newest = Some((record.tenant, last, slot));
-        if !self.early.is_empty()
-            && let Some(children) = self.early.get(&last)
-        {
-            let children = children.iter().filter_map(|&child| copies(child).nth(nth));
-            self.notes.all.extend(children.map(|child| Note::Adopted { parent: slot, child }));
+        if !self.early.is_empty() {
+            // Another worker's prompt may branch off in the middle of a run.
+            for (key, children) in catalog.keys_of(record).filter_map(|key| Some((key, self.early.get(&key)?))) {
+                let children = children.iter().filter_map(|&child| copies(child).nth(nth));
+                self.notes.all.extend(children.map(|child| Note::Adopted { parent: slot, child }));
+                self.adopting.push(key);
+            }
         }
         if let Some(missing) = follows.filter(|_| parent.is_none()) {
             self.link_later(missing, record.key);

@@ -170,7 +170,7 @@ fn prompts_that_a_cancelled_save_built_on_outlast_no_hot_one_once_another_save_o
 /// B2081.
 #[test]
 fn prompts_whose_endings_were_stored_before_their_head_outlast_no_hot_one_once_that_is_stored() {
-    for workers in [2, 4, 20] {
+    for (workers, is_packed) in [(2, false), (20, false), (1, true), (4, true)] {
         let rng = &mut SmallRng::seed_from_u64(0);
         let (mut stage, hot) = (full_nodes(rng), Vec::from_iter((0..60).map(|_| rng.random())));
         save_from(&mut stage, &hot, 0, rng);
@@ -181,7 +181,16 @@ fn prompts_whose_endings_were_stored_before_their_head_outlast_no_hot_one_once_t
                 let ending = next_block(&mut stage, &head, rng.random());
                 stage.save(CLIENT, &ending);
             }
-            save_from(&mut stage, &head, 0, rng);
+            if is_packed {
+                // One run has the head, and its own worker's ending.
+                let keys = head.iter().copied().chain([rng.random()]).map(KeyDigest::from).collect();
+                let run =
+                    kvkeep_protocol::Blocks { object: rng.random::<u128>().into(), block_size: 1000, first: 0, keys };
+                let link = Some(Link { parent: None, depth: 0, is_last: true });
+                stage.save(CLIENT, &Reserve::new(vec![Wanted::new(&run, run.shape().footprint(), link)], 1000));
+            } else {
+                save_from(&mut stage, &head, 0, rng);
+            }
         }
     }
 }
