@@ -21,5 +21,5 @@ A keep waits for the repair of a dormant spare.
 |---|---|---|
 | B2047: a client's keep timed out behind 256 of these moves | They have their own queue, and two places of the 16 | `a_keep_waits_behind_no_moves_of_blocks_that_were_kept_earlier` |
 | B2048: moves that failed queued themselves again, for ever | An object is queued once, and not while its move is wanted or has just failed | `moves_that_no_client_waits_for_end_if_they_keep_failing` |
-| B2080: they took all of the nodes' write budgets, so puts were declined | They stand last in a budget, until a client asks for them | `moves_that_no_client_waits_for_leave_the_write_budget_to_puts` |
+| B2080: they took all of the nodes' write budgets, so puts were declined | Past [half of a budget](b2094-puts-starve-the-moves-of-keeps.md) they stand last, until a client asks for them | `moves_that_no_client_waits_for_leave_the_write_budget_to_puts` |
 | B2083: a client's keep took such a move's failure for its own | It starts afresh | The end of B2048's test |

@@ -15,4 +15,4 @@
 **What failed (B2046).** The first fix kept a shared note until the later deadline, though both saves had ended. An independent test (model-run) showed that unread prompts then flushed a hot set, from 320 blocks to 0.
 The test is `prompts_that_two_saves_have_built_on_outlast_no_hot_one_once_both_have_ended`.
 
-In the next version a cancelled save held its head though a later one had ended (B2082). An abort now gives way to any other save. Only the tester's script checked that.
+In the next version a cancelled save held its head though a later one had ended (B2082). An abort now gives way to any other save. The test is `prompts_that_a_cancelled_save_built_on_outlast_no_hot_one_once_another_save_on_them_has_ended`.

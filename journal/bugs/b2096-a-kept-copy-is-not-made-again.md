@@ -1,11 +1,20 @@
 # B2096: a dead node's kept copies are not made again on full, idle disks
 
-**Open. Found by** an independent test of the last fixes (model-run).
+Fixed once the node has departed, which takes an hour, and open until then. **Found by** an independent test of the last fixes (model-run).
 
 **How it shows.** One node died, and another 40 s later. Then 11 to 18 of 100 kept objects of two copies were hidden. `status` listed `copies_stuck`.
 
 **Cause.** A dormant disk's repairs wait for free room or for puts. Letting those of kept objects evict at once made a plain reboot evict (B2075), and was undone.
+So on idle disks they waited for the whole retention.
 
-**Fix.** None was tried.
+**Fix.** A kept object's repair may evict if it has too few copies outside departed nodes. Lenders are left out, since one departs at each restart.
+A first draft asked only whether some copy had departed. By reading, a second node's reboot would then have evicted for objects that had their stand-ins already.
+Kept objects also get any free room first ([B2095](b2095-extended-keeps-evict-in-a-reboot.md)).
 
-**Test.** `tests/known_bugs/keeps/kept_copy_is_not_made_again.py` is expected to fail.
+**Cost.** A node that returns after more than an hour may have cost other objects as many bytes as it had kept.
+
+**What is left.** Take full, idle disks and a node that has been silent for 40 s. In one history it is rebooting, and the promise is that nothing is evicted. In another it is dead, a second node is about to die,
+and only an eviction makes room for the copy. No process can tell the two apart, so any wait leaves a span like this. The argument does not fix the hour, which is the one that all other rules use.
+It also assumes that no room is set aside for such copies. The disks' headroom is 5%, and keeps may take a quarter.
+
+**Tests.** `a_departed_nodes_kept_copies_are_made_again_on_full_idle_disks_and_no_others_are`, and for what is left, `tests/known_bugs/keeps/kept_copy_is_not_made_again.py`.

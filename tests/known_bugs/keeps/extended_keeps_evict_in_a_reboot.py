@@ -18,7 +18,7 @@ def scene():
         nodes = [cluster.node("32MiB") for _ in range(4)]
         cluster.settle()
         room = sum(it["capacity"] for it in cluster.status()["namespaces"])
-        keys = [f"k{at}" for at in range(int(0.85 * room / (2 * 102_400)))]
+        keys = [f"k{at}" for at in range(int(0.93 * room / (2 * 102_400)))]
         with Client(cluster.addresses, timeout=20) as client:
             for at, key in enumerate(keys):
                 keep = None if at % 5 else 600
