@@ -295,6 +295,11 @@ impl Policy {
         }
     }
 
+    /// Whether no block is linked to this one, as none is to a copy that was made later.
+    pub fn is_outside_chains(&self, slot: Slot) -> bool {
+        self.table.stored(slot).is_some_and(|entry| entry.is_unlinked() && entry.child().is_none())
+    }
+
     /// The slot's queue, if nothing else is in it.
     pub fn sole_queue(&self, slot: Slot) -> Option<Queue> {
         Some(self.table.queue_of(slot, self.table.stored(slot)?)).filter(|&queue| self.table.records_in(queue) == 1)

@@ -196,6 +196,12 @@ impl Ranking {
                 }
                 self.newest = None;
                 let was_evicted = removal.cause == Cause::Evicted;
+                // The heir may have its own place in the chain, while the copy that was made for this one has none.
+                let is_dropped = matches!(command, Command::Object(ObjectCommand::Drop { .. }));
+                if is_dropped && !was_evicted && removal.heir.is_some() {
+                    let others = catalog.copies_in(removal.record.tenant, removal.record.key);
+                    self.notes.all.extend(others.map(|other| Note::Leaving { slot: removal.slot, other }));
+                }
                 let key = match removal.blocks() {
                     [] => removal.record.key,
                     blocks if was_evicted => ghost_key(blocks),

@@ -57,6 +57,11 @@ pub(super) enum Note {
         slot: Slot,
         nth: usize,
     },
+    /// This copy is about to be removed, and another of its object stays.
+    Leaving {
+        slot: Slot,
+        other: Slot,
+    },
     Removed {
         slot: Slot,
         key: KeyDigest,

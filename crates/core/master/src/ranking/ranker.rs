@@ -134,6 +134,8 @@ impl Ranker {
             Note::Succeeded { slot, nth } => {
                 self.inherited.extract_if(.., |it| it.1 >= nth).for_each(|(child, _)| self.policy.adopt(slot, child));
             }
+            Note::Leaving { slot, other } if self.policy.is_outside_chains(other) => self.policy.hand_over(slot, other),
+            Note::Leaving { .. } => {}
             Note::Removed { slot, ref key, heir, was_evicted } => {
                 if let Some(heir) = heir {
                     self.policy.hand_over(slot, heir);

@@ -199,3 +199,36 @@ fn prompts_whose_endings_were_stored_before_their_head_outlast_no_hot_one_once_t
 fn next_block(stage: &mut Stage, head: &[u128], key: u128) -> Reserve {
     Reserve { hold_ms: 60_000, ..Saving::of(stage, &[head, &[key]].concat()).blocks.remove(head.len()) }
 }
+
+/// B1981.
+#[test]
+fn prompts_of_two_copies_are_evicted_from_their_tails_after_a_drain_or_a_reboot() {
+    for drains in [true, false] {
+        let rng = &mut SmallRng::seed_from_u64(0);
+        let mut stage = Stage::with_nodes(0);
+        (0..4u128).for_each(|disk| stage.add_disk(disk.into(), 256 * 4096, 1000));
+        let prompts = Vec::from_iter((0..40).map(|_| Vec::from_iter((0..6).map(|_| rng.random::<u128>()))));
+        for keys in &prompts {
+            for block in Saving::of(&mut stage, keys).blocks {
+                stage.save(CLIENT, &Reserve { copies: 2, ..block });
+            }
+        }
+        if drains {
+            stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
+        } else {
+            stage.node(0).beating = false;
+            stage.pass_ms(20_000);
+            stage.node(0).beating = true;
+            stage.restart_node(0.into());
+        }
+        stage.pass_ms(5000);
+        assert!(stage.master.status().totals.copied > 50);
+        for blocks in [400, 320, 240, 160] {
+            stage.admin(AdminRequest::SetQuota { tenant: tenant(), bytes: Some(blocks * 4096) });
+            stage.pass_ms(2000);
+            let stored = |keys: &[u128]| keys.iter().map(|&key| leading(&stage, &[key])).sum::<usize>();
+            assert!(prompts.iter().all(|keys| stored(keys) == leading(&stage, keys)), "drains: {drains}");
+            assert!((blocks * 4 / 5..=blocks).contains(&stage.master.catalog().records()));
+        }
+    }
+}
