@@ -1,7 +1,6 @@
-"""B1981. Prompts with two copies are no longer evicted from their tails once a node has been drained.
+"""B1981. Prompts with two copies are not evicted from their tails while a node is away for longer than its lease.
 
---reboot: a node is instead away for longer than its lease.
---control: there is no drain.
+--control: the node stays.
 """
 
 from rig import *
@@ -9,7 +8,6 @@ from rig import *
 from kvkeep import Client, Status
 
 SIZE = 1 << 19
-MODE = "control" if CONTROL else "reboot" if "--reboot" in sys.argv else "drain"
 
 
 def scene():
@@ -21,10 +19,8 @@ def scene():
             for keys in prompts:
                 for at in range(6):
                     need(client.save_prefix(keys[: at + 1], [body], copies=2) == [Status.SAVED], "not saved")
-            if MODE == "drain":
-                need(cluster.cli("drain", nodes[0].address).returncode == 0, "the drain failed")
-            elif MODE == "reboot":
-                nodes[0].kill(), time.sleep(8), nodes[0].start(), cluster.settle(), time.sleep(2)
+            if not CONTROL:
+                nodes[0].kill(), time.sleep(8)
             cluster.cli("quota", "default", cluster.tenant()["used"] * 104 // 100)
             for keys in prompts:
                 if client.match_prefix(keys) == 6:
