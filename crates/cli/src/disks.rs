@@ -79,6 +79,15 @@ fn disks_at(status: &ClusterStatus, address: &str) -> anyhow::Result<Vec<Namespa
     Ok(there().filter(|disk| hosts.contains(&disk.host)).map(|disk| disk.id).collect())
 }
 
+/// A disk that the same node has mounted since these were chosen. It may be one of them under a new id, with all of its objects.
+fn newcomer_at(status: &ClusterStatus, address: &str, chosen: &[NamespaceId]) -> Option<NamespaceId> {
+    let is_beside_chosen = |new: &NamespaceStatus| {
+        all_disks(status).any(|it| chosen.contains(&it.id) && (&it.host, it.owner) == (&new.host, new.owner))
+    };
+    let mut there = all_disks(status).filter(|disk| disk.address.as_str() == address && !disk.departed);
+    there.find(|disk| !chosen.contains(&disk.id) && is_beside_chosen(disk)).map(|disk| disk.id)
+}
+
 pub fn forget(args: ForgetArgs) -> anyhow::Result<()> {
     let mut operator = args.operator.open()?;
     let status = operator.status()?;
@@ -114,7 +123,12 @@ pub fn drain(args: DrainArgs) -> anyhow::Result<()> {
         }
         match objects_left(&status, &chosen, last_open.elapsed() < OPENING_TIME)? {
             // Until a roll call ends, the records may be old ones.
-            0 if !is_unconfirmed(&status) => break,
+            0 if !is_unconfirmed(&status) => {
+                let Some(namespace) = newcomer_at(&status, &args.namespace, &chosen) else { break };
+                operator.request(AdminRequest::Drain { namespace, on: true })?;
+                chosen.push(namespace);
+                last_open = Instant::now();
+            }
             left => progress.set_position(total.saturating_sub(left)),
         }
         let holds_it_up = |kind: &str| ["copies_stuck", "history_unconfirmed"].contains(&kind);
@@ -228,6 +242,16 @@ mod tests {
         for states in [[Open, Dormant], [Quarantined, Open], [Dormant, Open]] {
             assert_eq!(left(status(states)), Some(0));
         }
+    }
+
+    /// B2120.
+    #[test]
+    fn a_drain_of_an_address_takes_in_that_nodes_new_disks_and_no_other_machines() {
+        let (mut status, chosen) = (status([Open, Open]), [1.into(), 3.into()]);
+        assert_eq!(newcomer_at(&status, "node:1", &chosen), Some(2.into()));
+        assert_eq!(newcomer_at(&status, &chosen[0].to_string(), &chosen), None);
+        status.namespaces[1].host = "another".into();
+        assert_eq!(newcomer_at(&status, "node:1", &chosen), None);
     }
 
     /// B2130.
