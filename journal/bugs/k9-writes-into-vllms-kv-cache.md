@@ -27,7 +27,7 @@ A first try summed all of the running requests' blocks before and after every st
 | Case | Why |
 |---|---|
 | The block is not yet full, or holds a recurrent state | vLLM writes to it in each step. Seeing it costs sums at every step |
-| It is undone before the save. Or it comes while the save copies the block | The sums are compared only as a save begins, and as a block leaves a window |
+| It is undone before the save compares the block | The sums are compared only for a save, and as a block leaves a window |
 | On a GPU, or behind LMCache | It was not built. On a GPU each step would wait for its sums, and none was at hand to try |
 | It comes within the step that fills the block | No fix exists. vLLM's kernels write to the same memory at the same time, and only computing the block again would tell |
 

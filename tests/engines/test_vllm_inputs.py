@@ -98,6 +98,17 @@ def test_another_connectors_load_of_less_than_a_block_is_not_saved(tmp_path, nam
     assert bool(cluster.objects() - before) != is_handed_over
 
 
+def test_an_adapter_for_the_embeddings_leaves_the_base_models_keys_alone(tmp_path, options):
+    lora = LoRARequest("tuned", 1, str(models.embedding_adapter(tmp_path / "adapter")))
+    with started(models.llama(tmp_path / "m"), options, dtype="bfloat16", enable_lora=True) as engine:
+        engine.ask(prompt := prompt_of(2), salt="computed")
+        assert [engine.ask(prompt)[1] for _ in range(2)] == [0, 2]
+        assert engine.llm.llm_engine.add_lora(lora)
+        assert engine.ask(prompt)[1] == 2
+        tuned = {"prompt_token_ids": prompt}
+        assert [engine.finish(submit(engine, tuned, lora_request=lora))[1] for _ in range(2)] == [0, 2]
+
+
 def test_a_recurrent_state_is_that_of_its_blocks_end_after_the_servers_handshake(tmp_path, options):
     more = {"max_num_batched_tokens": 2 * CHUNK, "max_num_seqs": 4, **FOR_HYBRIDS}
     with started(models.qwen3_next(tmp_path / "m", kv_heads=2), options, **more) as engine:

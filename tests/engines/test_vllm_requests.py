@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import threading
 
 import pytest
 from harness import PATIENT, Cluster, connector, tokens, vllm_environment, wait_for
@@ -17,6 +18,7 @@ from vllm.v1.engine import EngineCoreOutputs
 
 from kvkeep import Origin
 from kvkeep.adapter.costs import Costs
+from kvkeep.adapter.pages import HostMover
 from kvkeep.adapter.store import Store
 
 SEEDS = itertools.count()
@@ -151,6 +153,25 @@ def test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted(tmp_path
             engine.step_until(lambda: not engine.scheduler.has_requests())
             score, _ = engine.ask(talk := head + list(engine.ended[name].outputs[0].token_ids) + prompt_of(2))
             assert engine.ask(talk) == (score.expected, 3)
+
+
+def test_a_block_that_changes_before_its_save_has_copied_it_is_not_saved(tmp_path, options, monkeypatch):
+    may_copy, save = threading.Event(), HostMover.save
+    monkeypatch.setattr(HostMover, "save", lambda *arguments: may_copy.wait() and save(*arguments))
+    with contextlib.closing(Engine(models.llama(tmp_path / "m"), options | {"timeout": 600})) as engine:
+        for is_written in False, True:
+            score, _ = engine.ask(prompt := prompt_of(1), max_offload_tokens=0)
+            may_copy.clear()
+            try:
+                name = engine.add(prompt)
+                engine.step_until(lambda: engine.scheduler.running, steps=1)
+                [blocks] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
+                if is_written:
+                    clear(engine, blocks[1])
+            finally:
+                may_copy.set()
+            engine.finish(name)
+            assert engine.ask(prompt) == (score.expected, 0 if is_written else 1)
 
 
 @pytest.mark.parametrize("model", [models.mistral, models.gemma3])

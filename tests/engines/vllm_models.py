@@ -266,6 +266,17 @@ def embeddings(seed):
     return base64.b64encode(file.getvalue()).decode()
 
 
+def embedding_adapter(folder):
+    """A LoRA adapter for `llama`'s embeddings."""
+    folder.mkdir()
+    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["embed_tokens"]}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    torch.manual_seed(0)
+    name = "base_model.model.model.embed_tokens.lora_embedding_"
+    save_file({name + "A": torch.randn(8, 1024), name + "B": torch.randn(256, 8)}, folder / "adapter_model.safetensors")
+    return folder
+
+
 def adapter(folder, seed, dtype=torch.float32):
     """A LoRA adapter for `llama`."""
     folder.mkdir(exist_ok=True)

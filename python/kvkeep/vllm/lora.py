@@ -18,7 +18,7 @@ from ..adapter.tensors import checksum_tensors
 from ..adapter.weights import UnknownWeights, digest_files
 
 #: The attributes of a layer into which vLLM copies the adapters that it runs.
-SLOTS = ("*_stacked", "adapter_enabled", "full_module_enabled")
+SLOTS = ("*_stacked", "lora_a_stacked_2d", "adapter_enabled", "full_module_enabled")
 
 
 class WorkerAdapters:

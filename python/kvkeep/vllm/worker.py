@@ -6,6 +6,7 @@ scheduler bounds the queues: a transfer holds blocks, and there are only so many
 
 from __future__ import annotations
 
+import copy
 import math
 import time
 from concurrent.futures import Future, ThreadPoolExecutor, wait
@@ -164,7 +165,8 @@ class Worker:
                 counters.add(dropped_saves=len(transfer.blocks))
                 return 0
             if saving:
-                return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options)
+                checked = self._with_sums(pages, transfer) if pages.device.type == "cpu" else pages
+                return self._mover.save(keys, checked, transfer.blocks, after, deadline, transfer.options)
             return self._mover.load(keys, pages, transfer.blocks, after, deadline)
 
         return [
@@ -172,6 +174,13 @@ class Worker:
             for transfer in transfers
             if (pages := self._pages.get(transfer.group))
         ]
+
+    def _with_sums(self, pages: Pages, transfer: Transfer) -> Pages:
+        """The program runs on while a save waits for its turn, and may write to the blocks before they are copied."""
+        blocks = [(transfer.group, block) for run in transfer.blocks for block in run]
+        checked = copy.copy(pages)
+        checked.is_intact = lambda: self._inspector.is_cache_intact() and self._sums.match(blocks)
+        return checked
 
     def _is_clean(self, group: int, block: int) -> bool:
         return not may_hide_nans(self._config) or self._inspector.numbers.is_clean(group, block)
