@@ -658,3 +658,24 @@ fn at_the_record_limit_an_original_gives_up_what_it_shares_with_its_copy() {
     assert_eq!((stage.hits(0..700), stage.master.catalog().records()), (700, 850));
     assert!((0..400).all(|key| stage.homes(key).contains(&moved.into())));
 }
+
+/// B2101.
+#[test]
+fn a_restored_file_keeps_an_object_whose_spare_is_on_a_lent_disk() {
+    use crate::prompts::LENT;
+    let mut stage = one_disk_and_witnesses(|_| {});
+    save(&mut stage, 0, SMALL, 1);
+    let backup = back_up(&mut stage, 0);
+    save(&mut stage, 1, SMALL, 1);
+    stage.lend();
+    (stage.node(0).most_read, stage.node(0).load.send) = (vec![(0, 100)], used(200));
+    stage.pass_ms(10_000);
+    assert!(stage.homes(0).contains(&LENT.into()));
+    let (restored, _) = swap(&mut stage, 0, backup);
+    stage.pass_ms(11_000);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    stage.pass_ms(5000);
+    stop(&mut stage, LENT);
+    stage.pass_ms(11_000);
+    assert_eq!(stage.homes(0), [restored.into()]);
+}

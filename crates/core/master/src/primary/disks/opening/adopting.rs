@@ -165,6 +165,7 @@ fn name_of(catalog: &Catalog, copy: &HeldCopy) -> CopyName {
 /// A copy that was evicted leaves no record behind, so nothing stands in for it.
 fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, copy: &HeldCopy) -> bool {
     let (mut in_reach, mut is_any_away, mut asked) = (0, false, 0);
+    let is_lent = |disk| catalog.namespace(disk).mounted.owner.is_some();
     for slot in catalog.copies(name_of(catalog, copy).name) {
         let disk = catalog.namespace_of(slot);
         if disk == home {
@@ -172,7 +173,8 @@ fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, 
         }
         let is_served =
             catalog.absence(slot).is_none() && matches!(namespaces[disk].visibility(), Visibility::Visible(_));
-        in_reach += usize::from(is_served);
+        // A lent copy leaves with its worker, so it takes no node's place.
+        in_reach += usize::from(is_served && (is_lent(home) || !is_lent(disk)));
         is_any_away |= !is_served;
         asked = catalog.record(slot).copies_asked();
     }
