@@ -78,10 +78,11 @@ Its log was not kept, so it may have ended, as the benchmark's frozen master did
 
 ## Found by a search for such failures
 
-These had not yet failed a whole run. A review of the tests, with repeated runs at load averages of 60 to 140, found them (model-run).
+These had not failed in CI. A review of the tests, with repeated runs at load averages of 40 to 180, found them (model-run).
 
 | Test | Cause | Change |
 |---|---|---|
 | The script of [B470](b470-stepped-save-loses-its-head.md), which must show its bug every time | It did not in 3 of 120 runs. Once, eviction spared all three heads. Twice, a save was `DECLINED`, probably because its parent was evicted while it waited for room | It sets its scene up to six times, and judges each as before. It then showed the bug in 210 of 210 runs, one of them at the second try |
 | The tests that stop `kvkeep up` and start it again | The claims on its ports end with `up`, so another test could choose one before the next start. Beside a process that claimed ports at a high rate, one of eleven tests failed with "port is in use" | `Port::set_aside` keeps others from choosing them. All eleven passed beside the same process once it honoured that |
 | The scripts of the engines' open bugs | Each has its own process ids, but they shared `/dev/shm`, where OpenMP and LMCache name files after those ids. No failure was seen | Each has its own `/dev/shm` |
+| `a_change_of_masters_that_a_failover_discards_is_made_again` | It failed in 15 of 64 runs. If `masters add` finds the newcomer still starting, it asks for the status before it looks again, and the test's primary has no standbys to confirm one. So the change never began. Starting the newcomer 0.3 s late failed it in 2 of 2 runs | It waits until the newcomer answers. It passed 3 of 3 with the same delay, and 48 of 48 without, on a quieter machine |

@@ -248,6 +248,9 @@ fn a_change_of_masters_that_a_failover_discards_is_made_again() -> Result<()> {
     let new = rig.plan_master()?;
     let address = rig.masters[new].address.to_string();
     rig.masters[new].start()?;
+    // A command that found it still starting would ask for the status, which a primary without standbys can't give.
+    let admin = rig.admin()?;
+    eventually("the new master to answer", || Ok(admin.has_gone_its_own_way(&rig.masters[new].address)?.is_some()))?;
     standbys.into_iter().for_each(|master| rig.masters[master].kill());
     let command = thread::spawn(move || kvkeep(["masters", "add", &address, "--masters", &masters, "--timeout=90s"]));
     eventually("the change to begin", || Ok(rig.masters[primary].log_tail(100).contains("changing masters")))?;
