@@ -21,4 +21,10 @@ After a drain or a reboot, no block then lay behind a gap, in two runs of each. 
 | Refuse such a victim when it is offered | The policy would offer it again at once, and searches that find nothing caused the [collapse](../room.md) under overload |
 | Evict that copy alone | The object would stay a copy short |
 
+**What failed.** One chain through all copies was built: each block's second copy follows its first, and the next block follows the last. The counts of blocks behind a gap, with a node away, fell from up to 78 to up to 19, in one run of each.
+Five stories failed, among them `a_long_save_with_copies_keeps_its_head_in_whatever_order_it_commits`. It changed only the links of saves. Reads, adoptions and hand-overs still pair copies by their order, and would all have to change.
+B1980's script passed once with it, which says little: it also passed in four of seven runs without it.
+
+With a node away, the counts vary tenfold between runs. A probe showed that B1981's fix never acts in that scene.
+
 **Tests.** `prompts_of_two_copies_are_evicted_from_their_tails_after_a_drain_or_a_reboot`. For what is left, `save_loses_a_head_of_two_copies.py` and `copies_lose_their_chain.py` in `tests/known_bugs/room`. The latter now keeps its node away.

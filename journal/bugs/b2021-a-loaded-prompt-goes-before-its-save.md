@@ -7,6 +7,8 @@ Open. **Found by** an independent test that recorded clients' requests (model-ru
 **Cause.** A load protects nothing, and a save does not say whether it needs its parent. With 100 ms between load and save in a flooded cache, 506 of 2,450 prompts were cut before the save was sent.
 Six more were cut in or just after it, which fits evictions that were in the log already. Those were not traced. One worker whose conversations fit lost none in 800 saves, even beside a flood.
 
-**Fix.** None was built. The ways out are those that [B470](b470-stepped-save-loses-its-head.md) rejects.
+**What failed.** A load was made to hold its chain for a second, as a save under way does. The script still lost a prompt, after 1,442 turns against 1,070, in one run of each.
+A likely cause is that a small cache then holds nearly everything, so eviction falls back on its last resort. 18 stories failed too, among them those of fair turns and of keeps on full disks.
+The other ways out are those that [B470](b470-stepped-save-loses-its-head.md) rejects.
 
 **Test.** `tests/known_bugs/room/loaded_prompt_goes_before_its_save.py`.

@@ -12,4 +12,11 @@ The order holds within one disk. If several turn dormant together, the first one
 
 **What is left.** On disks that were 93% full, 24 of 591 objects were still lost.
 
+**What failed.** A keep's repair was built to evict nothing while the missing copy's node was dormant and had not departed. The same scene then lost none of 591.
+But such a keep is confirmed with one live copy, which is B1870, and an extension no longer mends [B2096](b2096-a-kept-copy-is-not-made-again.md). Two stories failed:
+`a_keep_waits_for_a_stand_in_for_a_dormant_copy_on_full_disks_if_there_is_a_host_for_it` and `a_reboot_evicts_nothing_for_a_kept_object_until_its_keep_is_extended`.
+It puts kept objects at risk to spare unkept ones, so it stayed out.
+
+With no room, a keep must evict, be confirmed a copy short, or fail. The third would break no promise, and was not built. Those two stories forbid it too, and keeps could run out while a node is away.
+
 **Tests.** `the_stand_ins_of_kept_objects_get_the_free_room_first_so_that_an_extension_evicts_nothing`. For what is left, `tests/known_bugs/keeps/extended_keeps_evict_in_a_reboot.py` now fills its disks to 93%.
