@@ -16,7 +16,10 @@ CLIENTS, DISKS, SECONDS = int(os.environ.get("CLIENTS", 24)), int(os.environ.get
 
 
 def scene():
-    need([name for _, name in socket.if_nameindex() if name.startswith(("eth", "en"))] == [], "needs its own network namespace")
+    need(
+        [name for _, name in socket.if_nameindex() if name.startswith(("eth", "en"))] == [],
+        "needs its own network namespace",
+    )
     with Cluster("--election-timeout", "3s") as cluster:
         disks = lambda n: [word for at in range(1, DISKS) for word in ("--disk", f"{cluster.dir}/n{n}.{at}")]
         nodes = [cluster.node("48MiB", *disks(n)) for n in range(4)]
@@ -39,7 +42,10 @@ def scene():
         [it.start() for it in threads], [it.join() for it in threads], [it.close() for it in clients]
         CONTROL or subprocess.run("nft delete table inet cut".split())
     times, causes = sorted(it[1] for it in calls), {it[2] for it in calls if it[0] is Status.UNAVAILABLE}
-    return bool(causes), f"{tally(it[0] for it in calls)}, median {times[len(times) // 2]:.2f} s, slowest {times[-1]:.2f} s. {causes or ''}"
+    return (
+        bool(causes),
+        f"{tally(it[0] for it in calls)}, median {times[len(times) // 2]:.2f} s, slowest {times[-1]:.2f} s. {causes or ''}",
+    )
 
 
 main(scene)

@@ -29,7 +29,9 @@ def run(control):
         said = drain.communicate()[0]
         print(f"$ kvkeep drain {node.address} -> {drain.returncode}: {said.strip()}")
         assert drain.returncode == 0
-        disks = c.disks(node, c.wait(lambda s: [d["state"] for d in c.disks(node, s) if not d["silent"]] == ["open"] * 2))
+        disks = c.disks(
+            node, c.wait(lambda s: [d["state"] for d in c.disks(node, s) if not d["silent"]] == ["open"] * 2)
+        )
         print("the node's disks:", [(d["id"][:6], d["objects"], d["draining"]) for d in disks])
         assert audit(client, keys, 5000) == {"HIT": 200}
         node.stop()
