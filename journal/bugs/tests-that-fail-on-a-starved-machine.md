@@ -45,7 +45,8 @@ A neighbour that shows no pulse for 50 ms loses its claim, by design, so the tes
 It now sets its scene again if the load has taken over the claim, which shows because the load then fills the cache. It passed 4 of 4 with the same pauses.
 
 That mended only the seven seconds of waiting, and the test still failed in 2 of 120 runs, just after the neighbour's write. A neighbour gives no pulse while it writes, and a first write to a folder in memory
-waits for a huge page. With that call delayed by 80 ms, it failed in 3 of 3 runs. It now also sets its scene again if the write took 40 ms or more and the load asked the node. It passed 3 of 3 with the same delay.
+waits for a huge page. With that call delayed by 80 ms, it failed in 3 of 3 runs. It now also sets its scene again if the write took 40 ms or more and the load asked the node. It passed 3 of 3 with the same delay, and 120 of 120 without.
+A stall that begins just before the write can still fail it.
 
 `a_second_recovery_on_another_master_…` later failed with the same refusal as the test of a purge that killed a standby too soon. The tests of recovery among three masters and up to three nodes
 now start with `Rig::with_stored_seats`, which has each master store an entry from after the witnesses were seated.
@@ -82,7 +83,9 @@ These had not failed in CI. A review of the tests, with repeated runs at load av
 
 | Test | Cause | Change |
 |---|---|---|
-| The script of [B470](b470-stepped-save-loses-its-head.md), which must show its bug every time | It did not in 3 of 120 runs. Once, eviction spared all three heads. Twice, a save was `DECLINED`, probably because its parent was evicted while it waited for room | It sets its scene up to six times, and judges each as before. It then showed the bug in 210 of 210 runs, one of them at the second try |
+| The script of [B470](b470-stepped-save-loses-its-head.md), which must show its bug every time | It did not in 3 of 120 runs. Once, eviction spared all three heads. Twice, a save was `DECLINED`, probably because its parent was evicted while it waited for room | It sets its scene up to six times, and judges each as before. One declined save is allowed, and a second fails it. It then showed the bug in 210 of 210 runs, one of them at the second try |
 | The tests that stop `kvkeep up` and start it again | The claims on its ports end with `up`, so another test could choose one before the next start. Beside a process that claimed ports at a high rate, one of eleven tests failed with "port is in use" | `Port::set_aside` keeps others from choosing them. All eleven passed beside the same process once it honoured that |
 | The scripts of the engines' open bugs | Each has its own process ids, but they shared `/dev/shm`, where OpenMP and LMCache name files after those ids. No failure was seen | Each has its own `/dev/shm` |
 | `a_change_of_masters_that_a_failover_discards_is_made_again` | It failed in 15 of 64 runs. If `masters add` finds the newcomer still starting, it asks for the status before it looks again, and the test's primary has no standbys to confirm one. So the change never began. Starting the newcomer 0.3 s late failed it in 2 of 2 runs | It waits until the newcomer answers. It passed 3 of 3 with the same delay, and 48 of 48 without, on a quieter machine |
+
+The other scripts that must show their bugs did so in about 47 runs each, or four for those of the engines. With two of three starts of a master or node delayed by 50 to 300 ms, the suites `processes` and `operations` passed once each.

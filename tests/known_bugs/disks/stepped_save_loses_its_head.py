@@ -35,14 +35,14 @@ def attempt():
 
 def scene():
     """Victims are chosen by sampling, so about one attempt in 40 spares all three heads or declines a save."""
-    spared = None
+    spared, declined = None, 0
     for _ in range(6):
         shown, saw = attempt()
         if shown:
             return True, saw
         print(saw)
-        spared = spared if shown is None else saw
-    need(spared, "every attempt had a save declined")
+        spared, declined = (spared, declined + 1) if shown is None else (saw, declined)
+        need(declined <= 1, "two attempts had a save declined")
     return False, spared
 
 
