@@ -16,3 +16,6 @@
 **Test.** `prompts_whose_endings_were_stored_before_their_head_outlast_no_hot_one_once_that_is_stored`.
 
 **Cost.** While any block waits for its parent, a put costs one lookup in a small table for each of its blocks. If over 32 runs wait for one parent, the oldest are passed over until their deadlines, as before.
+
+That bound was not seen to cost a hit. With 100 and with 150 workers, and the hot set read after each prompt, all 320 blocks stayed.
+With 100 workers and a read after every 30 prompts it was lost, but the cache then turns over five times between reads, and that run had no control.

@@ -1,6 +1,6 @@
 # B2096: a dead node's kept copies are not made again on full, idle disks
 
-Fixed once the node has departed, which takes an hour, and open until then. **Found by** an independent test of the last fixes (model-run).
+Fixed once the node has departed, which takes an hour, and open until then and for lenders. **Found by** an independent test of the last fixes (model-run).
 
 **How it shows.** One node died, and another 40 s later. Then 11 to 18 of 100 kept objects of two copies were hidden. `status` listed `copies_stuck`.
 
@@ -16,5 +16,8 @@ Kept objects also get any free room first ([B2095](b2095-extended-keeps-evict-in
 **What is left.** Take full, idle disks and a node that has been silent for 40 s. In one history it is rebooting, and the promise is that nothing is evicted. In another it is dead, a second node is about to die,
 and only an eviction makes room for the copy. No process can tell the two apart, so any wait leaves a span like this. The argument does not fix the hour, which is the one that all other rules use.
 It also assumes that no room is set aside for such copies. The disks' headroom is 5%, and keeps may take a quarter.
+
+**A review** (model-written, by reading) found that this shows only that some wait is needed. Five minutes might do, and a keep of an hour or less gains nothing now.
+Nor does it hold for a lender that has been away for long. Treating that like a node after the same hour is the next thing to try. It was not built, and no test covers that case.
 
 **Tests.** `a_departed_nodes_kept_copies_are_made_again_on_full_idle_disks_and_no_others_are`, and for what is left, `tests/known_bugs/keeps/kept_copy_is_not_made_again.py`.
