@@ -20,7 +20,7 @@ from watched_cluster import WatchedCluster
 
 from kvkeep.adapter import staging
 from kvkeep.adapter.identity import Keyspace
-from kvkeep.adapter.pages import DISCARD, Pages, stack_layers
+from kvkeep.adapter.pages import DISCARD, HostMover, Pages, stack_layers
 from kvkeep.adapter.store import Settings, Store
 
 GPU = pytest.param("cuda", marks=pytest.mark.gpu)
@@ -489,3 +489,11 @@ def test_a_pool_past_32_bit_offsets(site):
     assert torch.equal(far.views()[0][SAVED[0]], source.views()[0][SAVED[0]])
     assert site.save(far, keys=keys) == site.load(target, keys=keys) == OBJECTS
     assert torch.equal(target.raw, expected)
+
+
+def test_a_save_in_batches_asks_about_each_page_once_and_ends_at_one_that_changed(monkeypatch):
+    monkeypatch.setattr("kvkeep.adapter.pages._COPY_BYTES", 2 * 64)
+    asked, store = [], SimpleNamespace(save=lambda chain, copies, *_: len(copies))
+    pages = Pages([torch.zeros(8, 16)], lambda: True, lambda numbers: asked.extend(numbers) or 5 not in asked)
+    assert HostMover(store).save([b"key"] * 8, pages, [[page] for page in range(8)], None, 0) == 4
+    assert asked == list(range(6))

@@ -676,13 +676,16 @@ def test_only_position_encodings_that_ignore_later_tokens_are_cached(
         ("cuda", "compressed-tensors", "fp8", False),
     ],
 )
-@pytest.mark.parametrize(("stages", "has_marks"), [(1, True), (2, True), (1, False)])
+@pytest.mark.parametrize(("stages", "ranks", "has_marks"), [(1, 1, True), (2, 1, True), (1, 2, True), (1, 1, False)])
 def test_a_model_that_can_hide_a_nan_is_cached_only_where_a_mark_stops_every_save(
-    config, device, quantization, cache_dtype, can_hide, stages, has_marks
+    config, device, quantization, cache_dtype, can_hide, stages, ranks, has_marks
 ):
     config.device_config.device_type, config.parallel_config.pipeline_parallel_size = device, stages
+    config.parallel_config.tensor_parallel_size = ranks
     config.model_config.quantization, config.cache_config.cache_dtype = quantization, cache_dtype
-    assert_cached(Tracker(config, None, "finish", None, has_marks), not can_hide or (stages == 1 and has_marks))
+    assert_cached(
+        Tracker(config, None, "finish", None, has_marks), not can_hide or (stages == ranks == 1 and has_marks)
+    )
 
 
 def assert_cached(tracker, is_cached):

@@ -84,8 +84,8 @@ def why_nans_go_unseen(config: Any, has_marks: bool) -> str | None:
     if config.device_config.device_type != "cpu" or not may_hide_nans(config):
         return None
     cause = "quantised layers or a quantised KV cache, which on a CPU can hide a NaN"
-    if config.parallel_config.pipeline_parallel_size > 1:
-        return f"{cause} from a later pipeline stage. Use one stage"
+    if config.parallel_config.pipeline_parallel_size * config.parallel_config.tensor_parallel_size > 1:
+        return f"{cause} from the other pipeline stages or tensor-parallel ranks. Use one worker"
     return None if has_marks else f"{cause} from this connector. Use KvkeepConnector"
 
 

@@ -6,9 +6,10 @@ scheduler bounds the queues: a transfer holds blocks, and there are only so many
 
 from __future__ import annotations
 
-import copy
+import functools
 import math
 import time
+from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from typing import Any
@@ -64,7 +65,8 @@ class Worker:
                 continue
             block_tokens[number] = next(iter(specs.values())).block_size * context_shards(self._config, group)
             layers = stack_layers([tensors[name] for name in specs], self._cache.num_blocks)
-            pages = self._pages[number] = Pages(layers, self._inspector.is_cache_intact)
+            are_unchanged = functools.partial(self._are_unchanged, number)
+            pages = self._pages[number] = Pages(layers, self._inspector.is_cache_intact, are_unchanged)
             if pages.page_bytes > sum(spec.page_size_bytes for spec in specs.values()):
                 raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
         sizes = (spec.block_size for group in self._cache.kv_cache_groups for spec in layer_specs(group).values())
@@ -165,8 +167,7 @@ class Worker:
                 counters.add(dropped_saves=len(transfer.blocks))
                 return 0
             if saving:
-                checked = self._with_sums(pages, transfer) if pages.device.type == "cpu" else pages
-                return self._mover.save(keys, checked, transfer.blocks, after, deadline, transfer.options)
+                return self._mover.save(keys, pages, transfer.blocks, after, deadline, transfer.options)
             return self._mover.load(keys, pages, transfer.blocks, after, deadline)
 
         return [
@@ -175,12 +176,9 @@ class Worker:
             if (pages := self._pages.get(transfer.group))
         ]
 
-    def _with_sums(self, pages: Pages, transfer: Transfer) -> Pages:
+    def _are_unchanged(self, group: int, blocks: Iterable[int]) -> bool:
         """The program runs on while a save waits for its turn, and may write to the blocks before they are copied."""
-        blocks = [(transfer.group, block) for run in transfer.blocks for block in run]
-        checked = copy.copy(pages)
-        checked.is_intact = lambda: self._inspector.is_cache_intact() and self._sums.match(blocks)
-        return checked
+        return self._sums.match((group, block) for block in blocks)
 
     def _is_clean(self, group: int, block: int) -> bool:
         return not may_hide_nans(self._config) or self._inspector.numbers.is_clean(group, block)
