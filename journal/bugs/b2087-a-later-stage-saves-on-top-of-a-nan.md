@@ -14,4 +14,4 @@
 
 **Cost.** Those servers get no hits. That includes some that could hide no NaN, since we don't tell one method of quantisation from another.
 
-**Not covered.** Tensor-parallel ranks are still cached. A NaN in a token's hidden state reaches every rank's heads, so each marks its own blocks. An overflow in only one rank's heads would not, and was not tried.
+**Guessed wrongly.** We first left tensor parallelism cached, taking an overflow in only one rank's heads for too unlikely. A tester then showed it ([B2170](b2170-one-rank-saved-on-top-of-anothers-nan.md)).
