@@ -1,15 +1,18 @@
 # B2096: a dead node's kept copies are not made again on full, idle disks
 
-Fixed once the node has departed, which takes an hour, and open until then and for lenders. **Found by** an independent test of the last fixes (model-run).
+Fixed once the node has been dormant for an hour, and open until then and for lenders. **Found by** an independent test of the last fixes (model-run).
 
 **How it shows.** One node died, and another 40 s later. Then 11 to 18 of 100 kept objects of two copies were hidden. `status` listed `copies_stuck`.
 
 **Cause.** A dormant disk's repairs wait for free room or for puts. Letting those of kept objects evict at once made a plain reboot evict (B2075), and was undone.
 So on idle disks they waited for the whole retention.
 
-**Fix.** A kept object's repair may evict if it has too few copies outside departed nodes. Lenders are left out, since one departs at each restart.
+**Fix.** A kept object's repair may evict if it has too few copies outside nodes that have been dormant for an hour. Lenders are left out.
 A first draft asked only whether some copy had departed. By reading, a second node's reboot would then have evicted for objects that had their stand-ins already.
 Kept objects also get any free room first ([B2095](b2095-extended-keeps-evict-in-a-reboot.md)).
+
+**What failed (B2160).** The first version asked whether the disk had departed, which a replaced one does at once. An independent test (model-run) rebooted a node whose two drives came back under each other's paths, one of them late.
+That evicted 47 of 1,088 objects. Now only the hour counts, and none is evicted. The test is `a_disk_that_is_late_while_another_has_its_path_evicts_nothing_for_its_kept_copies`.
 
 **Cost.** A node that returns after more than an hour may have cost other objects as many bytes as it had kept.
 

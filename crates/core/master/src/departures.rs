@@ -18,13 +18,20 @@ pub(crate) fn departed(catalog: &Catalog, unix_s: u32) -> BTreeSet<NamespaceId> 
     let taken: BTreeSet<_> = serving().filter(|disk| !disk.labels.has_namesake).map(location).collect();
     let taken_at: BTreeSet<_> = serving().map(|disk| (location(disk), &disk.disk.address)).collect();
     let has_departed = |disk: &&Mounted| {
-        let Some(since) = disk.dormant_since_unix_s else { return false };
-        let away = Duration::from_secs(unix_s.saturating_sub(since).into());
+        if !disk.is_dormant() {
+            return false;
+        }
         let is_replaced = !disk.labels.has_namesake && taken.contains(&location(disk))
             || taken_at.contains(&(location(disk), &disk.disk.address));
-        disk.owner.is_some() || away > AWAITED_FOR || is_replaced
+        disk.owner.is_some() || is_long_gone(disk, unix_s) || is_replaced
     };
     disks().filter(has_departed).map(|disk| disk.id).collect()
+}
+
+/// Whether it has been dormant for longer than any reboot takes.
+pub(crate) fn is_long_gone(disk: &Mounted, unix_s: u32) -> bool {
+    disk.dormant_since_unix_s
+        .is_some_and(|since| Duration::from_secs(unix_s.saturating_sub(since).into()) > AWAITED_FOR)
 }
 
 pub(crate) fn location(mounted: &Mounted) -> (Option<TenantId>, &str, &str) {

@@ -3,7 +3,7 @@
 //! Each takes free room first, short of where eviction starts, and within the disk's write budget. A spare may also borrow
 //! from the headroom of a full disk. It evicts nothing, and nor does the repair of a copy that a lent disk evicted, which would
 //! never end. A drain, a shared head's copy, and the repair of a copy that is gone for good or pinned, or that a keep waits for
-//! or has on a departed node, go on to evict as a put does.
+//! or has on a node that is long gone, go on to evict as a put does.
 //! Any other repair is of a copy that may yet return, that shares its rack, or that a large put evicted.
 //! It takes a byte for each byte that puts commit while it waits, and so does a repair that waits for the room of a disk that is away.
 //! A keep waits for such room only while its disk is not dormant.
@@ -14,9 +14,14 @@ use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Slot};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::objects::{NoRoom, Reserved};
 
-use super::{MAX_UNCHECKED, displaced::Displaced, found::Found};
+use super::{
+    MAX_UNCHECKED,
+    displaced::Displaced,
+    found::{Found, disk_of},
+};
 use crate::{
     context::Context,
+    departures::is_long_gone,
     primary::{
         pinning::{copy_awaits_keeps, keep_would_end_pins, may_take_copy},
         room::{
@@ -186,7 +191,10 @@ impl Gate {
             true => evictions.is_far_from_limits(cx, charge),
             false => !is_counted || evictions.has_free_room(cx, charge),
         };
-        let is_expected = |&slot: &Slot| !evictions.is_departed_node(cx.catalog, cx.catalog.namespace_of(slot));
+        let is_expected = |&slot: &Slot| {
+            let disk = disk_of(cx.catalog, slot);
+            disk.owner.is_some() || !is_long_gone(disk, cx.unix_s)
+        };
         let is_keep_short =
             is_kept(cx.catalog, name) && cx.catalog.copies(name).filter(is_expected).count() < record.copies_asked();
         let may_evict = is_move || is_bereft || is_for_head || holds_up_keep || is_keep_short;

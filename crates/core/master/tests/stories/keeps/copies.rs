@@ -429,3 +429,24 @@ fn a_departed_nodes_kept_copies_are_made_again_on_full_idle_disks_and_no_others_
     stage.pass_ms(20_000);
     assert_eq!((stage.homes(kept).len(), stage.master.status().totals.evicted), (1, evicted));
 }
+
+/// B2160.
+#[test]
+fn a_disk_that_is_late_while_another_has_its_path_evicts_nothing_for_its_kept_copies() {
+    let mut stage = Stage::with_nodes(4);
+    flood(&mut stage);
+    for key in 0..12 {
+        let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+        stage.save(CLIENT, &twice);
+    }
+    assert_eq!(keep(&mut stage, 0..12, 600), [(Yes, 12)]);
+    let (late, evicted) = (stage.node(0).mount.clone(), stage.master.status().totals.evicted);
+    stage.node(0).beating = false;
+    stage.pass_ms(15_000);
+    let other = &mut stage.node(1).mount;
+    (other.disk.host, other.disk.address, other.path) = (late.disk.host, late.disk.address, late.path);
+    stage.restart_node(1.into());
+    stage.pass_ms(20_000);
+    assert!(stage.namespace(0).departed);
+    assert_eq!((stage.hits(0..12), stage.master.status().totals.evicted), (12, evicted));
+}

@@ -113,12 +113,6 @@ impl Departed {
 }
 
 impl Evictions {
-    /// Whether this is a node's disk that holds records, and is no longer expected back. A lender departs at each restart.
-    pub fn is_departed_node(&self, catalog: &Catalog, home: NamespaceNumber) -> bool {
-        let disk = &catalog.namespace(home).mounted;
-        self.departed.disks.contains(&home) && disk.is_dormant() && disk.owner.is_none()
-    }
-
     /// Evicts one copy on a departed disk, and gives what that frees.
     pub(super) fn evict_departed(&mut self, catalog: &Catalog, sought: Sought) -> Option<Amount> {
         let slot = self.departed.next(catalog, sought, |slot| self.victims.contains(&slot))?;
