@@ -89,3 +89,10 @@ These had not failed in CI. A review of the tests, with repeated runs at load av
 | `a_change_of_masters_that_a_failover_discards_is_made_again` | It failed in 15 of 64 runs. If `masters add` finds the newcomer still starting, it asks for the status before it looks again, and the test's primary has no standbys to confirm one. So the change never began. Starting the newcomer 0.3 s late failed it in 2 of 2 runs | It waits until the newcomer answers. It passed 3 of 3 with the same delay, and 48 of 48 without, on a quieter machine |
 
 The other scripts that must show their bugs did so in about 47 runs each, or four for those of the engines. With two of three starts of a master or node delayed by 50 to 300 ms, the suites `processes` and `operations` passed once each.
+
+## A peer that only the idle node knows
+
+`spares_and_peers_serve_what_they_cannot_read` once waited a minute in vain for a read from a peer, in a whole run of the tests. Alone it passed, but needed up to 22 new peers where one usually does.
+
+Temporary logs in the nodes showed why. The readers can settle with all but one on one node, which is busy and knows no peer. Each new peer fetches from the other node's shorter queue, and tells only that node, which is not busy and so refers no read.
+No answer is wrong, so the product is unchanged. After a round with no read from a peer, eight new clients now read at once, which makes both nodes busy. In 84 runs, 22 of 168 scenes needed that, and none needed more than two peers.

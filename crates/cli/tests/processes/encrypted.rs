@@ -173,10 +173,11 @@ fn spares_and_peers_serve_what_they_cannot_read() -> Result<()> {
         let (prompt, from_peer) = (&prompts[0], AtomicBool::new(false));
         let readers = (0..8).map(|_| connect(&rig, encrypt, None)).collect::<Result<Vec<_>>>()?;
         prompt.save(&readers[0])?;
-        let read = |reader: usize, _| {
-            from_peer.fetch_or(prompt.read(&readers[reader], 0)? == [Origin::Peer], Relaxed);
+        let read_with = |client: &Client| {
+            from_peer.fetch_or(prompt.read(client, 0)? == [Origin::Peer], Relaxed);
             Ok(())
         };
+        let read = |reader: usize, _| read_with(&readers[reader]);
         beside(readers.len(), read, || {
             eventually("a spare", || Ok(readers[0].locate(&prompt.keys[0])?.is_some_and(|at| at.copies.len() == 2)))?;
             // A new one each time, since a reader that finds a peer slow has the node forget it.
@@ -186,6 +187,15 @@ fn spares_and_peers_serve_what_they_cannot_read() -> Result<()> {
                 eventually("a prefetch", || Ok(peer.prefetch(&prompt.keys)? == 1))?;
                 peers.push(peer);
                 (0..4).try_for_each(|turn| read(0, turn))?;
+                // All readers but one can settle on one node. New peers then fetch from the other and tell only that one,
+                // which is not busy and so refers no read. A crowd of newcomers makes it busy too.
+                if !from_peer.load(Relaxed) {
+                    let crowd = (0..8).map(|_| connect(&rig, encrypt, None)).collect::<Result<Vec<_>>>()?;
+                    std::thread::scope(|scope| {
+                        let reads = Vec::from_iter(crowd.iter().map(|client| scope.spawn(|| read_with(client))));
+                        reads.into_iter().try_for_each(|read| read.join().unwrap())
+                    })?;
+                }
                 Ok(from_peer.load(Relaxed))
             })
         })?;
