@@ -11,3 +11,6 @@
 **Test.** `a_witness_is_found_by_its_address_and_is_empty`, which failed without the fix.
 
 **Cost.** None.
+
+**What failed (B2161).** A drain by address then also chose a dormant witness that had been there. While any disk with objects was away, it took the witness for a moved file, and exited 1. An independent test (model-run) found that.
+A witness now counts as empty. The test is `a_dormant_witness_is_empty_while_another_disk_is_away`.

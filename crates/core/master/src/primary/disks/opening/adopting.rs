@@ -166,7 +166,9 @@ fn name_of(catalog: &Catalog, copy: &HeldCopy) -> CopyName {
 fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, copy: &HeldCopy) -> bool {
     let (mut in_reach, mut is_any_away, mut asked) = (0, false, 0);
     let is_lent = |disk| catalog.namespace(disk).mounted.owner.is_some();
-    for slot in catalog.copies(name_of(catalog, copy).name) {
+    let copies = || catalog.copies(name_of(catalog, copy).name);
+    let belongs_on_a_node = copies().any(|slot| !is_lent(catalog.namespace_of(slot)) && !catalog.is_spare(slot));
+    for slot in copies() {
         let disk = catalog.namespace_of(slot);
         if disk == home {
             return false;
@@ -174,7 +176,7 @@ fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, 
         let is_served =
             catalog.absence(slot).is_none() && matches!(namespaces[disk].visibility(), Visibility::Visible(_));
         // A lent copy leaves with its worker, so it takes no node's place.
-        in_reach += usize::from(is_served && (is_lent(home) || !is_lent(disk)));
+        in_reach += usize::from(is_served && (is_lent(home) || !is_lent(disk) || !belongs_on_a_node));
         is_any_away |= !is_served;
         asked = catalog.record(slot).copies_asked();
     }
