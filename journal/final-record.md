@@ -48,3 +48,17 @@ Twenty-one scripts were adapted, since a fix kept them from setting their scenes
 
 A comparison with 0.4.0 at a19717ce gave 74 to 80% on time for 0.4.0, and 63 to 97% for 0.5.0, while the machine's CPUs waited up to 314 s a run for their host.
 It was repeated once, at 7b9cd479, with waits of at most 43 s. That gave 96.8 to 97.3% for 0.4.0, and 96.8 to 97.1% for 0.5.0. The figures page has the medians of the repeat.
+
+## Gets and puts
+
+The figures page gives the comparison at e736eca4, whose three runs are here. The third run of 0.5.0 waited 31 s for its host's CPUs, and the others at most 11 s.
+
+| Measure | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Gets, GB/s | 3.83, 4.08, 3.87 | 3.70, 3.74, 3.63 |
+| Puts, GB/s | 3.29, 3.76, 3.46 | 3.41, 3.37, 3.06 |
+| Puts a second onto full disks | 50,412, 53,528, 54,567 | 49,176, 53,447, 42,417 |
+| The same at a quota | 29,143, 31,477, 30,861 | 29,341, 29,379, 26,077 |
+
+On another machine, a19717ce had matched 0.4.0: gets were 10.4 GB/s against 10.2, puts 7.4 against 7.6, and puts onto full disks 54,900 against 54,800.
+So the last fixes may cost up to 8%. Three runs can't tell that from noise.

@@ -4,6 +4,7 @@
 
 **Cause.** The command asked the kernel for a free port and let go of it. An engine binds its port only after its imports, tens of seconds later, and until then the kernel could give it to any program.
 That run's log of the server was not kept, so it is an inference that this is what happened there. With the port taken on purpose, the command prints the same line.
+Beside the engines' tests, 171 of 18,472 ports that a probe had let go could not be bound 20 s later. The tests of this command start eight servers.
 
 **Fix.** The command keeps the port bound, without listening, until the server has ended. vLLM and SGLang bind with `SO_REUSEADDR`, which lets them in beside it. The tests now print the log of a server that did not start.
 
