@@ -12,5 +12,4 @@
 
 **Cost.** None.
 
-**What failed (B2161).** A drain by address then also chose a dormant witness that had been there. While any disk with objects was away, it took the witness for a moved file, and exited 1. An independent test (model-run) found that.
-A witness now counts as empty. The test is `a_dormant_witness_is_empty_while_another_disk_is_away`.
+**What failed.** The fix brought [B2161](b2161-a-drain-waits-for-an-old-witness.md), which is open. It stays, since no witness could be drained without it.

@@ -95,4 +95,4 @@ The other scripts that must show their bugs did so in about 47 runs each, or fou
 `spares_and_peers_serve_what_they_cannot_read` once waited a minute in vain for a read from a peer, in a whole run of the tests. Alone it passed, but needed up to 22 new peers where one usually does.
 
 Temporary logs in the nodes showed why. The readers can settle with all but one on one node, which is busy and knows no peer. Each new peer fetches from the other node's shorter queue, and tells only that node, which is not busy and so refers no read.
-No answer is wrong, so the product is unchanged. After a round with no read from a peer, eight new clients now read at once, which makes both nodes busy. In 84 runs, 22 of 168 scenes needed that, and none needed more than two peers.
+That is a bug, [B2151](b2151-a-busy-node-knows-no-peer.md), which has its own script. This test is about encryption, and is no longer as strict about referrals. After a round with no read from a peer, eight new clients now read at once, which makes both nodes busy. In 84 runs, 22 of 168 scenes needed that, and none needed more than two peers.

@@ -148,7 +148,6 @@ fn may_adopt(status: &ClusterStatus, disk: &NamespaceStatus) -> bool {
     let is_away = |it: &NamespaceStatus| it.state != NamespaceState::Open || it.silent;
     disk.state != NamespaceState::Open
         && !(disk.departed && disk.owner.is_none())
-        && status.witnesses.iter().all(|witness| witness.id != disk.id)
         && status.namespaces.iter().any(|it| it.owner == disk.owner && it.objects > 0 && is_away(it))
 }
 
@@ -253,14 +252,6 @@ mod tests {
         assert_eq!(newcomer_at(&status, &chosen[0].to_string(), &chosen), None);
         status.namespaces[1].host = "another".into();
         assert_eq!(newcomer_at(&status, "node:1", &chosen), None);
-    }
-
-    /// B2161.
-    #[test]
-    fn a_dormant_witness_is_empty_while_another_disk_is_away() {
-        let mut status = status([Dormant, Dormant]);
-        status.witnesses.push(status.namespaces.remove(0));
-        assert_eq!(objects_left(&status, &[1.into()], true).ok(), Some(0));
     }
 
     /// B2130.

@@ -680,22 +680,29 @@ fn a_restored_file_keeps_an_object_whose_spare_is_on_a_lent_disk() {
     assert_eq!(stage.homes(0), [restored.into()]);
 }
 
-/// B2162.
+/// B2162 and B2180.
 #[test]
-fn a_restored_file_drops_its_spare_of_an_object_that_is_on_a_lent_disk() {
+fn a_restored_file_drops_its_spare_of_an_object_on_a_lent_disk_unless_that_is_kept() {
     use crate::prompts::LENT;
-    let mut stage = one_disk_and_witnesses(|_| {});
-    stage.lend();
-    let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(0, SMALL) };
-    stage.save(CLIENT, &own);
-    (stage.node(LENT).most_read, stage.node(LENT).load.send) = (vec![(0, 100)], used(200));
-    stage.pass_ms(10_000);
-    assert!(stage.homes(0).contains(&0.into()));
-    (stage.node(LENT).most_read, stage.node(LENT).load) = Default::default();
-    let backup = back_up(&mut stage, 0);
-    let later = Reserve { avoid: vec![LENT.into(), 100.into(), 101.into()], ..stage.wanted(1, SMALL) };
-    stage.save(CLIENT, &later);
-    let (restored, _) = swap(&mut stage, 0, backup);
-    assert!(restored != 0);
-    assert_eq!(stage.homes(0), [LENT.into()]);
+    for is_kept in [false, true] {
+        let mut stage = one_disk_and_witnesses(|_| {});
+        stage.lend();
+        let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(0, SMALL) };
+        stage.save(CLIENT, &own);
+        (stage.node(LENT).most_read, stage.node(LENT).load.send) = (vec![(0, 100)], used(200));
+        stage.pass_ms(10_000);
+        assert!(stage.homes(0).contains(&0.into()));
+        if is_kept {
+            assert_eq!(stage.keep(0..1), 1);
+        }
+        (stage.node(LENT).most_read, stage.node(LENT).load) = Default::default();
+        let backup = back_up(&mut stage, 0);
+        let later = Reserve { avoid: vec![LENT.into(), 100.into(), 101.into()], ..stage.wanted(1, SMALL) };
+        stage.save(CLIENT, &later);
+        let (restored, _) = swap(&mut stage, 0, backup);
+        assert!(restored != 0);
+        let expected = if is_kept { vec![LENT.into(), restored.into()] } else { vec![LENT.into()] };
+        let homes = stage.homes(0);
+        assert!(homes.len() == expected.len() && expected.iter().all(|it| homes.contains(it)), "{homes:?}");
+    }
 }

@@ -167,7 +167,9 @@ fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, 
     let (mut in_reach, mut is_any_away, mut asked) = (0, false, 0);
     let is_lent = |disk| catalog.namespace(disk).mounted.owner.is_some();
     let copies = || catalog.copies(name_of(catalog, copy).name);
-    let belongs_on_a_node = copies().any(|slot| !is_lent(catalog.namespace_of(slot)) && !catalog.is_spare(slot));
+    // A keep counts a spare as its copy on a node.
+    let is_needed = |slot| !catalog.is_spare(slot) || catalog.record(slot).is_pinned();
+    let belongs_on_a_node = copies().any(|slot| !is_lent(catalog.namespace_of(slot)) && is_needed(slot));
     for slot in copies() {
         let disk = catalog.namespace_of(slot);
         if disk == home {
