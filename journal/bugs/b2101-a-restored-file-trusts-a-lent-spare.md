@@ -6,11 +6,10 @@
 
 **Cause.** A file's copy is adopted only if its object has too few in reach. A lent spare counted as one.
 
-**Fix.** For a node's file, only copies on nodes count, unless the nodes have only spares of an object that is neither kept nor pinned. All 12 objects then stayed, with one node or three, with pins on a full disk, and with or without `forget`.
+**Fix.** For a node's file, only copies on nodes count. All 12 objects then stayed, with one node or three, with pins on a full disk, and with or without `forget`.
 
 **Test.** `a_restored_file_keeps_an_object_whose_spare_is_on_a_lent_disk`.
 
-**What failed (B2162).** The first version counted no lent copy at all. An independent test (model-run) showed that a moved file then adopted its own spares of lenders' objects, and live objects were evicted before those.
-[Its mend](b2162-a-moved-file-and-its-spares.md) needed a mend too. Until an upgrade from 0.4.0 is finished the log marks no spares, so they are still adopted.
+**What failed.** The fix brought [B2162](b2162-a-moved-file-and-its-spares.md), which is open. It stays, since B2101 was worse.
 
 **Cost.** A restored file may keep a copy that a lender has too, until that is dropped as surplus.

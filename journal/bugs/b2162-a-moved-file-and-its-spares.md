@@ -1,14 +1,19 @@
-# B2162 and B2180: a moved file kept too many of its spares, and then too few
+# B2162, B2180 and B2190: a moved file keeps too many of its spares, or too few
 
-**Found by** two independent tests (model-run), of [B2101](b2101-a-restored-file-trusts-a-lent-spare.md)'s fix and of its first mend.
+B2162 is open, and the others are fixed. **Found by** three independent tests (model-run), of [B2101](b2101-a-restored-file-trusts-a-lent-spare.md)'s fix and of two mends.
 
-**How they showed.** A node's moved file adopted its spares of a lender's objects as ordinary copies, and another tenant lost 3 or 4 of 58 objects to them (B2162).
-Once it dropped those, it also dropped a spare that a keep had counted as its copy on a node. If the worker left before the repair, 7 to 10 of 12 kept objects were `UNAVAILABLE` (B2180). The code before B2101's fix did that too.
+**How B2162 shows.** A node's moved file adopts its spares of a lender's objects as ordinary copies. They outlast their use, and another tenant lost 3 or 4 of 58 objects to them. Those were neither kept nor pinned.
 
-**Cause.** A spare stays marked as one when a keep comes to count on it.
+**Cause.** Since B2101's fix, a lent copy takes no node's place, and an adopted copy is never marked as a spare.
 
-**Fix.** A node's file adopts its spare of a lent object only if that is kept or pinned.
+**What failed.** Two mends had the file drop those spares, as it did before B2101's fix. Each lost 7 or more of 12 kept objects if the worker left before the repair, so both were undone.
 
-**Test.** `a_restored_file_drops_its_spare_of_an_object_on_a_lent_disk_unless_that_is_kept`. Each of its two cases failed without its mend.
+| Mend | What it lost |
+|---|---|
+| Drop every spare of a lent object | A keep that had counted the spare as its copy on a node (B2180) |
+| Drop it unless the object is kept or pinned | A keep that was made just after the move, and counted the spare that the silent old id still listed (B2190) |
 
-**Cost.** A pinned object's spare becomes an ordinary copy when its file is moved.
+A right fix would adopt the copy as a spare, which takes a new field in the log.
+
+**Tests.** `a_restored_file_keeps_its_spare_of_an_object_that_is_on_a_lent_disk` covers B2180 and B2190. Earlier forms of it showed that the first mend dropped the spare in both of its cases, and the second in one.
+`tests/known_bugs/keeps/moved_file_keeps_its_spares.py` shows B2162.

@@ -166,11 +166,7 @@ fn name_of(catalog: &Catalog, copy: &HeldCopy) -> CopyName {
 fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, copy: &HeldCopy) -> bool {
     let (mut in_reach, mut is_any_away, mut asked) = (0, false, 0);
     let is_lent = |disk| catalog.namespace(disk).mounted.owner.is_some();
-    let copies = || catalog.copies(name_of(catalog, copy).name);
-    // A keep counts a spare as its copy on a node.
-    let is_needed = |slot| !catalog.is_spare(slot) || catalog.record(slot).is_pinned();
-    let belongs_on_a_node = copies().any(|slot| !is_lent(catalog.namespace_of(slot)) && is_needed(slot));
-    for slot in copies() {
+    for slot in catalog.copies(name_of(catalog, copy).name) {
         let disk = catalog.namespace_of(slot);
         if disk == home {
             return false;
@@ -178,7 +174,7 @@ fn is_wanted(catalog: &Catalog, namespaces: &Namespaces, home: NamespaceNumber, 
         let is_served =
             catalog.absence(slot).is_none() && matches!(namespaces[disk].visibility(), Visibility::Visible(_));
         // A lent copy leaves with its worker, so it takes no node's place.
-        in_reach += usize::from(is_served && (is_lent(home) || !is_lent(disk) || !belongs_on_a_node));
+        in_reach += usize::from(is_served && (is_lent(home) || !is_lent(disk)));
         is_any_away |= !is_served;
         asked = catalog.record(slot).copies_asked();
     }
