@@ -18,17 +18,28 @@ the Rust client, engines, upgrades, backups, deployment or most of security.
 
 **The testers never ran dry.** Each group of them found new bugs, many of which came from the fixes before. No new tester tried the mends of B2088 to B2090.
 
-## The record after the last fix
+## Later records
 
-Another independent tester (model-run) repeated it at 1126a407, and found B2094 to B2096. [The figures](../docs/figures.md#faults) have its counts.
-Four of its eight runs of the recorder raised seven flags, at load averages of up to 175. None is explained.
+Four more independent testers (model-run) repeated it. None saw a wrong or old value, and each found a new bug beside it.
 
-| Flags | What was seen |
-|---|---|
-| 2 | A lent disk had 65 objects after `drain` had succeeded, amid its lender's restart and a failover. It may have adopted old copies. That could not be repeated |
-| 3 | A call was `UNAVAILABLE` under one fault |
-| 1 | A call returned 0.31 s late |
-| 1 | A save was `DECLINED` with no need |
+| Commit | Runs | Answers | Faults and commands | Flags | Finds |
+|---|---|---|---|---|---|
+| 1126a407 | 8 | 8.3 million | 1,378 | Seven, below | B2094 to B2096 |
+| 5fac019b | 12 | 9.5 million | 1,746 | Late calls in one run. Three runs broke rules that the tester then loosened, and the next tester judged two of those too broad | B2100, B2101 |
+| 352ef901 | 11 | 7,210,660 | 930 | One save was `UNAVAILABLE` at a full quota, probably B2100. Those two rules were strict again | B2180, B2181 |
+| be7cb032 | 6 | 3,667,135 | 574 | None | B2190 |
+
+Six of the last 17 runs ended with `late_loads` in `status`, which nobody traced. B2190's fix came after the last record, and goes back to the rule of e736eca4.
+
+The second of these testers tried to explain the first one's flags.
+
+| Flags | What was seen | Why |
+|---|---|---|
+| 2 | A lent disk had 65 objects after `drain` had succeeded | Its restarted lender adopted its old copies. That was reproduced, and nothing was lost |
+| 2 | A call was `UNAVAILABLE`, since its commit's answer was lost | The checker's exemption looked for an outdated message |
+| 1 | A call was `UNAVAILABLE` after 5 s | Probably B2100 |
+| 1 | A call returned 0.31 s late | Probably starvation |
+| 1 | A save was `DECLINED` with no need | Probably the block before it had been evicted |
 
 ## The earlier testers' scripts
 

@@ -13,4 +13,4 @@ So steps ended within a block, and vLLM took the state at a step's end for that 
 
 **Test.** `test_a_recurrent_state_is_that_of_its_blocks_end_after_the_servers_handshake`, which failed before the fix under 0.32.
 
-**Cost.** Those models start cold.
+**Cost.** Those models start cold, so `tests/python/released_keys.txt` has a new revision.
