@@ -29,8 +29,10 @@ pub struct Level(pub u32);
 impl Level {
     /// The log says which copies are spares.
     pub const SPARES: Self = Self(2);
+    /// Snapshots hold each record's parent. No master can be recovered, so a primary needs no lease on its witnesses.
+    pub const ONE_HISTORY: Self = Self(3);
     /// The newest that this build can follow.
-    pub const SUPPORTED: Self = Self(Self::SPARES.0 + cfg!(feature = "next-release") as u32);
+    pub const SUPPORTED: Self = Self(Self::ONE_HISTORY.0 + cfg!(feature = "next-release") as u32);
 }
 
 /// Of a log that has never been raised.
