@@ -4,7 +4,8 @@
 //! commit may have taken effect, starting over could bring back a value that someone has since removed.
 //!
 //! A run of a chain is of no use without those before it. So its commit waits for theirs, unless they wait for room,
-//! which it may be holding. A run that others have so passed is never given up, and asks again if it is declined.
+//! which it may be holding. A run that others have so passed is never given up, and asks again if it is declined,
+//! unless the block before it has been evicted.
 //!
 //! Invariant: each block either has its answer, or is in exactly one run. A run is cut anew only while it has no reservation.
 
@@ -273,6 +274,7 @@ impl Save {
             beside: self.chain.beside.map(Box::new),
             will_keep: self.keep.is_some(),
             great_depths: indexes.iter().filter_map(|&index| self.chain.great_depth(index)).collect(),
+            fills_gap: self.fills_gap(indexes[0]),
         };
         let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
         let id = ask(&mut cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
@@ -306,6 +308,7 @@ impl Save {
                 Reserved::Granted(grants) => self.write(cx, index, grants.into_vec()),
                 Reserved::Exists => self.settle(index, Status::Exists),
                 Reserved::Busy if !self.outwaits_others() => self.settle(index, Status::Busy),
+                Reserved::ParentEvicted => self.decline(cx, index),
                 Reserved::Declined if !self.fills_gap(index) => self.decline(cx, index),
                 Reserved::Later | Reserved::Busy | Reserved::Declined => {
                     self.unwritten.remove(&index);

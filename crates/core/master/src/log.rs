@@ -124,6 +124,7 @@ impl Master {
         for change in &changes {
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);
+                self.ranking.evicted.observe(now, catalog, removal);
             }
             self.ranking.observe(catalog, command, change);
             self.increments.observe(catalog, change);

@@ -219,6 +219,9 @@ pub struct Reserve {
     /// The depth of each run that is deeper than its [`Link`] can say, by its first key.
     #[wire(added)]
     pub great_depths: Vec<(KeyDigest, u32)>,
+    /// Later runs of the first object's chain may be stored, so its client would ask again after [`Reserved::Declined`].
+    #[wire(added)]
+    pub fills_gap: bool,
 }
 
 /// A block of another chain, which may not be stored yet, or ever.
@@ -256,6 +259,7 @@ impl Reserve {
             beside: None,
             will_keep: false,
             great_depths: Vec::new(),
+            fills_gap: false,
         }
     }
 }
@@ -342,6 +346,7 @@ pub enum Reserved {
     /// Another put of this key is under way.
     Busy,
     /// Not worth a write, under the disk's write budget, while the nodes are overrun, or as the tail of a chain larger than the cache.
+    /// Or the block before it has just been evicted.
     Declined,
     /// A namespace is about to open, or an eviction to commit. Ask again shortly.
     Later,
@@ -355,6 +360,8 @@ pub enum Reserved {
         blocks: Vec<BlockState>,
         most: u16,
     },
+    /// It is declined, and asking again would not help. Only for a request that [fills a gap](Reserve::fills_gap).
+    ParentEvicted,
 }
 
 /// All but the first mean what they do in [`Reserved`].

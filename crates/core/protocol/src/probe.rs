@@ -27,6 +27,12 @@ pub enum Guard {
     PlanBeforeEvicting,
     /// Broken: eviction goes on with a chain that a save has begun to build on.
     BuiltOnStays,
+    /// Broken: an eviction leaves the objects that follow its victim.
+    WholeSubtrees,
+    /// Broken: a chain that was just loaded or saved is evicted as soon as any other.
+    RecentGoLast,
+    /// Broken: a save is stored though the block before it has just been evicted.
+    NoSaveBehindGap,
     /// Broken: the record limit seeks victims only in a tenant that is over its share, though it has pinned them all.
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.

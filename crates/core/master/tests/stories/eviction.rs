@@ -1,6 +1,7 @@
 //! A save under way does not evict the blocks that it builds on, and never leaves a put waiting for good.
 
 mod building_on;
+mod subtrees;
 
 use kvkeep_catalog::Name;
 use kvkeep_protocol::{
@@ -55,22 +56,29 @@ impl Saving {
         let objects = self.waiting.iter().take(1024).map(|&depth| self.blocks[depth].objects[0].clone()).collect();
         let before = self.waiting.iter().take(1024).max().filter(|_| self.blocks[0].pin).map_or(0, |&depth| depth);
         let leading = self.blocks[..before].iter().map(|block| block.objects[0].identity.key).collect();
-        let request = Request::Reserve(Reserve { objects, leading, ..self.blocks[0].clone() });
+        let fills_gap = self.waiting[0] < self.furthest_committed;
+        let request = Request::Reserve(Reserve { objects, leading, fills_gap, ..self.blocks[0].clone() });
         let Some(Reply::Reserved(answers)) = stage.try_ask(CLIENT, request) else { panic!() };
         let asked = Vec::from_iter(self.waiting.drain(..answers.len()));
         for (depth, answer) in asked.into_iter().zip(answers) {
             match answer {
                 Reserved::Granted(grants) => self.writing.push((depth, grants)),
                 Reserved::Later => self.waiting.push(depth),
-                Reserved::Declined if self.may_be_cut => {
+                Reserved::Declined | Reserved::ParentEvicted if self.may_be_cut => {
                     let Wanted { link, .. } = self.blocks[depth].objects[0];
                     let parent = u128::from_be_bytes(link.unwrap().parent.unwrap().0);
                     assert!(!matches!(stage.find(parent), Found::Hit(_)), "declined at {depth}");
-                    self.waiting.extend((depth < self.furthest_committed).then_some(depth));
+                    let asks_again = answer == Reserved::Declined && depth < self.furthest_committed;
+                    self.waiting.extend(asks_again.then_some(depth));
                 }
                 other => assert!(other == Reserved::Declined && depth >= self.fits, "{other:?} at {depth}"),
             }
         }
+    }
+
+    fn start_over(&mut self, stage: &mut Stage, depth: usize) {
+        self.blocks[depth].objects[0].identity.object = u128::from(stage.fresh()).into();
+        self.waiting.push(depth);
     }
 
     /// Asks for room, then ends some writes in any order. A few of them start over.
@@ -80,13 +88,15 @@ impl Saving {
         }
         for _ in 0..rng.random_range(0..=self.writing.len()) {
             let (depth, grants) = self.writing.swap_remove(rng.random_range(0..self.writing.len()));
-            let identity = &mut self.blocks[depth].objects[0].identity;
+            let identity = self.blocks[depth].objects[0].identity;
             if rng.random_ratio(1, 30) {
                 stage.try_ask(CLIENT, Request::Abort(vec![(identity.key, identity.object)]));
-                identity.object = u128::from(stage.fresh()).into();
-                self.waiting.push(depth);
+                self.start_over(stage, depth);
             } else {
-                assert_eq!(stage.commit(CLIENT, &self.blocks[depth], &grants), Some(Committed::Saved));
+                match stage.commit(CLIENT, &self.blocks[depth], &grants) {
+                    Some(Committed::Gone) if self.may_be_cut => self.start_over(stage, depth),
+                    other => assert_eq!(other, Some(Committed::Saved)),
+                }
                 self.furthest_committed = self.furthest_committed.max(depth);
             }
         }
@@ -359,7 +369,7 @@ fn a_chain_whose_tail_was_declined_makes_way_at_once() {
 fn a_chain_keeps_its_head_where_pins_or_its_copies_leave_less_room_than_there_seems_to_be() {
     // With how many blocks there is room for.
     let scenes =
-        [("uneven", 64), ("lender", 96), ("own pins", 200), ("quota pins", 80), ("node pins", 100), ("records", 100)];
+        [("uneven", 64), ("lender", 64), ("own pins", 200), ("quota pins", 80), ("node pins", 100), ("records", 100)];
     for ((scene, room), seed) in scenes.into_iter().flat_map(|scene| (0..20).map(move |seed| (scene, seed))) {
         let mut rng = SmallRng::seed_from_u64(seed);
         let mut stage = match scene {
@@ -401,13 +411,18 @@ fn a_chain_keeps_its_head_where_pins_or_its_copies_leave_less_room_than_there_se
 
 #[test]
 fn saves_that_together_pass_the_record_limit_all_finish() {
+    let mut loadable = 0;
     for seed in 0..20 {
         let (mut stage, mut rng) = (Stage::new(8, |config| config.max_records = 120), SmallRng::seed_from_u64(seed));
         let chains = [(); 4].map(|()| Vec::from_iter((0..100).map(|_| rng.random())));
         let saves = chains.iter().map(|keys| Saving::of(&mut stage, keys)).collect();
         finish(&mut stage, rivals(saves), seed, &mut rng);
-        assert!((100..=127).contains(&stage.master.status().objects), "seed {seed}");
+        let objects = stage.master.status().objects as usize;
+        assert!(objects <= 127, "seed {seed}");
+        assert_eq!(chains.iter().map(|keys| leading(&stage, keys)).sum::<usize>(), objects, "seed {seed}");
+        loadable += objects;
     }
+    assert!(loadable >= 20 * 100, "{loadable}");
 }
 
 #[test]

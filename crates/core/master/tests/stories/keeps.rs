@@ -489,6 +489,21 @@ fn a_put_of_any_size_among_scattered_keeps_is_saved_or_evicts_nothing() {
     }
 }
 
+/// B763.
+#[test]
+fn a_large_put_evicts_nothing_on_a_node_that_has_just_frozen() {
+    let (mut stage, _) = among_scattered_keeps(32 << 20, 1, 12);
+    let (used, large) = (stage.namespace(0).used, stage.wanted(2_000_000, 8 << 20));
+    (stage.node(0).beating, stage.node(0).is_deaf, stage.node(0).slow_copies) = (false, true, Some(Vec::new()));
+    for _ in 0..30 {
+        stage.pass_ms(100);
+        assert_eq!((stage.reserve(CLIENT, &large), stage.namespace(0).used), (Reserved::Later, used));
+    }
+    (stage.node(0).beating, stage.node(0).is_deaf, stage.node(0).slow_copies) = (true, false, None);
+    stage.pass_ms(500);
+    assert!(is_saved(&mut stage, 2_000_000, 8 << 20));
+}
+
 #[test]
 fn a_disk_that_cannot_move_its_keeps_evicts_in_vain_once_and_is_tried_again_after_a_rest() {
     let (mut stage, keys) = among_scattered_keeps(32 << 20, 1, 12);

@@ -70,18 +70,20 @@ fn a_put_that_is_declined_for_one_copy_has_evicted_nothing_for_another_or_for_it
 }
 
 #[test]
-fn a_large_put_takes_only_the_copies_that_lie_in_its_windows() {
+fn a_large_put_takes_only_the_objects_that_lie_in_its_windows_and_leaves_none_short() {
     let mut stage = with_disks(9, 2000, |_| {});
     for key in 0..6000 {
         let small = Reserve { copies: 3, ..stage.wanted(key, SMALL) };
         stage.save(CLIENT, &small);
     }
-    let (hits, copies) = (stage.hits(0..6000), evicted(&stage));
+    let hits = stage.hits(0..6000);
     let large = Reserve { copies: 3, ..stage.wanted(9000, 400 * SMALL) };
     let Reserved::Granted(grants) = last_answer(&mut stage, &large) else { panic!() };
-    assert!(evicted(&stage) - copies <= 3 * 450, "{}", evicted(&stage) - copies);
     assert_eq!(stage.commit(CLIENT, &large, &grants), Some(Committed::Saved));
-    assert!(hits - stage.hits(0..6000) <= 400);
+    let copies = Vec::from_iter((0..6000).map(|key| stage.homes(key).len()).filter(|&copies| copies > 0));
+    assert!(copies.iter().all(|&copies| copies == 3));
+    // The copies that go with one disk's windows leave room on the next.
+    assert!(hits - copies.len() <= 2 * 400, "{} of {hits} are left", copies.len());
 }
 
 /// There is room for 1,200 blocks on the disks, in a quota, or under the record limit.

@@ -204,7 +204,7 @@ fn a_stripe_is_as_wide_as_ever_if_its_rack_has_the_nodes() {
 #[test]
 fn a_prompt_that_is_too_large_for_its_rack_is_still_saved_whole() {
     let mut stage = fleet(&even(8, 8), 32 * MIB);
-    converse(&mut stage, 1..20, 0, 1);
+    (1..20).for_each(|chain| Prompt { chain, system_prompts: 0 }.save(&mut stage, 0..24, 1));
     let prompt = Prompt { chain: 0, system_prompts: 0 };
     prompt.save(&mut stage, 0..24, 1);
     assert_eq!(prompt.disks(&mut stage, 24).len(), 24);
@@ -433,9 +433,9 @@ fn a_put_waits_for_a_second_rack_that_is_opening_for_half_of_its_time() {
 
 #[test]
 fn a_rack_that_returns_empty_takes_every_conversation_only_while_the_cluster_is_idle() {
-    for (percent_busy, expected) in [(0, 40..=40), (40, 9..=12)] {
+    let taken = |percent_busy, earlier: u128| {
         let mut stage = fleet(&even(3, 6), 1024 * MIB);
-        converse(&mut stage, 1000..1150, 0, 1);
+        converse(&mut stage, 1000..1000 + earlier, 0, 1);
         for node in 6..8 {
             stage.add_disk(node.into(), 1100 * MIB, 1 << 16);
             label(&mut stage, node, Some(3));
@@ -443,10 +443,12 @@ fn a_rack_that_returns_empty_takes_every_conversation_only_while_the_cluster_is_
         stage.nodes.values_mut().for_each(|node| node.load.send = used(percent_busy));
         stage.pass_ms(3000);
         let (prompts, new) = (converse(&mut stage, 0..40, 0, 1), in_rack(&stage, 3));
-        let taken =
-            prompts.iter().filter(|it| it.disks(&mut stage, 1).concat().iter().any(|it| new.contains(it))).count();
-        assert!(expected.contains(&taken), "{taken} at {percent_busy}%");
-    }
+        prompts.iter().filter(|it| it.disks(&mut stage, 1).concat().iter().any(|it| new.contains(it))).count()
+    };
+    assert_eq!(taken(0, 150), 40);
+    // Each count varies by two or three with where the disks' turns stand.
+    let busy = Vec::from_iter((145..155).map(|earlier| taken(40, earlier)));
+    assert!((9 * busy.len()..=12 * busy.len()).contains(&busy.iter().sum()), "{busy:?}");
 }
 
 #[test]

@@ -96,6 +96,7 @@ fn save(world: &mut World, draw: &mut Draw) {
         beside: None,
         will_keep: false,
         great_depths: Vec::new(),
+        fills_gap: false,
     };
     world.request(client, Request::Reserve(reserve));
 }

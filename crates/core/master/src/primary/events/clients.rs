@@ -6,7 +6,8 @@ use kvkeep_catalog::{Catalog, Name, NamespaceNumber, Pin};
 use kvkeep_protocol::{
     Address, ConnectionId, Few, KeyDigest, NamespaceId, ObjectId, Principal, TenantId,
     mount::Health,
-    objects::{NoRoom, Reply, Request, Reserve, Reserved},
+    objects::{NoRoom, Reply, Request, Reserve, Reserved, Written},
+    probe::{self, Guard},
 };
 
 use crate::{
@@ -47,7 +48,10 @@ impl Primary {
                 Some(mistake) => cx.out.reply(caller, Reply::Invalid(mistake)),
                 None => self.reserve(cx, Reserving::new(cx.now, caller, tenant, request)),
             },
-            Request::Commit(objects) => self.reservations.commit(cx, &mut self.witnesses, caller, tenant, objects),
+            Request::Commit(objects) => {
+                self.end_puts_behind_gaps(cx, tenant, &objects);
+                self.reservations.commit(cx, &mut self.witnesses, caller, tenant, objects);
+            }
             Request::Keep(keep) => {
                 self.pins.keep(cx, &self.namespaces.directory(), &self.reservations, (caller, tenant), keep);
             }
@@ -160,6 +164,23 @@ impl Primary {
                 && directory.find(catalog, &Few::from_iter(catalog.copies(name)), &mut Vec::new()).is_ok()
             {
                 self.abort(tenant, &[(put.name().key, put.save.identity.object)]);
+            }
+        }
+    }
+
+    /// Their chains were evicted while they were being written. They start over, and are then declined.
+    fn end_puts_behind_gaps(&mut self, cx: &mut Context, tenant: TenantId, objects: &[Written]) {
+        let mut previous = None;
+        for &Written { key, object, .. } in objects.iter().filter(|_| !probe::broken(Guard::NoSaveBehindGap)) {
+            let Some(put) = self.reservations.get(Name { tenant, key }).map(Reservation::in_chain) else { continue };
+            if let Some(parent) = put.parent.map(|key| Name { tenant, key }).filter(|&it| Some(it) != previous)
+                && self.evictions.is_gap(cx, &self.reservations, parent)
+                && let Some(reservation) = self.reservations.take_aborted(Name { tenant, key }, object)
+            {
+                self.abandon(*reservation);
+                self.evictions.widen_gap(cx, parent, put.name);
+            } else {
+                previous = Some(put.name);
             }
         }
     }

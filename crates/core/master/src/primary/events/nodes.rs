@@ -120,6 +120,7 @@ impl Primary {
             }
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
+                self.placement.parked.is_due |= self.placement.pings.ponged(cx.now, number);
                 self.mounts.ponged(cx, link, ping);
                 self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
             }

@@ -126,6 +126,7 @@ impl Primary {
         if cx.ranking.is_away() {
             return;
         }
+        self.evictions.evict_orphans(cx, &self.reservations);
         if !self.copies.is_trimming() {
             self.placement.evict_ahead(cx, &self.namespaces, &mut self.evictions);
         }

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use kvkeep_catalog::NamespaceNumber;
 use kvkeep_protocol::{
     KeyDigest, ObjectId, TenantId, Time,
     objects::{Reply, Reserve, Reserved},
@@ -38,6 +39,8 @@ pub(in crate::primary) enum Wait {
     Policy(Line),
     /// Dead records must go before any live one.
     Sweep,
+    /// This disk is to evict windows for it, once its node has answered a ping.
+    Pong(NamespaceNumber),
 }
 
 pub(in crate::primary) struct Reserving {

@@ -98,7 +98,7 @@ pub(in crate::primary) struct Waiter {
     /// the back, or under overload every turn would go to a put that is about to time out.
     patient_until: Option<Time>,
     lapses: Time,
-    since: Time,
+    pub since: Time,
 }
 
 impl Waiter {

@@ -4,7 +4,7 @@ use super::*;
 
 const TURN: usize = 6;
 
-fn full_nodes(rng: &mut SmallRng) -> Stage {
+pub(super) fn full_nodes(rng: &mut SmallRng) -> Stage {
     let mut stage = Stage::with_nodes(0);
     (0..4u128).for_each(|disk| stage.add_disk(disk.into(), 128 * 4096, 1000));
     for _ in 0..50 {
@@ -14,7 +14,7 @@ fn full_nodes(rng: &mut SmallRng) -> Stage {
 }
 
 /// Saves the blocks from `first` on, which commit in any order. Gives how many existed.
-fn save_from(stage: &mut Stage, keys: &[u128], first: usize, rng: &mut SmallRng) -> usize {
+pub(super) fn save_from(stage: &mut Stage, keys: &[u128], first: usize, rng: &mut SmallRng) -> usize {
     let (blocks, mut waiting) = (Saving::of(stage, keys).blocks, Vec::from_iter(first..keys.len()));
     let (mut writing, mut existed) = (Vec::new(), 0);
     for _ in 0..1000 {
@@ -42,11 +42,18 @@ fn save_from(stage: &mut Stage, keys: &[u128], first: usize, rng: &mut SmallRng)
     panic!("the save still waits");
 }
 
-fn load(stage: &mut Stage, keys: &[u128]) -> usize {
+pub(super) fn load(stage: &mut Stage, keys: &[u128]) -> usize {
     let keys = Vec::from_iter(keys.iter().map(|&key| KeyDigest::from(key)));
     let lookup = Lookup { prefix: true, asked: keys.len() as u32, ..Lookup::of(keys) };
     let Some(Reply::Found(found)) = stage.try_ask(CLIENT, Request::Lookup(lookup)) else { panic!() };
     found.iter().take_while(|it| matches!(it, Found::Hit(_))).count()
+}
+
+fn remove(stage: &mut Stage, key: u128) {
+    let name = Name { tenant: tenant(), key: key.into() };
+    let object = stage.master.catalog().holder(name).map(|record| record.object);
+    stage.try_ask(CLIENT, Request::Remove { key: name.key, object });
+    assert_eq!(leading(stage, &[key]), 0);
 }
 
 #[test]
@@ -58,6 +65,10 @@ fn a_save_evicts_neither_its_stored_head_nor_the_blocks_behind_the_gap_that_it_f
             let keys = &mut talks[rng.random_range(0..40)];
             keys.truncate(if keys.len() < 6 * TURN { keys.len() } else { 0 });
             keys.extend((0..TURN).map(|_| rng.random::<u128>()));
+            // Eviction leaves no gap, but a removal does.
+            if let Some(removed) = leading(&stage, keys).checked_sub(2).filter(|_| rng.random_ratio(1, 10)) {
+                remove(&mut stage, keys[rng.random_range(0..=removed)]);
+            }
             let cached = if loads == "all" { load(&mut stage, keys) } else { leading(&stage, keys) };
             if loads == "the last" && cached > 0 {
                 assert_eq!(load(&mut stage, &keys[cached - 1..cached]), 1);
@@ -196,7 +207,7 @@ fn prompts_whose_endings_were_stored_before_their_head_outlast_no_hot_one_once_t
 }
 
 /// The request of a save with a long timeout.
-fn next_block(stage: &mut Stage, head: &[u128], key: u128) -> Reserve {
+pub(super) fn next_block(stage: &mut Stage, head: &[u128], key: u128) -> Reserve {
     Reserve { hold_ms: 60_000, ..Saving::of(stage, &[head, &[key]].concat()).blocks.remove(head.len()) }
 }
 

@@ -4,10 +4,10 @@
 
 use std::iter;
 
-use kvkeep_catalog::{Catalog, Held, Name, Slot};
+use kvkeep_catalog::{Held, Name, Slot};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    KeyDigest, TenantId, Time,
+    TenantId, Time,
     objects::{BlockState, Found, Reserved, Wanted},
     probe::{self, Guard},
 };
@@ -56,7 +56,10 @@ impl Evictions {
                 let Some(&slot) = copies.first() else { continue };
                 match namespaces.directory().find(cx.catalog, copies, &mut readable) {
                     Ok(()) | Err(Found::Later) if !self.are_victims(copies) => self.growing.found(cx, &block),
-                    _ => self.growing.will_replace(cx.catalog.record(slot).object, deadline),
+                    _ => {
+                        self.growing.will_replace(cx.catalog.record(slot).object, deadline);
+                        self.offered(cx, name, deadline);
+                    }
                 }
             }
         }
@@ -74,11 +77,6 @@ impl Evictions {
                 _ => {}
             }
         }
-    }
-
-    /// Whether the block's parent has gone, or been chosen as a last resort, while it waited for room.
-    pub fn has_lost_parent(&self, catalog: &Catalog, parent: Name, block: KeyDigest) -> bool {
-        self.growing.counted_on(catalog, parent, block) && catalog.copies(parent).all(|slot| self.is_victim(slot))
     }
 
     fn are_victims(&self, copies: &[Slot]) -> bool {

@@ -35,6 +35,8 @@ struct Candidate {
     /// Its bytes, less those that its pinned objects need elsewhere.
     room: u64,
     has_pins: bool,
+    /// Whether it has a block that was just loaded or saved.
+    is_held: bool,
     loss_per_byte: f64,
 }
 
@@ -44,9 +46,9 @@ impl Evictions {
         now >= self.next_scan
     }
 
-    /// Evicts about `bytes` from the disk, in ranges that one object can take. An object's other copies stay, since they are
-    /// in nobody's way. Says whether pins must be moved first. Evicts nothing, and gives `None`, if too few windows are clear of
-    /// puts under way and of what it `spares`. What `stays` is treated as a pin.
+    /// Evicts about `bytes` from the disk, in ranges that one object can take. Says whether pins must be moved first.
+    /// Evicts nothing, and gives `None`, if too few windows are clear of puts under way and of what it `spares`.
+    /// What `stays` is treated as a pin.
     pub fn evict_windows(
         &mut self,
         cx: &mut Context,
@@ -57,6 +59,7 @@ impl Evictions {
         stays: impl Fn(&Record) -> bool,
     ) -> Option<bool> {
         let logged = cx.catalog.namespace(home);
+        cx.ranking.catch_up(cx.now);
         let ranker = cx.ranking.at_hand(cx.now);
         self.next_scan = self.next_scan.max(cx.now) + REST_PER_RECORD * logged.usage.records as u32;
         let grid = Grid::of(logged, bytes);
@@ -71,21 +74,24 @@ impl Evictions {
             Some(hits * (record(slot).footprint() + ranker.policy.bytes_behind(*slot, &mut walked)) as f64)
         };
         let candidate = |(range, mut victims): (Extent, Vec<Slot>)| {
+            // They may be leaving for another copy of the same put.
+            victims.retain(|&slot| !self.is_victim(slot));
             let pins = victims.extract_if(.., |slot| stays(record(slot)));
             let pinned: u64 = pins.map(|slot| record(&slot).footprint()).sum();
             let room = range.length.checked_sub(pinned).filter(|&room| room > 0)?;
             let loss_per_byte = victims.iter().map(&mut loss).sum::<Option<f64>>()? / room as f64;
-            Some(Candidate { victims, room, has_pins: pinned > 0, loss_per_byte })
+            let is_held = victims.iter().any(|&slot| ranker.policy.is_held(slot));
+            Some(Candidate { victims, room, has_pins: pinned > 0, is_held, loss_per_byte })
         };
         let allowed = windows.into_iter().filter(|(_, records)| !records.iter().map(record).any(&spares));
         let mut candidates = Vec::from_iter(allowed.filter_map(candidate));
-        candidates.sort_by(|a, b| a.has_pins.cmp(&b.has_pins).then(a.loss_per_byte.total_cmp(&b.loss_per_byte)));
+        candidates.sort_by(|a, b| (a.has_pins, a.is_held).cmp(&(b.has_pins, b.is_held)).then(a.loss_per_byte.total_cmp(&b.loss_per_byte)));
         let mut room = 0;
         let last = candidates.iter().position(|window| {
             room += window.room;
             room >= bytes + if window.has_pins { ROUNDING_BYTES } else { 0 }
         })?;
-        candidates[..=last].iter().flat_map(|it| &it.victims).for_each(|&slot| self.add_victim(cx.catalog, slot));
+        candidates[..=last].iter().flat_map(|it| &it.victims).for_each(|&slot| self.evict(cx, slot));
         Some(candidates[last].has_pins)
     }
 }

@@ -9,7 +9,7 @@ use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Record, Slot, TenantNum
 use rustc_hash::FxHashMap;
 
 use super::{Amount, Evictions};
-use crate::{context::Context, departures::departed};
+use crate::{context::Context, departures::departed, ranking::Scope};
 
 /// One scan of a disk finds this many at most.
 const RECORDS_PER_SCAN: usize = 1 << 14;
@@ -113,22 +113,25 @@ impl Departed {
 }
 
 impl Evictions {
-    /// Evicts one copy on a departed disk, and gives what that frees.
-    pub(super) fn evict_departed(&mut self, catalog: &Catalog, sought: Sought) -> Option<Amount> {
+    /// Evicts one copy on a departed disk, with its object unless it is an extra one. Gives what that frees.
+    pub(super) fn evict_departed(&mut self, cx: &mut Context, sought: Sought) -> Option<Amount> {
+        let catalog = cx.catalog;
         let slot = self.departed.next(catalog, sought, |slot| self.victims.contains(&slot))?;
-        self.add_victim(catalog, slot);
-        Some(Amount::of(catalog.record(slot)))
+        let record = catalog.record(slot);
+        let (scope, mut copies) = (Scope::Tenant(record.tenant), catalog.copies_in(record.tenant, record.key));
+        let before = self.freeing(scope);
+        if copies.all(|it| self.is_victim(it) || self.departed.disks.contains(&catalog.namespace_of(it))) {
+            self.evict_subtree(cx, slot);
+        } else {
+            self.add_victim(catalog, slot);
+        }
+        self.is_victim(slot).then(|| self.freeing(scope).less(before))
     }
 
     /// The same, until this many bytes of the tenant's are being freed. Gives what is still missing.
-    pub(super) fn evict_departed_bytes(
-        &mut self,
-        catalog: &Catalog,
-        tenant: TenantNumber,
-        mut missing: Amount,
-    ) -> Amount {
+    pub(super) fn evict_departed_bytes(&mut self, cx: &mut Context, tenant: TenantNumber, mut missing: Amount) -> Amount {
         while missing != Amount::NONE
-            && let Some(freed) = self.evict_departed(catalog, Sought::Of(tenant))
+            && let Some(freed) = self.evict_departed(cx, Sought::Of(tenant))
         {
             missing = missing.less(freed);
         }

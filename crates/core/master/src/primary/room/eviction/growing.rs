@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kvkeep_catalog::{Catalog, Name};
 use kvkeep_eviction::End;
-use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, ObjectId, TenantId, Time};
+use kvkeep_protocol::{KeyDigest, KeyedHash, KeyedMap, ObjectId, Time};
 
 use crate::context::Context;
 
@@ -33,8 +33,6 @@ struct Successor {
     key: KeyDigest,
     /// Of its save.
     deadline: Time,
-    /// The tenant that had the block before it, if that was stored.
-    parent_of: Option<TenantId>,
     /// Its put was aborted, so it gives way to any other save.
     is_given_up: bool,
 }
@@ -62,10 +60,9 @@ impl Growing {
 
     pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
         if self.successors.len() < MAX_ENTRIES {
-            let parent_of = (!self.is_awaited(cx.catalog, parent)).then_some(parent.tenant);
             let earlier = self
                 .successors
-                .insert(parent.key, Successor { key: successor, deadline, parent_of, is_given_up: false });
+                .insert(parent.key, Successor { key: successor, deadline, is_given_up: false });
             if let Some(earlier) = earlier.filter(|it| it.key != successor && !it.is_given_up) {
                 let rivals = self.rivals.entry(parent.key).or_default();
                 rivals.retain(|it| it.key != successor && it.key != earlier.key);
@@ -94,7 +91,7 @@ impl Growing {
         if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
             self.successors.insert(
                 block.name.key,
-                Successor { key: next, deadline: block.deadline, parent_of: None, is_given_up: true },
+                Successor { key: next, deadline: block.deadline, is_given_up: true },
             );
         }
     }
@@ -112,12 +109,6 @@ impl Growing {
 
     pub fn expected_after(&self, parent: KeyDigest) -> Option<KeyDigest> {
         self.successors.get(&parent).map(|it| it.key)
-    }
-
-    /// Whether this block's parent was stored while it waited, and is not about to be saved again.
-    pub(super) fn counted_on(&self, catalog: &Catalog, parent: Name, block: KeyDigest) -> bool {
-        self.successors.get(&parent.key).is_some_and(|it| it.key == block && it.parent_of == Some(parent.tenant))
-            && catalog.holder(parent).is_none_or(|record| !self.leaving.contains_key(&record.object))
     }
 
     /// A chain's blocks mostly commit together, and then leave no entry here.

@@ -255,7 +255,7 @@ impl Evictions {
             self.drop_spares(cx, scope, over(self, catalog.tenant(number).used, spare_line(quota)));
             let spares = self.freeing(scope).bytes - freeing;
             self.evict_departed_bytes(
-                catalog,
+                cx,
                 number,
                 over(self, catalog.counted_bytes(number) + spares, quota_line(quota)),
             );
@@ -271,13 +271,13 @@ impl Evictions {
         if is_over(self, cx) && self.unswept.holds_up(catalog, Scope::Cluster) {
             return;
         }
-        while is_over(self, cx) && (self.drop_any_spare(cx) || self.evict_departed(catalog, Sought::Extra).is_some()) {}
+        while is_over(self, cx) && (self.drop_any_spare(cx) || self.evict_departed(cx, Sought::Extra).is_some()) {}
         for _ in 0..most {
             if !is_over(self, cx) || self.drop_any_twin(cx, false).is_none() {
                 break;
             }
         }
-        while self.records_over_limit(cx) > 0 && self.evict_departed(catalog, Sought::Any).is_some() {}
+        while self.records_over_limit(cx) > 0 && self.evict_departed(cx, Sought::Any).is_some() {}
         if self.record_search != RecordSearch::Resting {
             self.keep_to_record_limit(cx, most);
         }

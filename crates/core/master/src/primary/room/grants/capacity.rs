@@ -95,7 +95,7 @@ impl<'a> Capacity<'a> {
         })
     }
 
-    /// The disks that count are the writer's own, the nodes', and where those are too few, the tenant's other lent ones.
+    /// The disks that count are the nodes', for one copy the writer's own, and where the nodes are too few, the tenant's lent ones.
     /// Those that plainly have `enough` set no limit.
     pub fn on_disks(&self, enough: Size) -> Size {
         let disks = || {
@@ -111,7 +111,8 @@ impl<'a> Capacity<'a> {
             return Size::ANY;
         }
         let are_nodes_enough = self.has_one_for_each_copy(nodes(), host);
-        let is_usable = |disk: &Mounted| !are_nodes_enough || Some(disk.id) == self.request.own_disk;
+        let own_disk = self.request.own_disk.filter(|_| self.request.copies == 1);
+        let is_usable = |disk: &Mounted| !are_nodes_enough || Some(disk.id) == own_disk;
         let usable = || nodes().chain(disks().filter(|(_, disk)| disk.owner == Some(self.tenant) && is_usable(disk)));
 
         // Copies lie in as many racks as have nodes. Lent disks' racks count only where there are none.

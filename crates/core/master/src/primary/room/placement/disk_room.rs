@@ -13,6 +13,7 @@ use kvkeep_space::exceeds_allowance;
 use super::{
     joining::Joining,
     need::Unplaced,
+    pings::Pings,
     search::{DISKS_TRIED, Search},
 };
 use crate::{
@@ -31,6 +32,7 @@ pub(super) struct DiskRoom<'a> {
     pub stalls: &'a mut Stalls,
     pub search: &'a Search<'a>,
     pub joining: &'a Joining,
+    pub pings: &'a mut Pings,
     pub waiter: &'a Waiter,
     pub has_policy: bool,
     pub may_scan: bool,
@@ -165,6 +167,9 @@ impl DiskRoom<'_> {
             }
             if bytes + logged.usage.pinned.bytes > geometry.data.length {
                 return Ok(Err(Lack::BesidePins));
+            }
+            if !self.pings.has_answered(cx, home, &search.namespaces[home], self.waiter.since) {
+                return Err(Wait::Pong(home).into());
             }
             return Ok(match self.evict_windows(cx, home)? {
                 Some(has_pins_to_move) => Ok(Step { has_evicted: true, has_windows: true, has_pins_to_move, ..step }),

@@ -174,7 +174,7 @@ impl Placement {
         let homes = Few::from_iter(draft.steps.iter().map(|step| step.home));
         match drawn {
             Ok(()) => self.take_turns(cx, put, waiter, &homes),
-            Err(Unplaced::Waits(Wait::Turn(..))) => {}
+            Err(Unplaced::Waits(Wait::Turn(..) | Wait::Pong(_))) => {}
             Err(why) => return Err(why),
         }
         if is_plan && !draft.waits {
@@ -351,6 +351,7 @@ impl Placement {
                 stalls: &mut self.stalls,
                 search: &search,
                 joining: &self.joining,
+                pings: &mut self.pings,
                 waiter,
                 has_policy,
                 may_scan,
@@ -364,6 +365,10 @@ impl Placement {
                 Err(why @ Unplaced::Waits(Wait::Turn(..))) => {
                     draft.steps.push(step_to(first));
                     draft.next_in = Some(Line::Disk(first));
+                    return Err(why);
+                }
+                Err(why @ Unplaced::Waits(Wait::Pong(home))) => {
+                    draft.steps.push(step_to(home));
                     return Err(why);
                 }
                 Err(why @ Unplaced::Waits(_)) => return Err(why),

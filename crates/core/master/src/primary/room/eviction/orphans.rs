@@ -1,0 +1,95 @@
+//! Saves that go on from an evicted block, and so could never be loaded.
+//!
+//! Eviction passes over a chain that a save is adding to, but takes it when nothing else can make room, so that no put waits for
+//! good. It may also take one between two calls. The save is then declined, at its reserve or else at its commit. One whose commit
+//! was in the log already is evicted after its parent.
+//!
+//! A block that was never stored, or that a save is about to store again, cuts no chain.
+
+use std::mem;
+
+use kvkeep_catalog::Name;
+use kvkeep_protocol::{
+    KeyedHash, KeyedMap, Time,
+    probe::{self, Guard},
+};
+
+use super::Evictions;
+use crate::{context::Context, primary::room::reservations::Reservations};
+
+/// As many as there may be reservations.
+const MAX_RETURNING: usize = 1 << 18;
+
+pub(super) struct Orphans {
+    /// The evicted blocks that saves have offered again, each until its save's deadline.
+    returning: KeyedMap<Name, Time>,
+    /// The objects stored since the policy's last turn began, whose links it may not know.
+    unlinked: Vec<Name>,
+    /// Those of the turn before.
+    unchecked: Vec<Name>,
+}
+
+impl Orphans {
+    pub fn new(hash_seed: u64) -> Self {
+        Self { returning: KeyedHash::map(hash_seed), unlinked: Vec::new(), unchecked: Vec::new() }
+    }
+
+    pub fn review(&mut self, now: Time) {
+        self.returning.retain(|_, &mut deadline| now < deadline);
+        self.returning.shrink_to(4 * self.returning.len());
+    }
+}
+
+impl Evictions {
+    /// Whether a block is a victim or was evicted lately, and no save is about to store it again.
+    pub fn is_gap(&self, cx: &Context, reservations: &Reservations, block: Name) -> bool {
+        self.is_evicted(cx, block) && !self.orphans.returning.contains_key(&block) && reservations.get(block).is_none()
+    }
+
+    fn is_evicted(&self, cx: &Context, block: Name) -> bool {
+        let mut copies = cx.catalog.copies(block).peekable();
+        match copies.peek() {
+            Some(_) => copies.all(|slot| self.is_victim(slot)),
+            None => cx.ranking.evicted.contains(cx.now, block),
+        }
+    }
+
+    /// A save has asked for the run that ends with this block.
+    pub fn offered(&mut self, cx: &Context, block: Name, deadline: Time) {
+        if self.orphans.returning.len() < MAX_RETURNING && self.is_evicted(cx, block) {
+            self.orphans.returning.insert(block, deadline);
+        }
+    }
+
+    /// The run that ends with this block is not stored, since it follows a [gap](Self::is_gap). So it is one too.
+    pub fn widen_gap(&mut self, cx: &mut Context, gap: Name, block: Name) {
+        probe::reached("master: a save went on from an evicted block");
+        self.orphans.returning.remove(&block);
+        cx.ranking.evicted.insert_behind(cx.now, gap, block);
+        self.orphans.unlinked.extend(cx.ranking.early_child(block).map(|key| Name { key, ..block }));
+    }
+
+    /// The run that ends with this block has been stored.
+    pub fn saved(&mut self, block: Name, has_parent: bool) {
+        if !self.orphans.returning.is_empty() {
+            self.orphans.returning.remove(&block);
+        }
+        self.orphans.unlinked.extend(has_parent.then_some(block));
+    }
+
+    /// Evicts the new objects whose parents were chosen before the policy knew of them. Call before each of its turns.
+    pub fn evict_orphans(&mut self, cx: &mut Context, reservations: &Reservations) {
+        let catalog = cx.catalog;
+        for name in mem::replace(&mut self.orphans.unchecked, mem::take(&mut self.orphans.unlinked)) {
+            if let Some(slot) = catalog.copies(name).next()
+                && let Some(key) = catalog.record(slot).parent()
+                && self.is_gap(cx, reservations, Name { key, ..name })
+                && !cx.ranking.is_pinned(catalog, slot)
+                && !probe::broken(Guard::WholeSubtrees)
+            {
+                probe::reached("master: an object was stored behind a victim");
+                self.evict_subtree(cx, slot);
+            }
+        }
+    }
+}
