@@ -16,6 +16,7 @@ mod overgrown;
 mod routine;
 mod settings;
 mod slow_peers;
+mod stored_chains;
 mod support;
 mod tenants;
 mod vouching;
