@@ -14,9 +14,9 @@ use crate::{
     run_name,
 };
 
-/// The newest version of a snapshot's contents. Releases have written 1, 2, 3 and 7 to 10, and that of 7 marks
+/// The newest version of a snapshot's contents. Releases have written 1, 2, 3 and 7 to 11, and that of 7 marks
 /// most of its log entries as 6.
-pub const FORMAT_VERSION: u8 = 11;
+pub const FORMAT_VERSION: u8 = 12;
 /// That of snapshots at the first level, and of log entries at any. A later level's commands are told apart by their tags.
 pub const FIRST_LEVEL_VERSION: u8 = 10;
 

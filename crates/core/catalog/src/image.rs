@@ -143,9 +143,10 @@ impl Image {
         const PARTS_AT_ONCE: usize = 16;
         self.write_preamble(out)?;
         self.pins.write(out)?;
+        let version = self.version();
         let encode = |part| match part {
             Part::Start(mounted) => borsh::to_vec(&mounted).expect("writing to memory cannot fail"),
-            Part::Section(pages) => section::encode_pages(&pages, &rank),
+            Part::Section(pages) => section::encode_pages(version, &pages, &rank),
             Part::End => 0u32.to_le_bytes().to_vec(),
         };
         let mut parts = self.namespaces.into_iter().flat_map(Part::all_of);
@@ -161,6 +162,10 @@ impl Image {
             }
             encoded = next;
         }
+    }
+
+    pub(crate) fn version(&self) -> u8 {
+        self.levels.snapshot_version()
     }
 
     /// All that comes before the pins and the first namespace.

@@ -144,7 +144,7 @@ impl Increment {
             (id, Vec::from_iter(removed.into_keys()), bereft, not_bereft).serialize(out)?;
             for rows in added.chunks(SECTION_PAGES * PAGE_RECORDS) {
                 let records = rows.iter().map(|row| (&row.record, row.extents.iter().copied(), rank(row.slot)));
-                out.write_all(&section::encode(rows.len(), records))?;
+                out.write_all(&section::encode(self.rest.version(), rows.len(), records))?;
             }
             0u32.serialize(out)?;
         }

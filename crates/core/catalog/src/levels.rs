@@ -11,7 +11,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{Catalog, Change, FIRST_LEVEL_VERSION, FORMAT_VERSION, Mounted, legacy::read_if};
+use crate::{Catalog, Change, FIRST_LEVEL_VERSION, FORMAT_VERSION, Mounted, legacy::read_if, spares::Spares};
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Levels {
@@ -27,9 +27,12 @@ impl Levels {
     /// The newest that every release of this level reads.
     pub fn snapshot_version(&self) -> u8 {
         if self.cluster < Level::SPARES {
-            return FIRST_LEVEL_VERSION;
+            FIRST_LEVEL_VERSION
+        } else if self.cluster < Level::ONE_HISTORY {
+            Spares::VERSION
+        } else {
+            FORMAT_VERSION + u8::from(cfg!(feature = "next-release") && self.cluster == Level::SUPPORTED)
         }
-        FORMAT_VERSION + u8::from(cfg!(feature = "next-release") && self.cluster == Level::SUPPORTED)
     }
 
     pub fn write(&self, out: &mut impl io::Write) -> io::Result<()> {

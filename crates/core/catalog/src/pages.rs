@@ -13,6 +13,7 @@ use crate::{
     Catalog, Frozen, NamespaceNumber, Paged, Record, Slot,
     command::total_length,
     freezing::FrozenSoFar,
+    parents::Parent,
     rows::{FrozenRows, PAGE_RECORDS, PAGE_SLOTS, RowSet, Rows},
 };
 
@@ -341,13 +342,21 @@ impl Pages {
     pub fn flag(&mut self, slot: Slot, flagged: fn(Record) -> Record) {
         let record = flagged(*self.record(slot));
         if !record.has_flags_of(self.record(slot)) {
-            self.before_change(slot.page());
-            let rows = &mut self.pages[slot.page()].rows;
-            if rows.is_viewed() {
-                rows.unshare();
-            }
-            rows.set(slot.row(), record);
+            self.overwrite(slot, record);
         }
+    }
+
+    pub fn set_parent(&mut self, slot: Slot, parent: Parent) {
+        self.overwrite(slot, self.record(slot).after(parent));
+    }
+
+    fn overwrite(&mut self, slot: Slot, record: Record) {
+        self.before_change(slot.page());
+        let rows = &mut self.pages[slot.page()].rows;
+        if rows.is_viewed() {
+            rows.unshare();
+        }
+        rows.set(slot.row(), record);
     }
 
     /// Takes back the pages of a namespace that has no records left.

@@ -20,7 +20,7 @@ use kvkeep_protocol::{prefetch, prefetch_whole};
 
 use crate::Record;
 
-/// 32 KiB a page, so that 60 million records freeze in 120,000 steps.
+/// 40 KiB a page, so that 60 million records freeze in 120,000 steps.
 pub(crate) const PAGE_SLOTS: usize = 512;
 /// The last slot is never used, so that the rows and their reference count fit a size that allocators have.
 pub(crate) const PAGE_RECORDS: usize = PAGE_SLOTS - 1;

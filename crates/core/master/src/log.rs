@@ -125,6 +125,10 @@ impl Master {
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);
             }
+            // The stored snapshot lacks what the new level adds to it, such as the records' parents.
+            if matches!(change, Change::LevelRaised) && catalog.records() > 0 {
+                self.consensus.snapshot_now();
+            }
             self.ranking.observe(catalog, command, change);
             self.increments.observe(catalog, change);
             match (change, &mut self.role) {

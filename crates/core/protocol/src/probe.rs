@@ -27,6 +27,12 @@ pub enum Guard {
     PlanBeforeEvicting,
     /// Broken: eviction goes on with a chain that a save has begun to build on.
     BuiltOnStays,
+    /// Broken: a further copy stands outside its object's chain.
+    CopiesShareLinks,
+    /// Broken: the records of a snapshot are not linked to their parents.
+    SnapshotsHoldLinks,
+    /// Broken: an object whose parent has gone is not linked to one that is saved again.
+    OrphansAreLinkedAgain,
     /// Broken: the record limit seeks victims only in a tenant that is over its share, though it has pinned them all.
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.

@@ -17,6 +17,7 @@ mod privacy;
 mod racks;
 mod split;
 mod surplus;
+mod tree;
 mod upkeep;
 
 use std::{
@@ -64,6 +65,8 @@ pub enum Promise {
     Pinned,
     /// No block that a client was told is kept, nor any before it, is evicted or released before its time.
     Kept,
+    /// Eviction knows each chain, and takes it from its tail.
+    Chains,
     /// Copies go to different racks, and the others go on while one is away.
     Racks,
     /// The level rises only on an operator's word, and no server is in service above its own.
@@ -173,6 +176,7 @@ pub struct Oracle {
     sealed: privacy::Sealed,
     split: split::Split,
     surplus: surplus::Surplus,
+    tree: tree::Tree,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -202,6 +206,7 @@ impl Oracle {
             sealed: Default::default(),
             split: Default::default(),
             surplus: Default::default(),
+            tree: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }

@@ -33,7 +33,7 @@ impl PinCommand {
 impl Catalog {
     pub(crate) fn apply_pin(&mut self, command: &PinCommand, changes: &mut Vec<Change>) {
         match *command {
-            PinCommand::Used { .. } => {}
+            PinCommand::Used { tenant, ref chain } => self.learn_parents(tenant, chain, changes),
             PinCommand::Pin { name, object, follows, end_unix_s } => {
                 let name = self.name_of_object(name, object);
                 if let Some(&record) = self.holder(name).filter(|record| record.object == object) {
