@@ -33,6 +33,12 @@ pub enum Guard {
     RecentGoLast,
     /// Broken: a save is stored though the block before it has just been evicted.
     NoSaveBehindGap,
+    /// Broken: a further copy stands outside its object's chain.
+    CopiesShareLinks,
+    /// Broken: the records of a snapshot are not linked to their parents.
+    SnapshotsHoldLinks,
+    /// Broken: an object whose parent has gone is not linked to one that is saved again.
+    OrphansAreLinkedAgain,
     /// Broken: the record limit seeks victims only in a tenant that is over its share, though it has pinned them all.
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.

@@ -1,10 +1,11 @@
 //! An eviction takes all that follows its victim, a chain in use goes last, and no save is stored behind an evicted block.
 
-use std::time::Duration;
-
 use kvkeep_protocol::probe::{self, Guard};
 
 use super::{building_on::*, *};
+
+/// A node that has been away for this long has departed.
+const DEPARTS_MS: u64 = 3_700_000;
 
 fn chain(length: usize, rng: &mut SmallRng) -> Vec<u128> {
     (0..length).map(|_| rng.random()).collect()
@@ -82,9 +83,6 @@ fn the_records_of_a_departed_disk_take_their_followers_along() {
         let (mut stage, rng) = (Stage::with_nodes(4), &mut SmallRng::seed_from_u64(0));
         let prompts = save_prompts(&mut stage, 8, 20, 1, rng);
         stage.node(0).beating = false;
-        stage.pass_ms(20_000);
-        stage.wall_skew_s += 2 * 3600;
-        stage.nodes_wall_skew_s = stage.wall_skew_s;
         stage.pass_ms(DEPARTS_MS);
         let hidden = stage.namespace(0).objects;
         set_quota(&mut stage, 150);
@@ -92,8 +90,6 @@ fn the_records_of_a_departed_disk_take_their_followers_along() {
         behind_gaps(&stage, &prompts)
     });
 }
-
-const DEPARTS_MS: u64 = Duration::from_secs(3700).as_millis() as u64;
 
 #[test]
 fn a_pinned_block_and_those_after_it_outlast_the_block_before_it() {

@@ -85,7 +85,9 @@ impl Evictions {
         };
         let allowed = windows.into_iter().filter(|(_, records)| !records.iter().map(record).any(&spares));
         let mut candidates = Vec::from_iter(allowed.filter_map(candidate));
-        candidates.sort_by(|a, b| (a.has_pins, a.is_held).cmp(&(b.has_pins, b.is_held)).then(a.loss_per_byte.total_cmp(&b.loss_per_byte)));
+        candidates.sort_by(|a, b| {
+            (a.has_pins, a.is_held).cmp(&(b.has_pins, b.is_held)).then(a.loss_per_byte.total_cmp(&b.loss_per_byte))
+        });
         let mut room = 0;
         let last = candidates.iter().position(|window| {
             room += window.room;

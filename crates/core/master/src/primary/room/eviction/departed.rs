@@ -129,7 +129,12 @@ impl Evictions {
     }
 
     /// The same, until this many bytes of the tenant's are being freed. Gives what is still missing.
-    pub(super) fn evict_departed_bytes(&mut self, cx: &mut Context, tenant: TenantNumber, mut missing: Amount) -> Amount {
+    pub(super) fn evict_departed_bytes(
+        &mut self,
+        cx: &mut Context,
+        tenant: TenantNumber,
+        mut missing: Amount,
+    ) -> Amount {
         while missing != Amount::NONE
             && let Some(freed) = self.evict_departed(cx, Sought::Of(tenant))
         {

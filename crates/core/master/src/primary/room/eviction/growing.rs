@@ -60,9 +60,8 @@ impl Growing {
 
     pub fn expect(&mut self, cx: &mut Context, parent: Name, successor: KeyDigest, deadline: Time) {
         if self.successors.len() < MAX_ENTRIES {
-            let earlier = self
-                .successors
-                .insert(parent.key, Successor { key: successor, deadline, is_given_up: false });
+            let earlier =
+                self.successors.insert(parent.key, Successor { key: successor, deadline, is_given_up: false });
             if let Some(earlier) = earlier.filter(|it| it.key != successor && !it.is_given_up) {
                 let rivals = self.rivals.entry(parent.key).or_default();
                 rivals.retain(|it| it.key != successor && it.key != earlier.key);
@@ -89,10 +88,8 @@ impl Growing {
             self.rivals.get_mut(&parent).into_iter().for_each(|all| all.retain(|it| it.key != block.first));
         }
         if let Some(next) = block.next.filter(|_| self.successors.len() < MAX_ENTRIES) {
-            self.successors.insert(
-                block.name.key,
-                Successor { key: next, deadline: block.deadline, is_given_up: true },
-            );
+            self.successors
+                .insert(block.name.key, Successor { key: next, deadline: block.deadline, is_given_up: true });
         }
     }
 

@@ -1,7 +1,7 @@
 //! What goes with a victim: its object's other copies, and every object that follows it, on whichever disks. No load could reach those.
 //!
 //! Invariant: all of an object's copies are victims only once all that follows it is, up to any pinned object. What is stored
-//! behind it too late for that is found by [`orphans`](super::orphans).
+//! behind it too late for that is found by [`gaps`](super::gaps).
 
 use kvkeep_catalog::{Catalog, Record, Slot};
 use kvkeep_protocol::probe::{self, Guard};
@@ -16,7 +16,8 @@ const MAX_FOLLOWERS: usize = 16_384;
 fn follows(catalog: &Catalog, parent: &Record, child: Slot) -> bool {
     catalog.is_occupied(child) && {
         let child = catalog.record(child);
-        child.tenant == parent.tenant && child.parent().is_some_and(|key| catalog.keys_of(parent).any(|it| it == key))
+        child.tenant == parent.tenant
+            && catalog.parent_of(child).is_some_and(|key| catalog.keys_of(parent).any(|it| it == key))
     }
 }
 

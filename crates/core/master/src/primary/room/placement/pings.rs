@@ -19,7 +19,13 @@ pub(in crate::primary) struct Pings {
 
 impl Pings {
     /// Whether the node has been heard from `since` then. If not, it is pinged, once a round at most.
-    pub(super) fn has_answered(&mut self, cx: &mut Context, number: NamespaceNumber, disk: &Namespace, since: Time) -> bool {
+    pub(super) fn has_answered(
+        &mut self,
+        cx: &mut Context,
+        number: NamespaceNumber,
+        disk: &Namespace,
+        since: Time,
+    ) -> bool {
         let has_answered = disk.heard >= since || self.answered.get(&number).is_some_and(|&at| at >= since);
         if let Some(link) = disk.link.filter(|_| !has_answered)
             && self.sent.get(&number).is_none_or(|&at| cx.now >= at + ROUND)

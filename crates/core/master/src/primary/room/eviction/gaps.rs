@@ -20,7 +20,7 @@ use crate::{context::Context, primary::room::reservations::Reservations};
 /// As many as there may be reservations.
 const MAX_RETURNING: usize = 1 << 18;
 
-pub(super) struct Orphans {
+pub(super) struct Gaps {
     /// The evicted blocks that saves have offered again, each until its save's deadline.
     returning: KeyedMap<Name, Time>,
     /// The objects stored since the policy's last turn began, whose links it may not know.
@@ -29,7 +29,7 @@ pub(super) struct Orphans {
     unchecked: Vec<Name>,
 }
 
-impl Orphans {
+impl Gaps {
     pub fn new(hash_seed: u64) -> Self {
         Self { returning: KeyedHash::map(hash_seed), unlinked: Vec::new(), unchecked: Vec::new() }
     }
@@ -43,7 +43,7 @@ impl Orphans {
 impl Evictions {
     /// Whether a block is a victim or was evicted lately, and no save is about to store it again.
     pub fn is_gap(&self, cx: &Context, reservations: &Reservations, block: Name) -> bool {
-        self.is_evicted(cx, block) && !self.orphans.returning.contains_key(&block) && reservations.get(block).is_none()
+        self.is_evicted(cx, block) && !self.gaps.returning.contains_key(&block) && reservations.get(block).is_none()
     }
 
     fn is_evicted(&self, cx: &Context, block: Name) -> bool {
@@ -56,33 +56,33 @@ impl Evictions {
 
     /// A save has asked for the run that ends with this block.
     pub fn offered(&mut self, cx: &Context, block: Name, deadline: Time) {
-        if self.orphans.returning.len() < MAX_RETURNING && self.is_evicted(cx, block) {
-            self.orphans.returning.insert(block, deadline);
+        if self.gaps.returning.len() < MAX_RETURNING && self.is_evicted(cx, block) {
+            self.gaps.returning.insert(block, deadline);
         }
     }
 
     /// The run that ends with this block is not stored, since it follows a [gap](Self::is_gap). So it is one too.
     pub fn widen_gap(&mut self, cx: &mut Context, gap: Name, block: Name) {
         probe::reached("master: a save went on from an evicted block");
-        self.orphans.returning.remove(&block);
+        self.gaps.returning.remove(&block);
         cx.ranking.evicted.insert_behind(cx.now, gap, block);
-        self.orphans.unlinked.extend(cx.ranking.early_child(block).map(|key| Name { key, ..block }));
+        self.gaps.unlinked.extend(cx.ranking.early_child(block).map(|key| Name { key, ..block }));
     }
 
     /// The run that ends with this block has been stored.
     pub fn saved(&mut self, block: Name, has_parent: bool) {
-        if !self.orphans.returning.is_empty() {
-            self.orphans.returning.remove(&block);
+        if !self.gaps.returning.is_empty() {
+            self.gaps.returning.remove(&block);
         }
-        self.orphans.unlinked.extend(has_parent.then_some(block));
+        self.gaps.unlinked.extend(has_parent.then_some(block));
     }
 
     /// Evicts the new objects whose parents were chosen before the policy knew of them. Call before each of its turns.
-    pub fn evict_orphans(&mut self, cx: &mut Context, reservations: &Reservations) {
+    pub fn evict_behind_gaps(&mut self, cx: &mut Context, reservations: &Reservations) {
         let catalog = cx.catalog;
-        for name in mem::replace(&mut self.orphans.unchecked, mem::take(&mut self.orphans.unlinked)) {
+        for name in mem::replace(&mut self.gaps.unchecked, mem::take(&mut self.gaps.unlinked)) {
             if let Some(slot) = catalog.copies(name).next()
-                && let Some(key) = catalog.record(slot).parent()
+                && let Some(key) = catalog.parent_of(catalog.record(slot))
                 && self.is_gap(cx, reservations, Name { key, ..name })
                 && !cx.ranking.is_pinned(catalog, slot)
                 && !probe::broken(Guard::WholeSubtrees)
