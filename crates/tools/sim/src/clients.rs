@@ -224,12 +224,15 @@ impl World {
         let names: Vec<_> = keys.into_iter().map(|key| Name { tenant: self.tenant_of(host), key }).collect();
         let mut values = Vec::new();
         match &call {
-            Call::Put { sizes, options, .. } => {
+            Call::Put { keys, sizes, options, keep, .. } => {
                 self.oracle.putting_for(timeout);
                 let is_brief = options.ttl == Some(BRIEF_LIFE);
                 values.extend(
                     names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, is_brief, &mut self.rng)),
                 );
+                self.oracle.offering(&values, timeout);
+                let (tenant, protects) = (self.tenant_of(host), options.pin || keep.is_some());
+                self.oracle.protecting(keys.iter().filter(|_| protects).map(|&key| Name { tenant, key }));
             }
             Call::Remove { .. } => names.iter().for_each(|&name| self.oracle.removing(name)),
             _ => {}

@@ -2,6 +2,8 @@
 //!
 //! So every save must succeed, and its whole prompt must be there afterwards.
 
+mod steps;
+
 use std::{mem, time::Duration};
 
 use kvkeep_catalog::Name;
@@ -13,6 +15,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
+pub use self::steps::run_steps;
 use crate::{
     Plan, Promise, Violation,
     world::{HostId, World},
@@ -37,8 +40,7 @@ pub enum Shortage {
     Records,
 }
 
-pub fn run_conversations(seed: u64, shortage: Shortage, broken: &[Guard]) -> Option<Violation> {
-    probe::set_broken(broken);
+fn cluster_short_of(seed: u64, shortage: Shortage) -> World {
     let mut world = World::new(Plan {
         nodes: 4,
         clients: 3,
@@ -65,7 +67,13 @@ pub fn run_conversations(seed: u64, shortage: Shortage, broken: &[Guard]) -> Opt
             world.set_quota(keeper, 1 << 20);
         }
     }
-    world.converse(talker);
+    world
+}
+
+pub fn run_conversations(seed: u64, shortage: Shortage, broken: &[Guard]) -> Option<Violation> {
+    probe::set_broken(broken);
+    let mut world = cluster_short_of(seed, shortage);
+    world.converse(world.client_hosts().start);
     probe::set_broken(&[]);
     probe::take_reached();
     assert!(world.oracle.violation.is_some() || world.oracle.catalog.evicted() > 0, "the cache never filled");
@@ -105,10 +113,20 @@ impl World {
         keys.iter().take_while(|&&key| self.oracle.catalog.holder(Name { tenant, key }).is_some()).count()
     }
 
-    fn save_prompt(&mut self, client: HostId, keys: &[KeyDigest], first: usize, keep: Option<Duration>) {
+    fn offer_prompt(
+        &mut self,
+        client: HostId,
+        keys: &[KeyDigest],
+        first: usize,
+        keep: Option<Duration>,
+    ) -> Vec<Status> {
         let (sizes, options) = (keys[first..].iter().map(|&key| self.size_of(key)).collect(), PutOptions::default());
         let put = Call::Put { keys: keys.to_vec(), skipped: 0, beside: None, sizes, prefix: true, options, keep };
-        let mut statuses = self.call_and_wait(client, put).into_iter();
+        self.call_and_wait(client, put)
+    }
+
+    fn save_prompt(&mut self, client: HostId, keys: &[KeyDigest], first: usize, keep: Option<Duration>) {
+        let mut statuses = self.offer_prompt(client, keys, first, keep).into_iter();
         if let Some(status) = statuses.find(|status| !matches!(status, Status::Saved | Status::Exists)) {
             self.oracle.violate(Promise::Recovery, format!("a put was {status:?}, with objects to evict for it"));
         }

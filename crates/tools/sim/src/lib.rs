@@ -45,7 +45,7 @@ use std::{
 use kvkeep_protocol::probe::{self, Guard};
 
 pub use bursts::{Calls, Goodput, Loss, Spell, run_spells};
-pub use conversations::{Shortage, run_conversations};
+pub use conversations::{Shortage, run_conversations, run_steps};
 pub use faults::Fault;
 pub use hot_spares::run_hot_spares;
 pub use oracle::{Promise, Violation};

@@ -16,6 +16,7 @@ mod pins;
 mod privacy;
 mod racks;
 mod split;
+mod subtrees;
 mod surplus;
 mod tree;
 mod upkeep;
@@ -175,6 +176,7 @@ pub struct Oracle {
     heirs: heirs::Heirs,
     sealed: privacy::Sealed,
     split: split::Split,
+    subtrees: subtrees::Subtrees,
     surplus: surplus::Surplus,
     tree: tree::Tree,
     upkeep: upkeep::Upkeep,
@@ -205,6 +207,7 @@ impl Oracle {
             heirs: Default::default(),
             sealed: Default::default(),
             split: Default::default(),
+            subtrees: Default::default(),
             surplus: Default::default(),
             tree: Default::default(),
             upkeep: Default::default(),
@@ -422,6 +425,7 @@ impl Oracle {
             self.note_heirs(index, &command);
             self.note_spares(&command);
             self.catalog.apply(index, &command, &mut changes);
+            changes.iter().for_each(|change| self.follow_chains(index, change));
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
             self.check_pins(&command);
@@ -429,6 +433,7 @@ impl Oracle {
         }
         self.check_keeps();
         self.check_heirs();
+        self.check_subtrees(index);
     }
 
     fn observe(&mut self, command: &Command, change: Change) {
