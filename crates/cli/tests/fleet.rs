@@ -1,12 +1,11 @@
 //! Real masters under a small fleet: what must hold at any size. How fast it holds is for `bench fleet`.
 //!
-//! These tests start hundreds of processes. Beside the other process tests on a busy machine, their leases really ran
-//! out, so they have a program to themselves.
+//! Those that start hundreds of processes at once would starve other tests, so .config/nextest.toml runs them alone, by name.
 
 use std::{
     path::Path,
     process::Command,
-    sync::{Barrier, RwLock},
+    sync::Barrier,
     thread::{self, sleep},
     time::Duration,
 };
@@ -28,9 +27,6 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_kvkeep");
 const RECORDS: u64 = 20_000;
 /// Shorter than the shipped one, so that an audit catches a healthy node that went unheard for this long.
 const LEASE: Duration = Duration::from_secs(3);
-
-/// A test that starts hundreds of nodes at once takes the whole machine, and the others share it.
-static MACHINE: RwLock<()> = RwLock::new(());
 
 /// Each disk has room for `objects`.
 fn shape(nodes: usize, objects: u64) -> Shape {
@@ -88,7 +84,6 @@ fn assert_sound(fleet: &mut Fleet, traffic: Traffic) -> Result<()> {
 
 #[test]
 fn a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys() -> Result<()> {
-    let _machine = MACHINE.write();
     let mut fleet = Fleet::start(shape(220, RECORDS / 32))?;
     fleet.start_nodes(0..20)?;
     fleet.wait_open(Epoch(0))?;
@@ -118,7 +113,6 @@ fn a_join_storm_and_a_frozen_primary_cost_no_healthy_node_its_keys() -> Result<(
 fn three_join_storms_at_once_cause_no_election() -> Result<()> {
     // At about 28 threads each, all of them take under half of the 32,768 that Linux may allow.
     const NODES: usize = 140;
-    let _machine = MACHINE.write();
     let storm = |fleet: &mut Fleet, all_ready: &Barrier| {
         let before = fleet.primary();
         let traffic = traffic(fleet, 0.0);
@@ -146,7 +140,6 @@ fn three_join_storms_at_once_cause_no_election() -> Result<()> {
 
 #[test]
 fn the_expiry_of_a_tenth_of_the_nodes_touches_nothing_else() -> Result<()> {
-    let _machine = MACHINE.read();
     let mut fleet = started(shape(40, RECORDS / 32))?;
     fleet.worker.fill(RECORDS / 2)?;
     let (objects, primary, traffic) = (fleet.status()?.objects, fleet.primary()?, traffic(&fleet, 0.0));
@@ -171,7 +164,6 @@ fn the_expiry_of_a_tenth_of_the_nodes_touches_nothing_else() -> Result<()> {
 
 #[test]
 fn snapshots_finish_under_puts_and_a_cold_start_loses_nothing() -> Result<()> {
-    let _machine = MACHINE.read();
     let mut fleet = started(shape(8, RECORDS / 6))?;
     fleet.worker.fill(RECORDS)?;
     let ((primary, epoch), traffic) = (fleet.primary()?, traffic(&fleet, 4000.0));
@@ -205,7 +197,6 @@ fn memory_levels_off_with_the_allocator_as_it_is_shipped() -> Result<()> {
 }
 
 fn level_off(turned_off: &[&str], most_growth_bytes: u64) -> Result<()> {
-    let _machine = MACHINE.read();
     let mut fleet = Fleet::start(shape(8, RECORDS / 4))?;
     fleet.cluster.stop_all();
     for master in &mut fleet.cluster.masters {
@@ -244,7 +235,6 @@ fn level_off(turned_off: &[&str], most_growth_bytes: u64) -> Result<()> {
 
 #[test]
 fn at_the_record_limit_a_new_disk_takes_its_room_from_the_old() -> Result<()> {
-    let _machine = MACHINE.read();
     let mut fleet = started(shape(8, RECORDS / 6))?;
     fleet.worker.fill(RECORDS)?;
     // With no budget the old disks decline the lender's puts, which they would take whenever its own sync is slow.
@@ -259,7 +249,6 @@ fn at_the_record_limit_a_new_disk_takes_its_room_from_the_old() -> Result<()> {
 
 #[test]
 fn lookups_that_are_never_read_do_not_keep_full_disks_from_taking_puts() -> Result<()> {
-    let _machine = MACHINE.read();
     // Room for about 2,700 objects, so it is space that runs out.
     let mut fleet = started(shape(8, 270))?;
     fleet.worker.fill(4000)?;
@@ -277,7 +266,6 @@ fn lookups_that_are_never_read_do_not_keep_full_disks_from_taking_puts() -> Resu
 
 #[test]
 fn descriptors_and_threads_stay_bounded_through_failovers() -> Result<()> {
-    let _machine = MACHINE.write();
     let mut fleet = started(shape(100, RECORDS / 64))?;
     fleet.worker.fill(RECORDS)?;
     for _ in 0..4 {
@@ -298,7 +286,6 @@ fn descriptors_and_threads_stay_bounded_through_failovers() -> Result<()> {
 
 #[test]
 fn masters_short_of_descriptors_keep_their_group_and_recover_unaided() -> Result<()> {
-    let _machine = MACHINE.write();
     let mut fleet = Fleet::start(shape(200, RECORDS / 32))?;
     fleet.cluster.stop_all();
     for master in &mut fleet.cluster.masters {
@@ -337,7 +324,6 @@ fn small_bench(flags: &str) -> Result<Value> {
 
 #[test]
 fn the_benchmark_gives_every_figure() -> Result<()> {
-    let _machine = MACHINE.read();
     let figures = small_bench("--restarts 4")?;
     let is_over = |key: &str, least| figures[key].as_f64().is_some_and(|figure| figure > least);
     let positive = "records bytes_per_record fill_keys_per_s lone_lookup_p99_ms lone_busiest_thread_share all_open_ms \
@@ -362,7 +348,6 @@ fn the_benchmark_gives_every_figure() -> Result<()> {
 
 #[test]
 fn ballast_fills_the_masters_evicts_and_outlives_failovers() -> Result<()> {
-    let _machine = MACHINE.read();
     let figures = small_bench("--ballast 200000 --only ballast,failover,cold")?;
     assert!(figures["records"].as_u64() > Some(200_000), "{figures}");
     assert!(figures["ballast_evicted_keys_per_s"].is_number() && figures["cold_start_s"].is_number(), "{figures}");
@@ -372,7 +357,6 @@ fn ballast_fills_the_masters_evicts_and_outlives_failovers() -> Result<()> {
 
 #[test]
 fn the_benchmark_with_one_master_skips_only_what_needs_a_standby() -> Result<()> {
-    let _machine = MACHINE.read();
     let figures = small_bench("--masters 1 --only failover,chores,cold")?;
     assert!(figures["forget_pause_ms"].is_number() && figures["cold_start_s"].is_number(), "{figures}");
     assert!(figures["all_open_ms"].is_null() && figures["catch_up_pause_ms"].is_null(), "{figures}");
@@ -381,7 +365,6 @@ fn the_benchmark_with_one_master_skips_only_what_needs_a_standby() -> Result<()>
 
 #[test]
 fn a_crowd_gives_figures_for_each_step_of_load() -> Result<()> {
-    let _machine = MACHINE.read();
     let small = "--clients 8 --nodes 2 --records 10000 --duration 2s --lead 10s";
     let dir = std::env::temp_dir();
     let (figures, succeeded) = bench(&format!("crowd {small} --steps 0.002,0.002:kill --dir {}", dir.display()))?;
@@ -392,7 +375,6 @@ fn a_crowd_gives_figures_for_each_step_of_load() -> Result<()> {
 
 #[test]
 fn workers_load_a_running_cluster_and_notice_a_lost_disk() -> Result<()> {
-    let _machine = MACHINE.read();
     kvkeep_cluster::set_program(Path::new(PROGRAM));
     let mut cluster = Cluster::start(Spec { nodes: 2, disk_size: disk_bytes(5000), ..Spec::default() })?;
     let (dir, masters) = (cluster.dir().display().to_string(), cluster.masters_flag());
