@@ -1,7 +1,10 @@
 """Runs a script for each open bug in the README's known issues. Each is expected to fail until its bug is fixed.
 
 A script exits 1 if its bug shows, 0 if not, and 2 if it could not set its scene.
-With `--control` it leaves the trigger out. `open.txt` lists them. Each gets a network of its own, which needs root.
+With `--control` it leaves the trigger out, and must exit 0. `open.txt` lists them.
+Each gets a network of its own, which needs root.
+
+The scripts run on real clocks, and one sighting proves that a bug is still there. So each has several tries.
 """
 
 import os
@@ -11,6 +14,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,6 +24,8 @@ HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 #: What `scripts/test-upgrade --build` makes.
 RELEASED = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "kvkeep-releases/cce27b73/bin/kvkeep")
+SHOWS, ABSENT = 1, 0
+TRIES = 5
 LONGEST_S = 300
 AT_ONCE = max(1, os.cpu_count() // 4)
 OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
@@ -48,36 +54,61 @@ def run(case, log):
             return None
 
 
+def verdict(case, log):
+    """Runs a script once. Gives SHOWS, ABSENT or None for no scene, and its last lines."""
+    code = run(case, log)
+    said = log.read_text(errors="replace").rstrip().splitlines()[-4:]
+    # A traceback exits 1 too.
+    has_crashed = any(line.startswith('  File "') for line in said)
+    return code if code in (SHOWS, ABSENT) and not has_crashed else None, said
+
+
+def tries(case, log):
+    """Runs a script until it shows its bug, or a control until it does not."""
+    wanted, deadline, verdicts = ABSENT if "--control" in case else SHOWS, time.monotonic() + 2 * LONGEST_S, []
+    while len(verdicts) < TRIES and time.monotonic() < deadline and wanted not in (code for code, _ in verdicts):
+        verdicts.append(verdict(case, log))
+    return verdicts
+
+
 @pytest.fixture(scope="module")
 def runs(request, tmp_path_factory):
     """Starts all the selected scripts, several at a time."""
-    selected = [item.callspec.params["case"] for item in request.session.items if item.originalname == "test_bug"]
-    logs = {case: tmp_path_factory.mktemp("bug") / "log" for case in selected}
+    selected = [item.callspec.params["case"] for item in request.session.items if "runs" in item.fixturenames]
     with ThreadPoolExecutor(AT_ONCE) as pool:
-        yield {case: (pool.submit(run, case, log), log) for case, log in logs.items()}
+        yield {case: pool.submit(tries, case, tmp_path_factory.mktemp("bug") / "log") for case in selected}
 
 
 def expected_to_fail(case):
-    bug, kind, *_ = case.split()
-    return pytest.param(case, marks=pytest.mark.xfail(reason=bug, raises=BugShows, strict="sometimes" not in kind))
+    return pytest.param(case, marks=pytest.mark.xfail(reason=case.split()[0], raises=BugShows, strict=True))
 
 
-def shows(case, runs):
-    ended, log = runs[case]
-    code, said = ended.result(), log.read_text(errors="replace").strip().splitlines()[-4:]
-    # A traceback exits 1 too.
-    had_scene = code in (0, 1) and not any(line.startswith('  File "') for line in said)
-    assert had_scene or "sometimes" in case.split()[1], f"no scene: {said}"
-    if had_scene and code == 1:
-        raise BugShows(said[-1])
+def judge_bug(verdicts):
+    if verdicts[-1][0] == SHOWS:
+        raise BugShows(verdicts[-1][1])
+    assert any(code == ABSENT for code, _ in verdicts), f"no scene: {verdicts}"
 
 
-# With no cases pytest would skip the test, and a skipped test fails.
+# With no cases pytest would skip the tests, and a skipped test fails.
 if CASES:
 
     @pytest.mark.parametrize("case", [expected_to_fail(case) for case in CASES])
     def test_bug(case, runs):
-        shows(case, runs)
+        judge_bug(runs[case].result())
+
+    @pytest.mark.parametrize("case", [f"{case} --control" for case in CASES])
+    def test_control(case, runs):
+        verdicts = runs[case].result()
+        assert verdicts[-1][0] == ABSENT, verdicts
+
+
+@pytest.mark.parametrize("source", [None, "raise SystemExit(2)", "import missing", "syntax error"])
+def test_a_missing_or_broken_script_shows_no_bug(source, tmp_path):
+    script = tmp_path / "script.py"
+    if source:
+        script.write_text(source)
+    with pytest.raises(AssertionError, match="no scene"):
+        judge_bug(tries(f"B0 plain {script}", tmp_path / "log"))
 
 
 @pytest.mark.parametrize("folder", ["cluster", "disks"])
