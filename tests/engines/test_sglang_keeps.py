@@ -62,7 +62,7 @@ def test_a_page_is_not_saved_again_before_its_copy_to_the_host_has_ended(tmp_pat
     with Cluster(tmp_path, nodes=1, disk_size="256MiB") as cluster:
         options, prompt = {"masters": cluster.masters, **PATIENT, "keep": 600}, tokens(0, 260)
         with running(Sglang(tmp_path / "log", model, options, *flags, COPIES_ON_A_STREAM="1")) as (server,):
-            assert cluster.ask("quota", "default", "4096").returncode == 0
+            assert cluster.ask("quota", "default", "4096", "--force").returncode == 0
             _, expected = server.ask(prompt)
             wait_for(lambda: server.count("dropped_saves"), "the save to fail")
             # These push the prompt out of SGLang's own caches, and leave their state in its slots.

@@ -5,6 +5,7 @@ mod backup;
 mod check;
 mod credentials;
 mod disks;
+mod evictions;
 mod exit;
 mod init;
 mod layout;

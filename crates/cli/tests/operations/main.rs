@@ -3,6 +3,7 @@
 mod backups;
 #[path = "../common/mod.rs"]
 mod common;
+mod erasure;
 mod formats;
 mod hostile;
 mod isolation;

@@ -56,7 +56,7 @@ fn the_status_lists_every_tenant_at_the_limit_and_one_more_is_refused() {
     let status = site.cluster.status().unwrap();
     assert!(status.tenants.into_iter().map(|tenant| tenant.name.unwrap()).eq(names));
     site.run(&["quota", "another", "1MiB"]).fails(1, "65536 other tenants");
-    site.run(&["purge", "another"]).fails(1, "65536 other tenants");
+    site.run(&["purge", "another", "--force"]).fails(1, "65536 other tenants");
     site.cluster.check_alive().unwrap();
 }
 

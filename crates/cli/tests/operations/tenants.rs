@@ -30,7 +30,7 @@ fn a_flood_under_a_quota_evicts_only_its_own_objects_even_after_a_failover() {
     assert!(keys.iter().all(|key| holds(&quiet, key)));
     assert!(holds(&noisy, "noisy 249"));
 
-    site.run(&["quota", "noisy", "1MiB"]).succeeds();
+    site.run(&["quota", "noisy", "1MiB", "--force"]).succeeds();
     eventually("a lowered quota to be met", || used(&site, "noisy") <= 1 << 20);
     assert_eq!(noisy.put("huge", vec![1; 2 << 20]).unwrap().cause, Some(Cause::NoRoom(NoRoom::LargerThanQuota)));
     site.run(&["quota", "noisy", "none"]).succeeds();
@@ -147,4 +147,29 @@ fn with_credentials_an_encrypted_object_outlasts_a_restart_and_is_not_on_the_dis
     site.cluster.start_all().unwrap();
     site.cluster.wait_ready().unwrap();
     assert_eq!(["acme", "rival"].map(|tenant| holds(&encrypting(&site, tenant), "private")), [true, false]);
+}
+
+#[test]
+fn a_slip_in_a_command_evicts_nothing() {
+    let site = Site::open(spec(1, 2));
+    let acme = site.client("acme");
+    // Nearly all that the disks can hold.
+    let keys: Vec<_> = (0..340).map(|key| key.to_string()).collect();
+    keys.iter().for_each(|key| save(&acme, key));
+    let node = site.cluster.nodes[0].address.as_str();
+
+    site.run(&["quota", "acme", "20"]).fails(1, "a quota of 20 B would evict about");
+    site.run(&["purge", "acmee"]).fails(1, "no tenant named \"acmee\"");
+    site.run(&["drain", node]).fails(1, "this drain would evict about");
+    let status = site.cluster.status().unwrap();
+    assert!(status.tenants.iter().map(|it| it.quota).eq([None]) && status.namespaces.iter().all(|it| !it.draining));
+    assert!(keys.iter().all(|key| holds(&acme, key)));
+
+    let a_little_less = used(&site, "acme") / 20 * 19;
+    for words in [["quota", "acme", &a_little_less.to_string()], ["drain", node, "--force"]] {
+        let ran = site.run(&words);
+        assert!(ran.code == Some(0) && ran.error.contains("evicts about"), "{ran:?}");
+    }
+    site.run(&["quota", "acme", "20", "--force"]).succeeds();
+    eventually("the tenant to be emptied", || used(&site, "acme") == 0);
 }

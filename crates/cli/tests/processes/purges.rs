@@ -44,7 +44,7 @@ fn a_tenant_whose_only_put_was_given_up_is_erased() -> Result<()> {
     relay.release();
     assert_eq!(rig.status()?.tenants, []);
 
-    rig.run(&["purge", "acme"]).succeeds();
+    rig.run(&["purge", "acme", "--force"]).succeeds();
     assert!(!has_start_of(&rig.nodes[0].data, &secret)?);
     rig.finish()
 }
@@ -73,7 +73,7 @@ fn a_tenant_that_a_recovery_gave_up_is_erased() -> Result<()> {
     assert_eq!(rig.status()?.tenants, []);
     assert!(has_bytes_of(&rig.nodes[0].data, "secret")?);
 
-    rig.run(&["purge", "acme"]).succeeds();
+    rig.run(&["purge", "acme", "--force"]).succeeds();
     assert!(!has_bytes_of(&rig.nodes[0].data, "secret")?);
     rig.finish()
 }

@@ -24,7 +24,7 @@ pub trait Disk {
     fn allocate(&self, size: u64) -> io::Result<()>;
     /// Lets a moment pass, before reads that have failed at a start are tried again.
     fn pause(&self) {}
-    /// Makes these bytes read as zero, as a write would.
+    /// Overwrites these bytes with zeros. They last as a write's would.
     fn zero(&self, extent: Extent) -> io::Result<()> {
         self.write_zeros(extent)
     }

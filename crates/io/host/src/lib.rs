@@ -1,25 +1,25 @@
-//! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, shared blocks, a
+//! What a process asks of the machine that it shares with others: its limits, its clock, huge pages, files' extents, a
 //! predecessor's port and locks, and what a forked child or a hung thread must not keep.
 
+mod extents;
 mod fork;
 mod huge_pages;
 mod memory;
 mod own_table;
 mod predecessor;
-mod shared_blocks;
 
 use std::{
     io,
     time::{Duration, SystemTime},
 };
 
+pub use extents::{shared_ranges, written_ranges};
 pub use fork::{ClosedInChild, ParentOnly};
 pub use huge_pages::{HUGE_PAGE_BYTES, is_in_memory, make_huge_page};
 pub use memory::memory_limit_bytes;
 pub use own_table::{OwnTable, hold_open};
 pub use predecessor::{after_predecessor, lock_after_predecessor};
 use rustix::process::{Resource, getrlimit};
-pub use shared_blocks::shared_ranges;
 
 /// How many descriptors this process may have open.
 pub fn open_file_limit() -> usize {

@@ -13,7 +13,7 @@
 use std::{
     fs::{self, DirBuilder, File},
     io::{self, ErrorKind, Read, Write},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    os::unix::fs::{DirBuilderExt, FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -50,6 +50,28 @@ impl PurgeNote {
 pub struct Data {
     pub file: File,
     pub huge_pages: HugePages,
+}
+
+impl Data {
+    /// Writes zeros over every page, since cutting a file leaves its bytes on the drive. Whoever reads such a page misses.
+    pub fn overwrite(&self) -> io::Result<()> {
+        const PIECE_BYTES: u64 = 1 << 20;
+        if kvkeep_host::is_in_memory(&self.file) {
+            return Ok(());
+        }
+        let zeros = vec![0; PIECE_BYTES as usize];
+        let mut piece = zeros.clone();
+        for start in (0..self.file.metadata()?.len()).step_by(PIECE_BYTES as usize) {
+            // Other sharers do the same at the same time, and the first to finish cuts the file.
+            let read = self.file.read_at(&mut piece, start)?;
+            if piece[..read] != zeros[..read] {
+                for part in kvkeep_host::written_ranges(&self.file, start..start + read as u64)? {
+                    self.file.write_all_at(&zeros[..(part.end - part.start) as usize], part.start)?;
+                }
+            }
+        }
+        self.file.sync_data()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -286,15 +286,17 @@ impl LocalCache {
     /// Erases the cache, unless some sharer has done so for this purge of the tenant. Other tenants' copies go too:
     /// nothing says whose bytes lie in a page.
     pub fn purge(&self, purge: Purge) {
-        self.shared.with(|state| {
+        let note = PurgeNote::new(self.tenant, purge);
+        let folder_if_due = |state: &State| {
             let folder = Folder::new(state.log.folder())?;
-            let note = PurgeNote::new(self.tenant, purge);
-            if !folder.last_purges(self.tenant)?.contains(&note) {
-                state.log.erase()?;
-                folder.note_purge(&note)?;
-            }
-            Ok(())
-        });
+            Ok((!folder.last_purges(self.tenant)?.contains(&note)).then_some(folder))
+        };
+        if self.shared.with(|state| folder_if_due(state)).flatten().is_some() {
+            self.overwrite();
+            self.shared.with(|state| {
+                folder_if_due(state)?.map_or(Ok(()), |folder| state.log.erase().and_then(|()| folder.note_purge(&note)))
+            });
+        }
     }
 
     /// Whether the folder had been erased for this purge before this handle was opened.
@@ -304,7 +306,16 @@ impl LocalCache {
 
     /// Erases the cache, whatever has been done before.
     pub fn erase(&self) {
+        self.overwrite();
         self.shared.with(|state| state.log.erase());
+    }
+
+    /// On a large drive this takes minutes, so it holds no lock.
+    fn overwrite(&self) {
+        if let Some(data) = self.shared.with(|state| Ok(state.log.data.clone())) {
+            let outcome = data.overwrite();
+            self.shared.with(|_| outcome);
+        }
     }
 }
 

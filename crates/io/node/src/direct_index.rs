@@ -105,6 +105,6 @@ impl Disk for DirectIndex<'_> {
     }
 
     fn zero(&self, extent: Extent) -> io::Result<()> {
-        if self.buffered.zero_unwritten(extent)? { Ok(()) } else { self.write_zeros(extent) }
+        self.buffered.left_to_zero(extent)?.into_iter().try_for_each(|part| self.write_zeros(part))
     }
 }

@@ -72,18 +72,23 @@ impl Descriptor<'_> {
         self.call(|file| retry_on_intr(|| rustix::fs::fallocate(file, flags, offset, length)))
     }
 
-    /// Has the file system or the device zero this range without writing it. Gives false if it can't.
-    pub fn zero_unwritten(&self, Extent { offset, length }: Extent) -> io::Result<bool> {
+    /// Begins to zero a range, and gives the parts that zeros must still be written over.
+    ///
+    /// A device does it all by itself. A file system that is asked to would only mark its blocks as unwritten, and leave
+    /// their bytes on the drive.
+    pub fn left_to_zero(&self, extent @ Extent { offset, length }: Extent) -> io::Result<Vec<Extent>> {
         use rustix::io::Errno;
-        // XFS frees the range first, and a file system that is full might not give it back.
-        if !is_device(self.file)? && self.call(|file| check_room(file, length)).is_err() {
-            return Ok(false);
+        if !is_device(self.file)? {
+            let written = self.call(|file| kvkeep_host::written_ranges(file, offset..extent.end()))?;
+            return Ok(written
+                .iter()
+                .map(|part| Extent { offset: part.start, length: part.end - part.start })
+                .collect());
         }
-        // A file that was cut short must stay so.
         match self.fallocate(FallocateFlags::ZERO_RANGE | FallocateFlags::KEEP_SIZE, offset, length) {
-            // A device refuses parts of its sectors.
-            Err(Errno::OPNOTSUPP | Errno::INVAL | Errno::NOSPC | Errno::DQUOT) => Ok(false),
-            outcome => Ok(outcome.map(|()| true)?),
+            // It refuses parts of its sectors.
+            Err(Errno::OPNOTSUPP | Errno::INVAL) => Ok(vec![extent]),
+            outcome => Ok(outcome.map(|()| Vec::new())?),
         }
     }
 }

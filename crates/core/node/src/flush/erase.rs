@@ -14,8 +14,9 @@ use kvkeep_protocol::{Extent, ExtentGeneration, TenantId, mount::NodeMessage, pr
 
 use crate::{Access, Node, copies::Stage, index::Entry};
 
-/// What one flush takes on, which the writes that share it wait for.
-const BYTES_PER_STEP: u64 = 64 << 20;
+/// What one flush takes on, which the writes that share it wait for. A drive of 100 MB/s reads and overwrites this in a third
+/// of the second after which it would count as stalled.
+const BYTES_PER_STEP: u64 = 16 << 20;
 const COPIES_PER_STEP: usize = 1024;
 
 #[derive(Default)]
