@@ -56,8 +56,8 @@ fn prompts_kept_during_a_flood_outlast_a_failover_a_drain_a_lowered_quota_and_a_
     let primary = site.cluster.primary().unwrap();
     site.cluster.masters[primary].kill();
     flood(&acme, "after the failover");
-    site.run(&["drain", site.cluster.nodes[0].address.as_str()]).succeeds();
-    assert!(site.run(&["quota", "acme", "1MiB"]).succeeds().contains("is kept"));
+    site.run(&["drain", site.cluster.nodes[0].address.as_str(), "--force"]).succeeds();
+    assert!(site.run(&["quota", "acme", "1MiB", "--force"]).succeeds().contains("is kept"));
     assert!(site.run(&["status"]).out.contains("more kept than its quota"));
     let longer = keeping(&acme, 7200).save_prefix(&prompts[0], &blocks(&prompts[0])[15..]).unwrap();
     assert_eq!((longer[0].status, longer[0].cause), (Status::Declined, Some(Cause::NotKept(NotKept::TenantLimit))));

@@ -493,7 +493,7 @@ fn a_recovery_waits_for_a_witness_where_no_node_stores_objects() -> Result<()> {
     let (backup, masters) = (cluster.dir().join("backup"), cluster.masters_flag());
     let run = |words: &[&str]| kvkeep([words, &["--masters", &masters, "--timeout=1m"]].concat());
     // A purge is confirmed only once the witness has stored its mark.
-    run(&["purge", TENANT]).succeeds();
+    run(&["purge", TENANT, "--force"]).succeeds();
     run(&["backup", backup.to_str().unwrap()]).succeeds();
     run(&["purge", TENANT]).succeeds();
     cluster.masters[0].kill();
