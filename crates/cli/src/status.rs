@@ -121,7 +121,13 @@ fn contents(status: &ClusterStatus) -> String {
     let sum = |disks: &[&NamespaceStatus], of: fn(&NamespaceStatus) -> u64| disks.iter().copied().map(of).sum();
     let (used, capacity) = (sum(&serving, |disk| disk.used), sum(&serving, |disk| disk.capacity));
     let (full, ratio) = (percent(used, capacity), compression(status.uncompressed, status.used));
-    let line = format!("\n{} of {} used ({full}), compression {ratio}", size(used), size(capacity));
+    let mut line = format!("\n{} of {} used ({full}), compression {ratio}", size(used), size(capacity));
+    if let [one, more @ ..] = &status.room_by_copies[..]
+        && !more.is_empty()
+    {
+        line += &format!("\nthe nodes can hold {} of objects with one copy", size(*one));
+        line.extend(more.iter().zip(2..).map(|(&bytes, copies)| format!(", {} with {copies}", size(bytes))));
+    }
     match sum(&hidden, |disk| disk.objects) {
         0 => line,
         copies => format!(

@@ -28,8 +28,6 @@ pub(crate) enum Filter {
     All,
     Dead,
     Replicated,
-    /// The same, with the pinned ones first.
-    ReplicatedPinsFirst,
     ReplicatedOrPinned,
     GrantedThrough(Epoch),
 }
@@ -52,13 +50,7 @@ impl Job {
             Work::Rebuild(rebuild) => Outcome::Rebuilt(rebuild.run()),
             Work::Scan(frozen, filter) => {
                 let chosen = frozen.records().filter(|(_, record)| filter.matches(&frozen, record));
-                let (mut first, mut rest) = (Vec::new(), Vec::new());
-                for (_, record) in chosen {
-                    let must_wait = filter == Filter::ReplicatedPinsFirst && !record.is_pinned();
-                    if must_wait { &mut rest } else { &mut first }.push(frozen.name_of(record));
-                }
-                first.append(&mut rest);
-                Outcome::Scanned(first)
+                Outcome::Scanned(chosen.map(|(_, record)| frozen.name_of(record)).collect())
             }
         };
         Finished { id: self.id, outcome }
@@ -70,7 +62,7 @@ impl Filter {
         match self {
             Self::All => true,
             Self::Dead => frozen.is_dead(record),
-            Self::Replicated | Self::ReplicatedPinsFirst => record.terms().copies > 1,
+            Self::Replicated => record.terms().copies > 1,
             Self::ReplicatedOrPinned => record.terms().copies > 1 || record.is_pinned(),
             Self::GrantedThrough(epoch) => record.dates_from(epoch),
         }

@@ -9,7 +9,12 @@ use kvkeep_protocol::{
     outcomes::Period,
 };
 
-use crate::{Master, departures::departed, primary::keep_limits, role::Role};
+use crate::{
+    Master,
+    departures::departed,
+    primary::{keep_limits, room_by_copies},
+    role::Role,
+};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
@@ -181,6 +186,8 @@ impl Master {
             recent_ms: self.reports.recent_time().as_millis() as u64,
             last_minute: self.last_minute(None),
             saturated: Vec::new(),
+            short_of_copies: primary.map_or(0, |primary| primary.count_short_of_copies()),
+            room_by_copies: room_by_copies(catalog, self.time.unix_s),
             #[cfg(feature = "next-release")]
             note: catalog.note(),
             totals: self.lookups.add_totals(Totals { evicted: catalog.evicted(), ..self.out.totals }),

@@ -165,6 +165,14 @@ pub struct ClusterStatus {
     /// The time that `recent` covers.
     pub recent_ms: u64,
     pub last_minute: Period,
+    /// Objects that are known to have fewer copies in service than they asked for.
+    #[wire(added)]
+    #[serde(default)]
+    pub short_of_copies: u64,
+    /// The bytes of objects that the nodes can hold with one copy each, with two and with three, as far as they have the hosts.
+    #[wire(added)]
+    #[serde(default)]
+    pub room_by_copies: Vec<u64>,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     pub note: Option<u64>,
@@ -259,6 +267,10 @@ pub struct NamespaceStatus {
     /// It holds one of the witnesses' seats.
     #[wire(added)]
     pub seated: bool,
+    /// What its running node says of each of its other disk files that has not opened, or has stopped.
+    #[wire(added)]
+    #[serde(default)]
+    pub unusable_beside: Vec<String>,
 }
 
 impl NamespaceStatus {
@@ -292,6 +304,7 @@ impl NamespaceStatus {
             load: Load::default(),
             peak_load: Load::default(),
             seated: false,
+            unusable_beside: Vec::new(),
         }
     }
 }

@@ -41,6 +41,14 @@ pub enum Guard {
     TwinsGoFirst,
     /// Broken: once a node is forgotten, the tenants that lend disks bear all of its loss.
     ForgottenNodesCountFirst,
+    /// Broken: a put of several copies writes one to a lent disk, though the nodes have the hosts for all.
+    AskedCopiesOnNodes,
+    /// Broken: no room is set aside for the stand-ins of kept and pinned copies.
+    ReserveForKeeps,
+    /// Broken: shares are only of the nodes that are up.
+    FaultsKeepShares,
+    /// Broken: repairs wait behind drains.
+    RepairsBeforeDrains,
     /// Broken: an object's copies go to different hosts, in any racks.
     CopiesInOtherRacks,
     /// Broken: a save that names another chain goes to any rack.

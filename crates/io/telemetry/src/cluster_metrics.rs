@@ -179,6 +179,11 @@ fn lookup_latency(out: &mut Exposition, totals: &Totals) {
 
 fn describe_cluster(out: &mut Exposition, status: &ClusterStatus) {
     out.one("kvkeep_cluster_objects", "Objects stored.", status.objects);
+    out.one(
+        "kvkeep_cluster_objects_short_of_copies",
+        "Objects that lack a copy they asked for.",
+        status.short_of_copies,
+    );
     out.one("kvkeep_cluster_used_bytes", "Bytes of disk that all copies take.", status.used);
     out.one("kvkeep_cluster_uncompressed_bytes", "The same copies' sizes before compression.", status.uncompressed);
     out.one("kvkeep_cluster_healthy", "1 if the cluster has no problem.", status.problems.is_empty().into());

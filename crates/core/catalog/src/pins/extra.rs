@@ -15,6 +15,7 @@ use crate::{Catalog, NamespaceNumber, Record, Slot, TenantNumber};
 pub(super) struct Extra {
     by_object: BTreeMap<(TenantNumber, KeyDigest), Vec<ExtraCopy>>,
     by_disk: FxHashMap<NamespaceNumber, Pinned>,
+    replicated_by_disk: FxHashMap<NamespaceNumber, Pinned>,
     guessed: Pinned,
 }
 
@@ -22,6 +23,7 @@ pub(super) struct Extra {
 struct ExtraCopy {
     disk: NamespaceNumber,
     holds: Pinned,
+    is_replicated: bool,
     is_guess: bool,
 }
 
@@ -29,6 +31,9 @@ impl Extra {
     fn count(&mut self, copies: &[ExtraCopy], step: fn(u64, u64) -> u64) {
         for copy in copies {
             self.by_disk.entry(copy.disk).or_default().count(copy.holds, step);
+            if copy.is_replicated {
+                self.replicated_by_disk.entry(copy.disk).or_default().count(copy.holds, step);
+            }
             self.guessed.count(if copy.is_guess { copy.holds } else { Pinned::default() }, step);
         }
     }
@@ -40,9 +45,19 @@ impl Catalog {
         self.pins.extra.by_disk.get(&disk).copied().unwrap_or_default()
     }
 
+    /// The same, of only the objects that asked for several copies.
+    pub fn pinned_stand_ins_on(&self, disk: NamespaceNumber) -> Pinned {
+        self.pins.extra.replicated_by_disk.get(&disk).copied().unwrap_or_default()
+    }
+
     /// How much of that may be counted on the wrong disks, over all of them.
     pub fn pinned_extra_by_guess(&self) -> Pinned {
         self.pins.extra.guessed
+    }
+
+    /// Whether this copy of a pinned object is a spare or a stand-in.
+    pub fn is_pinned_extra(&self, slot: Slot) -> bool {
+        self.as_extra(slot).is_some()
     }
 
     fn as_extra(&self, slot: Slot) -> Option<ExtraCopy> {
@@ -74,6 +89,7 @@ impl Catalog {
         let chosen = Vec::from_iter(copies.into_iter().skip(record.copies_asked()).map(|slot| ExtraCopy {
             disk: self.namespace_of(slot),
             holds: Pinned::of(self.record(slot)),
+            is_replicated: record.copies_asked() > 1,
             is_guess: self.as_extra(slot).map_or(Some(slot) != new, |known| known.is_guess),
         }));
         let (extra, object) = (&mut self.pins.extra, (record.tenant, record.key));

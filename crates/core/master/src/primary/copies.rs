@@ -1,6 +1,6 @@
 //! Copying objects between nodes. One rule serves repair and draining: an object should have as many lasting copies as
 //! were asked for, in as many racks. [`relief`] and [`heads`] ask for more than those, [`kept`] and [`evening`] move some,
-//! and [`gate`] finds room for them all.
+//! and [`gate`] finds room for them all. [`audits`] finds the objects to check, and [`jobs`] says whose turn it is.
 //!
 //! Invariant: a copy is dropped only while enough others are readable, or the one that replaces it, and the state machine checks that again.
 //!
@@ -8,15 +8,16 @@
 //! a node if there is a host for it. A hidden copy and its stand-in count once toward a quota and the record limit.
 //! When the hidden one returns, the surplus is dropped before anything is evicted.
 
-mod displaced;
-mod errands;
+mod audits;
 mod evening;
 mod found;
 mod gate;
 mod heads;
+mod jobs;
 pub(super) mod kept;
 mod moves;
 pub(super) mod relief;
+mod relocating;
 mod sources;
 
 use std::{
@@ -40,14 +41,15 @@ use kvkeep_protocol::{
 
 pub(super) use self::gate::Parts;
 use self::{
-    errands::Errand,
+    audits::{Audits, Urgency},
     evening::Evening,
     found::{Found, cannot_open, count_racks, disk_of},
     gate::{Admitted, Gate, NotAdmitted, admit_spare},
     heads::Heads,
+    jobs::{Jobs, Reason},
     kept::KeptCopies,
     moves::Moves,
-    sources::{SLOW_FAILURE, Sources},
+    sources::{SLOW_FAILURE, Sources, cannot_fetch},
 };
 use super::room::{
     eviction::{Charge, Evictions, count_hosts},
@@ -55,19 +57,21 @@ use super::room::{
     loads::DiskLoad,
     reservations::{Reservation, Reservations},
 };
-use crate::context::Context;
+use crate::{context::Context, job::Filter};
 
-const CONCURRENT_COPIES: usize = 32;
 /// Bounds the primary's memory. Each disk's load sets how many it sheds.
 const CONCURRENT_SPARES: usize = 16_384;
 /// A node answers each order, and gives up on a silent source by itself. So a copy may take any time, unless its disk has
 /// written nothing for this long.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(30);
 const CHECKS_PER_FLUSH: usize = 256;
-/// Past this, a key waits for the next audit.
+/// Past this many on a list, a key waits for an audit of every disk.
 const MAX_UNCHECKED: usize = 1 << 20;
-const AUDIT_GAP: Duration = Duration::from_millis(500);
-/// How soon copies that could not be made are tried again, if no disk changes meanwhile.
+/// No further disk is scanned while this many keys wait for their turns: 256 MiB.
+const MAX_QUEUED: usize = 8 * MAX_UNCHECKED;
+/// How soon copies that could not be made are tried again, if a disk has changed or a node has failed to make one.
+const SHORT_RETRY_GAP: Duration = Duration::from_millis(500);
+/// And otherwise.
 const RETRY_GAP: Duration = Duration::from_secs(5);
 
 /// A spell in which copies keep failing, and none is made.
@@ -107,26 +111,26 @@ pub(super) struct Copies {
     ordered: BTreeMap<Name, Ordered>,
     /// Made, and waiting for the log's verdict.
     in_log: BTreeMap<Name, (Proposed, Admitted)>,
-    /// Those of both that are spares, with the disk that each relieves.
-    spares: BTreeMap<Name, NamespaceNumber>,
-    /// Those of both that are moves within a disk.
-    moved_keys: BTreeSet<Name>,
+    jobs: Jobs,
     moves: Moves,
-    /// And those that are errands.
-    errands: BTreeMap<Name, Errand>,
     pub kept: KeptCopies,
     evening: Evening,
     sources: Sources,
     unchecked: VecDeque<Name>,
-    /// Found no room. Checked again next round.
-    postponed: Vec<Name>,
+    audits: Audits,
+    /// The objects that were last found with fewer copies than they asked for.
+    lacking: BTreeSet<Name>,
+    /// The objects whose repair could not be made. What a drain could not move is found on its disk again.
+    failed: BTreeSet<Name>,
     /// Since when keys have been postponed for disks that are away, with no copy ordered.
     awaits_disks_since: Option<Time>,
     /// Keys whose hidden copies may have come back.
     untrimmed: Vec<Name>,
     trim_due: bool,
-    audit_due: bool,
-    last_audit: Time,
+    /// Whether every disk must be scanned.
+    full_audit_due: bool,
+    is_retry_early: bool,
+    last_retry: Time,
     failure: Option<Failure>,
     /// Draining disks with an object that no other host can take, and when that was last found. Any change of the disks
     /// clears it.
@@ -141,32 +145,61 @@ impl Copies {
             lacks_rack: None,
             ordered: BTreeMap::new(),
             in_log: BTreeMap::new(),
-            spares: BTreeMap::new(),
-            moved_keys: BTreeSet::new(),
+            jobs: Jobs::default(),
             moves: Moves::default(),
-            errands: BTreeMap::new(),
             kept: KeptCopies::default(),
             evening: Evening::default(),
             sources: Sources::default(),
             unchecked: VecDeque::new(),
-            postponed: Vec::new(),
+            audits: Audits::default(),
+            lacking: BTreeSet::new(),
+            failed: BTreeSet::new(),
             awaits_disks_since: None,
             untrimmed: Vec::new(),
             trim_due: false,
-            audit_due: true,
-            last_audit: now,
+            full_audit_due: false,
+            is_retry_early: false,
+            last_retry: now,
             failure: None,
             hostless: BTreeMap::new(),
         }
     }
 
     pub fn check(&mut self, name: Name) {
-        if self.unchecked.len() < MAX_UNCHECKED { self.unchecked.push_back(name) } else { self.audit_due = true }
+        if self.unchecked.len() < MAX_UNCHECKED { self.unchecked.push_back(name) } else { self.full_audit_due = true }
     }
 
-    pub fn audit_soon(&mut self) {
+    pub fn disks_changed(&mut self, catalog: &Catalog, namespaces: &Namespaces) {
         self.hostless.clear();
-        self.audit_due = true;
+        self.audits.note_changes(catalog, namespaces);
+        self.is_retry_early = true;
+    }
+
+    pub fn next_audit(&mut self, catalog: &Catalog) -> Option<(NamespaceId, Filter)> {
+        self.audits.next(catalog, |urgency| match urgency {
+            Urgency::Lost => self.unchecked.len() + self.jobs.queued(Reason::Repair) < MAX_QUEUED,
+            Urgency::Draining => self.jobs.all_queued() < MAX_QUEUED,
+            Urgency::Routine => self.unchecked.is_empty() && self.jobs.all_queued() < MAX_QUEUED,
+        })
+    }
+
+    /// An audit has listed these copies of one disk.
+    pub fn audited(&mut self, catalog: &Catalog, disk: NamespaceId, found: Vec<CopyName>) {
+        let Some(number) = catalog.namespace_number(disk).filter(|_| !found.is_empty()) else { return };
+        let names = found.into_iter().map(|it| it.name);
+        self.jobs.clear_queue(Reason::Drain(number));
+        if self.audits.is_lost(number) {
+            names.rev().for_each(|name| self.unchecked.push_front(name));
+        } else if catalog.namespace(number).mounted.draining {
+            self.jobs.queue(Reason::Drain(number)).extend(names);
+        } else {
+            self.unchecked.extend(names);
+        }
+    }
+
+    /// How many objects are known to lack a copy that they asked for.
+    pub fn count_lacking(&self) -> u64 {
+        self.lacking.len() as u64
     }
 
     /// A disk has opened, so the stand-ins for its copies are surplus.
@@ -177,10 +210,6 @@ impl Copies {
     /// Whether room may be about to come free with no eviction.
     pub fn is_trimming(&self) -> bool {
         self.trim_due || !self.untrimmed.is_empty()
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.unchecked.is_empty()
     }
 
     /// A put has stored this much.
@@ -215,10 +244,10 @@ impl Copies {
 
     pub fn take_census(&mut self, cx: &Context, namespaces: &Namespaces) {
         self.sources.take_census(cx.now, cx.catalog);
-        self.audit_due |= self.evening.take_census(cx, namespaces);
+        self.full_audit_due |= self.evening.take_census(cx, namespaces);
         // It stood for any others, which an audit will find.
         if self.lacks_rack.is_some() && self.lack_of_racks(cx.catalog, namespaces).is_none() {
-            (self.lacks_rack, self.audit_due) = (None, true);
+            (self.lacks_rack, self.full_audit_due) = (None, true);
         }
     }
 
@@ -231,20 +260,13 @@ impl Copies {
     ) {
         if record.copies_asked() > 1 {
             let name = Name { tenant: catalog.tenant(record.tenant).id, key: record.key };
-            let is_left_short = |heir| {
-                removal.cause == Cause::Evicted
-                    && !evictions.is_victim(heir)
-                    && catalog.copies(name).filter(|&slot| catalog.is_in_service(slot)).count() < record.copies_asked()
-            };
-            let was_on_a_node =
-                || catalog.get_namespace(removal.namespace).is_some_and(|it| it.mounted.owner.is_none());
-            if heir.is_some_and(is_left_short) && was_on_a_node() {
-                self.gate.await_puts(name);
-            }
-            if heir.is_none() {
-                self.gate.forget(name);
-            } else if removal.bereaves() || heir.is_some_and(is_left_short) || shares_a_rack(catalog, name) {
-                self.check(name);
+            let is_short =
+                || catalog.copies(name).filter(|&it| catalog.is_in_service(it)).count() < record.copies_asked();
+            match *heir {
+                None => self.needs_no_copy(name),
+                Some(other) if evictions.is_victim(other) && !removal.bereaves() => {}
+                Some(_) if removal.bereaves() || is_short() || shares_a_rack(catalog, name) => self.check(name),
+                Some(_) => {}
             }
             if removal.bereaves() && catalog.copies(name).count() < record.copies_asked() {
                 self.charge_stand_in(evictions, name, Charge::of(catalog, name.tenant, record.footprint(), 1));
@@ -252,12 +274,17 @@ impl Copies {
         }
     }
 
+    fn needs_no_copy(&mut self, name: Name) {
+        self.gate.forget(name);
+        self.lacking.remove(&name);
+    }
+
     /// A copy under way counted once with one that is now gone for good, so puts must leave it that one's part of the limits.
     fn charge_stand_in(&mut self, evictions: &mut Evictions, name: Name, charge: Charge) {
         let ordered = self.ordered.get_mut(&name).map(|ordered| &mut ordered.room);
         if let Some(room) = ordered.or(self.in_log.get_mut(&name).map(|(_, room)| room))
             && room.charge == Charge::NONE
-            && !self.moved_keys.contains(&name)
+            && self.jobs.reason(name) != Some(Reason::Holes)
         {
             room.charge = charge;
             evictions.charge(charge);
@@ -277,14 +304,11 @@ impl Copies {
         };
         let failed: Vec<_> = self.ordered.extract_if(.., is_over).collect();
         for (name, ordered) in failed {
-            let was_relocating = self.end_in_vain(now, name);
-            if self.spares.remove(&name).is_none() {
+            if self.end_in_vain(now, name) {
                 self.check(name);
-                if !self.moved_keys.remove(&name) && !was_relocating && is_stalled(&ordered) {
-                    self.failed(
-                        now,
-                        format!("disk {} takes orders to copy, and writes nothing", ordered.hold.namespace()),
-                    );
+                if is_stalled(&ordered) {
+                    let disk = ordered.hold.namespace();
+                    self.failed(now, format!("disk {disk} takes orders to copy, and writes nothing"));
                     self.failure.iter_mut().for_each(|failure| failure.since = ordered.last_progress);
                 }
             }
@@ -295,20 +319,30 @@ impl Copies {
         self.heads.review(cx, parts.evictions).into_iter().for_each(|name| self.unchecked.push_front(name));
         self.failure.take_if(|failure| now - failure.latest > 3 * RETRY_GAP);
         self.hostless.retain(|_, &mut found| now - found <= 2 * RETRY_GAP);
-        self.awaits_disks_since.take_if(|_| self.postponed.is_empty() && self.failure.is_none());
-        self.audit_due |= self.failure.is_some() && now - self.last_audit >= RETRY_GAP;
+        self.awaits_disks_since.take_if(|_| !self.jobs.has_postponed() && self.failure.is_none());
+        self.jobs.resume_postponed();
+        let gap = if self.is_retry_early || self.full_audit_due { SHORT_RETRY_GAP } else { RETRY_GAP };
+        if now - self.last_retry >= gap && self.unchecked.is_empty() {
+            (self.is_retry_early, self.last_retry) = (false, now);
+            self.retry(cx, parts);
+        }
     }
 
-    /// Calls `begin`, which says whether it could, if every replicated or draining record should be checked again. Then
-    /// queues the postponed keys, which so hold up no audit.
-    pub fn audit_if_due(&mut self, now: Time, begin: impl FnOnce() -> bool) {
-        if self.audit_due && self.is_idle() && now - self.last_audit >= AUDIT_GAP && begin() {
-            (self.audit_due, self.last_audit) = (false, now);
+    /// Checks again what could not be copied.
+    fn retry(&mut self, cx: &Context, parts: &mut Parts) {
+        let catalog = cx.catalog;
+        self.unchecked.extend(mem::take(&mut self.failed));
+        for (number, _) in catalog.namespaces().filter(|(_, it)| it.mounted.draining) {
+            if self.jobs.queued(Reason::Drain(number)) == 0 {
+                self.audits.add(number);
+            }
         }
-        if self.is_idle() {
-            self.unchecked.extend(self.gate.displaced.next_to_try());
+        // It stands for any others, which only an audit can find.
+        let may_part =
+            |name: &mut Name| parts.has_another_rack(cx, *name, &Found::of(catalog, parts.namespaces, *name));
+        if self.lacks_rack.take_if(may_part).is_some() | mem::take(&mut self.full_audit_due) {
+            self.audits.add_all(catalog);
         }
-        self.postponed.drain(..).for_each(|name| self.unchecked.push_front(name));
     }
 
     /// Goes over some objects with extra copies, after a disk has come back, and drops what is surplus.
@@ -333,66 +367,79 @@ impl Copies {
             self.even_out(cx, parts);
         }
         for _ in 0..CHECKS_PER_FLUSH {
-            if self.under_way() + self.postponed.len() >= CONCURRENT_COPIES || cx.out.is_backed_up() {
+            if cx.out.is_backed_up() {
                 break;
             }
-            let tried = self.has_place_for_trial().then(|| self.sources.waiting.pop_first()).flatten();
-            let Some(name) = tried.or_else(|| self.gate.next_paid(cx)).or_else(|| self.unchecked.pop_front()) else {
-                break;
-            };
-            // It is checked when its copy ends, which from now on holds for a spare too.
-            if self.is_being_copied(name) {
-                self.spares.remove(&name);
-                continue;
-            }
-            let mut settled = self.settle(cx, parts, name);
-            if settled.is_ok() && self.heads.wants(name) && !self.is_being_copied(name) {
-                settled = self.copy_head(cx, parts, name);
-            }
-            if !matches!(settled, Err(NotAdmitted::RoomIsComing | NotAdmitted::AwaitsTrial)) {
-                self.heads.forget(name);
-                match settled {
-                    Err(NotAdmitted::OverBudget) => self.kept.ask_again(cx.now, name),
-                    Err(NotAdmitted::DisksAreAway) if self.kept.awaits_disks(cx, name) => {}
-                    _ if !self.is_being_copied(name) => self.kept.was_not_repaired(cx.now, name),
-                    _ => {}
-                }
-            }
-            match settled {
-                Ok(()) => {}
-                Err(NotAdmitted::AwaitsTrial) if self.sources.waiting.len() < MAX_UNCHECKED => {
-                    _ = self.sources.waiting.insert(name)
-                }
-                Err(NotAdmitted::AwaitsTrial) => self.audit_due = true,
-                Err(NotAdmitted::Displaced) => self.gate.displaced.insert(name),
-                Err(NotAdmitted::DisksAreAway)
-                    if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP =>
-                {
-                    self.failed(
-                        cx.now,
-                        "the disks that could take the object are away, behind, or unreachable for clients".into(),
-                    );
-                }
-                Err(NotAdmitted::RoomIsComing | NotAdmitted::DisksAreAway) => self.postponed.push(name),
-                Err(NotAdmitted::TooFewHosts(draining)) => {
-                    self.hostless.extend(draining.into_iter().map(|disk| (disk, cx.now)));
-                    self.failed(cx.now, NoRoom::TooFewHosts.to_string());
-                }
-                Err(NotAdmitted::TooLarge) => self.failed(cx.now, NoRoom::LargerThanDisks.to_string()),
-                Err(NotAdmitted::OverBudget) => self.failed(cx.now, gate::OVER_BUDGET.into()),
-                Err(NotAdmitted::Stuck(why)) => self.failed(cx.now, why),
+            let next = self.gate.next_paid(cx).or_else(|| self.jobs.next());
+            let Some(name) = next.or_else(|| self.unchecked.pop_front()) else { break };
+            match self.jobs.reason(name) {
+                // It is checked when its copy ends, which from now on holds for a spare too.
+                Some(Reason::Spare(_)) => self.jobs.begin(name, Reason::Rack),
+                Some(_) => {}
+                None => self.check_now(cx, parts, name),
             }
         }
     }
 
-    /// The next audit tries again.
+    fn check_now(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) {
+        probe::reached("master: checked an object's copies");
+        let mut settled = self.settle(cx, parts, name);
+        if settled.is_ok() && self.heads.wants(name) && !self.is_being_copied(name) {
+            settled = self.copy_head(cx, parts, name).map_err(|why| (Reason::Rack, why));
+        }
+        if !matches!(settled, Err((_, NotAdmitted::RoomIsComing | NotAdmitted::AwaitsPlace))) {
+            self.heads.forget(name);
+            match settled {
+                Err((_, NotAdmitted::OverBudget)) => self.kept.ask_again(cx.now, name),
+                Err((_, NotAdmitted::DisksAreAway)) if self.kept.awaits_disks(cx, name) => {}
+                _ if !self.is_being_copied(name) => self.kept.was_not_repaired(cx.now, name),
+                _ => {}
+            }
+        }
+        let Err((reason, why)) = settled else { return };
+        let why = match why {
+            NotAdmitted::AwaitsPlace => {
+                let is_pinned = reason == Reason::Repair && cx.catalog.pins().get(name).is_some();
+                let (goes_first, queue) = (is_pinned || self.kept.is_wanted(name), self.jobs.queue(reason));
+                return if goes_first { queue.push_front(name) } else { queue.push_back(name) };
+            }
+            NotAdmitted::DisksAreAway if cx.now - *self.awaits_disks_since.get_or_insert(cx.now) > RETRY_GAP => {
+                let since = self.awaits_disks_since.unwrap_or(cx.now);
+                self.failure.get_or_insert(Failure { since, latest: since, why: String::new() });
+                "the disks that could take the object are away, behind, or unreachable for clients".into()
+            }
+            NotAdmitted::RoomIsComing | NotAdmitted::DisksAreAway => return self.jobs.postpone(name, reason),
+            NotAdmitted::TooFewHosts(draining) => {
+                self.hostless.extend(draining.into_iter().map(|disk| (disk, cx.now)));
+                NoRoom::TooFewHosts.to_string()
+            }
+            NotAdmitted::TooLarge => NoRoom::LargerThanDisks.to_string(),
+            NotAdmitted::OverBudget => gate::OVER_BUDGET.into(),
+            NotAdmitted::Stuck(why) => why,
+        };
+        self.try_again_later(name, reason);
+        self.failed(cx.now, why);
+    }
+
+    fn try_again_later(&mut self, name: Name, reason: Reason) {
+        match reason {
+            Reason::Drain(_) => {}
+            _ if self.failed.len() < MAX_UNCHECKED => _ = self.failed.insert(name),
+            _ => self.full_audit_due = true,
+        }
+    }
+
     fn failed(&mut self, now: Time, why: String) {
         self.failure = Some(Failure { since: self.failure.take().map_or(now, |it| it.since), latest: now, why });
     }
 
     pub fn problems(&self, catalog: &Catalog, namespaces: &Namespaces, problems: &mut Vec<Problem>) {
         problems.extend(self.failure_problem().filter(|_| self.hostless.is_empty()));
-        problems.extend(self.gate.displaced.problem());
+        if let count @ 1.. = self.count_lacking() {
+            let message =
+                format!("{count} of the objects lack a copy that they asked for, so one more fault may hide them.");
+            problems.push(Problem::new("copies_short", "cluster", message));
+        }
         if let Some((asked, racks)) = self.lack_of_racks(catalog, namespaces) {
             let message = format!(
                 "Objects with {asked} copies have them in only {racks} of the racks, since no other is in service. A rack's loss takes several copies."
@@ -427,10 +474,10 @@ impl Copies {
     }
 
     /// Drops the key's surplus copies, and starts one that it lacks.
-    fn settle(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), NotAdmitted> {
+    fn settle(&mut self, cx: &mut Context, parts: &mut Parts, name: Name) -> Result<(), (Reason, NotAdmitted)> {
         let catalog = cx.catalog;
         let Some(record) = catalog.holder(name) else {
-            self.gate.forget(name);
+            self.needs_no_copy(name);
             return Ok(());
         };
         let found = Found::of(catalog, parts.namespaces, name);
@@ -444,9 +491,21 @@ impl Copies {
         if others.count() != record.copies_asked() || !catalog.copies(name).all(|slot| catalog.is_in_service(slot)) {
             found.drop_surplus(cx, parts, name, record.copies_asked());
         }
+        let is_short = found.lasting.len() + found.leaving < record.copies_asked() && !catalog.is_dead(record);
+        let reason = match found.draining.first() {
+            _ if is_short => Reason::Repair,
+            Some(&slot) => Reason::Drain(catalog.namespace_of(slot)),
+            None => Reason::Rack,
+        };
+        if !is_short {
+            self.lacking.remove(&name);
+        } else if self.lacking.len() < MAX_QUEUED {
+            self.lacking.insert(name);
+        }
         let must_move = found.drains_second_rack(cx, parts, name);
         if must_move && !parts.has_another_rack(cx, name, &found) {
-            return Err(NotAdmitted::DisksAreAway);
+            let why = if self.jobs.has_place(reason) { NotAdmitted::DisksAreAway } else { NotAdmitted::AwaitsPlace };
+            return Err((reason, why));
         }
         let mut is_whole = found.lasting.len() >= record.copies_asked() && !must_move;
         if is_whole && found.racks(catalog) < record.copies_asked() {
@@ -467,11 +526,12 @@ impl Copies {
             return Ok(());
         }
         if awaits_witnesses(catalog, name) {
-            return Err(NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into()));
+            return Err((reason, NotAdmitted::Stuck("the object can't be copied until more witnesses are up".into())));
         }
-        let is_trial = self.is_trial(cx, &found)?;
-        if is_trial && !self.has_place_for_trial() {
-            return Err(NotAdmitted::AwaitsTrial);
+        let is_trial = self.sources.is_trial(cx.now, catalog, &found).map_err(|why| (reason, why))?;
+        let reason = if is_trial { Reason::Trial } else { reason };
+        if !self.jobs.has_place(reason) {
+            return Err((reason, NotAdmitted::AwaitsPlace));
         }
         let room = match self.gate.admit(cx, parts, name, &found, self.kept.is_wanted(name), 0.0) {
             Err(NotAdmitted::TooLarge)
@@ -480,12 +540,10 @@ impl Copies {
                 found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
                 return Ok(());
             }
-            admitted => admitted?,
+            admitted => admitted.map_err(|why| (reason, why))?,
         };
         self.awaits_disks_since = None;
-        if self.order(cx, parts, name, found.sources, room) && is_trial {
-            self.errands.insert(name, Errand::Trial);
-        }
+        self.order(cx, parts, (name, reason), found.sources, room);
         Ok(())
     }
 
@@ -498,13 +556,16 @@ impl Copies {
         }
         let can_be_copied = cx.catalog.live_holder(name).is_some_and(|record| record.copies_asked() == 1)
             && !found.sources.is_empty()
-            && !self.are_failing(&found)
+            && !self.sources.are_failing(&found)
             && !awaits_witnesses(cx.catalog, name);
         if can_be_copied && parts.has_another_rack(cx, name, &found) {
+            if !self.jobs.has_place(Reason::Rack) {
+                return Err(NotAdmitted::AwaitsPlace);
+            }
             match self.gate.admit(cx, parts, name, &found, false, 0.0) {
                 Ok(room) => {
                     probe::reached("master: copied a shared head to a second rack");
-                    self.order(cx, parts, name, found.sources, room);
+                    self.order(cx, parts, (name, Reason::Rack), found.sources, room);
                 }
                 Err(NotAdmitted::RoomIsComing) => return Err(NotAdmitted::RoomIsComing),
                 Err(_) => {}
@@ -528,7 +589,7 @@ impl Copies {
         let is_wanted = !found.sources.is_empty()
             && found.lasting.len() >= record.copies_asked()
             && cx.catalog.copies(name).count() < MAX_COPIES;
-        let is_allowed = self.spares.len() < CONCURRENT_SPARES
+        let is_allowed = self.jobs.len() < CONCURRENT_SPARES
             && !self.is_being_copied(name)
             && !cx.out.is_backed_up()
             && !cx.catalog.doubts().concern_all()
@@ -536,19 +597,28 @@ impl Copies {
         if is_wanted
             && is_allowed
             && let Some(room) = admit_spare(cx, parts, name, &found, has_time)
-            && self.order(cx, parts, name, found.sources, room)
+            && self.order(cx, parts, (name, Reason::Spare(source)), found.sources, room)
         {
             probe::reached("master: a saturated disk shed an object");
-            self.spares.insert(name, source);
         }
     }
 
     pub fn disks_being_relieved(&self) -> BTreeSet<NamespaceNumber> {
-        self.spares.values().copied().collect()
+        self.jobs
+            .active_reasons()
+            .filter_map(|it| if let Reason::Spare(disk) = it { Some(disk) } else { None })
+            .collect()
     }
 
     /// Tells the node that has the room to fetch the object. Says whether it could be told.
-    fn order(&mut self, cx: &mut Context, parts: &mut Parts, name: Name, sources: Vec<CopyAt>, room: Admitted) -> bool {
+    fn order(
+        &mut self,
+        cx: &mut Context,
+        parts: &mut Parts,
+        (name, reason): (Name, Reason),
+        sources: Vec<CopyAt>,
+        room: Admitted,
+    ) -> bool {
         let Some(link) = parts.namespaces[room.home].link else { return false };
         let record = cx.catalog.holder(name).expect("it has sources");
         let (tenant, blocks, bytes) = (name.tenant, cx.catalog.blocks_of(record), record.footprint());
@@ -560,6 +630,7 @@ impl Copies {
         cx.out.order(link, hold.namespace(), NodeOrder::Copy { tenant, blocks, sources, grant });
         parts.placement.spend(cx.now, room.home, bytes);
         parts.evictions.charge(room.charge);
+        self.jobs.begin(name, reason);
         self.ordered
             .insert(name, Ordered { hold, bytes, link, room, last_progress: cx.now, began: cx.now, sources: disks });
         true
@@ -597,9 +668,10 @@ impl Copies {
         }
         // The node fetched from the first that answered, which may be any that is not doubted.
         if ordered.sources.iter().all(|&disk| self.sources.is_doubted(cx.catalog, disk)) {
-            ordered.sources.iter().for_each(|&disk| self.audit_due |= self.sources.clear(disk));
+            ordered.sources.iter().for_each(|&disk| self.is_retry_early |= self.sources.clear(disk));
         }
-        let replaced = match self.is_relocating(name) {
+        let reason = self.jobs.reason(name).expect("an order has a reason");
+        let replaced = match reason.relocates() {
             true => cx.catalog.copies(name).find(|&it| Some(cx.catalog.namespace_of(it)) == ordered.room.stands_in_for),
             false => ordered.room.replaces(cx.catalog, parts.evictions, name),
         };
@@ -608,13 +680,13 @@ impl Copies {
         let (proposed, place) = ordered.hold.propose();
         self.in_log.insert(name, (proposed, ordered.room));
         let (object, namespace, entry) = (copy.object, place.namespace, cx.out.open_entry());
-        let made = match self.moved_keys.contains(&name) {
+        let made = match reason == Reason::Holes {
             true => ObjectCommand::MoveCopy { name, object, place },
             false => ObjectCommand::AddCopy { name, object, place },
         };
         Command::Object(made).append_to(entry);
         // In the same entry, so that no failover parts them.
-        if self.spares.contains_key(&name) && cx.catalog.level() >= Level::SPARES {
+        if matches!(reason, Reason::Spare(_)) && cx.catalog.level() >= Level::SPARES {
             Command::Object(ObjectCommand::SetSpare { name, object, namespace, on: true }).append_to(entry);
         }
         // With nothing in between, so that the tenant is never seen to hold both. It is void if the new copy is refused.
@@ -639,49 +711,54 @@ impl Copies {
         }
         probe::reached("master: made a further copy");
         cx.out.totals.copied += 1;
-        let was_move = self.moved_keys.remove(&name) || self.is_relocating(name);
-        if self.errands.remove(&name) == Some(Errand::Evening) {
+        let reason = self.jobs.end(name).expect("a copy has a reason");
+        if reason == Reason::Evening {
             self.evening.moved();
+        }
+        if cx.catalog.holder(name).is_some_and(|it| it.is_pinned() && cx.catalog.has_extra_copies(it)) {
+            parts.placement.count_reserve_again();
         }
         self.kept.made(cx.now, name);
         room.debt.into_iter().for_each(|debt| parts.placement.owe(parts.evictions, debt));
         // A check would drop a spare at once. But its disk may have begun to drain, and been scanned, since the order.
-        if self.spares.remove(&name).is_some() && draining_copy(cx.catalog, name, room.home).is_none() {
+        if matches!(reason, Reason::Spare(_)) && draining_copy(cx.catalog, name, room.home).is_none() {
             cx.catalog.holder(name).into_iter().for_each(|record| parts.evictions.made_spare(name, room.home, record));
         } else {
+            let was_move = reason == Reason::Holes || reason.relocates();
             self.failure.iter_mut().filter(|_| !was_move).for_each(|failure| failure.since = cx.now);
             self.unchecked.push_front(name);
         }
     }
 
-    /// Says whether the copy was to [take another's place](Self::is_relocating).
+    /// Says whether the object needed that copy.
     fn end_in_vain(&mut self, now: Time, name: Name) -> bool {
-        let was_relocating = self.is_relocating(name);
-        match self.errands.remove(&name) {
-            Some(Errand::Evening) => self.evening.rest(now),
-            Some(Errand::ToNode) => self.kept.move_again(now, name),
-            Some(Errand::Trial) | None => self.kept.was_not_repaired(now, name),
+        let reason = self.jobs.end(name).expect("a copy has a reason");
+        match reason {
+            Reason::Evening => self.evening.rest(now),
+            Reason::ToNode => self.kept.move_again(now, name),
+            _ => self.kept.was_not_repaired(now, name),
         }
-        was_relocating
+        let is_move = reason == Reason::Holes || reason.relocates();
+        if is_move {
+            self.check(name);
+        }
+        !is_move && !matches!(reason, Reason::Spare(_))
     }
 
     fn not_made(&mut self, now: Time, name: Name, source: Option<NamespaceId>) {
         self.heads.forget(name);
-        if self.end_in_vain(now, name) || self.moved_keys.remove(&name) {
-            self.check(name);
-        } else if self.spares.remove(&name).is_none() {
+        if let Some(reason) = self.jobs.reason(name)
+            && self.end_in_vain(now, name)
+        {
+            self.try_again_later(name, reason);
             self.failed(now, cannot_fetch(source));
-            self.audit_soon();
+            self.hostless.clear();
+            self.is_retry_early = true;
         }
     }
 
     fn is_being_copied(&self, name: Name) -> bool {
-        self.ordered.contains_key(&name) || self.in_log.contains_key(&name)
-    }
-
-    /// Spares, moves and errands do not count, so that they never hold up a repair.
-    fn under_way(&self) -> usize {
-        self.ordered.len() + self.in_log.len() - self.spares.len() - self.moved_keys.len() - self.errands.len()
+        self.jobs.reason(name).is_some()
     }
 }
 
@@ -689,13 +766,6 @@ impl Ordered {
     fn cancel(self, parts: &mut Parts) {
         parts.namespaces.cancel(self.hold);
         parts.evictions.refund(self.room.charge);
-    }
-}
-
-fn cannot_fetch(source: Option<NamespaceId>) -> String {
-    match source {
-        Some(disk) => format!("the nodes fail to copy the object from disk {disk}, so check that they can reach it"),
-        None => "the nodes fail to copy the object between them".into(),
     }
 }
 

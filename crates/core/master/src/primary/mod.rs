@@ -47,7 +47,7 @@ use self::{
     },
     sweeps::Sweeps,
 };
-pub(crate) use self::{history::tenure::RECOVERY_WAIT, pinning::keep_limits};
+pub(crate) use self::{history::tenure::RECOVERY_WAIT, pinning::keep_limits, room::placement::room_by_copies};
 use crate::{
     briefing::{Briefer, Briefing, KnownSpares},
     context::Context,
@@ -82,7 +82,7 @@ pub(crate) struct Primary {
     witnesses: Witnesses,
     roll_call: RollCall,
     /// The version of `namespaces` that copies last heard of.
-    seen_version: u64,
+    seen_version: Option<u64>,
     /// And the one that was last searched for namesakes.
     namesakes_version: u64,
     /// Connections that closed since the last flush.
@@ -119,7 +119,7 @@ impl Primary {
             removals: Removals::default(),
             witnesses: Witnesses::default(),
             roll_call: RollCall::new(catalog),
-            seen_version: 0,
+            seen_version: None,
             namesakes_version: 0,
             closed: BTreeSet::new(),
             last_round: now,

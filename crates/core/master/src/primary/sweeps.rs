@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, mem, time::Duration};
 
-use kvkeep_catalog::{Catalog, Cause, ClockCommand, Command, CopyName, DiskCommand, Name, Namespace, ObjectCommand};
+use kvkeep_catalog::{Catalog, Cause, ClockCommand, Command, CopyName, DiskCommand, ObjectCommand};
 use kvkeep_protocol::{ExtentGeneration, NamespaceId, Time};
 
 use super::{barriers::Barriers, room::eviction::Unswept};
@@ -26,7 +26,7 @@ enum Purpose {
     RemoveDead,
     /// Of the records that were granted up to this generation.
     DropRestored(ExtentGeneration),
-    Audit,
+    Audit(Filter),
 }
 
 #[derive(Default)]
@@ -34,8 +34,6 @@ pub(super) struct Sweeps {
     queue: VecDeque<(NamespaceId, Purpose)>,
     /// These are logged once `queue` is done.
     closing: Vec<Command>,
-    /// These wait for `queue`, since an audit can take minutes.
-    audits: VecDeque<NamespaceId>,
     scanning: Option<(JobId, NamespaceId, Purpose)>,
     backlog: VecDeque<Command>,
     in_log: Barriers<()>,
@@ -71,25 +69,9 @@ impl Sweeps {
     /// Whether all that was asked for, audits aside, has been applied.
     pub fn is_idle(&self) -> bool {
         self.queue.is_empty()
-            && self.scanning.is_none_or(|(.., purpose)| purpose == Purpose::Audit)
+            && self.scanning.is_none_or(|(.., purpose)| matches!(purpose, Purpose::Audit(_)))
             && self.backlog.is_empty()
             && self.in_log.iter().next().is_none()
-    }
-
-    /// Starts a look at every object that may have too few copies or too many, or be kept only on a lent disk, unless one is under way.
-    pub fn audit(&mut self, catalog: &Catalog) -> bool {
-        if !self.audits.is_empty() {
-            return false;
-        }
-        for (_, namespace) in catalog.namespaces() {
-            let (mounted, usage) = (&namespace.mounted, namespace.usage);
-            if mounted.draining && usage.records > 0 || mounted.is_dormant() && usage.replicated > 0 {
-                self.audits.push_front(mounted.id);
-            } else if usage.replicated > 0 || may_strand_keeps(catalog, namespace) {
-                self.audits.push_back(mounted.id);
-            }
-        }
-        true
     }
 
     /// Logs a command for each batch of these copies.
@@ -140,7 +122,13 @@ impl Sweeps {
         swept.inspect(|&(disk, unix_s)| unswept.swept(catalog, disk, unix_s)).is_some()
     }
 
-    pub fn advance(&mut self, cx: &mut Context, unswept: &mut Unswept, may_audit: bool) {
+    /// When there is nothing else to scan, `next_audit` may name a disk whose copies are to be checked.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        unswept: &mut Unswept,
+        mut next_audit: impl FnMut(&Catalog) -> Option<(NamespaceId, Filter)>,
+    ) {
         if self.in_log.iter().next().is_some() {
             return;
         }
@@ -156,7 +144,7 @@ impl Sweeps {
                 self.queue.retain(|&it| it != awaited);
                 self.queue.push_front(awaited);
             }
-            let audit = || Some((self.audits.pop_front_if(|_| may_audit)?, Purpose::Audit));
+            let audit = || next_audit(cx.catalog).map(|(disk, filter)| (disk, Purpose::Audit(filter)));
             let Some((namespace, purpose)) = self.queue.pop_front().or_else(audit) else { break };
             self.removing = (purpose == Purpose::RemoveDead).then_some((namespace, cx.catalog.clock_unix_s()));
             self.scan(cx, namespace, purpose);
@@ -187,27 +175,18 @@ impl Sweeps {
             Purpose::Forget => Filter::All,
             Purpose::RemoveDead => Filter::Dead,
             Purpose::DropRestored(last) => Filter::GrantedThrough(last.epoch()),
-            Purpose::Audit if mounted.draining => Filter::All,
-            // Stand-ins take free room in this order. One that a keep waits for later would have to evict.
-            Purpose::Audit if mounted.is_dormant() => Filter::ReplicatedPinsFirst,
-            Purpose::Audit if may_strand_keeps(cx.catalog, cx.catalog.namespace(number)) => Filter::ReplicatedOrPinned,
-            Purpose::Audit => Filter::Replicated,
+            Purpose::Audit(filter) => filter,
         };
         self.scanning = Some((cx.out.run(Work::Scan(Box::new(cx.catalog.freeze(number)), filter)), id, purpose));
     }
 
-    /// Calls `check` with each key that an audit lists.
-    pub fn scanned(&mut self, job: JobId, found: Vec<CopyName>, check: impl FnMut(Name)) {
+    /// Calls `check` with the disk and the copies that an audit lists.
+    pub fn scanned(&mut self, job: JobId, found: Vec<CopyName>, check: impl FnOnce(NamespaceId, Vec<CopyName>)) {
         let Some((_, namespace, purpose)) = self.scanning.take_if(|(ours, ..)| *ours == job) else { return };
         match purpose {
             Purpose::Forget | Purpose::DropRestored(_) => self.drop(namespace, Cause::Forgotten, &found),
             Purpose::RemoveDead => self.drop(namespace, Cause::Removed, &found),
-            Purpose::Audit => found.into_iter().map(|named| named.name).for_each(check),
+            Purpose::Audit(_) => check(namespace, found),
         }
     }
-}
-
-fn may_strand_keeps(catalog: &Catalog, disk: &Namespace) -> bool {
-    let is_lent = disk.mounted.owner.is_some() && disk.mounted.is_in_service();
-    is_lent && disk.usage.pinned.bytes > 0 && catalog.pins().has_keeps()
 }

@@ -2,8 +2,10 @@
 
 mod departed;
 mod evening;
+mod hosts;
 mod sources;
 mod surplus;
+mod turns;
 mod under_load;
 
 use std::ops::Range;

@@ -2,6 +2,7 @@
 
 mod copies;
 mod limits;
+mod reserve;
 
 use std::{ops::Range, time::Duration};
 

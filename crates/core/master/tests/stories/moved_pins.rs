@@ -64,10 +64,12 @@ fn a_lender_that_returns_takes_back_its_copies_of_pins_and_none_ends() {
     [0u128, 1, 2, 9]
         .into_iter()
         .for_each(|disk| stage.add_disk(disk.into(), if disk == 9 { 1000 } else { 200 } * 4096, 1 << 16));
-    for key in 0..140 {
-        let pinned = Reserve { pin: true, copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &pinned);
-    }
+    stage.on_one_host(|stage| {
+        for key in 0..140 {
+            let pinned = Reserve { pin: true, copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &pinned);
+        }
+    });
     stage.node(9).beating = false;
     stage.pass_ms(15_000);
     assert_eq!(stage.master.status().totals.copied, 140);

@@ -225,8 +225,10 @@ fn a_lent_disk_keeps_to_its_own_bound_and_ends_no_pin_on_the_nodes() {
         let mut stage = Stage::with_nodes(8);
         stage.lent.push(9.into());
         stage.add_node(9.into());
-        pin_chain(&mut stage, &Vec::from_iter(0..12), 0, copies, Some(9));
-        pin_chain(&mut stage, &Vec::from_iter(200..224), 0, copies, Some(9));
+        stage.on_one_host(|stage| {
+            pin_chain(stage, &Vec::from_iter(0..12), 0, copies, Some(9));
+            pin_chain(stage, &Vec::from_iter(200..224), 0, copies, Some(9));
+        });
         assert_eq!(pins(&stage, 200..224), [200, 201, 202, 203]);
         for talk in [100, 110] {
             pin_chain(&mut stage, &Vec::from_iter((0..12).chain(talk..talk + 10)), 12, copies, None);

@@ -15,6 +15,21 @@ impl Stage {
         self.add_node(LENT.into());
     }
 
+    /// Meanwhile all the nodes' disks are on one host, so that a put of several copies needs a lent disk.
+    pub fn on_one_host(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        let nodes = Vec::from_iter(self.nodes.keys().copied().filter(|disk| !self.lent.contains(disk)));
+        let stand_on = |stage: &mut Self, host: fn(NamespaceId) -> String| {
+            for &disk in &nodes {
+                let mount = &mut stage.nodes.get_mut(&disk).unwrap().mount;
+                (mount.disk.host, mount.path) = (host(disk), disk.to_string());
+                stage.restart_node(disk);
+            }
+        };
+        stand_on(self, |_| "shared".into());
+        meanwhile(self);
+        stand_on(self, |disk| disk.to_string());
+    }
+
     /// These blocks in runs of `blocks`. A prompt's keys count up from a multiple of 1,000,000.
     pub fn prompt(&mut self, keys: Range<u128>, blocks: usize, block_size: u64) -> Reserve {
         let mut great_depths = Vec::new();

@@ -702,5 +702,14 @@ fn a_restored_file_keeps_its_spare_of_an_object_that_is_on_a_lent_disk() {
         let (restored, _) = swap(&mut stage, 0, backup);
         assert!(restored != 0);
         assert!(stage.homes(0).contains(&restored.into()));
+
+        // B2162. It is still a spare, and so goes before any object, unless a keep counts on it.
+        stage.admin(AdminRequest::Forget(0.into()));
+        for key in 1000..1064 - u128::from(is_kept) {
+            let put = Reserve { avoid: later.avoid.clone(), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &put);
+        }
+        assert_eq!(stage.homes(0).contains(&restored.into()), is_kept);
+        assert_eq!(stage.master.catalog().spares().count(), usize::from(is_kept));
     }
 }

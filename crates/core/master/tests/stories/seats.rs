@@ -816,7 +816,9 @@ fn a_disk_that_is_away_when_new_witnesses_sit_holds_up_nothing() {
     assert_eq!(stage.admin(AdminRequest::Purge(TenantId::of("other"))), AdminReply::Done);
     stage.restart();
     start(&mut stage, 3, spare);
-    assert_eq!((stage.find(0), stage.hits(1..3), stage.master.status().problems), (Found::Miss, 2, vec![]));
+    // Key 2 asked for more copies than there are hosts left.
+    let problems = Vec::from_iter(stage.master.status().problems.into_iter().map(|it| it.kind));
+    assert_eq!((stage.find(0), stage.hits(1..3), problems), (Found::Miss, 2, vec!["copies_short".into()]));
 }
 
 #[test]

@@ -118,8 +118,8 @@ fn a_slow_node_holds_up_no_other_disks_moves_and_no_drain() {
     assert_nothing_lost(&mut stage, 3);
 
     stage.add_disk(3.into(), 1 << 30, 1 << 16);
-    stage.admin(AdminRequest::Drain { namespace: 1.into(), on: true });
     let before = stage.namespace(1).objects;
+    stage.admin(AdminRequest::Drain { namespace: 1.into(), on: true });
     stage.pass_ms(2000);
     assert!(stage.namespace(1).objects < before);
 }

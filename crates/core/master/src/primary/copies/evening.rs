@@ -14,7 +14,7 @@ use kvkeep_protocol::{NamespaceId, Time};
 use rustc_hash::FxHashMap;
 
 use super::{
-    CHECKS_PER_FLUSH, Copies, Errand, Parts, RETRY_GAP,
+    CHECKS_PER_FLUSH, Copies, Parts, RETRY_GAP, Reason,
     found::{Found, disk_of},
 };
 use crate::{context::Context, departures::departed};
@@ -131,7 +131,7 @@ impl Evening {
 impl Copies {
     pub(super) fn even_out(&mut self, cx: &mut Context, parts: &mut Parts) {
         for _ in 0..CHECKS_PER_FLUSH.min(self.evening.candidates.len()) {
-            if cx.now < self.evening.rests_until || self.count_errands(Errand::Evening) >= CONCURRENT_MOVES {
+            if cx.now < self.evening.rests_until || self.jobs.count(Reason::Evening) >= CONCURRENT_MOVES {
                 break;
             }
             let Some(name) = self.evening.candidates.pop_first().filter(|&it| !self.is_being_copied(it)) else {
@@ -139,7 +139,7 @@ impl Copies {
             };
             let found = Found::of(cx.catalog, parts.namespaces, name);
             if let Some(slot) = self.evening.leaving(cx.catalog, &found)
-                && self.relocate(cx, parts, slot, found, Errand::Evening).is_err()
+                && self.relocate(cx, parts, slot, found, Reason::Evening).is_err()
             {
                 self.evening.rest(cx.now);
             }

@@ -21,6 +21,8 @@ pub(super) struct Found {
     /// Whether a node has one, in any state.
     pub is_on_a_node: bool,
     pub draining: Vec<Slot>,
+    /// How many of those would count if their disks were not draining.
+    pub leaving: usize,
     unreadable: Vec<Slot>,
     pub readable: Vec<Slot>,
 }
@@ -64,7 +66,9 @@ impl Found {
                 found.unreadable.push(slot);
                 continue;
             }
-            let is_out = mounted.is_dormant() || mounted.draining || cannot_open(&namespaces[home]);
+            let is_lost = mounted.is_dormant() || cannot_open(&namespaces[home]);
+            found.leaving += usize::from(mounted.draining && !is_lost);
+            let is_out = is_lost || mounted.draining;
             let has_same_host = |&other: &_| catalog.namespace(other).mounted.disk.host == mounted.disk.host;
             let takes_a_nodes_place =
                 !is_node && found.is_on_a_node && !lasts_on_a_node && found.lasting.len() + 1 >= record.copies_asked();
@@ -144,6 +148,8 @@ impl Found {
                 catalog.record(slot).is_adopted(),
                 by_racks,
                 reach.is_in_doubt(cx.now, home),
+                // So that a stand-in gives back the reserve that it took.
+                catalog.is_pinned_extra(slot),
                 fullness,
             )
         };

@@ -1,7 +1,7 @@
 //! A keep is confirmed once its object has the copies that it asked for, and one of them is on a node.
 //!
 //! Its client is told to ask again only while those are being made, or one is on a silent lent disk. If they
-//! can't be, the object is kept as it is, and each audit tries again.
+//! can't be, the object is kept as it is, and that is tried again when the disks change.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -14,7 +14,7 @@ use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::Time;
 
 use super::{
-    CHECKS_PER_FLUSH, Copies, Errand, LONGEST_STANDSTILL, MAX_UNCHECKED, Parts, RETRY_GAP,
+    CHECKS_PER_FLUSH, Copies, LONGEST_STANDSTILL, MAX_UNCHECKED, Parts, RETRY_GAP, Reason,
     found::{Found, disk_of},
     gate::{NotAdmitted, is_kept},
 };
@@ -235,7 +235,7 @@ impl Copies {
     pub(super) fn serve_keeps(&mut self, cx: &mut Context, parts: &mut Parts) {
         self.kept.unchecked.drain(..).rev().for_each(|name| self.unchecked.push_front(name));
         for _ in 0..CHECKS_PER_FLUSH.min(self.kept.unmoved.len() + self.kept.unhurried.len()) {
-            let under_way = self.count_errands(Errand::ToNode) + self.kept.postponed.len();
+            let under_way = self.jobs.count(Reason::ToNode) + self.kept.postponed.len();
             let Some(name) = (under_way < CONCURRENT_MOVES).then(|| self.kept.next_move(under_way)).flatten() else {
                 break;
             };
@@ -249,7 +249,7 @@ impl Copies {
                 self.kept.wanted.remove(&name);
                 continue;
             }
-            match leaving.map(|slot| self.relocate(cx, parts, slot, found, Errand::ToNode)) {
+            match leaving.map(|slot| self.relocate(cx, parts, slot, found, Reason::ToNode)) {
                 Some(Ok(())) if self.is_being_copied(name) => {}
                 Some(Err(NotAdmitted::DisksAreAway)) if self.kept.awaits_disks(cx, name) => {
                     self.kept.postponed.push(name);

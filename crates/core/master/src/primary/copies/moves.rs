@@ -14,7 +14,7 @@ use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Slot};
 use kvkeep_namespace::Serving;
 use kvkeep_protocol::{ConnectionId, Time, limits::MAX_EXTENTS, mount::NodeOrder, probe};
 
-use super::{Copies, Ordered, Parts, gate::Admitted};
+use super::{Copies, Ordered, Parts, Reason, gate::Admitted};
 use crate::{
     context::Context,
     primary::room::{
@@ -168,7 +168,7 @@ impl Copies {
             name,
             Ordered { hold, link, room, bytes, last_progress: cx.now, began: cx.now, sources: Default::default() },
         );
-        self.moved_keys.insert(name);
+        self.jobs.begin(name, Reason::Holes);
         true
     }
 }

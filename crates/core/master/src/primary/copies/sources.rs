@@ -8,13 +8,11 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Catalog, Mounted, Name};
+use kvkeep_catalog::{Catalog, Mounted};
 use kvkeep_protocol::{NamespaceId, Time};
 
-use super::RETRY_GAP;
+use super::{RETRY_GAP, found::Found, gate::NotAdmitted, jobs::PLACES_FOR_TRIALS};
 
-/// Half of the copies that one node makes at a time.
-pub(super) const CONCURRENT_TRIALS: usize = 4;
 /// A failure that comes sooner has held up little. A node gives up a dial after 900 ms.
 pub(super) const SLOW_FAILURE: Duration = Duration::from_millis(500);
 /// Unless the disk is tried again meanwhile.
@@ -26,12 +24,17 @@ pub(super) struct Sources {
     failing: BTreeMap<NamespaceId, Time>,
     /// Those that have been fetched from in a trial.
     proven: BTreeSet<NamespaceId>,
-    /// The keys that wait for a place among the trials.
-    pub waiting: BTreeSet<Name>,
 }
 
 fn mounted(catalog: &Catalog, disk: NamespaceId) -> Option<&Mounted> {
     Some(&catalog.namespace(catalog.namespace_number(disk)?).mounted)
+}
+
+pub(super) fn cannot_fetch(source: Option<NamespaceId>) -> String {
+    match source {
+        Some(disk) => format!("the nodes fail to copy the object from disk {disk}, so check that they can reach it"),
+        None => "the nodes fail to copy the object between them".into(),
+    }
 }
 
 impl Sources {
@@ -45,9 +48,22 @@ impl Sources {
     }
 
     /// A disk rests for so long that all the others get their turn.
-    pub fn is_due(&self, now: Time, disk: NamespaceId) -> bool {
-        let rest = RETRY_GAP * (self.failing.len() / CONCURRENT_TRIALS) as u32 + SLOW_FAILURE;
+    fn is_due(&self, now: Time, disk: NamespaceId) -> bool {
+        let rest = RETRY_GAP * (self.failing.len() / PLACES_FOR_TRIALS) as u32 + SLOW_FAILURE;
         self.failing.get(&disk).is_none_or(|&last| now >= last + rest)
+    }
+
+    pub fn are_failing(&self, found: &Found) -> bool {
+        found.sources.iter().all(|it| self.is_failing(it.namespace))
+    }
+
+    /// Whether a copy from these sources would be a trial. It is an error if that is not due.
+    pub fn is_trial(&self, now: Time, catalog: &Catalog, found: &Found) -> Result<bool, NotAdmitted> {
+        let mut disks = found.sources.iter().map(|it| it.namespace);
+        if !disks.clone().any(|it| self.is_due(now, it)) {
+            return Err(NotAdmitted::Stuck(cannot_fetch(disks.next())));
+        }
+        Ok(disks.all(|disk| self.is_doubted(catalog, disk)))
     }
 
     /// A fetch from it has failed slowly, or it is being tried again.

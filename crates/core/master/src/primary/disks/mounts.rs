@@ -335,6 +335,11 @@ impl Mounts {
         self.ahead.values()
     }
 
+    /// What the node on this link says is wrong with its disks.
+    pub fn problems_on(&self, link: Option<ConnectionId>) -> impl Iterator<Item = &Problem> {
+        link.and_then(|it| self.node_problems.get(&it)).into_iter().flatten()
+    }
+
     pub fn problems(&self, problems: &mut Vec<Problem>) {
         problems.extend(self.node_problems.values().flatten().cloned());
     }

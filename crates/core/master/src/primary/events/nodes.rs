@@ -138,7 +138,9 @@ impl Primary {
                 openings.rebuilt(cx, namespaces, sweeps, rebuilt);
                 self.copies.trim_soon();
             }
-            Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
+            Outcome::Scanned(found) => {
+                sweeps.scanned(id, found, |disk, found| self.copies.audited(cx.catalog, disk, found))
+            }
         }
     }
 }

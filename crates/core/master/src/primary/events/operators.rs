@@ -99,6 +99,11 @@ impl Primary {
         status.writing = namespace.serving().map_or(0, |serving| serving.live_grants() as u64);
         status.seated = catalog.doubts().panels().any(|panel| panel.disks.contains(&status.id));
         status.ahead |= self.mounts.is_ahead(namespace.id);
+        status.unusable_beside = self.mounts.problems_on(namespace.link).map(|it| it.message.clone()).collect();
+    }
+
+    pub fn count_short_of_copies(&self) -> u64 {
+        self.copies.count_lacking()
     }
 
     pub fn links_of_disks(&self) -> impl Iterator<Item = ConnectionId> {

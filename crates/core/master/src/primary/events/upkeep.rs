@@ -32,6 +32,7 @@ impl Primary {
     pub fn take_census(&mut self, cx: &mut Context) {
         self.evictions.take_census(cx, &self.namespaces);
         self.pins.take_census(cx);
+        self.placement.refill.take_census(cx);
         self.copies.take_census(cx, &self.namespaces);
     }
 
@@ -69,7 +70,6 @@ impl Primary {
             let (copies, mut parts) = self.copying();
             copies.review(cx, &mut parts);
             self.relief.review(cx, &self.namespaces, &self.placement.loads, &self.copies);
-            self.copies.audit_if_due(cx.now, || self.sweeps.audit(cx.catalog));
             self.purges.review(cx, &self.namespaces, &self.sweeps);
             self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
         }
@@ -87,10 +87,10 @@ impl Primary {
             self.placement.parked.end(cx, |asked| closed.contains(&asked.caller.connection));
             self.cancel_reservations(|reservation| closed.contains(&reservation.connection));
         }
-        if mem::replace(&mut self.seen_version, self.namespaces.version()) != self.seen_version {
+        if self.seen_version.replace(self.namespaces.version()) != self.seen_version {
             self.witnesses.disks_changed();
             self.evictions.disks_changed(cx.catalog, &self.namespaces);
-            self.copies.audit_soon();
+            self.copies.disks_changed(cx.catalog, &self.namespaces);
         }
         self.mounts.review_contenders(cx, &mut self.namespaces);
         self.openings.admit_reports(cx, &self.namespaces);
@@ -111,7 +111,7 @@ impl Primary {
         self.evictions.propose(cx, &mut self.namespaces);
         self.pins.flush(cx);
         self.pins.propose_keeps(cx);
-        self.sweeps.advance(cx, &mut self.evictions.unswept, self.copies.is_idle());
+        self.sweeps.advance(cx, &mut self.evictions.unswept, |catalog| self.copies.next_audit(catalog));
         for used in cx.ranking.take_news() {
             if !cx.out.is_backed_up() {
                 cx.out.propose(&used);

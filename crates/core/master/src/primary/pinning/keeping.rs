@@ -4,8 +4,10 @@
 //! under it is extended either.
 //!
 //! Invariant: a block is said to be kept only if the applied log shows that, behind all that was proposed for its request.
+//! If it has several copies, the [`Reserve`] must be free by then too.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     mem,
     time::Duration,
@@ -25,7 +27,7 @@ use crate::{
     context::{Caller, Context},
     primary::{
         copies::kept::{KeptCopies, Lack, awaits_lender},
-        room::placement::Placement,
+        room::placement::{Placement, Reserve},
     },
 };
 
@@ -240,12 +242,13 @@ impl Pins {
         cx: &mut Context,
         namespaces: &mut Namespaces,
         reservations: &Reservations,
-        (placement, kept): (&Placement, &mut KeptCopies),
+        (placement, kept): (&mut Placement, &mut KeptCopies),
         token: u64,
     ) {
+        let (catalog, unix_s) = (cx.catalog, cx.unix_s);
+        let reserve = LazyCell::new(|| Reserve::of(catalog, unix_s));
         for keeping in self.keeps.in_log.passed(token).into_iter().flatten() {
-            let (catalog, Keeping { caller, tenant, request, until_s, granted, charges, refused }) =
-                (cx.catalog, keeping);
+            let Keeping { caller, tenant, request, until_s, granted, charges, refused } = keeping;
             self.keeps.waiting_keys -= request.keys.len() + 1;
             self.refund(&charges);
             for (name, object) in granted {
@@ -259,9 +262,11 @@ impl Pins {
             }
             let until_s = until_s.max(earliest_end(catalog, request.seconds));
             let (now, directory, mut lacking) = ((catalog, cx.unix_s), namespaces.directory(), Vec::new());
+            let lacks_reserve = LazyCell::new(|| !reserve.is_free(catalog, namespaces));
             let judge = |name, copies: &[Slot]| match refused.get(&name) {
                 Some(&why) if kept_until(catalog, name) < until_s => Kept::No(why),
                 _ if kept_until(catalog, name) < until_s || awaits_lender(catalog, namespaces, copies) => Kept::Later,
+                _ if catalog.record(copies[0]).copies_asked() > 1 && *lacks_reserve => Kept::Later,
                 _ => Kept::Yes,
             };
             let mut answers = survey(now, &directory, reservations, (tenant, &request), |name, _, copies| {
@@ -277,6 +282,9 @@ impl Pins {
                         verdict => verdict,
                     }
                 });
+            }
+            if LazyCell::get(&lacks_reserve) == Some(&true) {
+                placement.refill.for_keep_of(tenant);
             }
             cx.out.reply(caller, Reply::Kept(answers));
         }

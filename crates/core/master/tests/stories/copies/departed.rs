@@ -20,9 +20,10 @@ fn replace(stage: &mut Stage, old: u128, new: u128) {
 
 #[test]
 fn stand_ins_evict_none_of_a_restarting_lenders_only_copies() {
-    let mut stage = Stage::new(3, |config| config.max_records = 100);
+    let mut stage = Stage::new(1, |config| config.max_records = 100);
     lend(&mut stage);
     put_on_lent_disk(&mut stage, 0..25, 2);
+    (1..3u128).for_each(|node| stage.add_node(node.into()));
     put_on_lent_disk(&mut stage, 25..55, 1);
     stop(&mut stage, LENT);
     stage.pass_ms(15_000);

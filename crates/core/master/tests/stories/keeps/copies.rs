@@ -16,7 +16,7 @@ fn lent(blocks: u128) -> Stage {
 }
 
 /// Asks again as a client does, for four seconds at most.
-fn keep_in_time(stage: &mut Stage, keys: Range<u128>) -> bool {
+pub(super) fn keep_in_time(stage: &mut Stage, keys: Range<u128>) -> bool {
     let all = [(Yes, keys.clone().count() as u32)];
     (0..80).any(|_| {
         stage.pass_ms(50);
@@ -130,10 +130,7 @@ fn a_keep_waits_for_a_stand_in_for_a_dormant_copy_on_full_disks_if_there_is_a_ho
         } else {
             stage.add_node(LENT.into())
         }
-        for key in 0..6 {
-            let twice = Reserve { copies: 2, own_disk: is_lent.then_some(LENT.into()), ..stage.wanted(key, SMALL) };
-            stage.save(CLIENT, &twice);
-        }
+        save_six_twice(&mut stage, is_lent);
         stage.node(LENT).beating = false;
         stage.pass_ms(15_000);
         assert!((0..6).any(|key| stage.homes(key).len() == 1));
@@ -174,11 +171,18 @@ fn twice_on_full_disks(is_lent: bool) -> Stage {
     } else {
         stage.add_node(LENT.into())
     }
-    for key in 0..6 {
-        let twice = Reserve { copies: 2, own_disk: is_lent.then_some(LENT.into()), ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &twice);
-    }
+    save_six_twice(&mut stage, is_lent);
     stage
+}
+
+fn save_six_twice(stage: &mut Stage, is_lent: bool) {
+    let save = |stage: &mut Stage| {
+        for key in 0..6 {
+            let twice = Reserve { copies: 2, own_disk: is_lent.then_some(LENT.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &twice);
+        }
+    };
+    if is_lent { stage.on_one_host(save) } else { save(stage) }
 }
 
 fn lie_on_both_nodes(stage: &mut Stage) -> bool {
@@ -201,18 +205,18 @@ fn a_keep_counts_no_copy_of_a_lender_that_has_fallen_silent() {
 
 /// B2075.
 #[test]
-fn a_reboot_evicts_nothing_for_a_kept_object_until_its_keep_is_extended() {
+fn a_reboot_evicts_nothing_for_a_kept_object_though_its_copy_is_made_again_and_its_keep_extended() {
     for (is_lent, stops_first) in [(true, false), (false, false), (false, true)] {
         let mut stage = twice_on_full_disks(is_lent);
         stage.set_beating(&[LENT.into()], !stops_first);
-        assert_eq!(keep(&mut stage, 0..6, 600), [(Yes, 6)]);
+        assert!(keep_in_time(&mut stage, 0..6));
         stage.node(LENT).beating = false;
         stage.restart();
         stage.pass_ms(1000);
         let evicted = stage.master.status().totals.evicted;
         stage.pass_ms(20_000);
-        assert_eq!((lie_on_both_nodes(&mut stage), stage.master.status().totals.evicted), (false, evicted));
-        assert!(keep_in_time(&mut stage, 0..6) && lie_on_both_nodes(&mut stage));
+        assert!(lie_on_both_nodes(&mut stage) && keep_in_time(&mut stage, 0..6));
+        assert_eq!(stage.master.status().totals.evicted, evicted);
     }
 }
 
@@ -403,31 +407,25 @@ fn the_stand_ins_of_kept_objects_get_the_free_room_first_so_that_an_extension_ev
     assert_eq!((stage.hits(0..110), stage.master.status().totals.evicted), (110, 0));
 }
 
-/// B2096.
+/// B2096. The reserve is for one host, and two are lost.
 #[test]
-fn a_departed_nodes_kept_copies_are_made_again_on_full_idle_disks_and_no_others_are() {
-    let mut stage = Stage::with_nodes(4);
-    flood(&mut stage);
-    for key in 0..6 {
+fn kept_copies_past_the_reserve_evict_on_full_idle_disks_once_their_nodes_are_long_gone_and_no_others_do() {
+    let mut stage = Stage::with_nodes(0);
+    (0..6u128).for_each(|disk| stage.add_disk(disk.into(), 256 * 4096, 1000));
+    stage.flood(3500);
+    for key in 0..200 {
         let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
         stage.save(CLIENT, &twice);
     }
-    let lie_with_it = Vec::from_iter((0..6).filter(|&key| stage.homes(key).contains(&0.into())));
-    let [kept, unkept, ..] = lie_with_it[..] else { panic!() };
-    assert_eq!(keep(&mut stage, kept..kept + 1, 7200), [(Yes, 1)]);
-    stage.node(0).beating = false;
+    assert!((0..20).any(|_| keep(&mut stage, 0..150, 7200) == [(Yes, 150)]));
+    (0..2).for_each(|disk| stage.node(disk).beating = false);
     let evicted = stage.master.status().totals.evicted;
+    let count_short = |stage: &mut Stage, keys: Range<u128>| keys.filter(|&key| stage.homes(key).len() == 1).count();
     stage.pass_ms(3_590_000);
-    assert_eq!((stage.homes(kept).len(), stage.master.status().totals.evicted), (1, evicted));
-    assert_eq!(stage.hits(0..6), 6);
+    assert!(count_short(&mut stage, 0..150) > 0 && stage.master.status().totals.evicted == evicted);
+    stage.hits(150..200);
     stage.pass_ms(40_000);
-    assert_eq!((stage.homes(kept).len(), stage.homes(unkept).len()), (2, 1));
-
-    // The departed copy has its stand-in, so another node's reboot evicts nothing.
-    let (evicted, rebooting) = (stage.master.status().totals.evicted, stage.homes(kept)[0]);
-    stage.set_beating(&[rebooting], false);
-    stage.pass_ms(20_000);
-    assert_eq!((stage.homes(kept).len(), stage.master.status().totals.evicted), (1, evicted));
+    assert!(count_short(&mut stage, 0..150) == 0 && count_short(&mut stage, 150..200) > 0);
 }
 
 /// B2160.
@@ -439,7 +437,7 @@ fn a_disk_that_is_late_while_another_has_its_path_evicts_nothing_for_its_kept_co
         let twice = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
         stage.save(CLIENT, &twice);
     }
-    assert_eq!(keep(&mut stage, 0..12, 600), [(Yes, 12)]);
+    assert!(keep_in_time(&mut stage, 0..12));
     let (late, evicted) = (stage.node(0).mount.clone(), stage.master.status().totals.evicted);
     stage.node(0).beating = false;
     stage.pass_ms(15_000);

@@ -53,20 +53,30 @@ fn a_put_is_refused_at_once_while_keeps_fill_a_lowered_record_limit() {
     stage.put(100);
 }
 
-/// B1743.
+/// B1743 and B1946. The nodes may keep 48 blocks, and the two quotas are equal.
 #[test]
-fn a_lent_disk_stops_no_extension_and_costs_no_room_on_the_nodes_once_it_has_left() {
-    let mut stage = Stage::with_nodes(3);
-    for tenant in [tenant(), TenantId::of("other")] {
-        stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(180 * 4096) });
+fn a_lent_disk_stops_no_extension_and_once_it_has_left_each_tenant_has_its_part_of_the_nodes() {
+    for is_forgotten in [false, true] {
+        let (mut stage, other) = (Stage::with_nodes(3), ConnectionId(3));
+        stage.master.connected(other, Principal::Tenant(TenantId::of("other")));
+        for tenant in [tenant(), TenantId::of("other")] {
+            stage.admin(AdminRequest::SetQuota { tenant, bytes: Some(180 * 4096) });
+        }
+        put_and_keep(&mut stage, 0..20, 600);
+        stage.lent.push(LENT.into());
+        stage.add_disk(LENT.into(), 320 * 4096, 1000);
+        assert_eq!(keep(&mut stage, 0..20, 1200), [(Yes, 20)]);
+        stage.node(LENT).beating = false;
+        stage.pass_ms(12_000);
+        is_forgotten.then(|| stage.admin(AdminRequest::Forget(LENT.into())));
+        (20..45).for_each(|key| _ = stage.put(key));
+        assert_eq!((stage.keep(0..45), own(&stage).keep_limit), (24, 24 * 4096));
+        for key in 0..24 {
+            let put = Reserve { will_keep: true, ..stage.wanted(key, SMALL) };
+            stage.save(other, &put);
+        }
+        assert_eq!(stage.try_ask(other, request(0..24, 600)), Some(Reply::Kept(vec![(Yes, 24)])));
     }
-    put_and_keep(&mut stage, 0..20, 600);
-    stage.lent.push(LENT.into());
-    stage.add_disk(LENT.into(), 320 * 4096, 1000);
-    assert_eq!(keep(&mut stage, 0..20, 1200), [(Yes, 20)]);
-    stage.node(LENT).beating = false;
-    stage.pass_ms(12_000);
-    put_and_keep(&mut stage, 20..45, 600);
 }
 
 /// B1946.

@@ -513,3 +513,26 @@ fn a_replaced_node_costs_no_tenant_its_share_where_the_quotas_count_on_a_lent_di
     (1000..9000).for_each(|key| _ = stage.put(key));
     assert_eq!(hits_as(&mut stage, BUSY, 0..380), 380);
 }
+
+/// B2013. All of its objects lie on the nodes that stay, where it then holds more than its part.
+#[test]
+fn a_reboot_under_another_tenants_flood_costs_a_tenant_nothing_within_its_quota() {
+    for away_ms in [2000, 15_000] {
+        let mut stage = one_disk(160, 1000, |_| {});
+        (1..3u128).for_each(|disk| stage.add_disk(disk.into(), 160 * 4096, 1000));
+        (0..113).for_each(|key| _ = stage.put(key));
+        stage.add_disk(3.into(), 320 * 4096, 1000);
+        set_quota(&mut stage, 160);
+        give_busy_a_quota(&mut stage, 624);
+        put_and_read(&mut stage, 1000..2000);
+        stage.node(3).beating = false;
+        stage.pass_ms(away_ms);
+        for key in 113..128 {
+            let put = stage.wanted(key, SMALL);
+            save_patiently(&mut stage, CLIENT, &put);
+            put_and_read(&mut stage, 100 * key..100 * key + 10);
+            stage.pass_ms(100);
+        }
+        assert_eq!(stage.hits(0..128), 128, "{away_ms}");
+    }
+}

@@ -141,10 +141,8 @@ impl DiskRoom<'_> {
         }
         let is_changing = being_written > 0 || effort == Effort::LastResort && (freeing != Amount::NONE || held > 0);
         let lack = if is_changing { Lack::NotYet } else { Lack::Victims };
-        let wanted = Amount {
-            bytes: (bytes + held).saturating_sub(free + freeing.bytes),
-            extents: (extents + planned_extents).saturating_sub(serving.index_room(logged) + freeing.extents),
-        };
+        let needed = Amount { bytes: bytes + held, extents: extents + planned_extents }.plus(search.reserved(home));
+        let wanted = needed.less(Amount { bytes: free, extents: serving.index_room(logged) }.plus(freeing));
         if wanted.bytes > logged.usage.bytes - freeing.bytes {
             return Ok(Err(lack));
         }

@@ -29,6 +29,8 @@ pub(crate) struct Need<'a> {
     pub nodes_only: bool,
     /// For a copy between nodes that is of no use on a disk that clients can't reach.
     pub needs_reach: bool,
+    /// For the stand-in of a kept or pinned copy.
+    pub takes_reserve: bool,
     /// For a put that is to be kept or pinned. It waits for the nodes, and does not go to another worker's disk meanwhile.
     pub may_hold: Option<MayHold<'a>>,
 }
