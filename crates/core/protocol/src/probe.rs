@@ -29,6 +29,8 @@ pub enum Guard {
     BuiltOnStays,
     /// Broken: an eviction leaves the objects that follow its victim.
     WholeSubtrees,
+    /// Broken: a lent disk evicts its copy alone, as 0.5.0 did.
+    WholeObjects,
     /// Broken: a chain that was just loaded or saved is evicted as soon as any other.
     RecentGoLast,
     /// Broken: a save is stored though the block before it has just been evicted.

@@ -32,9 +32,11 @@ impl Evictions {
         let disk_of = |copy| &catalog.namespace(catalog.namespace_of(copy)).mounted;
         let is_hidden = |copy| disk_of(copy).is_dormant() || catalog.absence(copy).is_some();
         // A stand-in for a hidden copy would be made again at once. A spare or a lent copy would not.
-        let counts_hidden = record.copies_asked() == 1 || disk_of(slot).owner.is_some();
+        let is_lent = disk_of(slot).owner.is_some();
+        let counts_hidden = record.copies_asked() == 1 || is_lent;
         let stays = |&copy: &Slot| copy != slot && !self.is_victim(copy) && (counts_hidden || !is_hidden(copy));
-        let goes_alone = catalog.copies_in(record.tenant, record.key).filter(stays).count() >= record.copies_asked();
+        let needed = if is_lent && probe::broken(Guard::WholeObjects) { 1 } else { record.copies_asked() };
+        let goes_alone = catalog.copies_in(record.tenant, record.key).filter(stays).count() >= needed;
         if goes_alone { self.add_victim(catalog, slot) } else { self.evict_subtree(cx, slot) }
     }
 
