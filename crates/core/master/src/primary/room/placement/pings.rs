@@ -18,7 +18,7 @@ pub(in crate::primary) struct Pings {
 }
 
 impl Pings {
-    /// Whether the node has been heard from `since` then. If not, it is pinged, once a round at most.
+    /// Whether the node has answered a ping `since` then. If not, it is pinged, once a round at most.
     pub(super) fn has_answered(
         &mut self,
         cx: &mut Context,
@@ -26,7 +26,7 @@ impl Pings {
         disk: &Namespace,
         since: Time,
     ) -> bool {
-        let has_answered = disk.heard >= since || self.answered.get(&number).is_some_and(|&at| at >= since);
+        let has_answered = self.answered.get(&number).is_some_and(|&at| at >= since);
         if let Some(link) = disk.link.filter(|_| !has_answered)
             && self.sent.get(&number).is_none_or(|&at| cx.now >= at + ROUND)
         {
