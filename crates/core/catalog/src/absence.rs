@@ -1,10 +1,11 @@
 //! The records whose copies their disks can't produce.
 //!
-//! No read error proves that a copy is gone, since the drive may recover. So the record stays and keeps its range, no lookup
-//! names it, and a put replaces it.
+//! No read error proves that a copy is gone, since the drive may recover. Nor does damage, since the drive may be a clone
+//! whose original is intact. So the record stays and keeps its range, no lookup names it, and a put replaces it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
     sync::Arc,
 };
 
@@ -19,40 +20,77 @@ pub enum Absence {
     Unreadable,
     /// Only in the data of 6b3d1a5, until the next mount: another file of the disk may hold it.
     Lacking,
+    /// It was its object's last copy in service when its node found it corrupt or missing. Its key is a miss, until a report
+    /// lists the copy again. Since [`Level::ONE_HISTORY`](kvkeep_protocol::Level::ONE_HISTORY).
+    Damaged,
 }
 
-/// As of each disk's present mount. Snapshots share it until it changes.
+impl Absence {
+    const ALL: [Self; 3] = [Self::Unreadable, Self::Lacking, Self::Damaged];
+}
+
+/// Snapshots share it until it changes.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Absences(pub Arc<BTreeMap<NamespaceId, AbsentCopies>>);
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct AbsentCopies {
-    /// By [`Absence`].
-    sets: [BTreeSet<ExtentGeneration>; 2],
+    unreadable: BTreeSet<ExtentGeneration>,
+    lacking: BTreeSet<ExtentGeneration>,
+    /// A snapshot has these apart, since earlier versions lack them.
+    #[borsh(skip)]
+    damaged: BTreeSet<ExtentGeneration>,
+}
+
+impl AbsentCopies {
+    fn of(&self, absence: Absence) -> &BTreeSet<ExtentGeneration> {
+        [&self.unreadable, &self.lacking, &self.damaged][absence as usize]
+    }
+
+    fn all_mut(&mut self) -> [&mut BTreeSet<ExtentGeneration>; 3] {
+        [&mut self.unreadable, &mut self.lacking, &mut self.damaged]
+    }
 }
 
 impl Absences {
+    /// The first version of a snapshot that lists damaged copies.
+    pub const DAMAGE_VERSION: u8 = 12;
+
+    pub fn write_damaged(&self, out: &mut impl io::Write) -> io::Result<()> {
+        self.0.values().try_for_each(|copies| copies.damaged.serialize(out))
+    }
+
+    pub fn read_damaged(&mut self, input: &mut impl io::Read) -> io::Result<()> {
+        for copies in Arc::make_mut(&mut self.0).values_mut() {
+            copies.damaged = BTreeSet::deserialize_reader(input)?;
+        }
+        Ok(())
+    }
+
     fn get(&self, disk: NamespaceId, copy: ExtentGeneration) -> Option<Absence> {
-        let sets = &self.0.get(&disk)?.sets;
-        [Absence::Unreadable, Absence::Lacking].into_iter().find(|&absence| sets[absence as usize].contains(&copy))
+        let copies = self.0.get(&disk)?;
+        Absence::ALL.into_iter().find(|&absence| copies.of(absence).contains(&copy))
     }
 
     pub fn set(&mut self, disk: NamespaceId, copy: ExtentGeneration, absence: Option<Absence>) {
         if self.get(disk, copy) == absence {
             return;
         }
-        let sets = &mut Arc::make_mut(&mut self.0).entry(disk).or_default().sets;
+        let mut sets = Arc::make_mut(&mut self.0).entry(disk).or_default().all_mut();
         sets.iter_mut().for_each(|set| _ = set.remove(&copy));
         if let Some(absence) = absence {
             sets[absence as usize].insert(copy);
-        } else if sets.iter().all(BTreeSet::is_empty) {
-            self.clear(disk);
+        } else if sets.iter().all(|set| set.is_empty()) {
+            Arc::make_mut(&mut self.0).remove(&disk);
         }
     }
 
-    pub fn clear(&mut self, disk: NamespaceId) {
+    /// A new mount tries each copy again, but for the damaged ones. Its report decides on those.
+    pub fn mounted(&mut self, disk: NamespaceId) {
         if self.0.contains_key(&disk) {
-            Arc::make_mut(&mut self.0).remove(&disk);
+            let disks = Arc::make_mut(&mut self.0);
+            let damaged = disks.remove(&disk).map(|copies| copies.damaged).filter(|damaged| !damaged.is_empty());
+            disks.extend(damaged.map(|damaged| (disk, AbsentCopies { damaged, ..AbsentCopies::default() })));
         }
     }
 }
@@ -68,12 +106,12 @@ impl Catalog {
     }
 
     pub fn count_absent(&self, disk: NamespaceId, absence: Absence) -> u64 {
-        self.absences.0.get(&disk).map_or(0, |copies| copies.sets[absence as usize].len() as u64)
+        self.absences.0.get(&disk).map_or(0, |copies| copies.of(absence).len() as u64)
     }
 
     /// The disk's copies that are absent in this way.
     pub fn absent(&self, disk: NamespaceId, absence: Absence) -> impl Iterator<Item = ExtentGeneration> {
-        self.absences.0.get(&disk).into_iter().flat_map(move |copies| &copies.sets[absence as usize]).copied()
+        self.absences.0.get(&disk).into_iter().flat_map(move |copies| copies.of(absence)).copied()
     }
 
     /// The record of this copy, if the disk still has one.

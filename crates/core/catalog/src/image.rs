@@ -179,10 +179,12 @@ impl Image {
         self.levels.write(out)?;
         self.keep_time_s.serialize(out)?;
         if self.levels.snapshot_version() >= Spares::VERSION {
-            (&self.spares, &self.shortfall).serialize(out)
-        } else {
-            Ok(())
+            (&self.spares, &self.shortfall).serialize(out)?;
         }
+        if self.levels.snapshot_version() >= Absences::DAMAGE_VERSION {
+            self.absences.write_damaged(out)?;
+        }
+        Ok(())
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).

@@ -1,6 +1,6 @@
 //! What a lookup may know of the namespaces, as a value that other threads can read.
 
-use kvkeep_catalog::{Allocation, Catalog, NamespaceNumber, Slot, Trust};
+use kvkeep_catalog::{Absence, Allocation, Catalog, NamespaceNumber, Slot, Trust};
 use kvkeep_protocol::{
     Address, MountGeneration, NamespaceId, RackId,
     mount::Health,
@@ -205,8 +205,11 @@ fn each_readable<'a>(
     let mut best = Err(Found::Miss);
     for &slot in copies.iter().filter(|&&slot| catalog.is_live(slot)) {
         let this = match catalog.trust(slot) {
-            Trust::Trusted if catalog.absence(slot).is_some() => Err(Found::Hidden),
-            Trust::Trusted => access(catalog.namespace_of(slot)).map(|site| visit(slot, site)),
+            Trust::Trusted => match catalog.absence(slot) {
+                None => access(catalog.namespace_of(slot)).map(|site| visit(slot, site)),
+                Some(Absence::Damaged) => continue,
+                Some(Absence::Unreadable | Absence::Lacking) => Err(Found::Hidden),
+            },
             Trust::Doubted => Err(Found::Later),
             Trust::Hidden => Err(Found::Hidden),
             Trust::Lost => Err(Found::Miss),

@@ -21,6 +21,8 @@ pub enum Guard {
     ExtentFence,
     /// Broken: an overtaken writer may go on writing.
     StopOldWriters,
+    /// Broken: the record of an object's last copy is dropped when that is found damaged.
+    DamageHides,
     /// Broken: a range is granted again before the entry that frees it commits.
     FreeAfterCommit,
     /// Broken: a put keeps its victims though it has no plan for some copy.

@@ -41,7 +41,7 @@ pub enum DiskCommand {
         instance: InstanceId,
         path: String,
     } = 19,
-    /// Hides copies that this mount can't produce, or with `None` shows them again. The next mount shows them all.
+    /// Hides copies that this mount can't produce, or with `None` shows them again. The next mount shows all that are not damaged.
     SetAbsence {
         namespace: NamespaceId,
         mount: MountGeneration,
@@ -213,7 +213,7 @@ impl Catalog {
             }
         };
         self.last_mount = mount;
-        self.absences.clear(id);
+        self.absences.mounted(id);
         Some(number)
     }
 

@@ -1,6 +1,7 @@
 //! Disks: who mounts each, how it opens, and when it is given up.
 
 pub(super) mod clashes;
+pub(super) mod damage;
 pub(super) mod drives;
 pub(super) mod leases;
 pub(super) mod mounts;

@@ -370,7 +370,7 @@ pub(super) fn is_behind_by_report(
 }
 
 fn must_be_held(catalog: &Catalog, slot: Slot) -> bool {
-    !catalog.is_dead(catalog.record(slot)) && catalog.absence(slot) != Some(Absence::Lacking)
+    !catalog.is_dead(catalog.record(slot)) && !matches!(catalog.absence(slot), Some(Absence::Lacking | Absence::Damaged))
 }
 
 fn check_sender(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {

@@ -21,7 +21,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use self::adopting::Adopting;
-use super::mounts::is_behind_by_report;
+use super::{damage, mounts::is_behind_by_report};
 use crate::{
     context::Context,
     job::{JobId, Merge, Merged, Report, Work},
@@ -236,6 +236,7 @@ impl Openings {
             link.into_iter().for_each(|link| cx.out.order(link, id, NodeOrder::Refused(MountRefusal::OlderCopy)));
             return self.abandon(number);
         }
+        let missing = damage::reported(cx.catalog, sweeps, number, missing);
         if !missing.is_empty() {
             tracing::warn!(namespace = %namespaces[number].id, copies = missing.len(), "the disk does not list some of its copies");
             probe::reached("master: a report lacked records");
@@ -346,7 +347,9 @@ impl Openings {
         self.set(number, Stage::Dropping);
         let reported = Command::Disk(DiskCommand::Reported { namespace, mount });
         sweeps.log_batches(copies, command);
-        if copies.is_empty() { cx.out.propose(&reported) } else { sweeps.log(reported) }
+        // Damaged copies that the report lists may be waiting to be shown.
+        let follows_nothing = copies.is_empty() && cx.catalog.count_absent(namespace, Absence::Damaged) == 0;
+        if follows_nothing { cx.out.propose(&reported) } else { sweeps.log(reported) }
     }
 
     pub fn reported(&mut self, cx: &mut Context, namespaces: &mut Namespaces, number: NamespaceNumber, key: GrantKey) {
