@@ -124,6 +124,7 @@ impl Master {
         for change in &changes {
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);
+                self.ranking.evicted.observe(now, catalog, removal);
             }
             // The stored snapshot lacks what the new level adds to it, such as the records' parents.
             if matches!(change, Change::LevelRaised) && catalog.records() > 0 {

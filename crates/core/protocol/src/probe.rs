@@ -29,6 +29,14 @@ pub enum Guard {
     PlanBeforeEvicting,
     /// Broken: eviction goes on with a chain that a save has begun to build on.
     BuiltOnStays,
+    /// Broken: an eviction leaves the objects that follow its victim.
+    WholeSubtrees,
+    /// Broken: a lent disk evicts its copy alone, as 0.5.0 did.
+    WholeObjects,
+    /// Broken: a chain that was just loaded or saved is evicted as soon as any other.
+    RecentGoLast,
+    /// Broken: a save is stored though the block before it has just been evicted.
+    NoSaveBehindGap,
     /// Broken: a further copy stands outside its object's chain.
     CopiesShareLinks,
     /// Broken: the records of a snapshot are not linked to their parents.
