@@ -40,6 +40,9 @@ pub(crate) struct AbsentCopies {
     /// A snapshot has these apart, since earlier versions lack them.
     #[borsh(skip)]
     damaged: BTreeSet<ExtentGeneration>,
+    /// Their live blocks.
+    #[borsh(skip)]
+    damaged_blocks: u64,
 }
 
 impl AbsentCopies {
@@ -57,12 +60,12 @@ impl Absences {
     pub const DAMAGE_VERSION: u8 = 12;
 
     pub fn write_damaged(&self, out: &mut impl io::Write) -> io::Result<()> {
-        self.0.values().try_for_each(|copies| copies.damaged.serialize(out))
+        self.0.values().try_for_each(|copies| (&copies.damaged, copies.damaged_blocks).serialize(out))
     }
 
     pub fn read_damaged(&mut self, input: &mut impl io::Read) -> io::Result<()> {
         for copies in Arc::make_mut(&mut self.0).values_mut() {
-            copies.damaged = BTreeSet::deserialize_reader(input)?;
+            (copies.damaged, copies.damaged_blocks) = BorshDeserialize::deserialize_reader(input)?;
         }
         Ok(())
     }
@@ -72,11 +75,17 @@ impl Absences {
         Absence::ALL.into_iter().find(|&absence| copies.of(absence).contains(&copy))
     }
 
-    pub fn set(&mut self, disk: NamespaceId, copy: ExtentGeneration, absence: Option<Absence>) {
+    pub fn set(&mut self, disk: NamespaceId, copy: ExtentGeneration, live_blocks: u64, absence: Option<Absence>) {
         if self.get(disk, copy) == absence {
             return;
         }
-        let mut sets = Arc::make_mut(&mut self.0).entry(disk).or_default().all_mut();
+        let copies = Arc::make_mut(&mut self.0).entry(disk).or_default();
+        if absence == Some(Absence::Damaged) {
+            copies.damaged_blocks += live_blocks;
+        } else if copies.damaged.contains(&copy) {
+            copies.damaged_blocks -= live_blocks;
+        }
+        let mut sets = copies.all_mut();
         sets.iter_mut().for_each(|set| _ = set.remove(&copy));
         if let Some(absence) = absence {
             sets[absence as usize].insert(copy);
@@ -89,8 +98,9 @@ impl Absences {
     pub fn mounted(&mut self, disk: NamespaceId) {
         if self.0.contains_key(&disk) {
             let disks = Arc::make_mut(&mut self.0);
-            let damaged = disks.remove(&disk).map(|copies| copies.damaged).filter(|damaged| !damaged.is_empty());
-            disks.extend(damaged.map(|damaged| (disk, AbsentCopies { damaged, ..AbsentCopies::default() })));
+            let rest = disks.remove(&disk).filter(|copies| !copies.damaged.is_empty());
+            let (unreadable, lacking) = Default::default();
+            disks.extend(rest.map(|rest| (disk, AbsentCopies { unreadable, lacking, ..rest })));
         }
     }
 }
@@ -107,6 +117,22 @@ impl Catalog {
 
     pub fn count_absent(&self, disk: NamespaceId, absence: Absence) -> u64 {
         self.absences.0.get(&disk).map_or(0, |copies| copies.of(absence).len() as u64)
+    }
+
+    /// The live blocks of a disk's damaged copies, or of every disk's.
+    pub fn damaged_blocks(&self, disk: Option<NamespaceId>) -> u64 {
+        match disk {
+            Some(disk) => self.absences.0.get(&disk).map_or(0, |copies| copies.damaged_blocks),
+            None => self.absences.0.values().map(|copies| copies.damaged_blocks).sum(),
+        }
+    }
+
+    /// One block of the run that this record holds has ended.
+    pub(crate) fn count_ended_block(&mut self, slot: Slot) {
+        if self.absence(slot) == Some(Absence::Damaged) {
+            let disk = self.namespace(self.namespace_of(slot)).mounted.id;
+            Arc::make_mut(&mut self.absences.0).entry(disk).or_default().damaged_blocks -= 1;
+        }
     }
 
     /// The disk's copies that are absent in this way.
@@ -130,7 +156,8 @@ impl Catalog {
         let Some(slot) = self.find_copy(home, named) else { return };
         let absence = if self.record(slot).has_no_room() { Some(Absence::Lacking) } else { absence };
         if self.absence(slot) != absence {
-            self.absences.set(self.namespace(home).mounted.id, named.copy.generation, absence);
+            let live_blocks = self.record(slot).blocks() - self.dead_blocks(self.record(slot));
+            self.absences.set(self.namespace(home).mounted.id, named.copy.generation, live_blocks, absence);
             changes.push(Change::AbsenceSet(named.name));
         }
     }

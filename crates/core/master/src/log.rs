@@ -2,7 +2,7 @@
 
 use std::{io, mem};
 
-use kvkeep_catalog::{Catalog, Change, Command, PinCommand};
+use kvkeep_catalog::{Catalog, Change, Command, ObjectCommand, PinCommand};
 use kvkeep_consensus::{Bytes, Output};
 use kvkeep_protocol::{Epoch, Time};
 
@@ -125,6 +125,9 @@ impl Master {
             if let Change::Removed(removal) = change {
                 self.out.count_drop(removal.cause);
                 self.ranking.evicted.observe(now, catalog, removal);
+            }
+            if let (Change::AbsenceSet(_), &Command::Object(ObjectCommand::Drop { cause, .. })) = (change, command) {
+                self.out.count_drop(cause);
             }
             // The stored snapshot lacks what the new level adds to it, such as the records' parents.
             if matches!(change, Change::LevelRaised) && catalog.records() > 0 {

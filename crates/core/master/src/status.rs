@@ -124,6 +124,7 @@ impl Master {
         let (mut namespaces, mut witnesses) = (Vec::new(), Vec::new());
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
+            status.objects -= catalog.damaged_blocks(Some(status.id));
             status.departed = departed.contains(&status.id);
             status.ahead = catalog.doubts().lost.get(&status.owner) == Some(&status.id);
             if let Some(primary) = primary {
@@ -152,7 +153,7 @@ impl Master {
             epoch: catalog.epoch(),
             primary: group.primary.filter(serving),
             position: group.applied,
-            objects: catalog.blocks(),
+            objects: catalog.blocks().saturating_sub(catalog.damaged_blocks(None)),
             used: catalog.tenants().iter().map(|tenant| tenant.used).sum(),
             uncompressed: catalog.tenants().iter().map(|tenant| tenant.uncompressed).sum(),
             takeover: primary.and_then(|_| self.succession.takeover(self.time.unix_s, &masters, &problems)),

@@ -16,7 +16,7 @@ impl Catalog {
             self.remove(slot, cause, heir, changes);
         } else {
             self.replace(home, record, record.generation, &[], &[slot], changes);
-            self.absences.set(id, record.generation, Some(Absence::Lacking));
+            self.absences.set(id, record.generation, record.blocks(), Some(Absence::Lacking));
         }
     }
 

@@ -1,5 +1,7 @@
 //! A file that is behind is another disk. Whatever present object a file holds is served from it, and costs no other file anything.
 
+mod damage;
+
 use kvkeep_protocol::{admin::*, control::ToMaster, mount::*, objects::*, *};
 
 use crate::stage::*;

@@ -197,9 +197,9 @@ fn an_erasure_stops_the_purged_tenants_earlier_grants_and_no_others() {
 
 #[test]
 fn an_erasure_reaches_the_end_of_the_disk_however_often_further_purges_come() {
-    // Each flush zeroes 64 MiB.
-    let mut rig = Rig::open(160 << 20);
-    let [first, last] = [0, (150 << 20) / 4096].map(|block| rig.put(block, 100));
+    // Each flush zeroes 16 MiB.
+    let mut rig = Rig::open(40 << 20);
+    let [first, last] = [0, (37 << 20) / 4096].map(|block| rig.put(block, 100));
     let is_zero = |rig: &Rig, write: &Write| {
         let extent = write.grant.extents[0];
         rig.disk.image()[extent.offset as usize..extent.end() as usize].iter().all(|&byte| byte == 0)

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use kvkeep_catalog::{Absence, Catalog, Cause, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, ObjectCommand};
+use kvkeep_catalog::{
+    Absence, Catalog, Cause, Command, CopyName, DiskCommand, Mounted, NamespaceNumber, ObjectCommand,
+};
 
 use crate::primary::sweeps::Sweeps;
 

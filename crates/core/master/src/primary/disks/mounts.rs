@@ -370,7 +370,8 @@ pub(super) fn is_behind_by_report(
 }
 
 fn must_be_held(catalog: &Catalog, slot: Slot) -> bool {
-    !catalog.is_dead(catalog.record(slot)) && !matches!(catalog.absence(slot), Some(Absence::Lacking | Absence::Damaged))
+    !catalog.is_dead(catalog.record(slot))
+        && !matches!(catalog.absence(slot), Some(Absence::Lacking | Absence::Damaged))
 }
 
 fn check_sender(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {

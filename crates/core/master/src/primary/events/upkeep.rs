@@ -9,7 +9,7 @@ use crate::{
     primary::{
         Primary, ROUND,
         copies::{Copies, Parts},
-        disks::namesakes,
+        disks::{damage, namesakes},
     },
 };
 
@@ -70,6 +70,7 @@ impl Primary {
             let (copies, mut parts) = self.copying();
             copies.review(cx, &mut parts);
             self.relief.review(cx, &self.namespaces, &self.placement.loads, &self.copies);
+            damage::drop_from_draining_disks(cx.catalog, &mut self.sweeps);
             self.purges.review(cx, &self.namespaces, &self.sweeps);
             self.admin.answer_due(cx, &self.namespaces, &self.purges, &mut self.witnesses);
         }

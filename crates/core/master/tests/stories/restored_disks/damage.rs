@@ -5,7 +5,8 @@ use super::*;
 /// The node finds its first copies corrupt, one for each of these keys, and drops them.
 fn rot(stage: &mut Stage, id: u128, keys: std::ops::Range<u128>) {
     for key in keys {
-        let (link, mount, copy) = (stage.node(id).link, stage.namespace(id).generation, stage.node(id).copies.remove(0));
+        let (link, mount, copy) =
+            (stage.node(id).link, stage.namespace(id).generation, stage.node(id).copies.remove(0));
         let lost = NodeMessage::Lost { mount, tenant: tenant(), key: key.into(), copy, is_corrupt: true };
         stage.send(link, ToMaster::Node(id.into(), lost));
     }
@@ -14,7 +15,7 @@ fn rot(stage: &mut Stage, id: u128, keys: std::ops::Range<u128>) {
 
 /// Keys 0 to 5, of which the mounted clone has lost the first four. Gives the original.
 fn on_a_damaged_clone(stage: &mut Stage) -> File {
-    (0..6).for_each(|key| _ = stage.put(key));
+    (0..6).for_each(|key| save(stage, key, SMALL, 1));
     stage.pass_ms(2000);
     let clone = back_up(stage, 0);
     let (id, original) = swap(stage, 0, clone);
@@ -26,17 +27,17 @@ fn on_a_damaged_clone(stage: &mut Stage) -> File {
 #[test]
 fn the_original_of_a_damaged_clone_serves_all_that_was_not_removed_or_replaced_since() {
     for (configure, takes_puts) in SNAPSHOTS_OR_NOT.into_iter().flat_map(|it| [(it, false), (it, true)]) {
-        let mut stage = Stage::with(configure);
-        stage.add_node(0.into());
+        let mut stage = one_disk_and_witnesses(configure);
         let original = on_a_damaged_clone(&mut stage);
         assert!((0..4).all(|key| stage.find(key) == Found::Miss) && stage.hits(4..6) == 2);
         assert_eq!(stage.master.status().totals.lost, 4);
         remove(&mut stage, 0);
         if takes_puts {
-            stage.put(1);
+            save(&mut stage, 1, SMALL, 1);
         }
         stage.restart();
         stage.pass_ms(3000);
+        assert_eq!(stage.master.status().objects, 2 + u64::from(takes_puts));
 
         swap(&mut stage, 0, original);
         let second = if takes_puts { stage.find(1) == Found::Hidden } else { stage.hits(1..2) == 1 };
@@ -53,13 +54,13 @@ fn a_damaged_disk_keeps_its_id_and_its_misses_through_restarts_and_can_be_draine
         assert_eq!(start(&mut stage, file), 0);
         assert!((0..4).all(|key| stage.find(key) == Found::Miss) && stage.hits(4..6) == 2);
     }
-    assert_eq!(stage.master.status().totals.lost, 4);
+    assert_eq!((stage.master.status().totals.lost, stage.namespace(0).objects), (4, 2));
     stage.put(0);
 
     stage.add_node(1.into());
     stage.admin(AdminRequest::Drain { namespace: 0.into(), on: true });
     stage.pass_ms(3000);
-    assert_eq!((stage.namespace(0).objects, stage.namespace(1).objects, stage.hits(0..6)), (0, 3, 3));
+    assert_eq!((stage.namespace(0).used, stage.namespace(1).objects, stage.hits(0..6)), (0, 3, 3));
 }
 
 #[test]
