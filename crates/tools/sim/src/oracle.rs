@@ -11,6 +11,7 @@
 
 mod fork;
 mod heirs;
+mod hosts;
 mod keeps;
 mod pins;
 mod privacy;
@@ -174,6 +175,7 @@ pub struct Oracle {
     pins: pins::Pins,
     keeps: keeps::Keeps,
     heirs: heirs::Heirs,
+    hosts: hosts::Hosts,
     sealed: privacy::Sealed,
     split: split::Split,
     subtrees: subtrees::Subtrees,
@@ -205,6 +207,7 @@ impl Oracle {
             pins: Default::default(),
             keeps: Default::default(),
             heirs: Default::default(),
+            hosts: Default::default(),
             sealed: Default::default(),
             split: Default::default(),
             subtrees: Default::default(),
@@ -429,6 +432,7 @@ impl Oracle {
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
             self.check_pins(&command);
+            self.check_hosts(index, &command);
             self.end_keeps();
         }
         self.check_keeps();

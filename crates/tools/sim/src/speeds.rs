@@ -10,6 +10,8 @@ use crate::world::{HostId, World};
 const SCALED_BYTES: u64 = 16 << 20;
 /// Bytes a second. The slowest takes a third of a second over the largest object.
 const RATES: [f64; 6] = [50e6, 400e6, 3e9, 12e9, 12e9, 12e9];
+/// What a crawling link takes over each piece.
+const CRAWL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
@@ -29,6 +31,11 @@ impl World {
     /// How long these bytes of a body take to get through a part of a host. Once the faults are over all are fast,
     /// also for what is still queued.
     pub fn time_through(&mut self, host: HostId, part: Part, bytes: u64) -> Duration {
+        if part == Part::Uplink && self.transfers.crawling == Some(host) {
+            let (_, free_at) = self.transfers.speeds.entry((host, part)).or_default();
+            *free_at = self.now.max(*free_at) + CRAWL;
+            return *free_at - self.now;
+        }
         if !self.stormy {
             return Duration::ZERO;
         }

@@ -58,6 +58,8 @@ pub struct Transfers {
     /// These closed no socket, so nodes keep their transfers until the deadlines.
     pub lost_power: BTreeSet<Process>,
     pub speeds: Speeds,
+    /// A host whose uplink is very slow, with faults or without.
+    pub crawling: Option<HostId>,
     pub servers: BTreeMap<HostId, Server>,
 }
 

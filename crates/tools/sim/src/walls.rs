@@ -18,11 +18,11 @@ use crate::{
     world::{HostId, World},
 };
 
-const LEASE: Duration = Duration::from_secs(1);
+pub const LEASE: Duration = Duration::from_secs(1);
 /// Disks have opened or turned dormant by then, and the masters have a primary.
-const SETTLED: Duration = Duration::from_secs(8);
+pub const SETTLED: Duration = Duration::from_secs(8);
 /// Each object takes one.
-const BLOCK: u64 = 4096;
+pub const BLOCK: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum DiskChange {
@@ -32,13 +32,13 @@ pub enum DiskChange {
     Forgotten,
 }
 
-pub fn run_walls(seed: u64, change: DiskChange, broken: &[Guard]) -> Option<Violation> {
-    probe::set_broken(broken);
-    let mut world = World::new(Plan {
+/// Five small disks and no faults.
+pub fn quiet_plan(seed: u64) -> Plan {
+    Plan {
         nodes: 5,
         disks_per_node: 1,
         clients: 3,
-        lender: change == DiskChange::Forgotten,
+        lender: false,
         has_witness: false,
         has_neighbour: false,
         copies_files: true,
@@ -54,7 +54,12 @@ pub fn run_walls(seed: u64, change: DiskChange, broken: &[Guard]) -> Option<Viol
         link_queue: 10_000,
         faults: Vec::new(),
         ..Plan::from_seed(seed)
-    });
+    }
+}
+
+pub fn run_walls(seed: u64, change: DiskChange, broken: &[Guard]) -> Option<Violation> {
+    probe::set_broken(broken);
+    let mut world = World::new(Plan { lender: change == DiskChange::Forgotten, ..quiet_plan(seed) });
     world.stormy = false;
     world.start_all();
     world.run_for(SETTLED);
@@ -113,15 +118,15 @@ impl World {
         self.expect_all(idle, 0..blocks / 4);
     }
 
-    fn blocks_per_disk(&self) -> u64 {
+    pub fn blocks_per_disk(&self) -> u64 {
         self.oracle.catalog.namespaces().next().expect("one has mounted").1.mounted.disk.geometry.data.length / BLOCK
     }
 
-    fn disk_on(&mut self, host: HostId) -> NamespaceId {
+    pub fn disk_on(&mut self, host: HostId) -> NamespaceId {
         self.live_disks().into_iter().find(|it| it.0 == host).expect("it is up").1
     }
 
-    fn fail_over_by_chance(&mut self) {
+    pub fn fail_over_by_chance(&mut self) {
         if let Some((primary, _)) = self.primary()
             && self.rng.random()
         {
@@ -132,7 +137,7 @@ impl World {
         }
     }
 
-    fn save_lone(&mut self, client: HostId, keys: Range<u64>) {
+    pub fn save_lone(&mut self, client: HostId, keys: Range<u64>) {
         for key in keys.map(|it| KeyDigest::from(u128::from(it))) {
             let (keys, sizes, options) = (vec![key], vec![self.size_of(key)], PutOptions::default());
             let put = Call::Put { keys, skipped: 0, beside: None, sizes, prefix: false, options, keep: None };
@@ -144,7 +149,7 @@ impl World {
         self.run_for(LEASE);
     }
 
-    fn expect_all(&mut self, client: HostId, keys: Range<u64>) {
+    pub fn expect_all(&mut self, client: HostId, keys: Range<u64>) {
         let tenant = self.tenant_of(client);
         let is_lost = |&it: &u64| self.oracle.catalog.holder(Name { tenant, key: u128::from(it).into() }).is_none();
         if let lost @ 1.. = keys.filter(is_lost).count() {

@@ -537,7 +537,10 @@ impl Copies {
             Err(NotAdmitted::TooLarge)
                 if !record.is_pinned() && fits_no_staying_disk(catalog, name, record.footprint()) =>
             {
-                found.draining.into_iter().for_each(|slot| propose_drop(cx, slot, Cause::Evicted));
+                if cx.ranking.is_away() {
+                    return Err((reason, NotAdmitted::RoomIsComing));
+                }
+                found.draining.into_iter().for_each(|slot| parts.evictions.evict(cx, slot));
                 return Ok(());
             }
             admitted => admitted.map_err(|why| (reason, why))?,

@@ -79,9 +79,8 @@ fn with_copies(stage: &mut Stage, keys: Range<u128>, copies: usize) -> usize {
 }
 
 #[track_caller]
-fn assert_reports_only_short_objects(stage: &mut Stage, all_keys: Range<u128>) {
-    let is_any_short = with_copies(stage, all_keys, 1) > 0;
-    assert_eq!(problems(stage), Vec::from_iter(is_any_short.then_some("copies_short")));
+fn assert_none_is_short(stage: &mut Stage, all_keys: Range<u128>) {
+    assert_eq!((with_copies(stage, all_keys, 1), problems(stage)), (0, Vec::new()));
 }
 
 /// Stages on which 128 copies of one block are the most that a quota allows, or the record limit.
@@ -267,15 +266,16 @@ fn a_repair_never_goes_to_a_lent_disk() {
 }
 
 #[test]
-fn a_lent_disk_that_evicts_leaves_the_nodes_copy() {
+fn a_lent_disk_that_evicts_a_needed_copy_takes_the_nodes_too() {
     let mut stage = Stage::with_nodes(1);
     lend(&mut stage);
     for key in 0..20 {
         let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
         stage.save(CLIENT, &twice);
     }
+    assert_eq!(with_copies(&mut stage, 0..20, 2), 20);
     flood_lent_disk(&mut stage);
-    assert_eq!(with_copies(&mut stage, 0..20, 1), 20);
+    assert_eq!((stage.hits(0..20), stage.namespace(0).objects), (0, 0));
 }
 
 #[test]
@@ -721,11 +721,8 @@ fn what_a_lent_disk_has_evicted_is_worth_no_eviction_to_a_new_primary() {
     let mut stage = Stage::with_nodes(2);
     (1000..1200).for_each(|key| _ = stage.put(key));
     lend(&mut stage);
-    for key in 0..20 {
-        let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &twice);
-    }
-    flood_lent_disk(&mut stage);
+    stage.leave_copies_short(|stage| (lender_puts_twice(stage, 0..20), flood_lent_disk(stage)).1);
+    assert_eq!(with_copies(&mut stage, 0..20, 1), 20);
     let before = evicted(&stage);
     stage.restart();
     stage.pass_ms(20_000);
@@ -852,16 +849,17 @@ fn lender_puts_twice(stage: &mut Stage, keys: Range<u128>) {
 }
 
 #[test]
-fn a_copy_that_a_lent_disk_evicts_is_repaired_into_free_room() {
+fn a_copy_that_an_earlier_release_evicted_is_repaired_into_free_room() {
     let mut stage = beside_a_full_lent_disk();
     stage.pass_ms(2000);
-    lender_puts_twice(&mut stage, 100..400);
+    stage.leave_copies_short(|stage| lender_puts_twice(stage, 100..400));
+    assert!(with_copies(&mut stage, 100..400, 1) > 200);
     stage.pass_ms(2000);
     assert_eq!(with_copies(&mut stage, 100..400, 2), 300);
 }
 
 #[test]
-fn on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_reported() {
+fn lenders_that_fill_their_disks_leave_nothing_to_repair() {
     for nodes in 0..4 {
         let mut stage = Stage::with_nodes(nodes);
         crate::witnesses::add_witness(&mut stage);
@@ -872,15 +870,15 @@ fn on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_reported() {
         lender_puts_twice(&mut stage, 0..600);
         stage.pass_ms(1000);
         let totals = stage.master.status().totals;
-        assert!(totals.copied <= 600 && (totals.copied > 0) == (nodes > 1), "{nodes}: {}", totals.copied);
+        assert_eq!(totals.copied, 0, "{nodes}");
         stage.pass_ms(20_000);
         assert_eq!(evicted(&stage), totals.evicted, "{nodes}");
-        assert_reports_only_short_objects(&mut stage, 0..600);
+        assert_none_is_short(&mut stage, 0..600);
         assert!(stage.hits(500..600) >= 50, "{nodes}");
     }
 }
 
-/// Three nodes and a lent disk, where some 400 copies fill the disks, a quota, or the record limit.
+/// Three nodes and a lent disk, where some 400 copies fill the disks, a quota, or the record limit. Most objects lack one of theirs.
 fn lender_at_each_limit() -> [Stage; 3] {
     let configures: [fn(&mut Config); 3] = [|_| {}, |_| {}, |config| config.max_records = 400];
     let mut stages = configures.map(|configure| Stage::new(0, configure));
@@ -889,24 +887,28 @@ fn lender_at_each_limit() -> [Stage; 3] {
         (0..3u128).for_each(|disk| stage.add_disk(disk.into(), blocks * 4096, 1 << 16));
         lend(stage);
         stage.pass_ms(2000);
-        lender_puts_twice(stage, 0..1000);
+        stage.leave_copies_short(|stage| lender_puts_twice(stage, 0..1000));
         stage.pass_ms(1000);
     }
     stages
 }
 
 #[test]
-fn a_full_cache_evicts_nothing_for_the_repair_of_an_evicted_copy() {
+fn copies_that_an_earlier_release_evicted_are_made_again_in_a_full_cache_only_as_puts_come() {
     for (scene, mut stage) in lender_at_each_limit().into_iter().enumerate() {
-        let copied = stage.master.status().totals.copied;
-        assert!(copied >= 100, "{scene}: there was free room at first");
-        lender_puts_twice(&mut stage, 1000..2000);
+        stage.restart();
+        let (hits, before) = (stage.hits(0..1000), evicted(&stage));
         stage.pass_ms(20_000);
-        // Now and then one of these small disks has over 5% free.
-        let (copied, most) = (stage.master.status().totals.copied - copied, if scene == 0 { 50 } else { 0 });
-        assert!(copied <= most, "{scene}: {copied}");
-        assert_reports_only_short_objects(&mut stage, 0..2000);
-        assert!(stage.hits(1000..2000) >= 300, "{scene}: {}", stage.hits(1000..2000));
+        assert_eq!((stage.hits(0..1000), evicted(&stage)), (hits, before), "{scene}");
+        let short = with_copies(&mut stage, 0..1000, 1) as u64;
+        assert!(short > 200 && stage.master.status().short_of_copies == short, "{scene}: {short}");
+        for key in 1000..2000 {
+            lender_puts_twice(&mut stage, key..key + 1);
+            stage.pass_ms(50);
+        }
+        stage.pass_ms(20_000);
+        assert_none_is_short(&mut stage, 0..2000);
+        assert!(stage.hits(0..2000) >= 160, "{scene}: {}", stage.hits(0..2000));
     }
 }
 

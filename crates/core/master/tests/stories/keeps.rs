@@ -427,12 +427,14 @@ fn a_keep_brings_back_a_copy_that_a_lent_disk_had_evicted_though_the_nodes_are_f
     flood(&mut stage);
     stage.lent.push(9.into());
     stage.add_node(9.into());
-    let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
-    stage.save(CLIENT, &twice);
-    for key in 1000..2000 {
-        let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &own);
-    }
+    stage.leave_copies_short(|stage| {
+        let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
+        stage.save(CLIENT, &twice);
+        for key in 1000..2000 {
+            let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &own);
+        }
+    });
     let copies = |stage: &mut Stage| {
         stage.pass_ms(2000);
         let Found::Hit(stored) = stage.find(0) else { panic!() };

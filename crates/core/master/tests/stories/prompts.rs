@@ -2,7 +2,12 @@
 
 use std::ops::Range;
 
-use kvkeep_protocol::{Blocks, NamespaceId, data::Grant, objects::*};
+use kvkeep_protocol::{
+    Blocks, NamespaceId,
+    data::Grant,
+    objects::*,
+    probe::{self, Guard},
+};
 
 use crate::stage::*;
 
@@ -28,6 +33,15 @@ impl Stage {
         stand_on(self, |_| "shared".into());
         meanwhile(self);
         stand_on(self, |disk| disk.to_string());
+    }
+
+    /// Meanwhile a lender writes one of two copies to its own disk and evicts that alone, as under release 0.5.0. None is made again.
+    pub fn leave_copies_short(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        probe::set_broken(&[Guard::AskedCopiesOnNodes, Guard::WholeObjects]);
+        self.nodes.values_mut().for_each(|node| node.refuses_copies = true);
+        meanwhile(self);
+        self.nodes.values_mut().for_each(|node| node.refuses_copies = false);
+        probe::set_broken(&[]);
     }
 
     /// These blocks in runs of `blocks`. A prompt's keys count up from a multiple of 1,000,000.

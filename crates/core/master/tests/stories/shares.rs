@@ -268,10 +268,13 @@ fn lender_at_a_limit(has_quota: bool) -> Stage {
     stage.lent.push(9.into());
     stage.add_node(9.into());
     stage.pass_ms(2000);
-    for key in 0..1000 {
-        let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &twice);
-    }
+    stage.leave_copies_short(|stage| {
+        for key in 0..1000 {
+            let avoid = vec![((key + 1) % 3).into(), ((key + 2) % 3).into()];
+            let twice = Reserve { copies: 2, own_disk: Some(9.into()), avoid, ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &twice);
+        }
+    });
     stage.pass_ms(1000);
     stage
 }
@@ -346,7 +349,7 @@ fn objects_that_were_once_repaired_do_not_evict_each_others_lent_copies_for_ever
 }
 
 #[test]
-fn a_drained_copy_replaces_the_old_one_if_the_lent_one_is_evicted_on_its_way() {
+fn a_drained_copy_goes_with_its_object_if_the_lent_one_is_evicted_on_its_way() {
     for is_eviction_in_log in [true, false] {
         let mut stage = Stage::with_nodes(1);
         stage.lent.push(9.into());
@@ -363,14 +366,14 @@ fn a_drained_copy_replaces_the_old_one_if_the_lent_one_is_evicted_on_its_way() {
         stage.pass_ms(1000);
 
         stage.hold_log = is_eviction_in_log;
-        let large = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(20, 55 * SMALL) };
+        let large = Reserve { own_disk: Some(9.into()), ..stage.wanted(20, 55 * SMALL) };
         stage.reserve(CLIENT, &large);
         stage.end_slow_copies(1);
         stage.hold_log = false;
         stage.settle();
         let [drained, filled, lent] = [0, 1, 9].map(|disk| stage.namespace(disk).objects);
-        assert!(lent < 20, "nothing was evicted");
-        assert_eq!((drained, filled, stage.hits(0..20)), (0, 20, 20), "{is_eviction_in_log}");
+        assert!((1..20).contains(&lent), "{lent} are left");
+        assert_eq!((drained, filled, stage.hits(0..20)), (0, lent, lent as usize), "{is_eviction_in_log}");
     }
 }
 

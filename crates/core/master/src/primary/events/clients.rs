@@ -206,7 +206,10 @@ impl Primary {
         request: &Reserve,
     ) -> Result<Option<NamespaceNumber>, Reserved> {
         let usable = |id: &NamespaceId| !request.avoid.contains(id) && !self.mounts.is_ahead(*id);
-        let Some(id) = request.own_disk.filter(usable) else { return Ok(None) };
+        let Some(id) = request.own_disk.filter(|id| usable(id) && !self.placement.keeps_to_nodes(request.copies))
+        else {
+            return Ok(None);
+        };
         let number = catalog.namespace_number(id).ok_or(Reserved::Later)?;
         // It evicts for its lender whatever room the others have, so it must hold only that tenant's objects.
         if catalog.namespace(number).mounted.owner != Some(tenant) {

@@ -71,13 +71,10 @@ fn objects_whose_lent_copy_was_evicted_are_reported_until_there_is_room_to_repai
     let mut stage = Stage::with_nodes(4);
     lend(&mut stage);
     set_quota(&mut stage, 180);
-    for key in 0..300 {
-        let twice = Reserve { copies: 2, own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &twice);
-    }
+    stage.leave_copies_short(|stage| lender_puts_twice(stage, 0..300));
     stage.pass_ms(1000);
     assert!(with_copies(&mut stage, 0..300, 1) > 0);
-    assert_eq!(problems(&stage), ["copies_short"]);
+    assert!(problems(&stage).contains(&"copies_short".into()));
     stage.restart();
     stage.pass_ms(3000);
     assert_eq!(problems(&stage), ["copies_short"]);

@@ -72,11 +72,13 @@ fn a_keep_waits_for_a_missing_copy_unless_that_cannot_be_made_and_status_says_so
         let mut stage = Stage::with_nodes(1 + u128::from(has_host));
         flood(&mut stage);
         stage.lend();
-        for key in 0..1000 {
-            let own =
-                Reserve { copies: 1 + u8::from(key == 0), own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
-            stage.save(CLIENT, &own);
-        }
+        stage.leave_copies_short(|stage| {
+            for key in 0..1000 {
+                let own =
+                    Reserve { copies: 1 + u8::from(key == 0), own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+                stage.save(CLIENT, &own);
+            }
+        });
         assert_eq!(stage.homes(0).len(), 1);
         assert_eq!(keep(&mut stage, 0..1, 600), [(Later, 1)]);
         assert!(keep_in_time(&mut stage, 0..1));

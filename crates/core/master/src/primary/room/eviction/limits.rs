@@ -224,6 +224,7 @@ impl Evictions {
     /// A put that has committed lets its tenant evict half as much again, which is how a quota gains its headroom. One that is
     /// larger than the headroom does not, since it could be its own victim.
     pub fn put_committed(&mut self, charge: Charge) {
+        charge.tenant.into_iter().for_each(|tenant| self.shares.saw_commit(tenant));
         if let Some(tenant) = charge.tenant.filter(|_| !charge.is_large) {
             self.owe(Scope::Tenant(tenant), charge.bytes + charge.bytes / 2);
             self.tenants_due.insert(tenant);
