@@ -28,7 +28,7 @@ master:
   # 1, 3 or 5. Run `kvkeep masters add` after raising it, and `kvkeep masters remove` before lowering it.
   replicas: 3
   cpu: 4
-  # The request and the limit, in Mi or Gi. The default of --max-records follows it: 256 bytes each, in three quarters of it.
+  # The request and the limit, in Mi or Gi. The default of --max-records follows it: 280 bytes each, in three quarters of it.
   memory: 16Gi
   # An SSD. Empty means the cluster's default class.
   storageClass: ""
