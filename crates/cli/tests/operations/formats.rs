@@ -320,8 +320,9 @@ fn stored_pins_outlast_a_flood() {
         }
         let status = site.cluster.status().unwrap();
         let pinned: u64 = status.tenants.iter().map(|tenant| tenant.pinned).sum();
-        // Each takes one or two blocks, as its release compressed it or not.
-        assert!(status.totals.evicted > 0 && [2 * 4096, 4 * 4096].contains(&pinned), "{version}: {pinned}");
+        // Each takes one or two blocks. The objects that may lead to them take up to half of the pins' 2 MiB.
+        assert!(status.totals.evicted > 0 && (2 * 4096..=1 << 20).contains(&pinned), "{version}: {pinned}");
+        assert!(status.tenants.iter().all(|it| it.pinned == 0 || it.id == TenantId::of("acme")), "{version}");
         ["snapshot pinned", "log pinned"].iter().for_each(|key| assert_holds(&site, "acme", key, 5000));
     }
 }

@@ -1,4 +1,4 @@
-//! The prompts that 0.5.0 stored open whole, with their copies and keeps. `fixtures/store-chains.py` made the files.
+//! The prompts that earlier releases stored open whole, with their copies, keeps and pins. The scripts in `tests/fixtures` made the files.
 
 use std::{collections::BTreeSet, fs, time::UNIX_EPOCH};
 
@@ -81,4 +81,29 @@ fn stored_keeps_outlast_a_flood_and_the_loss_of_a_node() {
     assert!(site.cluster.status().unwrap().totals.evicted > 0);
     site.cluster.nodes[0].kill();
     assert_whole(&client, &["kept"]);
+}
+
+/// B530. 0.3.0 pinned only the last block of each talk, and its snapshot does not say which blocks lead there.
+#[test]
+fn a_prompt_whose_last_block_is_pinned_in_an_old_snapshot_outlasts_a_flood() {
+    let mut cluster = Cluster::plan(Spec { disk_size: 4 << 20, ..spec(1, 1) }).unwrap();
+    unpack("version-7-pinned-prompts-in-a-snapshot", cluster.dir());
+    fs::rename(cluster.dir().join("master"), &cluster.masters[0].data).unwrap();
+    plan_as_stored(&mut cluster);
+    let mut site = Site { cluster };
+    // The second start finds only what the first has logged.
+    for start in 0..2 {
+        restart(&mut site);
+        let client = site.client("acme");
+        for batch in 0..100 {
+            let keys = Vec::from_iter((0..20).map(|n| format!("flood {start} {batch} {n}")));
+            client.put_many(&keys, keys.iter().map(String::as_bytes)).unwrap();
+            keys.iter().for_each(|key| _ = client.get(key).unwrap());
+        }
+        assert!(site.cluster.status().unwrap().totals.evicted > 1000);
+        let keys = |name: &str, count| Vec::from_iter((0..count).map(|n| format!("{name} {n}")));
+        for talk in ["first", "second"] {
+            assert_eq!(client.match_prefix(&[keys("system", 10), keys(talk, 5)].concat()).unwrap(), 15, "{talk}");
+        }
+    }
 }
