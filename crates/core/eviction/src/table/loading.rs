@@ -68,3 +68,45 @@ impl Table {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvkeep_protocol::tasks::Task;
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+    use crate::{Queue, history::History, size::Size};
+
+    fn on_threads(tasks: &mut [Task]) {
+        std::thread::scope(|scope| tasks.iter_mut().for_each(|task| _ = scope.spawn(task)));
+    }
+
+    #[test]
+    fn threads_build_the_tree_that_saves_would_have() {
+        const SLOTS: u32 = 20_000;
+        let rng = &mut SmallRng::seed_from_u64(0);
+        // Low slots get many children, and high ones few.
+        let links = Vec::from_iter((1..SLOTS).map(|child| (Slot(rng.random_range(0..child)), Slot(child))));
+        let [mut saved, mut loaded] = [(); 2].map(|()| {
+            let mut table = Table::default();
+            (0..SLOTS).for_each(|slot| table.insert(Slot(slot), Queue(0), Size::of(1), History::default(), 0));
+            table
+        });
+        links.iter().for_each(|&(parent, child)| saved.link(parent, child));
+        let branches = map_all(on_threads, 0..4, |thread| {
+            let mut branches = Branches::default();
+            links.iter().skip(thread).step_by(4).for_each(|it| loaded.load_link(&mut branches, it.0, it.1));
+            branches
+        });
+        loaded.add_branches(&branches, |slot| slot.0.into(), on_threads);
+        for step in [SLOTS as usize, 3] {
+            for slot in (0..SLOTS).step_by(step).skip(1).map(Slot) {
+                [&mut saved, &mut loaded].into_iter().for_each(|table| table.remove(slot));
+            }
+            for slot in (0..SLOTS).map(Slot) {
+                assert!(loaded.children(slot).eq(saved.children(slot)), "{slot:?}");
+                assert_eq!(loaded.follows(slot), saved.follows(slot));
+            }
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! A save under way does not evict the blocks that it builds on, and never leaves a put waiting for good.
 
 mod building_on;
+mod one_tree;
 mod subtrees;
 
 use kvkeep_catalog::Name;
