@@ -12,7 +12,7 @@ the nodes' copies too.
 machine drops a node's copy as surplus only if another node has one, under a new cause, so that older logs replay as before. A
 lent disk evicts only its own copy.
 
-**Tests.** `a_repair_never_goes_to_a_lent_disk`, `a_lent_disk_that_evicts_leaves_the_nodes_copy`,
+**Tests.** `a_repair_never_goes_to_a_lent_disk`, `a_lent_disk_that_evicts_a_needed_copy_takes_the_nodes_too` (since [K57](k57-two-copies-unavailable-with-one-host-down.md)),
 `a_drain_moves_to_a_node_whatever_spares_a_lent_disk_has`, `a_nodes_unread_copy_stays_though_a_lent_disk_has_a_spare`.
 
 **Cost.** A node can't be drained until there is another node. The log has one more cause of a drop.

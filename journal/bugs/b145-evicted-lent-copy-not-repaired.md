@@ -11,8 +11,8 @@ noticed, and that takes a disk's change of state.
 **Fix.** An eviction that leaves an object with fewer records than were asked for has it checked. The repair takes free room only.
 With no room or host for it, `status` lists no problem, since that is how a full cache is.
 
-**Tests.** `a_copy_that_a_lent_disk_evicts_is_repaired_into_free_room`, `on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_is_no_problem`,
-`a_full_cache_evicts_nothing_for_the_repair_of_an_evicted_copy`.
+**Tests.** `a_copy_that_an_earlier_release_evicted_is_repaired_into_free_room`, `on_full_disks_the_repair_of_an_evicted_copy_is_left_undone_and_is_no_problem`,
+`copies_that_an_earlier_release_evicted_are_made_again_in_a_full_cache_only_as_puts_come`.
 
 **Cost.** Once its disk is full, a lender's save with two copies writes two on the nodes in the end, as any other client's does. Once the whole
 cache or the quota is full, its older objects have one copy, and miss if that node is lost.

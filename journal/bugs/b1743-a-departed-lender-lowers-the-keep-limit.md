@@ -8,6 +8,6 @@
 
 **Fix.** Only a tenant's lent disks that are present lower that limit, and it stops no extension.
 
-**Test.** `a_lent_disk_stops_no_extension_and_costs_no_room_on_the_nodes_once_it_has_left`.
+**Test.** `a_lent_disk_stops_no_extension_and_once_it_has_left_each_tenant_has_its_part_of_the_nodes`.
 
-**Cost.** While its lenders are away, a tenant can again take others' room for keeps. [B1946](b1946-a-departed-lender-takes-all-keeps.md) narrowed that.
+**Cost.** While its lenders are away, a tenant can again take others' room for keeps. [B1946](b1946-a-departed-lender-takes-all-keeps.md) ended that, by holding the tenant to its part of all quotas.

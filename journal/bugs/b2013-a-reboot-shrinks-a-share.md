@@ -1,6 +1,6 @@
 # B2013: a reboot can cost a tenant objects within its quota
 
-Open. **Found by** an independent test that recorded clients' requests (model-run).
+Fixed in 0.6.0. **Found by** an independent test that recorded clients' requests (model-run).
 
 **How it showed.** During a reboot of 3 s under another tenant's flood, a tenant at 78% of its quota lost 13 of 318 blocks. In the script, two fifths of the nodes' bytes are away, and it lost 19 of 127 objects.
 
@@ -12,4 +12,8 @@ In stories, a tenant at 78% whose objects were spread evenly lost none. On real 
 With the remaining disks full, each save must evict something or be refused, and every tenant may be within its quota. So a rule can only choose who pays. Making the writer pay first during a node's lease was not built.
 It would spare an idle tenant, and not one that saves.
 
-**Test.** `tests/known_bugs/room/reboot_shrinks_a_share.py`.
+## How it ended
+
+A node that may return counts toward shares with all that it holds, and the fullest of the tenants that have lately saved pays. A lone writer on full disks still evicts its own objects. See the [reserve](../reserve.md).
+
+**Tests.** `a_reboot_under_another_tenants_flood_costs_a_tenant_nothing_within_its_quota`, and `a_reboot_under_a_flood_costs_no_tenant_its_share` in the simulator.

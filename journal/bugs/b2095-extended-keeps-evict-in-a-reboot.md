@@ -1,6 +1,6 @@
 # B2095: keeps that are extended during a reboot evict other objects
 
-Fixed while the other nodes have free room for the absent disk's kept and pinned copies, and open past that. **Found by** an independent test of the last fixes (model-run).
+Fixed in part in 0.5.0, and for one host at a time in 0.6.0. **Found by** an independent test of the last fixes (model-run).
 
 **How it showed.** On disks that were 85% full, extending keeps while one node rebooted cost 13 to 18 of 540 other objects, with no put. 0.4.0 lost none.
 
@@ -19,4 +19,8 @@ It puts kept objects at risk to spare unkept ones, so it stayed out.
 
 With no room, a keep must evict, be confirmed a copy short, or fail. The third would break no promise, and was not built. Those two stories forbid it too, and keeps could run out while a node is away.
 
-**Tests.** `the_stand_ins_of_kept_objects_get_the_free_room_first_so_that_an_extension_evicts_nothing`. For what is left, `tests/known_bugs/keeps/extended_keeps_evict_in_a_reboot.py` now fills its disks to 93%.
+## How it ended
+
+The [reserve](../reserve.md) is set aside when the keep is made. The old script could no longer fill its disks to 93%, so another fills them as far as they go. It lost 36 of 492 objects on 0.5.0, and none of 431 with the reserve.
+
+**Tests.** `each_node_of_a_full_cluster_can_reboot_with_no_eviction_and_no_kept_object_a_copy_short` and `the_stand_ins_of_kept_objects_get_the_free_room_first_so_that_an_extension_evicts_nothing`.

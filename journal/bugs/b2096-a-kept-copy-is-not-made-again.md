@@ -1,6 +1,6 @@
 # B2096: a dead node's kept copies are not made again on full, idle disks
 
-Fixed once the node has been dormant for an hour, and open until then and for lenders. **Found by** an independent test of the last fixes (model-run).
+Fixed in part in 0.5.0, and for one host at a time in 0.6.0. **Found by** an independent test of the last fixes (model-run).
 
 **How it shows.** One node died, and another 40 s later. Then 11 to 18 of 100 kept objects of two copies were hidden. `status` listed `copies_stuck`.
 
@@ -23,4 +23,8 @@ It also assumes that no room is set aside for such copies. The disks' headroom i
 **A review** (model-written, by reading) found that this shows only that some wait is needed. Five minutes might do, and a keep of an hour or less gains nothing now.
 Nor does it hold for a lender that has been away for long. Treating that like a node after the same hour is the next thing to try. It was not built, and no test covers that case.
 
-**Tests.** `a_departed_nodes_kept_copies_are_made_again_on_full_idle_disks_and_no_others_are`, and for what is left, `tests/known_bugs/keeps/kept_copy_is_not_made_again.py`.
+## How it ended
+
+The [reserve](../reserve.md) has room for one host's kept copies, a lender's too, and they are made again when its lease ends. The hour still applies to what does not fit, as when several hosts are lost.
+
+**Tests.** `each_node_of_a_full_cluster_can_reboot_with_no_eviction_and_no_kept_object_a_copy_short` and `kept_copies_past_the_reserve_evict_on_full_idle_disks_once_their_nodes_are_long_gone_and_no_others_do`.

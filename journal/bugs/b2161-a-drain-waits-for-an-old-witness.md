@@ -1,6 +1,6 @@
 # B2161: `drain` waits for a dormant witness that had the same address
 
-Open. **Found by** an independent test of the fix of [B2130](b2130-drain-of-a-witness.md) (model-run), which brought it.
+Fixed in 0.6.0. **Found by** an independent test of the fix of [B2130](b2130-drain-of-a-witness.md) (model-run), which brought it.
 
 **How it shows.** A witness's machine becomes a data node, and the witness is not forgotten. While another node is away, `drain ADDRESS` empties the data disk, but exits 1. Nothing is lost.
 
@@ -8,4 +8,8 @@ Open. **Found by** an independent test of the fix of [B2130](b2130-drain-of-a-wi
 
 **What failed (B2181).** Every witness was made to count as empty. Another independent test (model-run) then started a moved data file with `--witness`, and `drain` called it empty just before it adopted 50 objects. That is worse, so the mend was undone.
 
-**Test.** `tests/known_bugs/keeps/drain_waits_for_an_old_witness.py`.
+## How it ended
+
+If the node at the address has opened all of its files, a dormant, empty disk there is not one of them. A moved file that runs with `--witness` is not dormant, so B2181 does not return.
+
+**Test.** `an_address_names_no_empty_disk_that_its_running_node_has_left_behind`.

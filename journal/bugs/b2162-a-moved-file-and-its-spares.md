@@ -1,6 +1,6 @@
 # B2162, B2180 and B2190: a moved file keeps too many of its spares, or too few
 
-B2162 is open, and the others are fixed. **Found by** three independent tests (model-run), of [B2101](b2101-a-restored-file-trusts-a-lent-spare.md)'s fix and of two mends.
+All three are fixed. **Found by** three independent tests (model-run), of [B2101](b2101-a-restored-file-trusts-a-lent-spare.md)'s fix and of two mends.
 
 **How B2162 shows.** A node's moved file adopts its spares of a lender's objects as ordinary copies. They outlast their use, and another tenant lost 3 or 4 of 58 objects to them. Those were neither kept nor pinned.
 
@@ -16,4 +16,7 @@ B2162 is open, and the others are fixed. **Found by** three independent tests (m
 A right fix would adopt the copy as a spare, which takes a new field in the log.
 
 **Tests.** `a_restored_file_keeps_its_spare_of_an_object_that_is_on_a_lent_disk` covers B2180 and B2190. Earlier forms of it showed that the first mend dropped the spare in both of its cases, and the second in one.
-`tests/known_bugs/keeps/moved_file_keeps_its_spares.py` shows B2162.
+
+## How it ended
+
+No new field was needed. The command that marks a spare follows the adoption, so the copy is kept and is still a spare. The test above covers that too.

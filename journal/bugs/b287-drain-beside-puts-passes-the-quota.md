@@ -9,7 +9,7 @@ that counted, though it was charged nothing and replaced nothing.
 
 **Fix.** It is settled when the copy is proposed (`Admitted::replaces`), and evictions that are still in the log count as done.
 
-**Test.** `a_drained_copy_replaces_the_old_one_if_the_lent_one_is_evicted_on_its_way`.
+**Test.** `a_drained_copy_goes_with_its_object_if_the_lent_one_is_evicted_on_its_way`.
 
 **Cost.** Such an object ends the drain with one copy, as does one whose lent copy was evicted before it.
 

@@ -9,7 +9,7 @@ use std::{
 
 use kvkeep::{Client, PutOptions};
 use kvkeep_cluster::{damage, eventually, spawn_tied};
-use kvkeep_protocol::admin::NamespaceState;
+use kvkeep_protocol::admin::{NamespaceState, NamespaceStatus};
 
 use crate::support::*;
 
@@ -215,6 +215,43 @@ fn a_drain_by_address_spares_the_disk_of_another_host_that_had_it() -> Result<()
     rig.nodes[1].argv = argv;
     rig.revive()?;
     rig.all_hit(&objects)?;
+    rig.finish()
+}
+
+/// B2121.
+#[test]
+fn a_drain_waits_for_a_late_disk_of_a_node_that_has_changed_its_address() -> Result<()> {
+    let mut cluster = kvkeep_cluster::Cluster::plan(spec(4))?;
+    let (drive, away) = (cluster.dir().join("drive"), cluster.dir().join("away"));
+    fs::create_dir(&drive)?;
+    cluster.nodes[0].argv.extend(["--disk".into(), drive.join("kv.disk").into()]);
+    let mut rig = Rig::start(cluster)?;
+    rig.wait_for("all disks", |status| status.namespaces.iter().filter(|disk| disk.writable).count() == 5)?;
+    let (old, new) = (rig.nodes[0].address.clone(), rig.nodes[3].address.clone());
+    rig.run(&["drain", new.as_str()]).succeeds();
+    let objects = rig.put("old", 60, &[KB])?;
+
+    [0, 3].into_iter().for_each(|node| rig.nodes[node].stop());
+    let argv = rig.nodes[0].argv.clone();
+    rig.nodes[0].argv.iter_mut().filter(|word| *word == old.as_str()).for_each(|word| *word = new.as_str().into());
+    let restart = |rig: &mut Rig, disks| {
+        rig.nodes[0].start()?;
+        let is_there =
+            |disk: &&NamespaceStatus| disk.address == new && disk.state == NamespaceState::Open && !disk.silent;
+        rig.wait_for("its disks", |status| status.namespaces.iter().filter(is_there).count() == disks)
+    };
+    fs::rename(&drive, &away)?;
+    restart(&mut rig, 1)?;
+    rig.run(&["drain", new.as_str()]).fails(1, "don't stop the node");
+
+    rig.nodes[0].stop();
+    fs::rename(&away, &drive)?;
+    restart(&mut rig, 2)?;
+    rig.run(&["drain", new.as_str()]).succeeds();
+    rig.nodes[0].stop();
+    rig.all_hit(&objects)?;
+    rig.nodes[0].argv = argv;
+    rig.revive()?;
     rig.finish()
 }
 

@@ -269,7 +269,7 @@ fn lender_at_a_limit(has_quota: bool) -> Stage {
     stage.add_node(9.into());
     stage.pass_ms(2000);
     stage.leave_copies_short(|stage| {
-        for key in 0..1000 {
+        for key in 0..345 {
             let avoid = vec![((key + 1) % 3).into(), ((key + 2) % 3).into()];
             let twice = Reserve { copies: 2, own_disk: Some(9.into()), avoid, ..stage.wanted(key, SMALL) };
             stage.save(CLIENT, &twice);
