@@ -231,7 +231,7 @@ fn a_drain_waits_for_a_late_disk_of_a_node_that_has_changed_its_address() -> Res
     rig.run(&["drain", new.as_str()]).succeeds();
     let objects = rig.put("old", 60, &[KB])?;
 
-    [0, 3].into_iter().for_each(|node| rig.nodes[node].stop());
+    [0, 3].into_iter().for_each(|node| _ = rig.nodes[node].stop());
     let argv = rig.nodes[0].argv.clone();
     rig.nodes[0].argv.iter_mut().filter(|word| *word == old.as_str()).for_each(|word| *word = new.as_str().into());
     let restart = |rig: &mut Rig, disks| {

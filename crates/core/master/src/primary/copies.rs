@@ -333,7 +333,8 @@ impl Copies {
         let catalog = cx.catalog;
         self.unchecked.extend(mem::take(&mut self.failed));
         for (number, _) in catalog.namespaces().filter(|(_, it)| it.mounted.draining) {
-            if self.jobs.queued(Reason::Drain(number)) == 0 {
+            // Some of its objects may wait for a repair or a trial, and would be queued twice.
+            if [Reason::Drain(number), Reason::Repair, Reason::Trial].iter().all(|&it| self.jobs.queued(it) == 0) {
                 self.audits.add(number);
             }
         }
@@ -366,11 +367,13 @@ impl Copies {
             self.serve_keeps(cx, parts);
             self.even_out(cx, parts);
         }
-        for _ in 0..CHECKS_PER_FLUSH {
+        for turn in 0..CHECKS_PER_FLUSH {
             if cx.out.is_backed_up() {
                 break;
             }
-            let next = self.gate.next_paid(cx).or_else(|| self.jobs.next());
+            // A long drain whose copies all fail at once must not keep the lost ones from being found.
+            let next = self.unchecked.pop_front_if(|_| turn % 2 == 1);
+            let next = next.or_else(|| self.gate.next_paid(cx)).or_else(|| self.jobs.next());
             let Some(name) = next.or_else(|| self.unchecked.pop_front()) else { break };
             match self.jobs.reason(name) {
                 // It is checked when its copy ends, which from now on holds for a spare too.
@@ -546,7 +549,9 @@ impl Copies {
             admitted => admitted.map_err(|why| (reason, why))?,
         };
         self.awaits_disks_since = None;
-        self.order(cx, parts, (name, reason), found.sources, room);
+        if !self.order(cx, parts, (name, reason), found.sources, room) {
+            self.try_again_later(name, reason);
+        }
         Ok(())
     }
 

@@ -91,7 +91,8 @@ impl Reserve {
         let stand_ins_on = |disk| scale(extra_on(disk), [(1.0 - lasting).max(0.0); 2]);
 
         let mut hosts = BTreeMap::<&str, Host>::new();
-        for (number, it) in catalog.namespaces().filter(|(_, it)| !is_long_gone(&it.mounted, unix_s)) {
+        let matters = |it: &Namespace| it.mounted.owner.is_none() || it.usage.replicated > 0;
+        for (number, it) in catalog.namespaces().filter(|(_, it)| matters(it) && !is_long_gone(&it.mounted, unix_s)) {
             let (host, mut stand_ins) = (hosts.entry(&it.mounted.disk.host).or_default(), stand_ins_on(number));
             if can_hold_reserve(&it.mounted, unix_s) {
                 (host.size, host.place) = (host.size.plus(size_of(&it.mounted)), Some(it.mounted.failure_domain()));
