@@ -32,7 +32,7 @@ together with damage to the list or 1,750 abandoned grants behind one slow put.
 **Third fix.** A [copied file knows that it is one](k07-everything-put-back.md), and takes a new id whatever it holds. So its damage drops none of the original's records
 (`a_copy_that_was_cut_short_takes_a_new_id_and_a_renamed_original_keeps_its_own`).
 
-**What nothing can show.** A clone of a whole drive that was given every write and then damaged equals a damaged original, so it costs the entries that were hit. And an undamaged file from before format 5
+**What nothing can show.** A clone of a whole drive that was given every write and then damaged equals a damaged original, which the last section deals with. And an undamaged file from before format 5
 is still believed below its newest 16,384 gaps, or every large disk would change its id at the upgrade.
 
 **Tests.** Those marked B481 in `core/node/tests/node/restored.rs`, and on real processes
@@ -48,7 +48,7 @@ is still believed below its newest 16,384 gaps, or every large disk would change
 
 ## Hiding a damaged last copy: tried and undone
 
-A damaged clone of a whole drive is still **open** (`tests/known_bugs/limits/b481_damaged_clone.py`). One act is safe for both a clone and an original: hide the record of a damaged last copy, and don't drop it.
+A damaged clone of a whole drive stayed open in 0.5.0. One act is safe for both a clone and an original: hide the record of a damaged last copy, and don't drop it.
 That was built with the state that a bad sector already has, and the original then served 200 of 200 objects, where it had served 8.
 
 But a damaged original then never mends by itself. Its keys are `UNAVAILABLE` where they are promised to miss, and a drain waits for them for good. By reading, so would a purge's erasure.
@@ -64,3 +64,23 @@ The script passed: 192 of 200 keys missed on the clone, and all hit on the origi
 | After a plain restart of the node | 92 misses | 92 `UNAVAILABLE`, under a dormant disk that never existed |
 
 Plain damage is far likelier than a damaged clone, so this was undone too. Drains and the records that are set apart would each need a rule for the new kind.
+
+## The fix: a third kind of absent record
+
+From level 3, the entry that would drop a lost copy hides it instead, as `Absence::Damaged`, if the object has no other copy in service. The log decides that as it applies the entry,
+so two disks that report damage at once can't each count on the other. A copy that has another is still dropped, and repaired as before.
+
+Each thing that sank the two tries has one rule:
+
+| Question | Rule |
+|---|---|
+| What does a get say? | `MISS`. A put replaces the object, and a remove ends it, as with any hidden record |
+| What does a restart do? | The mark outlives a mount. A report that lists the copy clears it before the disk opens, and a file is not behind for lacking it |
+| What does a drain do? | It drops such records, since the operator is giving that disk up |
+| What does `status` count? | `objects` leaves them out, and `lost` counts each once. `used` includes them |
+| When does the record end? | Like any other: by eviction, a put, a remove, its time to live or `forget`. A retention of its own was planned and not needed |
+
+The cost is that a damaged object holds its room until it is evicted or saved again, as a cold one would.
+Dropping the record and remembering its key in a table apart was considered. A remove of that key would then have had to find it there, and missing one path would bring a removed value back.
+
+The stories are in `restored_disks/damage.rs`. The simulator requires that damage takes no object's last record, and `dropping_a_damaged_last_copy_is_caught` shows that check failing.

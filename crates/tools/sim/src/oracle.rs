@@ -35,7 +35,7 @@ use kvkeep_catalog::{
 };
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
-    Blocks, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
+    Blocks, Extent, ExtentGeneration, Generations, Level, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
     mount::CopyId,
     probe,
@@ -502,6 +502,13 @@ impl Oracle {
                     });
                 }
             }
+            (Change::AbsenceSet(name), &Command::Object(ObjectCommand::Drop { namespace, ref copies, .. })) => {
+                for named in copies.iter().filter(|named| named.name == name) {
+                    self.require(self.may_be_gone((namespace, named.copy)), Promise::NoLoss, || {
+                        format!("{named:?} on {namespace} was called damaged without cause")
+                    });
+                }
+            }
             (Change::Hidden(number), &Command::Disk(DiskCommand::Expire { mount, .. })) => {
                 let current = self.catalog.namespace(number).mounted.mount;
                 self.require(current == mount, Promise::ReportReplaces, || {
@@ -603,7 +610,9 @@ impl Oracle {
             Cause::Removed => live.iter().all(|&name| self.may_end(command, name)),
             // A copy that lacks only expired or purged objects keeps its id.
             Cause::Lost(_) => {
-                self.may_be_gone((namespace, copy))
+                // Damage may be a clone's alone, so it takes no object's last record.
+                let may_go = was_dead || !last || self.catalog.level() < Level::ONE_HISTORY;
+                self.may_be_gone((namespace, copy)) && may_go
                     || was_dead && self.written[&(namespace, copy)] < self.disks[&namespace].swapped
             }
             Cause::Surplus | Cause::MovedTo(_) => !last && self.was_surplus(gone, namespace),

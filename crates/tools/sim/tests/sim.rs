@@ -239,6 +239,7 @@ guards! {
     replacing_witnesses_behind_their_backs_is_caught: OldWitnessesAgree, under Kill, breaks OneHistory;
     keeping_lost_history_out_of_the_log_is_caught: LostHistoryLogged, under TurnBack, breaks RightBytes;
     taking_over_from_a_live_instance_is_caught: HolderAnswers, under ClonedDisk, breaks NoLoss;
+    dropping_a_damaged_last_copy_is_caught: DamageHides, under BitRot MisdirectedWrite, breaks NoLoss;
     keeping_the_id_of_a_file_that_is_behind_is_caught: BehindIsAnotherDisk, under OldDisk, breaks NoLoss;
     verifying_nowhere_is_caught: NodeVerifies ClientVerifies, under BitRot MisdirectedWrite, breaks OwnBytes;
 }
