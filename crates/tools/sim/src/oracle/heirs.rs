@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kvkeep_catalog::{Catalog, Command, Name, ObjectCommand, Pin, PinCommand};
+use kvkeep_catalog::{Absence, Catalog, Command, Name, ObjectCommand, Pin, PinCommand};
 use kvkeep_protocol::{ObjectId, probe};
 
 use super::{Oracle, Promise};
@@ -44,10 +44,12 @@ impl Oracle {
         for block in save.keys().iter().map(|&key| Name { tenant: save.tenant, key }) {
             let Some((mut had, record)) = Protection::of(catalog, block).zip(catalog.holder(block)) else { continue };
             let granted_at = self.grant_marks.get(&(first.namespace, first.generation));
-            let is_sound = |slot| self.disks[&self.homes[&slot]].unreadable.is_empty();
+            // Damage ends a keep or a pin, though the record stays.
+            let is_intact = |slot| catalog.absence(slot) != Some(Absence::Damaged);
+            let is_sound = |slot| is_intact(slot) && self.disks[&self.homes[&slot]].unreadable.is_empty();
             had.is_pinned &=
                 self.heirs.pinned_at.get(&record.object) <= granted_at && catalog.copies(block).any(is_sound);
-            if had.is_pinned || self.is_kept(block) {
+            if had.is_pinned || self.is_kept(block) && catalog.copies(block).any(is_intact) {
                 probe::reached("oracle: a kept or pinned block was saved again");
                 self.heirs.owed.push((block, had));
             }

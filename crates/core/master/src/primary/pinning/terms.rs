@@ -5,7 +5,7 @@
 //! Invariant: an heir has their keep, their pin and their number of copies, from the entry that saves it. It lies on a node if
 //! any of them did, and does not expire before they would have stopped being protected. A put that can't be all that is declined.
 
-use kvkeep_catalog::{Catalog, Held, Name, NamespaceNumber, Record, Slot, StorageOptions};
+use kvkeep_catalog::{Absence, Catalog, Held, Name, NamespaceNumber, Record, Slot, StorageOptions};
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     ConnectionId, TenantId, Time,
@@ -65,7 +65,9 @@ impl Pins {
             let protected_until = if pin.is_renewed_by_use() { u32::MAX } else { cx.unix_s.saturating_add(left_s) };
             it.is_too_brief |= options.expired(protected_until) && !record.terms().expired(options.expires_unix_s);
             let is_awaited = |slot| is_kept && disk(slot).owner.is_none() && !self.departed.contains(&disk(slot).id);
-            it.is_binding |= catalog.copies(name).any(|slot| may_return(slot) || is_awaited(slot));
+            // A damaged copy misses until it is replaced, so it must never be why a put is declined.
+            let mut intact = catalog.copies(name).filter(|&slot| catalog.absence(slot) != Some(Absence::Damaged));
+            it.is_binding |= intact.any(|slot| may_return(slot) || is_awaited(slot));
             it.kept_until_s = it.kept_until_s.max(pin.kept_until_s);
             it.is_pinned |= (pin.is_renewed_by_use() || !is_kept) && !probe::broken(Guard::HeirTakesPin);
             it.needs_node |= catalog.copies(name).any(|slot| disk(slot).owner.is_none());
