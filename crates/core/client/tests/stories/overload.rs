@@ -327,6 +327,21 @@ fn a_block_that_waited_for_room_while_later_ones_were_stored_is_not_given_up() {
 }
 
 #[test]
+fn a_block_that_later_ones_have_passed_is_declined_if_its_parent_was_evicted() {
+    let mut stage = Stage::new();
+    let (sizes, options) = (vec![MIB; 2], <_>::default());
+    let call =
+        stage.start(Call::Put { keys: keys(3), skipped: 0, beside: None, sizes, prefix: true, options, keep: None });
+    stage.answer(Reply::Reserved(vec![granted(1, &[1]), granted(2, &[1])]));
+    stage.finish_all();
+    stage.answer(Reply::Committed(vec![Committed::Gone; 2]));
+    stage.wait_ms(32);
+    let asked = stage.answer(Reply::Reserved(vec![Reserved::ParentEvicted; 2]));
+    assert!(matches!(asked, Request::Reserve(reserve) if reserve.fills_gap));
+    assert_eq!(stage.statuses(call), [Declined; 2]);
+}
+
+#[test]
 fn a_block_that_later_ones_have_passed_asks_again_if_the_primary_declines_it() {
     let mut stage = Stage::new();
     let call = stage.start(Call::Put {

@@ -249,7 +249,9 @@ impl Primary {
 
     fn abandon(&mut self, reservation: Reservation) {
         self.declined.abandoned(&reservation);
-        self.evictions.growing.abandoned(&reservation.in_chain());
+        let run = reservation.in_chain();
+        self.evictions.growing.abandoned(&run);
+        self.evictions.may_return(run.name, run.deadline);
         self.placement.parked.is_due = true;
         reservation.cancel(&mut self.namespaces, &mut self.evictions, &mut self.pins);
     }

@@ -58,6 +58,7 @@ impl Primary {
             }
             (NodeMessage::Heartbeat(health, load), Some(number)) => {
                 self.placement.loads.heard(number, &load);
+                self.placement.parked.is_due |= self.placement.pings.heard(cx.now, number);
                 leases::heartbeat(cx, namespaces, link, number, health);
             }
             (NodeMessage::Fenced { epoch, mount }, Some(number))
@@ -120,7 +121,7 @@ impl Primary {
             }
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
-                self.placement.parked.is_due |= self.placement.pings.ponged(cx.now, number);
+                self.placement.parked.is_due |= self.placement.pings.heard(cx.now, number);
                 self.mounts.ponged(cx, link, ping);
                 self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
             }

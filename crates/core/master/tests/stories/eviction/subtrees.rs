@@ -3,6 +3,7 @@
 use kvkeep_protocol::probe::{self, Guard};
 
 use super::{building_on::*, *};
+use crate::prompts::LENT;
 
 /// A node that has been away for this long has departed.
 const DEPARTS_MS: u64 = 3_700_000;
@@ -99,6 +100,33 @@ fn a_pinned_block_outlasts_those_before_it() {
     assert!((0..2).any(|_| stage.reserve(CLIENT, &pin) == Reserved::Exists));
     stage.flood(3000);
     assert_eq!((stored(&stage, &keys[..5]), stored(&stage, &keys[5..6])), (0, 1));
+}
+
+#[test]
+fn a_follower_whose_pin_is_on_its_way_to_the_log_stays() {
+    needs(Guard::PolicyHearsPinsFirst, || {
+        let (mut stage, rng) = (Stage::new(0, |it| it.least_policy_turn = 0), &mut SmallRng::seed_from_u64(0));
+        stage.add_disk(0.into(), 1 << 30, 1 << 16);
+        stage.lend();
+        // The heads fill a lent disk, whose eviction waits for the policy.
+        stage.slow_policy = Some(Vec::new());
+        let prompts = Vec::from_iter((0..BLOCKS - 1).map(|_| chain(2, rng)));
+        for keys in &prompts {
+            let [head, tail] = Saving::of(&mut stage, keys).blocks.try_into().unwrap();
+            stage.save(CLIENT, &Reserve { own_disk: Some(LENT.into()), ..head });
+            stage.save(CLIENT, &Reserve { avoid: vec![LENT.into()], ..tail });
+        }
+        stage.end_policy_turn();
+        stage.hold_log = true;
+        let objects = prompts.iter().flat_map(|keys| stage.wanted(keys[1], SMALL).objects).collect();
+        stage.post(CLIENT, Request::Reserve(Reserve { pin: true, ..Reserve::new(objects, 1000) }));
+        stage.settle();
+        stage.end_policy_turn();
+        stage.hold_log = false;
+        stage.pass_ms(100);
+        assert!(prompts.iter().any(|keys| stored(&stage, &keys[..1]) == 0));
+        prompts.iter().filter(|keys| stored(&stage, &keys[1..]) == 0).count()
+    });
 }
 
 /// B2021. Each prompt is loaded only once, and the others are read again and again.

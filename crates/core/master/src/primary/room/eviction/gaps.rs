@@ -8,33 +8,46 @@
 
 use std::mem;
 
-use kvkeep_catalog::Name;
+use kvkeep_catalog::{Catalog, Name};
 use kvkeep_protocol::{
     KeyedHash, KeyedMap, Time,
     probe::{self, Guard},
 };
 
-use super::Evictions;
+use super::{Evictions, InChain, growing::REVIEW_PERIOD};
 use crate::{context::Context, primary::room::reservations::Reservations};
 
 /// As many as there may be reservations.
 const MAX_RETURNING: usize = 1 << 18;
 
 pub(super) struct Gaps {
-    /// The evicted blocks that saves have offered again, each until its save's deadline.
+    /// The blocks that saves are to store, though they have no grant now. Each has its save's deadline.
     returning: KeyedMap<Name, Time>,
     /// The objects stored since the policy's last turn began, whose links it may not know.
     unlinked: Vec<Name>,
     /// Those of the turn before.
     unchecked: Vec<Name>,
+    /// With its entry in the log.
+    last_saved: Option<(u64, Name)>,
+    next_review: Time,
 }
 
 impl Gaps {
     pub fn new(hash_seed: u64) -> Self {
-        Self { returning: KeyedHash::map(hash_seed), unlinked: Vec::new(), unchecked: Vec::new() }
+        Self {
+            returning: KeyedHash::map(hash_seed),
+            unlinked: Vec::new(),
+            unchecked: Vec::new(),
+            last_saved: None,
+            next_review: Time::default(),
+        }
     }
 
     pub fn review(&mut self, now: Time) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_PERIOD;
         self.returning.retain(|_, &mut deadline| now < deadline);
         self.returning.shrink_to(4 * self.returning.len());
     }
@@ -54,9 +67,16 @@ impl Evictions {
         }
     }
 
-    /// A save has asked for the run that ends with this block.
+    /// A save waits to store the run that ends with this block.
     pub fn offered(&mut self, cx: &Context, block: Name, deadline: Time) {
-        if self.gaps.returning.len() < MAX_RETURNING && self.is_evicted(cx, block) {
+        if self.is_evicted(cx, block) {
+            self.may_return(block, deadline);
+        }
+    }
+
+    /// The same for a run whose put was given up, since its client usually starts it over.
+    pub fn may_return(&mut self, block: Name, deadline: Time) {
+        if self.gaps.returning.len() < MAX_RETURNING {
             self.gaps.returning.insert(block, deadline);
         }
     }
@@ -69,12 +89,16 @@ impl Evictions {
         self.gaps.unlinked.extend(cx.ranking.early_child(block).map(|key| Name { key, ..block }));
     }
 
-    /// The run that ends with this block has been stored.
-    pub fn saved(&mut self, block: Name, has_parent: bool) {
+    pub fn saved(&mut self, catalog: &Catalog, run: &InChain) {
         if !self.gaps.returning.is_empty() {
-            self.gaps.returning.remove(&block);
+            self.gaps.returning.remove(&run.name);
         }
-        self.gaps.unlinked.extend(has_parent.then_some(block));
+        // The policy hears of one entry's runs together.
+        let entry = catalog.mark().position;
+        let previous = self.gaps.last_saved.replace((entry, run.name));
+        if run.parent.is_some_and(|key| previous != Some((entry, Name { key, ..run.name }))) {
+            self.gaps.unlinked.push(run.name);
+        }
     }
 
     /// Evicts the new objects whose parents were chosen before the policy knew of them. Call before each of its turns.

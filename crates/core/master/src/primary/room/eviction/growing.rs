@@ -16,7 +16,7 @@ const MAX_ENTRIES: usize = 1 << 18;
 /// A block that yet more saves go on from is seldom without one.
 const MAX_RIVALS: usize = 8;
 /// An entry may outlast its deadline by this much. Looking over them all takes up to a few milliseconds.
-const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+pub(super) const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 
 /// A run of a save under way, and its neighbours there.
 pub(in crate::primary) struct InChain {

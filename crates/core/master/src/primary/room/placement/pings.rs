@@ -14,11 +14,12 @@ const PING: u64 = 1 << 62;
 #[derive(Default)]
 pub(in crate::primary) struct Pings {
     sent: BTreeMap<NamespaceNumber, Time>,
+    /// The time in a disk's lease would not do, since that is put forward when the primary stalls.
     answered: BTreeMap<NamespaceNumber, Time>,
 }
 
 impl Pings {
-    /// Whether the node has answered a ping `since` then. If not, it is pinged, once a round at most.
+    /// Whether the node has been heard from `since` then. If not, it is pinged, once a round at most.
     pub(super) fn has_answered(
         &mut self,
         cx: &mut Context,
@@ -36,8 +37,8 @@ impl Pings {
         has_answered
     }
 
-    /// Says whether a put may have been waiting for this.
-    pub fn ponged(&mut self, now: Time, disk: NamespaceNumber) -> bool {
+    /// For a pong or a heartbeat. Says whether a put may have been waiting for it.
+    pub fn heard(&mut self, now: Time, disk: NamespaceNumber) -> bool {
         self.answered.insert(disk, now);
         self.sent.remove(&disk).is_some()
     }
