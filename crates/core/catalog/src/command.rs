@@ -196,6 +196,8 @@ pub enum Cause {
     Surplus,
     /// Moved to this disk, since version 6. Void unless that has a copy which can be read.
     MovedTo(NamespaceId),
+    /// Its disk is being drained, since version 12. Void unless it is still [damaged](crate::Absence::Damaged).
+    Damaged,
 }
 
 impl Command {

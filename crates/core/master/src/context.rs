@@ -105,6 +105,7 @@ impl Outbox {
             Cause::Evicted
             | Cause::Removed
             | Cause::Forgotten
+            | Cause::Damaged
             | Cause::Surplus
             | Cause::MovedTo(_)
             | Cause::SurplusV1

@@ -607,6 +607,7 @@ impl Oracle {
         let justified = match gone.cause {
             Cause::Evicted => was_dead || !last || self.may_need_room() && !self.has_room_to_spare(gone.record.tenant),
             Cause::Forgotten => true,
+            Cause::Damaged => self.may_be_gone((namespace, copy)),
             Cause::Removed => live.iter().all(|&name| self.may_end(command, name)),
             // A copy that lacks only expired or purged objects keeps its id.
             Cause::Lost(_) => {

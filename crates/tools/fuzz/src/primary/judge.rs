@@ -279,7 +279,7 @@ impl Judge {
                     || self.catalog.doubts().is_lost_for(name.tenant)
             }
             // A liar commits what it never wrote, and may shrink the disk that it lends.
-            Cause::Lost(_) | Cause::Corrupt => is_tampered || name.tenant == LIAR,
+            Cause::Lost(_) | Cause::Damaged | Cause::Corrupt => is_tampered || name.tenant == LIAR,
             Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 | Cause::MovedTo(_) => heir.is_some(),
             Cause::Forgotten => true,
         };

@@ -35,7 +35,7 @@ pub(crate) fn drop_from_draining_disks(catalog: &Catalog, sweeps: &mut Sweeps) {
         let namespace = logged.mounted.id;
         if catalog.count_absent(namespace, Absence::Damaged) > 0 && sweeps.is_idle() {
             sweeps.log_batches(&damaged(catalog, disk), |copies| {
-                Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Forgotten, copies })
+                Command::Object(ObjectCommand::Drop { namespace, cause: Cause::Damaged, copies })
             });
         }
     }
