@@ -61,8 +61,7 @@ impl Site {
     }
 
     pub fn config(&self, tenant: &str) -> Config {
-        let credentials = self.credentials();
-        Config { credentials, timeout: PATIENCE, ..Config::new(self.cluster.addresses(), tenant) }
+        Config { timeout: PATIENCE, ..self.cluster.client_config(tenant) }
     }
 
     pub fn client(&self, tenant: &str) -> Client {

@@ -79,7 +79,7 @@ impl Fleet {
     }
 
     pub fn config(&self) -> Config {
-        Config { credentials: Some(self.credentials()), ..Config::new(self.cluster.addresses(), "acme") }
+        self.cluster.client_config("acme")
     }
 
     pub fn client(&self) -> Result<Client> {

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kvkeep::{Cause, Client, Config, Location, Operation, Status};
+use kvkeep::{Cause, Client, Location, Operation, Status};
 use kvkeep_cluster::{Cluster, Driver, MARKER, Spec, catch_interrupts, interrupted, overlaps, side_by_side};
 use kvkeep_protocol::{admin::ClusterStatus, footprint};
 use kvkeep_units::parse_duration;
@@ -188,7 +188,7 @@ pub fn run(args: &Args) -> Result<Report> {
     ensure!(seconds >= 2, "--duration must be at least 2s");
     catch_interrupts()?;
     let mut cluster = Cluster::start(Spec { disk_size: DISK_BYTES, scratch: args.dir.clone(), ..Spec::default() })?;
-    let connect = |_| Client::new(Config::new(cluster.addresses(), "race"));
+    let connect = |_| Client::new(cluster.client_config("race"));
     let clients: Vec<_> =
         (0..u16::from(args.writers) + u16::from(args.readers)).map(connect).collect::<Result<_, _>>()?;
     let ((writers, readers), race) = (clients.split_at(args.writers.into()), Race::default());

@@ -146,11 +146,7 @@ impl std::ops::Deref for OnMachine<'_> {
 
 impl Cluster {
     pub fn client_config(&self, tenant: &str) -> Config {
-        Config {
-            credentials: self.credentials(),
-            cluster_name: self.spec.name,
-            ..Config::new(self.addresses(), tenant)
-        }
+        Config { credentials: self.credentials(), cluster_id: self.id, ..Config::new(self.addresses(), tenant) }
     }
 
     /// Where the client of this number runs. `None` on loopback.

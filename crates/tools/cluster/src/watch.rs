@@ -15,6 +15,8 @@ use crate::{Cluster, Process, interrupted};
 pub const PATIENCE: Duration = Duration::from_secs(60);
 const ONE_TRY: Duration = Duration::from_millis(250);
 const POLL: Duration = Duration::from_millis(5);
+/// How many witnesses `kvkeep init` waits for.
+const SEATS: usize = 3;
 
 pub fn eventually(what: &str, mut met: impl FnMut() -> anyhow::Result<bool>) -> anyhow::Result<()> {
     let deadline = Instant::now() + PATIENCE;
@@ -107,11 +109,13 @@ impl Cluster {
         if self.is_new {
             // It is refused until every master is up.
             drop(admin.init(None));
+            self.awaits_seats = true;
         }
         if status.primary.is_none() {
             let missing: String = status.waiting_for.iter().map(|master| format!(", which needs {master}")).collect();
             return Some(format!("a primary{missing}"));
         }
+        self.id = self.id.or(status.cluster);
         let expected = |process: &&Process| process.pid().is_some() && !process.is_frozen();
         if let Some(master) = self.masters.iter().filter(expected).find(|master| !has_joined(master, &status, admin)) {
             return Some(format!("{} to join", master.name));
@@ -128,7 +132,9 @@ impl Cluster {
                 return Some(format!("{}'s disk to open", node.name));
             }
         }
-        None
+        let seated = status.namespaces.iter().chain(&status.witnesses).filter(|disk| disk.seated).count();
+        self.awaits_seats &= seated < self.nodes.iter().chain(&self.witnesses).filter(expected).take(SEATS).count();
+        self.awaits_seats.then(|| "the witnesses to be seated".into())
     }
 }
 

@@ -134,9 +134,8 @@ impl<'a> Run<'a> {
     /// Lets other programs load the cluster.
     pub fn run_command(&mut self, command: &str) -> Result<()> {
         let client = self.fleet.cluster.client_config(TENANT);
-        let masters = Vec::from_iter(client.masters.iter().map(ToString::to_string)).join(",");
         let mut shell = Command::new("sh");
-        shell.args(["-c", command]).env("KVKEEP_MASTERS", masters);
+        shell.args(["-c", command]).env("KVKEEP_MASTERS", self.fleet.cluster.masters_flag());
         let status = shell.envs(client.credentials.map(|path| ("KVKEEP_CREDENTIALS", path))).status()?;
         anyhow::ensure!(status.success(), "the command of --then ended with {status}");
         self.audit(false)

@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let pids = |processes: &[Process]| Vec::from_iter(processes.iter().filter_map(Process::pid));
     let description = json!({
-        "masters": cluster.addresses(),
+        "masters": Vec::from_iter(cluster.masters_flag().split(',')),
         "tenant": "bench",
         "credentials": cluster.credentials(),
         "dir": cluster.dir(),

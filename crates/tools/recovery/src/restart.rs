@@ -75,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     cluster.start_all()?;
     cluster.wait_ready()?;
 
-    let client = Client::new(Config::new(cluster.addresses(), "restart"))?;
+    let client = Client::new(cluster.client_config("restart"))?;
     let real = Objects::new("real", 16, &[4000, 300_000]);
     real.put(&client)?;
     if !args.json {

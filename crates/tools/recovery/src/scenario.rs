@@ -75,7 +75,7 @@ impl Bench {
         }
         cluster.start_all()?;
         cluster.wait_ready()?;
-        let mut config = Config::new(cluster.addresses(), "recovery");
+        let mut config = cluster.client_config("recovery");
         config.disk = (nodes == 0).then(|| Disk::new(cluster.dir().join("lent.disk"), disk_size));
         let client = Client::new(config.clone())?.with_options(PutOptions { copies, ..PutOptions::default() });
         let objects = Objects::new("object", count, &[size]);

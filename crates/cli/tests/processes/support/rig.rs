@@ -71,13 +71,15 @@ impl Rig {
     }
 
     pub fn start(cluster: Cluster) -> Result<Self> {
+        // Only a rig shows the logs if the start fails, so it has a client before the cluster has an id.
         let mut rig = Self { client: Client::new(Config::new(cluster.addresses(), TENANT))?, cluster, finished: false };
         rig.revive()?;
+        rig.client = rig.new_client()?;
         Ok(rig)
     }
 
     pub fn new_client(&self) -> Result<Client> {
-        Ok(Client::new(Config::new(self.addresses(), TENANT))?)
+        Ok(Client::new(self.client_config(TENANT))?)
     }
 
     /// Starts whatever is not running, and waits until the cluster is ready.

@@ -13,7 +13,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kvkeep::Config;
 use kvkeep_cluster::{Cluster, Machine, PATIENCE, Worker, program, spawn_tied};
-use kvkeep_protocol::Address;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +27,7 @@ use super::{
 /// What the process needs beside its parent's arguments.
 #[derive(Serialize, Deserialize)]
 struct Order {
-    masters: Vec<String>,
+    masters: String,
     credentials: Option<PathBuf>,
     cores: Vec<usize>,
     clients: u16,
@@ -59,7 +58,7 @@ fn run_on(cores: &[usize]) -> Result<()> {
 
 impl SlowCrowd {
     pub fn connect(cluster: &Cluster, machine: &Machine, cores: &[usize], clients: u16, call: Call) -> Result<Self> {
-        let masters = cluster.addresses().iter().map(Address::to_string).collect();
+        let masters = cluster.masters_flag();
         let order = Order { masters, credentials: cluster.credentials(), cores: cores.to_vec(), clients, call };
         let [launcher, namespace] = machine.launcher();
         let mut command = Command::new(launcher);
@@ -100,12 +99,11 @@ impl Drop for SlowCrowd {
 pub fn serve(args: &Args, order: &str) -> Result<()> {
     let Order { masters, credentials, cores, clients, call } = serde_json::from_str(order)?;
     run_on(&cores)?;
-    let masters = Vec::from_iter(masters.iter().map(|master| Address::from(master.as_str())));
     let config = Config {
         credentials,
         timeout: args.timeout,
         encrypt: args.deployment.encrypt,
-        ..Config::new(masters, TENANTS[0])
+        ..Config::from_list(masters.parse()?, TENANTS[0])
     };
     let mut workers = Vec::new();
     for _ in 0..clients {
