@@ -180,6 +180,7 @@ impl Master {
             misses: self.ranking.misses.counts.since_start(None),
             recent_ms: self.reports.recent_time().as_millis() as u64,
             last_minute: self.last_minute(None),
+            settled_seats: primary.map_or(0, |primary| primary.settled_seats(catalog)),
             saturated: Vec::new(),
             #[cfg(feature = "next-release")]
             note: catalog.note(),

@@ -165,6 +165,10 @@ pub struct ClusterStatus {
     /// The time that `recent` covers.
     pub recent_ms: u64,
     pub last_minute: Period,
+    /// How many witnesses sit, by the primary's view. It is zero while none does, or while the seats are changing.
+    #[wire(added)]
+    #[serde(default)]
+    pub settled_seats: u32,
     #[cfg(feature = "next-release")]
     #[wire(added)]
     pub note: Option<u64>,

@@ -101,6 +101,10 @@ impl Primary {
         status.ahead |= self.mounts.is_ahead(namespace.id);
     }
 
+    pub fn settled_seats(&self, catalog: &Catalog) -> u32 {
+        Seating { catalog, namespaces: &self.namespaces }.settled_seats()
+    }
+
     pub fn links_of_disks(&self) -> impl Iterator<Item = ConnectionId> {
         self.namespaces.iter().filter_map(|(_, namespace)| namespace.link)
     }
