@@ -132,8 +132,8 @@ impl Cluster {
                 return Some(format!("{}'s disk to open", node.name));
             }
         }
-        let seated = status.namespaces.iter().chain(&status.witnesses).filter(|disk| disk.seated).count();
-        self.awaits_seats &= seated < self.nodes.iter().chain(&self.witnesses).filter(expected).take(SEATS).count();
+        let seats = self.nodes.iter().chain(&self.witnesses).filter(expected).take(SEATS).count();
+        self.awaits_seats &= (status.settled_seats as usize) < seats;
         self.awaits_seats.then(|| "the witnesses to be seated".into())
     }
 }

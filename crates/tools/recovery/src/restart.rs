@@ -71,6 +71,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::plan(Spec { masters, nodes: 1, disk_size, scratch, ..Spec::default() })?;
     cluster.plan_witness(Port::free()?);
     cluster.masters.iter_mut().chain(&mut cluster.witnesses).try_for_each(|process| process.start())?;
+    cluster.wait_ready()?;
     let mut filler = Filler::fill(&cluster, &args)?;
     cluster.start_all()?;
     cluster.wait_ready()?;
