@@ -7,7 +7,7 @@ use std::{
 };
 
 use kvkeep_net::{Authority, Holder, RotationStep, fingerprint};
-use kvkeep_protocol::ClusterName;
+use kvkeep_protocol::ClusterLabel;
 use kvkeep_units::parse_duration;
 
 #[derive(clap::Args)]
@@ -29,17 +29,17 @@ enum Action {
         /// Also make this tenant's file. May be repeated.
         #[arg(long, value_name = "NAME")]
         tenant: Vec<String>,
-        /// The cluster's name. For one that exists, give what `kvkeep status` shows [default: a random one]
-        #[arg(long, value_name = "NAME")]
-        cluster: Option<ClusterName>,
+        /// A new cluster's name, or the id of one that exists [default: a random name]
+        #[arg(long, value_name = "NAME|ID")]
+        cluster: Option<ClusterLabel>,
     },
     /// Make a tenant's file
     Tenant { name: String },
     /// Give every file a new key and certificate. Running processes pick up a replaced file by themselves
     Renew {
-        /// Also put this cluster's name in every file. Give what `kvkeep status` shows
-        #[arg(long, value_name = "NAME")]
-        cluster: Option<ClusterName>,
+        /// Also put this cluster's id in every file, so that workers need it in no list of masters
+        #[arg(long, value_name = "ID")]
+        cluster: Option<ClusterLabel>,
     },
     /// Replace the authority without downtime, in three steps
     Rotate { step: RotationStep },
@@ -53,14 +53,14 @@ pub fn run(Args { action, dir, valid_for }: Args) -> anyhow::Result<()> {
         Action::Create { tenant, cluster } => {
             let tenants = tenant.into_iter().map(Holder::tenant).collect::<Result<Vec<_>, _>>()?;
             match cluster {
-                Some(name) => Authority::create_for(name, &dir, valid_for, &tenants)?,
+                Some(label) => Authority::create_for(label, &dir, valid_for, &tenants)?,
                 None => Authority::create(&dir, valid_for, &tenants)?,
             }
         }
         Action::Tenant { name } => vec![open()?.issue(&Holder::tenant(name)?)?],
         Action::Renew { cluster } => {
             let authority = open()?;
-            cluster.map_or(Ok(()), |name| authority.set_cluster_name(name))?;
+            cluster.map_or(Ok(()), |label| authority.set_cluster(label))?;
             authority.renew()?
         }
         Action::Rotate { step } => open()?.rotate(step)?,

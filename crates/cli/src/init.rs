@@ -1,81 +1,179 @@
-//! `kvkeep init`. The rule is in `kvkeep-consensus`. This gives the order only once every listed master is seen to be empty.
+//! `kvkeep init`: makes a cluster, or finds the one that runs, and records its id in the cluster file.
+//!
+//! The order is given only once every listed master is seen to be empty. Until its witnesses are seated a new cluster can't
+//! outlive a restart of all its masters, so its line is pending, and a rerun may replace it.
+//!
+//! Invariant: a finished line changes its id only if `--succeeds` gives that id.
 
 use std::{
     collections::BTreeSet,
+    path::PathBuf,
     slice, thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{bail, ensure};
-use kvkeep_net::{Admin, AdminError};
+use anyhow::{Context, bail, ensure};
+use kvkeep_net::{Admin, AdminError, cluster_file};
 use kvkeep_protocol::{
-    Address, ClusterId,
-    admin::{AdminReply, ClusterStatus},
+    Address, ClusterId, Level, MasterList,
+    admin::{AdminReply, AdminRequest, ClusterStatus},
 };
 
 use crate::{
+    backup::{self, Quota},
     exit::Failure,
-    operator::{OperatorArgs, explain},
+    operator::{Operator, OperatorArgs, explain},
     output,
 };
 
 const POLL: Duration = Duration::from_millis(25);
 /// Nodes take up to this long to show their disks to masters that have just started.
 const NODES_SPEAK_WITHIN: Duration = Duration::from_secs(1);
+/// With this many witnesses, no one disk matters.
+const ENOUGH_SEATS: u32 = 3;
+/// Fewer will do once no more have come for this long. Nodes read the file each second, and may have a disk to empty.
+const NODES_JOIN_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     operator: OperatorArgs,
-    /// The id of a cluster that is lost for good. Its running workers then move to the new one, and never go back
+    /// Write the cluster's id and masters here, for workers, nodes and commands. On a running cluster that is all it does
+    #[arg(long, value_name = "PATH")]
+    cluster_file: Option<PathBuf>,
+    /// The id of a cluster that is lost for good. Processes that are given the new id then move, and empty their disks
     #[arg(long, value_name = "ID")]
     succeeds: Option<ClusterId>,
+    /// Give the new cluster this backup's quotas. With -, read standard input
+    #[arg(long, value_name = "BACKUP")]
+    from: Option<PathBuf>,
+}
+
+/// The cluster file, as it was found.
+struct Record {
+    path: Option<PathBuf>,
+    finished: Option<ClusterId>,
+    pending: Option<ClusterId>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let OperatorArgs { connect, timeout } = &args.operator;
-    let mut deadline = Instant::now() + *timeout;
-    // Each address is asked by itself, since a list as a whole ignores a cluster that has only a few of them.
-    let mut masters = Vec::new();
-    for address in connect.masters()?.addresses {
-        masters.push((connect.admin_at(slice::from_ref(&address))?, address));
+    let masters = args.operator.connect.masters()?;
+    let record = Record::read(args.cluster_file.clone())?;
+    let quotas = args.from.as_deref().map(backup::read_quotas).transpose()?.unwrap_or_default();
+    let Found { cluster, was_ordered, is_in_use } = find_or_make(&args, &masters, &record)?;
+    if let Some(old) = args.succeeds.filter(|&old| !cluster.succeeds(old)) {
+        bail!("these masters already have cluster {cluster}, which does not succeed {old}");
     }
+    if record.finished != Some(cluster) {
+        record.check_replaceable(args.succeeds)?;
+    }
+    let line = MasterList::of(cluster, masters.addresses);
+    let admin = Admin::connect(&args.operator.connect.security.security().with_masters(&line), &line.addresses)?;
+    let mut operator = Operator { admin, timeout: args.operator.timeout };
+
+    let is_unfinished = was_ordered
+        || record.pending == Some(cluster)
+        || record.finished != Some(cluster) && !is_in_use && !is_of_an_earlier_release(&mut operator);
+    if !is_unfinished {
+        record.write(&line)?;
+        let changed = if record.path.is_some() { "only its id was recorded" } else { "nothing was changed" };
+        return Ok(output::line(format_args!("cluster {cluster} exists already, so {changed}"))?);
+    }
+    record.write(&MasterList { is_pending: true, ..line.clone() })?;
+    for Quota { tenant, name, bytes } in quotas {
+        operator.request(AdminRequest::SetQuota { tenant, bytes: Some(bytes) })?;
+        name.map_or(Ok(()), |name| operator.request(AdminRequest::NameTenant(name)))?;
+    }
+    await_witnesses(&mut operator, cluster)?;
+    record.write(&line)?;
+    if let Some(old) = args.succeeds {
+        output::note(format_args!(
+            "Give every worker and node the new id. A disk of cluster {old} keeps its bytes until it has joined the new \
+             cluster, so delete those that will not."
+        ));
+    }
+    Ok(output::line(format_args!("made cluster {cluster}"))?)
+}
+
+impl Record {
+    fn read(path: Option<PathBuf>) -> anyhow::Result<Self> {
+        let path = path.map(std::path::absolute).transpose().context("--cluster-file needs a path")?;
+        if let Some(folder) = path.as_deref().and_then(|path| path.parent()) {
+            ensure!(folder.is_dir(), "cannot write a cluster file in {}, which is not a folder", folder.display());
+        }
+        let line = path.as_deref().map(cluster_file::read).transpose()?.flatten().unwrap_or_default();
+        Ok(Self { path, finished: line.id.filter(|_| !line.is_pending), pending: line.id.filter(|_| line.is_pending) })
+    }
+
+    fn check_replaceable(&self, succeeds: Option<ClusterId>) -> anyhow::Result<()> {
+        match self.path.as_ref().zip(self.finished) {
+            Some((path, old)) if succeeds != Some(old) => bail!(
+                "{} names cluster {old}, which these masters don't have. Start them on that cluster's folders. If it is \
+                 lost for good, give --succeeds {old}",
+                path.display()
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    fn write(&self, line: &MasterList) -> anyhow::Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let known = cluster_file::read(path)?.map(|known| MasterList { file: None, ..known });
+        // A rerun that has nothing to change needs no right to write.
+        if known.as_ref() == Some(line) { Ok(()) } else { output::replace_file(path, format!("{line}\n").as_bytes()) }
+    }
+}
+
+struct Found {
+    cluster: ClusterId,
+    was_ordered: bool,
+    /// It has witnesses or objects.
+    is_in_use: bool,
+}
+
+fn find_or_make(args: &Args, list: &MasterList, record: &Record) -> anyhow::Result<Found> {
+    let mut deadline = Instant::now() + args.operator.timeout;
+    let security = args.operator.connect.security.security().with_masters(list).for_any_id();
+    // Each address is asked by itself, so that a second cluster among them shows.
+    let mut masters = Vec::new();
+    for address in &list.addresses {
+        masters.push((Admin::connect(&security, slice::from_ref(address))?, address));
+    }
+    // Nodes may have joined the pending cluster, and only a successor can take them over.
+    let succeeds = record.pending.filter(|it| args.succeeds.is_none_or(|old| it.succeeds(old))).or(args.succeeds);
+    // The id in a list is a finished line too.
+    let listed = list.id.filter(|&id| !list.is_pending && args.succeeds != Some(id));
     let (mut has_listened, mut was_ordered) = (false, false);
     loop {
         let (views, silence) = ask_each(&mut masters)?;
         let found = BTreeSet::from_iter(views.iter().filter_map(|view| view.cluster));
         ensure!(found.len() <= 1, "these addresses lead to several clusters: {found:?}");
-        let obstacle = match (found.first(), silence) {
-            (Some(&cluster), _) => return report(&args, cluster, was_ordered),
-            (None, Some(silence)) => silence,
-            (None, None) if views.iter().any(|view| view.masters.iter().all(|it| !it.voter)) => {
+        let obstacle = match (found.first(), silence, listed) {
+            (Some(&cluster), _, Some(listed)) if cluster != listed => {
+                bail!("--masters names cluster {listed}, and these masters have cluster {cluster}")
+            }
+            (Some(&cluster), ..) => return Ok(Found { cluster, was_ordered, is_in_use: views.iter().any(is_in_use) }),
+            (None, Some(silence), _) => silence,
+            (None, None, Some(listed)) => bail!(
+                "--masters names cluster {listed}, and these masters are empty. Start them on that cluster's folders. If \
+                 it is lost for good, give --succeeds {listed}"
+            ),
+            (None, None, None) if views.iter().any(|view| view.masters.iter().all(|it| !it.voter)) => {
                 "a master that was started with --join makes no cluster".into()
             }
-            (None, None) if !has_listened => {
+            (None, None, None) if !has_listened => {
+                record.check_replaceable(args.succeeds)?;
                 thread::sleep(NODES_SPEAK_WITHIN);
                 (has_listened, deadline) = (true, deadline + NODES_SPEAK_WITHIN);
                 continue;
             }
-            (None, None) => {
-                let lists = views.iter().map(|view| Vec::from_iter(view.masters.iter().map(|it| &it.address)));
-                ensure!(BTreeSet::from_iter(lists).len() == 1, "these masters were started with different --masters");
-                // Each master refuses for the disks that it has heard, but one that has heard none would do for all.
-                if let (Some(used), None) =
-                    (views.iter().flat_map(|it| &it.problems).find(|it| it.subject == "disks"), args.succeeds)
-                {
-                    bail!("{}", used.message);
+            (None, None, None) => match order(&mut masters[0].0, &views, succeeds)? {
+                Some(obstacle) => obstacle,
+                None => {
+                    was_ordered = true;
+                    "the masters have elected no primary".into()
                 }
-                // An empty master leads to all that it lists.
-                match masters[0].0.init(args.succeeds) {
-                    Ok(AdminReply::Busy(why)) => why,
-                    Ok(_) | Err(AdminError::Interrupted) => {
-                        was_ordered = true;
-                        "the masters have elected no primary".into()
-                    }
-                    Err(error @ AdminError::Refused(_)) => return Err(explain(error)),
-                    Err(error) => error.to_string(),
-                }
-            }
+            },
         };
         if Instant::now() >= deadline {
             bail!(Failure::Unavailable(format!("{obstacle}; run `kvkeep init` again once every master is up")));
@@ -85,7 +183,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 /// The views of those that answer, and why some other does not.
-fn ask_each(masters: &mut [(Admin, Address)]) -> anyhow::Result<(Vec<ClusterStatus>, Option<String>)> {
+fn ask_each(masters: &mut [(Admin, &Address)]) -> anyhow::Result<(Vec<ClusterStatus>, Option<String>)> {
     let (mut views, mut silence) = (Vec::new(), None);
     for (admin, address) in masters {
         match admin.status(Duration::ZERO) {
@@ -97,13 +195,59 @@ fn ask_each(masters: &mut [(Admin, Address)]) -> anyhow::Result<(Vec<ClusterStat
     Ok((views, silence))
 }
 
-fn report(args: &Args, cluster: ClusterId, was_ordered: bool) -> anyhow::Result<()> {
-    if let Some(old) = args.succeeds.filter(|&old| !cluster.succeeds(old)) {
-        bail!("these masters already have cluster {cluster}, which does not succeed {old}");
+/// Orders empty masters to make a cluster. Gives what is in the way, if that may pass.
+fn order(admin: &mut Admin, views: &[ClusterStatus], succeeds: Option<ClusterId>) -> anyhow::Result<Option<String>> {
+    let lists = views.iter().map(|view| Vec::from_iter(view.masters.iter().map(|it| &it.address)));
+    ensure!(BTreeSet::from_iter(lists).len() == 1, "these masters were started with different --masters");
+    // Each master refuses for the disks that it has heard, but one that has heard none would do for all.
+    if let (Some(used), None) = (views.iter().flat_map(|it| &it.problems).find(|it| it.subject == "disks"), succeeds) {
+        bail!("{}", used.message);
     }
-    if !was_ordered {
-        return Ok(output::line(format_args!("cluster {cluster} exists already, so nothing was changed"))?);
+    // An empty master leads to all that it lists.
+    match admin.init(succeeds) {
+        Ok(AdminReply::Busy(why)) => Ok(Some(why)),
+        Ok(_) | Err(AdminError::Interrupted) => Ok(None),
+        Err(error @ AdminError::Refused(_)) => Err(explain(error)),
+        Err(error) => Ok(Some(error.to_string())),
     }
-    args.operator.open()?.status()?;
-    Ok(output::line(format_args!("made cluster {cluster}"))?)
+}
+
+fn is_in_use(view: &ClusterStatus) -> bool {
+    view.objects > 0 || view.namespaces.iter().chain(&view.witnesses).any(|disk| disk.seated)
+}
+
+/// Such a cluster may have workers that were given no id, so its line is never pending.
+fn is_of_an_earlier_release(operator: &mut Operator) -> bool {
+    let reply = operator.admin.request(AdminRequest::UpgradeStatus, operator.timeout);
+    matches!(reply, Ok(AdminReply::Upgrade(status)) if status.level < Level::ONE_HISTORY)
+}
+
+fn await_witnesses(operator: &mut Operator, cluster: ClusterId) -> anyhow::Result<()> {
+    let deadline = Instant::now() + operator.timeout;
+    let (mut seats, mut since) = (0, Instant::now());
+    loop {
+        let status = operator.status()?;
+        if let Some(lost) = status.problems.iter().find(|it| it.kind == "cluster_lost") {
+            bail!("{}", lost.message);
+        }
+        if status.settled_seats != seats {
+            (seats, since) = (status.settled_seats, Instant::now());
+        }
+        let is_late = Instant::now() >= deadline;
+        if seats >= ENOUGH_SEATS {
+            return Ok(());
+        } else if seats > 0 && (is_late || since.elapsed() >= NODES_JOIN_WITHIN) {
+            output::note(format_args!(
+                "Only {seats} of {ENOUGH_SEATS} witnesses are seated. Start more nodes, or `kvkeep node --witness`, so \
+                 that no one disk can cost the cluster."
+            ));
+            return Ok(());
+        } else if is_late {
+            bail!(Failure::Unavailable(format!(
+                "cluster {cluster} is pending, since no node has joined it as a witness; start the nodes, and run \
+                 `kvkeep init` again"
+            )));
+        }
+        thread::sleep(POLL);
+    }
 }

@@ -56,10 +56,10 @@ struct Layout {
     witness: Option<u16>,
     second_witness: Option<u16>,
     racks: Option<u16>,
-    /// The cluster has yet to be made. A first start that is cut short leaves folders, so those can't show this.
+    /// The cluster has never been ready. A first start that is cut short leaves folders, so those can't show this.
     #[serde(default)]
     is_new: bool,
-    /// The cluster can't go back to 0.4.0, whose `up` would not start a sole node's witnesses.
+    /// Tells 0.5.0 to start a sole node's witnesses.
     #[serde(default)]
     is_upgraded: bool,
 }
@@ -94,7 +94,7 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
     };
     layout.masters = masters.iter().map(Port::number).collect();
     layout.nodes = nodes.iter().map(Port::number).collect();
-    let witnesses = layout.claim_witnesses(0)?;
+    let witnesses = layout.claim_witnesses()?;
     if earlier.is_none() {
         layout.write(&path)?;
     }
@@ -116,23 +116,19 @@ pub fn resume_or_create(args: &Args) -> anyhow::Result<(Cluster, Growth)> {
 }
 
 impl Growth {
-    /// Whether the cluster gets more witnesses once its upgrade from 0.4.0 is finished.
-    pub fn awaits_upgrade(&self) -> bool {
-        !self.asked.is_upgraded && self.asked.nodes.len() == 1
+    /// Whether the cluster has never been ready.
+    pub fn is_unfinished(&self) -> bool {
+        self.asked.is_new
     }
 
-    /// Lays those witnesses out, and starts nothing.
-    pub fn upgraded(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
-        self.asked.is_upgraded = true;
-        self.asked.claim_witnesses(cluster.witnesses.len())?.into_iter().for_each(|port| cluster.plan_witness(port));
-        Ok(())
+    pub fn finish(&mut self) {
+        self.asked.is_new = false;
     }
 
     /// Call it when a start has ended, either way.
     pub fn record(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
         let sizes: Vec<_> = cluster.nodes.iter().map(|node| Some(fs::metadata(&node.data).ok()?.len())).collect();
         let mut layout = Layout { name: cluster.spec.name.map(|name| name.to_string()), ..self.asked.clone() };
-        layout.is_new = cluster.is_new;
         let made = sizes.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         layout.nodes.truncate(made.max(self.recorded.nodes.len()));
         if layout.disk_size > self.recorded.disk_size && sizes.iter().flatten().any(|size| *size < layout.disk_size) {
@@ -190,7 +186,7 @@ impl Layout {
             second_witness: None,
             racks: args.racks,
             is_new: !has_data(&args.dir),
-            is_upgraded: !has_data(&args.dir),
+            is_upgraded: true,
         }
     }
 
@@ -211,20 +207,20 @@ impl Layout {
         let same_ports = args.base_port.is_none_or(|wanted| wanted == base_port || wanted == 0);
         ensure!(same_ports, "it was made with --base-port {base_port}");
         self.nodes.resize(nodes, 0);
-        self.racks = args.racks.or(self.racks);
+        (self.racks, self.is_upgraded) = (args.racks.or(self.racks), true);
         Ok(self)
     }
 
-    /// Claims the ports of the witnesses after the first `planned`. Lenders are no witnesses, and most witnesses must be left
+    /// Claims the ports of the witnesses. Lenders are no witnesses, and most witnesses must be left
     /// when a node is away or its disk is restored.
-    fn claim_witnesses(&mut self, planned: usize) -> anyhow::Result<Vec<Port>> {
+    fn claim_witnesses(&mut self) -> anyhow::Result<Vec<Port>> {
         let wanted = match self.nodes.len() {
             0 | 2 => 1,
-            1 if self.is_upgraded => 2,
+            1 => 2,
             _ => 0,
         };
         let (mut numbers, mut ports) = ([self.witness, self.second_witness], Vec::new());
-        for (at, number) in numbers.iter_mut().enumerate().skip(planned) {
+        for (at, number) in numbers.iter_mut().enumerate() {
             if at < wanted || number.is_some() {
                 let port = self.claim_witness(*number)?;
                 *number = Some(port.number());

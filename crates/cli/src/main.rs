@@ -47,7 +47,7 @@ enum Command {
     Master(kvkeep_master_server::Args),
     /// Run a storage node
     Node(kvkeep_node_server::Args),
-    /// Make a new cluster, once its masters are running for the first time
+    /// Make a new cluster of empty masters, or record a running cluster's id
     Init(init::Args),
     /// Store a file under a key
     Put(objects::PutArgs),
@@ -74,10 +74,8 @@ enum Command {
     Masters(masters::Change),
     /// Go on when the masters wait for one that will not return, or have lost history
     Recover(recover::RecoverArgs),
-    /// Copy the masters' state to a file, while they serve
+    /// Write the tenants' quotas to a file, for `init --from`
     Backup(backup::BackupArgs),
-    /// Make a master's folder from a backup
-    Restore(backup::RestoreArgs),
     /// See who runs which release, or finish a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::Step),
@@ -148,7 +146,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Masters(change) => masters::change(change),
         Command::Recover(args) => recover::run(args),
         Command::Backup(args) => backup::back_up(args),
-        Command::Restore(args) => backup::restore(args),
         Command::Upgrade(step) => upgrade::run(step),
         Command::Quota(args) => tenants::quota(args),
         Command::Purge(args) => tenants::purge(args),

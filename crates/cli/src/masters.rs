@@ -138,7 +138,7 @@ fn see_off(operator: &mut Operator, address: &Address) -> anyhow::Result<Cluster
 }
 
 fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterStatus> {
-    let mut operator = Operator { admin: operator.connect.admin_for_growth()?, timeout: operator.timeout };
+    let mut operator = operator.open()?;
     let request = AdminRequest::AddMaster(address.clone());
     let UpgradeStatus { servers, level, .. } = upgrade::status(&mut operator)?;
     if !servers.iter().any(|it| it.role == ServerRole::Master && it.address == *address) {

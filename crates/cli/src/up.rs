@@ -1,20 +1,22 @@
 //! `kvkeep up`: a cluster on this machine.
 //!
 //! Invariant: `cluster.json` describes a cluster that has become ready under the `up` that holds the directory's lock.
+//! The cluster file, `cluster`, gives the nodes and any worker the id.
 
 use std::{
     fs::{self, File, TryLockError},
     io,
-    path::Path,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use kvkeep_cluster::{Cluster, Process, catch_interrupts, interrupted};
+use kvkeep_net::cluster_file;
 use kvkeep_protocol::{
-    ClusterId, Level,
-    admin::{AdminReply, AdminRequest, ClusterStatus, Problem},
+    ClusterId, MasterList,
+    admin::{ClusterStatus, Problem},
 };
 use serde_json::json;
 
@@ -26,6 +28,8 @@ use crate::{
 
 /// How long a start may take before `up` says what it is waiting for.
 const PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(20);
+const CLUSTER_FILE: &str = "cluster";
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     catch_interrupts()?;
@@ -75,34 +79,11 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
     for master in &cluster.masters {
         fs::create_dir_all(&master.data).with_context(|| format!("cannot make {}", master.data.display()))?;
     }
-    cluster.start_all()?;
-    let mut next_notice = Instant::now() + PATIENCE;
+    if !start(cluster, growth.is_unfinished())? {
+        return Ok(());
+    }
+    growth.finish();
     let mut admin = cluster.admin()?;
-    while let Some(awaited) = cluster.awaited(&mut admin) {
-        if interrupted() {
-            return Ok(());
-        }
-        cluster.check_alive()?;
-        if Instant::now() > next_notice {
-            output::note(format_args!("waiting for {awaited}"));
-            let problems = admin.status(Duration::ZERO).map(|status| status.problems).unwrap_or_default();
-            for problem in problems.iter().filter(|it| it.kind == "masters_stuck" && !cluster.is_new) {
-                output::note(format_args!("{}\n  export KVKEEP_MASTERS={}", problem.message, cluster.masters_flag()));
-            }
-            next_notice += PATIENCE;
-        }
-        thread::sleep(Duration::from_millis(20));
-    }
-    if cluster.spec.name.is_none() {
-        cluster.spec.name = admin.status(PATIENCE)?.cluster.map(ClusterId::name);
-    }
-    if growth.awaits_upgrade()
-        && let Ok(AdminReply::Upgrade(status)) = admin.request(AdminRequest::UpgradeStatus, PATIENCE)
-        && status.level > Level::default()
-    {
-        growth.upgraded(cluster)?;
-        return serve(cluster, growth, description);
-    }
     // Says whether the roll call may still come to need an operator.
     let advise = |status: ClusterStatus| {
         let is_advice = |it: &&Problem| it.kind == "history_unconfirmed" && it.message.contains("`kvkeep ");
@@ -122,7 +103,7 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
         cluster.masters_flag(),
     ));
     while !interrupted() {
-        thread::sleep(Duration::from_millis(20));
+        thread::sleep(POLL);
         admin.take_if(|admin| !admin.status(PATIENCE).is_ok_and(advise));
         for process in cluster.processes() {
             if let Some(status) = process.exit_status().filter(|_| !interrupted()) {
@@ -134,6 +115,64 @@ fn serve(cluster: &mut Cluster, growth: &mut Growth, description: &Path) -> anyh
     Ok(())
 }
 
+/// Starts every process, and waits until the cluster is ready. False if that is interrupted.
+fn start(cluster: &mut Cluster, is_unfinished: bool) -> anyhow::Result<bool> {
+    let file = cluster_file_of(cluster);
+    for node in cluster.nodes.iter_mut().chain(&mut cluster.witnesses) {
+        let flag = node.argv.iter().position(|argument| argument == "--masters").expect("every node has masters");
+        node.argv[flag + 1] = file.clone().into();
+    }
+    cluster.masters.iter_mut().try_for_each(Process::start)?;
+    let (mut admin, mut next_notice) = (cluster.admin()?, Instant::now() + PATIENCE);
+    let mut line = None;
+    while let Some(awaited) = cluster.awaited(&mut admin).or_else(|| line.is_none().then(|| "the cluster's id".into()))
+    {
+        if interrupted() {
+            return Ok(false);
+        }
+        cluster.check_alive()?;
+        let status = admin.status(Duration::ZERO).unwrap_or_default();
+        if let (None, Some(id)) = (&line, status.cluster) {
+            line = Some(record_id(cluster, id, is_unfinished)?);
+            cluster.start_all()?;
+        }
+        // The masters were stopped before their first witnesses were seated, so no worker was given the id.
+        if is_unfinished && status.problems.iter().any(|it| it.kind == "cluster_lost") {
+            cluster.kill_all();
+            cluster.processes().try_for_each(|process| process.wipe())?;
+            (cluster.is_new, cluster.id) = (true, None);
+            return start(cluster, true);
+        }
+        if Instant::now() > next_notice {
+            output::note(format_args!("waiting for {awaited}"));
+            for problem in status.problems.iter().filter(|it| it.kind == "masters_stuck" && !cluster.is_new) {
+                output::note(format_args!("{}\n  export KVKEEP_MASTERS={}", problem.message, cluster.masters_flag()));
+            }
+            next_notice += PATIENCE;
+        }
+        thread::sleep(POLL);
+    }
+    let line = MasterList { is_pending: false, ..line.expect("the loop has waited for it") };
+    (cluster.spec.name, cluster.id) = (line.name, line.id);
+    output::replace_file(&file, format!("{line}\n").as_bytes()).map(|()| true)
+}
+
+/// Writes the cluster file, unless it has a finished line for another cluster.
+fn record_id(cluster: &Cluster, id: ClusterId, is_pending: bool) -> anyhow::Result<MasterList> {
+    let file = cluster_file_of(cluster);
+    // In a new cluster's directory it can only be left from a cluster whose data has been deleted.
+    if let Some(known) = cluster_file::read(&file)?.and_then(|line| line.id).filter(|_| !is_pending) {
+        let is_meant = id == known || id.succeeds(known);
+        ensure!(is_meant, "{} names cluster {known}, and the masters' folders are of cluster {id}", file.display());
+    }
+    let line = MasterList { is_pending, ..MasterList::of(id, cluster.addresses()) };
+    output::replace_file(&file, format!("{line}\n").as_bytes()).map(|()| line)
+}
+
+fn cluster_file_of(cluster: &Cluster) -> PathBuf {
+    cluster.dir().join(CLUSTER_FILE)
+}
+
 fn describe(cluster: &Cluster) -> anyhow::Result<Vec<u8>> {
     let entry = |role, process: &Process| {
         let argv: Vec<_> = process.argv.iter().map(|argument| argument.to_string_lossy()).collect();
@@ -143,8 +182,14 @@ fn describe(cluster: &Cluster) -> anyhow::Result<Vec<u8>> {
     let masters = cluster.masters.iter().map(|process| entry("master", process));
     let processes: Vec<_> = masters.chain(cluster.nodes.iter().map(|process| entry("node", process))).collect();
     let witnesses = Vec::from_iter(cluster.witnesses.iter().map(|process| entry("witness", process)));
-    let name = cluster.spec.name.map(|name| name.to_string());
-    Ok(serde_json::to_vec_pretty(
-        &json!({"name": name, "masters": cluster.addresses(), "processes": processes, "witnesses": witnesses}),
-    )?)
+    let (id, file) = (cluster.id, cluster_file_of(cluster));
+    // Programs put `name` before the addresses, where only a whole id will do.
+    Ok(serde_json::to_vec_pretty(&json!({
+        "id": id,
+        "name": id,
+        "cluster_file": file.to_string_lossy(),
+        "masters": cluster.addresses(),
+        "processes": processes,
+        "witnesses": witnesses,
+    }))?)
 }

@@ -120,8 +120,8 @@ impl Client {
     ) -> PyResult<Self> {
         // Without this, a lent disk could fail and say nothing.
         kvkeep_telemetry::LogArgs::from_environment().init("warn");
-        let parts = masters.iter().map(|master| master.parse()).collect::<Result<Vec<_>, _>>();
-        let masters = parts.and_then(|parts| kvkeep::MasterList::join(&parts));
+        // A cluster file's path or lines may have been split at their commas.
+        let masters = masters.join(",").parse::<kvkeep::MasterList>();
         let masters = masters.map_err(|error| ConfigError::new_err(error.to_string()))?;
         let mut config = Config {
             timeout: request::seconds("timeout", timeout)?,

@@ -24,6 +24,13 @@ impl Catalog {
         all.filter(|(number, _)| !self.former_tenants.vacant.contains(&number.0))
     }
 
+    /// Each tenant that has a quota, with its name and its quota. It reads no record.
+    pub fn quotas_of_snapshot(input: &mut impl std::io::Read) -> std::io::Result<Vec<(TenantId, Option<String>, u64)>> {
+        let crate::load::Preamble { header, additions, .. } = crate::load::Preamble::read(input)?;
+        let names = additions.tenants.into_iter().map(|(name, _)| name).chain(std::iter::repeat(None));
+        Ok(header.quotas.into_iter().zip(names).filter_map(|((id, quota), name)| Some((id, name, quota?))).collect())
+    }
+
     /// Whether the tenant is known, or there is a number for it.
     pub fn can_enrol(&self, id: TenantId) -> bool {
         self.tenant_numbers.len() < MAX_TENANTS || self.tenant_number(id).is_some()

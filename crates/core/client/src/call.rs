@@ -265,9 +265,11 @@ pub enum Origin {
 pub enum Cause {
     #[error("no primary answered before the deadline")]
     NoPrimary,
-    #[error("too few of the masters' addresses belong to any one cluster: the log names them")]
+    #[error(
+        "the masters are not of the cluster that the settings name, or that cluster is pending: the log says which"
+    )]
     Disputed,
-    #[error("it was found in another cluster than the one that is now at the masters' addresses")]
+    #[error("it was found in another cluster than the one that the client now uses")]
     OtherCluster,
     #[error("no disk for it was open, or had room, for as long as the call could wait")]
     NotReady,

@@ -221,7 +221,7 @@ impl Machine {
         self.cx.cluster
     }
 
-    /// While the masters' addresses don't settle on a cluster, that is why a call runs out of time.
+    /// While the client has no cluster that it may use, that is why a call runs out of time.
     pub fn set_disputed(&mut self, is_disputed: bool) {
         self.is_disputed = is_disputed;
     }

@@ -48,8 +48,9 @@ mod replica;
 
 pub use api::*;
 pub use disk::{
-    BackupWriter, DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader, SnapshotStore,
-    SnapshotWriter, Span, StoreBatch, Stored, TransferDone, TransferJob, holds_no_history, open, open_with,
+    BackupReader, BackupWriter, DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader,
+    SnapshotStore, SnapshotWriter, Span, StoreBatch, Stored, TransferDone, TransferJob, holds_no_history, open,
+    open_with,
 };
 pub use entry::SnapshotMeta;
 pub use limits::*;

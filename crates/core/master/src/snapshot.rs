@@ -3,9 +3,9 @@
 use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use kvkeep_catalog::{Catalog, Image, Ranks, RunAll, StoredIncrement, run_in_turn};
-use kvkeep_consensus::{BackupWriter, SnapshotMeta, SnapshotStore, Span};
+use kvkeep_consensus::{BackupReader, BackupWriter, SnapshotMeta, SnapshotStore, Span};
 use kvkeep_eviction::{Rank, View};
-use kvkeep_protocol::{Level, VERSION, tasks::map_all};
+use kvkeep_protocol::{TenantId, tasks::map_all};
 
 use crate::{ranking::Ranking, secrets::derive_word};
 
@@ -20,17 +20,11 @@ impl State {
         let catalog = Catalog::new(derive_word(seed, "index"));
         Self { ranking: Ranking::new(derive_word(seed, "policy"), &catalog, &Ranks::default(), run_in_turn), catalog }
     }
+}
 
-    /// Fails unless a master of this release could run on a backup with these contents.
-    pub fn check_backup(mut contents: impl Read) -> io::Result<()> {
-        let why = match Catalog::level_of_snapshot(&mut contents) {
-            Ok(level) if level <= Level::SUPPORTED => return Ok(()),
-            Ok(level) => format!("it is from a cluster at {level}, which kvkeep {VERSION} does not support"),
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => error.to_string(),
-            Err(error) => return Err(error),
-        };
-        Err(io::Error::other(format!("{why}: restore it with the release that the cluster ran")))
-    }
+/// Each tenant that has a quota in a backup of 0.5.0 or earlier, with its name and its quota.
+pub fn quotas_in_backup(backup: impl Read) -> io::Result<Vec<(TenantId, Option<String>, u64)>> {
+    Catalog::quotas_of_snapshot(&mut BackupReader::new(backup)?)
 }
 
 pub struct SnapshotJob {

@@ -8,7 +8,7 @@ pub(crate) mod erase;
 use std::{io, time::Duration};
 
 use kvkeep_protocol::{
-    Time,
+    Extent, Time,
     data::Refusal,
     mount::{Mark, Recovery},
     probe::{self, Guard},
@@ -24,7 +24,7 @@ use crate::{
 const LAZY: Duration = Duration::from_secs(2);
 
 /// Index and superblock writes, and then a sync.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 #[must_use = "no other flush begins until this one is finished"]
 pub struct Flush {
     syncs_first: bool,
@@ -33,6 +33,8 @@ pub struct Flush {
     covers: Vec<Access>,
     superblock: Option<Superblock>,
     erasing: Option<Step>,
+    /// The whole index, for a [move](crate::moving). Such a flush does nothing else.
+    zeroes: Option<Extent>,
 }
 
 impl Flush {
@@ -47,6 +49,7 @@ impl Flush {
             disk.sync()?;
         }
         self.erasing.iter().flat_map(|step| &step.gaps).try_for_each(|&gap| disk.zero(gap))?;
+        self.zeroes.map_or(Ok(()), |index| disk.zero(index))?;
         disk.write_each(&self.writes)
     }
 
@@ -102,6 +105,10 @@ impl Node {
 
     /// Whether [`Self::begin_flush`] would give one.
     pub fn wants_flush(&self, now: Time) -> bool {
+        if self.moving_to.is_some() {
+            let is_free = self.flusher.running_since.is_none() && !self.monitor.is_resting(now);
+            return is_free && self.index_to_zero().is_some();
+        }
         // An unfenced disk may be another cluster's, and is left as it was found.
         if self.flusher.running_since.is_some() || self.fence.is_none() && !self.owes_recovery() {
             return false;
@@ -120,6 +127,10 @@ impl Node {
     pub fn begin_flush(&mut self, now: Time) -> Option<Flush> {
         if !self.wants_flush(now) {
             return None;
+        }
+        if let Some(index) = self.index_to_zero() {
+            self.flusher.running_since = Some(now);
+            return Some(Flush { zeroes: Some(index), ..Flush::default() });
         }
         let used_slots = self.copies.used_slots().next_multiple_of(SEGMENT_SLOTS).min(self.superblock.slots);
         self.superblock.used_slots = self.superblock.used_slots.max(used_slots);
@@ -152,7 +163,7 @@ impl Node {
         writes.extend(superblock.as_ref().map(Superblock::encode));
         self.flusher.running_since = Some(now);
         let (syncs_first, covers) = (!self.flusher.has_synced, std::mem::take(&mut self.flusher.waiting));
-        Some(Flush { syncs_first, writes, covers, superblock, erasing })
+        Some(Flush { syncs_first, writes, covers, superblock, erasing, zeroes: None })
     }
 
     /// Says that no later start could open the file. It confirms and witnesses nothing from then on, so every flush must
@@ -185,6 +196,9 @@ impl Node {
         }
         self.flusher.has_synced = true;
         self.monitor.flushed(now, !flush.covers.is_empty());
+        if flush.zeroes.is_some() {
+            return self.finish_move(now);
+        }
         if let Some(superblock) = flush.superblock {
             self.superblock.sequence = superblock.sequence;
             self.superblock.recent.synced_slots = superblock.written_slots;

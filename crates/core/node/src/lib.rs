@@ -27,6 +27,7 @@ mod health;
 mod holders;
 mod index;
 mod meter;
+mod moving;
 mod node;
 mod popularity;
 mod ranges;

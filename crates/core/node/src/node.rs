@@ -65,7 +65,9 @@ pub enum Stopped {
     Superseded,
     #[error("it is an older copy of another of this node's disks")]
     Outdated,
-    #[error("it belongs to cluster {ours}, and these masters are cluster {theirs}; delete it to join them")]
+    #[error(
+        "it belongs to cluster {ours}, and these masters are cluster {theirs}; correct the settings, or delete it to join them"
+    )]
     Foreign { ours: ClusterId, theirs: ClusterId },
     #[error("the primary refused it: {0}")]
     Refused(MountRefusal),
@@ -87,6 +89,10 @@ pub struct Node {
     /// What the next heartbeat says.
     pub(crate) load: Load,
     pub(crate) popularity: Popularity,
+    /// The cluster that the settings name.
+    pub(crate) named: Option<ClusterId>,
+    /// The successor that the disk is being emptied for.
+    pub(crate) moving_to: Option<ClusterId>,
     pub(crate) stopped: Option<Stopped>,
     pub(crate) effects: Vec<Effect>,
     last_serial: u64,
@@ -126,6 +132,8 @@ impl Node {
             monitor: Monitor::default(),
             load: Load::default(),
             popularity: Popularity::default(),
+            named: None,
+            moving_to: None,
             stopped: None,
             effects: Vec::new(),
             last_serial: 0,

@@ -2,7 +2,7 @@
 //! mounts there. A master whose log lacks it stands down, so it never has this disk as a witness again.
 
 use kvkeep_protocol::{
-    ClusterId, ConnectionId, Time,
+    ConnectionId,
     control::ToMaster,
     mount::{NodeMessage, Recovery},
 };
@@ -61,17 +61,7 @@ impl Node {
         }
     }
 
-    /// The new cluster has no record of what the disk holds, so its first report empties it.
-    pub(crate) fn move_to(&mut self, now: Time, cluster: ClusterId) {
-        tracing::warn!(namespace = %self.namespace(), %cluster, "an operator has moved this disk to a new, empty cluster");
-        self.close();
-        self.fence = None;
-        self.superblock.cluster = Some(cluster);
-        self.session.finder.keep_only(cluster);
-        self.follow_primary(now);
-    }
-
-    /// Whether the superblock must be written for either order, even if the disk has no fence.
+    /// Whether the superblock must be written for a recovery or a move, even if the disk has no fence.
     pub(crate) fn owes_recovery(&self) -> bool {
         let (now, durable) = (&self.superblock, &self.flusher.durable);
         (now.recovery, now.cluster) != (self.flusher.older_recovery, durable.cluster)

@@ -10,7 +10,6 @@ use kvkeep_protocol::{
     mount::{Described, Newest, NodeMessage, Restored},
     probe::{self, Guard},
 };
-use twox_hash::XxHash3_64;
 
 use crate::{
     BUFFER_BYTES, Disk, Node,
@@ -124,10 +123,7 @@ impl Node {
 
     /// The next fence makes it durable. If a crash comes first, the file is behind again.
     pub(crate) fn take_new_id(&mut self) {
-        let former = self.namespace();
-        // The instance is random for each start.
-        let half = |seed| u128::from(XxHash3_64::oneshot_with_seed(seed, &[former.0, self.config.instance.0].concat()));
-        let id = (half(0) << 64 | half(1)).into();
+        let (former, id) = (self.namespace(), self.next_id());
         probe::reached("node: took a new id");
         tracing::warn!(%former, namespace = %id, "this file is a copy, so it joins as a new disk");
         self.close();

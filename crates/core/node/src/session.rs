@@ -70,6 +70,13 @@ impl Session {
             level: Level::default(),
         }
     }
+
+    /// Forgets all that it knew of its mounts, for a disk that has become a new one.
+    pub fn start_over(&mut self, newest: Newest) {
+        let Self { finder, wall_clock, copying, problems, .. } =
+            std::mem::replace(self, Self::new(self.instance, None, newest));
+        (self.finder, self.wall_clock, self.copying, self.problems) = (finder, wall_clock, copying, problems);
+    }
 }
 
 impl Node {
@@ -80,10 +87,12 @@ impl Node {
             _ if self.stopped.is_some() => {}
             FromMaster::Announce(announce) => self.on_announce(now, connection, announce),
             FromMaster::Node(namespace, _) if namespace != self.namespace() => {}
-            FromMaster::Node(_, order @ (NodeOrder::Recover(_) | NodeOrder::MoveTo(_))) if self.heeds(connection) => {
-                self.on_order(now, connection, order);
+            // Only masters of 0.5.0 are recovered.
+            FromMaster::Node(_, NodeOrder::Recover(recovery)) => {
+                if self.heeds(connection) && self.level() < Level::ONE_HISTORY {
+                    self.store_recovery(connection, recovery);
+                }
             }
-            FromMaster::Node(_, NodeOrder::Recover(_) | NodeOrder::MoveTo(_)) => {}
             FromMaster::Node(_, order) if obeyed => self.on_order(now, connection, order),
             _ => {}
         }
@@ -164,10 +173,10 @@ impl Node {
         self.session.is_displaced
     }
 
-    /// The driver passes on only the cluster that the masters' addresses have settled on. Even so, only its primary's
-    /// word counts against a disk.
+    /// The driver passes on only the cluster that its binding names. Even so, only its primary's word counts against a disk.
     fn on_announce(&mut self, now: Time, connection: ConnectionId, announce: Announce) {
-        match (self.cluster(), announce.cluster) {
+        announce.cluster.into_iter().for_each(|theirs| self.move_if_due(theirs));
+        match (self.moving_to.or(self.cluster()), announce.cluster) {
             (Some(ours), Some(theirs)) if ours != theirs => {
                 if announce.leads.is_some() {
                     self.met_foreign_primary(ours, theirs);
@@ -194,7 +203,7 @@ impl Node {
     }
 
     pub(crate) fn follow_primary(&mut self, now: Time) {
-        let primary = self.session.finder.primary();
+        let primary = self.session.finder.primary().filter(|_| self.moving_to.is_none());
         if primary != self.session.primary {
             self.session.primary = primary;
             self.mount(now);
@@ -303,8 +312,8 @@ impl Node {
             }
             NodeOrder::ClearUnread { mount } => self.clear_unread(mount),
             NodeOrder::Witness(mark) => self.witness(mark),
-            NodeOrder::Recover(recovery) => self.store_recovery(connection, recovery),
-            NodeOrder::MoveTo(cluster) => self.move_to(now, cluster),
+            // The first is taken from any master. The second is not obeyed, since only the settings move a disk.
+            NodeOrder::Recover(_) | NodeOrder::MoveTo(_) => {}
             // A deposed primary's word on what is in no record may be out of date.
             NodeOrder::Release(_) | NodeOrder::Erase { .. } if self.fence_epoch() != self.primary_epoch() => {}
             NodeOrder::Release(copies) => copies.0.into_iter().for_each(|copy| self.release(copy)),

@@ -141,6 +141,17 @@ impl Superblock {
         self.grown_data_offset.map_or(SUPERBLOCKS_BYTES, |_| self.end().saturating_sub(self.index_bytes()))
     }
 
+    pub fn index(&self) -> Extent {
+        Extent { offset: self.index_offset(), length: self.index_bytes() }
+    }
+
+    /// A new disk of this cluster, in the same file.
+    pub fn emptied(&self, namespace: NamespaceId, cluster: ClusterId) -> Self {
+        let Self { sequence, size, slots, grown_data_offset, .. } = *self;
+        let (cluster, whole_through) = (Some(cluster), BEFORE_ANY_GRANT);
+        Self { sequence, namespace, size, slots, grown_data_offset, cluster, whole_through, ..Self::default() }
+    }
+
     pub fn geometry(&self) -> Geometry {
         let (offset, end) = match self.grown_data_offset {
             None => (SUPERBLOCKS_BYTES + self.index_bytes(), self.end()),

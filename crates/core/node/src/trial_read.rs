@@ -60,7 +60,7 @@ pub(crate) struct Trials {
     pub may_clear_index: bool,
     /// It goes with the next trial.
     pub verification: Option<Verification>,
-    is_running: bool,
+    pub is_running: bool,
     /// Which block the trials try beside the usual ones. It stays while the drive works, and otherwise roams over all of it.
     roamed: u64,
     rested: Time,
@@ -172,7 +172,7 @@ impl Node {
                 || trials.verification.is_some()
                 || self.is_settled() && trials.due(now).next().is_some()
         };
-        is_wanted && !trials.is_running
+        is_wanted && !trials.is_running && self.moving_to.is_none()
     }
 
     /// Whether hidden copies wait for the drive's rest after a slow failure to end.

@@ -40,7 +40,7 @@ pub use generations::Generations;
 pub use hash_index::HashIndex;
 pub use ids::*;
 pub use keyed_hash::{KeyedHash, KeyedMap};
-pub use naming::{BadList, ClusterName, MasterList};
+pub use naming::{BadList, ClusterLabel, ClusterName, MasterList};
 pub use peer::Principal;
 pub use prefetch::{prefetch, prefetch_whole};
 pub use rack::{BadRack, RackId, parse_rack};

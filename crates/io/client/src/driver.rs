@@ -279,6 +279,7 @@ impl Driver {
             LinkEvent::Up(_) => state.links = links.clone(),
             LinkEvent::Message(connection, message) => state.machine.received(now, connection, message),
             LinkEvent::Down(connection) => state.machine.closed(now, connection),
+            LinkEvent::Named(_) => {}
             LinkEvent::Disputed(dispute) => state.machine.set_disputed(dispute.is_some()),
             LinkEvent::Rejected(master, rejection) => {
                 let why = format!("{master} turned this client away: {rejection}");

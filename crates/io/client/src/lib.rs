@@ -61,7 +61,7 @@ pub use config::{Config, Disk, LocalCache};
 pub use error::Error;
 pub use kvkeep_client_core::{Answer, CallError, Cause, Location, Origin, PutOptions, Settings, Status};
 pub use kvkeep_protocol::{
-    Address, ClusterName, KeyDigest, MasterList, NamespaceId, ObjectId, limits,
+    Address, ClusterId, ClusterName, KeyDigest, MasterList, NamespaceId, ObjectId, limits,
     objects::{CopyAt, NotKept},
 };
 pub use operation::{Operation, Ticket};

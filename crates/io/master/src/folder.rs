@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use kvkeep_consensus::{File, Folder, Opened, SnapshotStore, holds_no_history};
+use kvkeep_consensus::{File, Folder, Opened, holds_no_history};
 
 use crate::identity;
 
@@ -42,21 +42,6 @@ pub fn open(path: &Path) -> anyhow::Result<(Opened, bool)> {
         anyhow::Ok((opened, !identity::is_original(path)))
     };
     open().with_context(|| format!("cannot use the data directory {}", path.display()))
-}
-
-/// Fills an empty directory from a backup, and gives the log position that it is from. With no identity, it counts as a copy.
-pub fn restore(path: &Path, backup: impl io::Read) -> anyhow::Result<u64> {
-    let directory = Directory::lock(path)?;
-    for entry in fs::read_dir(path)? {
-        let name = entry?.file_name();
-        ensure!(
-            holds_no_history(&name.to_string_lossy()),
-            "the directory is not empty: move what it holds aside first"
-        );
-    }
-    let position = SnapshotStore::new(directory.clone()).restore(backup, kvkeep_master::State::check_backup)?;
-    rustix::fs::syncfs(&directory.handle)?;
-    Ok(position)
 }
 
 impl Directory {
@@ -151,11 +136,9 @@ mod tests {
     }
 
     #[test]
-    fn stray_files_make_a_new_directory_neither_a_copy_nor_unfit_for_a_restore() {
+    fn stray_files_do_not_make_a_new_directory_a_copy() {
         for name in [".keep", "lock", "incoming-snapshot.partial"] {
             let path = tempfile::tempdir().unwrap();
-            fs::write(path.path().join(name), "").unwrap();
-            assert!(restore(path.path(), io::empty()).unwrap_err().to_string().contains("not a backup"), "{name}");
             fs::write(path.path().join(name), "").unwrap();
             assert!(!open(path.path()).unwrap().1, "{name}");
         }

@@ -50,7 +50,7 @@ use std::{
 };
 
 pub use args::Args;
-pub use folder::restore;
+pub use kvkeep_master::quotas_in_backup;
 use kvkeep_master::{Config, Master};
 use kvkeep_net::{Endpoint, Role};
 use kvkeep_protocol::Time;

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use kvkeep_protocol::ClusterName;
+use kvkeep_protocol::{ClusterLabel, ClusterName};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
@@ -19,7 +19,7 @@ use rcgen::{
 
 use crate::{
     Error, Holder,
-    tls::{COUNT_LINE, EXPIRY_LINE, FILE_HEADER, FILE_VERSION, NAME_LINE, cluster_name, parse, read_file},
+    tls::{COUNT_LINE, EXPIRY_LINE, FILE_HEADER, FILE_VERSION, NAME_LINE, cluster_label, parse, read_file},
 };
 
 const CURRENT: &str = "authority.pem";
@@ -67,12 +67,12 @@ impl Authority {
     /// Makes an authority in `dir`, and files for the fixed roles and `tenants`, whose paths it returns. It replaces nothing.
     /// They are for a new cluster, with a random name.
     pub fn create(dir: &Path, valid_for: Duration, tenants: &[Holder]) -> Result<Vec<PathBuf>, Error> {
-        Self::create_for(ClusterName(rand::random()), dir, valid_for, tenants)
+        Self::create_for(ClusterLabel::Name(ClusterName(rand::random())), dir, valid_for, tenants)
     }
 
-    /// As [`Self::create`], for the cluster of this name.
+    /// As [`Self::create`], for the cluster of this name or id.
     pub fn create_for(
-        cluster: ClusterName,
+        cluster: ClusterLabel,
         dir: &Path,
         valid_for: Duration,
         tenants: &[Holder],
@@ -116,7 +116,7 @@ impl Authority {
         // The Prometheus Operator takes a file as a list of authorities only if its first block is a certificate.
         let other = [NEXT, PREVIOUS].into_iter().find(|name| self.has(name));
         let trusted = Vec::from_iter([CURRENT].into_iter().chain(other));
-        let mut text = name_line(self.cluster_name()?);
+        let mut text = name_line(self.cluster_label()?);
         text += &format!("{EXPIRY_LINE}{expires}\n{COUNT_LINE}{}\n{certificate}{key}", trusted.len());
         for name in trusted {
             let secret = self.read(name)?;
@@ -128,7 +128,7 @@ impl Authority {
     }
 
     /// Names the cluster in all that is issued from now on.
-    pub fn set_cluster_name(&self, cluster: ClusterName) -> Result<(), Error> {
+    pub fn set_cluster(&self, cluster: ClusterLabel) -> Result<(), Error> {
         for file in [NEXT, CURRENT].into_iter().filter(|file| self.has(file)) {
             let text = self.read(file)?;
             let keys = text.find("-----BEGIN").ok_or_else(|| self.fail(format!("{file} is damaged")))?;
@@ -137,8 +137,8 @@ impl Authority {
         Ok(())
     }
 
-    fn cluster_name(&self) -> Result<Option<ClusterName>, Error> {
-        cluster_name(&self.read(CURRENT)?).map_err(|problem| self.fail(problem))
+    fn cluster_label(&self) -> Result<Option<ClusterLabel>, Error> {
+        cluster_label(&self.read(CURRENT)?).map_err(|problem| self.fail(problem))
     }
 
     /// Issues the files of the fixed roles, and of every tenant in the folder, afresh. It returns their paths.
@@ -172,7 +172,7 @@ impl Authority {
         self.write(UNFINISHED, step.name())?;
         let path = |name| self.dir.join(name);
         match step {
-            Trust => self.make_key(NEXT, self.cluster_name()?)?,
+            Trust => self.make_key(NEXT, self.cluster_label()?)?,
             Switch => {
                 self.write(PREVIOUS, self.read(CURRENT)?.split_once('\n').unwrap_or_default().1)?;
                 fs::rename(path(NEXT), path(CURRENT)).map_err(|error| self.fail(error))?;
@@ -182,7 +182,7 @@ impl Authority {
         self.renew()
     }
 
-    fn make_key(&self, name: &str, cluster: Option<ClusterName>) -> Result<(), Error> {
+    fn make_key(&self, name: &str, cluster: Option<ClusterLabel>) -> Result<(), Error> {
         let key = KeyPair::generate_for(KEY_KIND).map_err(|error| self.fail(error))?;
         let certificate = authority_params(&key).self_signed(&key).map_err(|error| self.fail(error))?;
         self.write(name, &(name_line(cluster) + &key.serialize_pem() + &certificate.pem())).map(drop)
@@ -226,7 +226,7 @@ pub fn fingerprint(path: &Path) -> Result<String, Error> {
     Ok(hasher.finalize().to_hex()[..32].to_owned())
 }
 
-fn name_line(cluster: Option<ClusterName>) -> String {
+fn name_line(cluster: Option<ClusterLabel>) -> String {
     cluster.map(|name| format!("{NAME_LINE}{name}\n")).unwrap_or_default()
 }
 

@@ -24,6 +24,13 @@ pub enum Error {
     Web,
     #[error("can't use the credentials at {}: {problem}", unless_secret(path))]
     Credentials { path: PathBuf, problem: String },
+    #[error("can't use the cluster file at {}: {problem}", unless_secret(path))]
+    ClusterFile { path: PathBuf, problem: String },
+    #[error(
+        "{0} needs its cluster's whole id. Run `kvkeep init --masters HOST:PORT,... --cluster-file PATH`, which on a running \
+         cluster only records the id. Then give that file's absolute path, or its line ID@HOST:PORT,..., as the masters"
+    )]
+    NeedsId(&'static str),
     #[error(transparent)]
     Masters(#[from] BadList),
     #[error("a tenant's name must be 1 to {MAX_TENANT_BYTES} bytes, not {0}")]

@@ -13,6 +13,7 @@
 mod admin;
 mod authority;
 mod cipher;
+pub mod cluster_file;
 mod decoder;
 mod endpoint;
 mod error;

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kvkeep_protocol::ClusterName;
+use kvkeep_protocol::ClusterLabel;
 use rustls::{
     ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, SignatureScheme,
     client::{
@@ -36,7 +36,7 @@ pub(crate) const FILE_VERSION: u16 = 1;
 pub(crate) const EXPIRY_LINE: &str = "expires ";
 /// How many authorities follow, so that a copy that ends between two of them shows. Files of 0.3.0 and before lack it.
 pub(crate) const COUNT_LINE: &str = "authorities ";
-/// The cluster's name. Files that an earlier release made lack it, and so does all that their authority issues.
+/// The cluster's id or name. Files that an earlier release made lack it, and so does all that their authority issues.
 pub(crate) const NAME_LINE: &str = "cluster ";
 /// How often a file that could not be loaded is tried again, since the failure may pass: no free descriptor, say.
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
@@ -72,7 +72,7 @@ pub(crate) struct Configs {
     pub web: Arc<ServerConfig>,
     pub chain: Arc<ChainVerifier>,
     pub own: CertifiedKey,
-    pub cluster_name: Option<ClusterName>,
+    pub cluster: Option<ClusterLabel>,
 }
 
 /// Changes whenever a file is rewritten, replaced or has its mode changed.
@@ -155,7 +155,7 @@ pub(crate) fn parse(text: &str) -> Result<(PrivateKeyDer<'static>, Vec<Certifica
     Ok((key, certificates))
 }
 
-pub(crate) fn cluster_name(text: &str) -> Result<Option<ClusterName>, Problem> {
+pub(crate) fn cluster_label(text: &str) -> Result<Option<ClusterLabel>, Problem> {
     // The parser's own error would quote the line, which holds the key if it has lost its line break.
     let name = text.lines().find_map(|line| line.strip_prefix(NAME_LINE)).map(|name| name.trim().parse());
     Ok(name.transpose().map_err(|_| "the cluster's name in it is damaged")?)
@@ -205,7 +205,7 @@ fn load(path: &Path, role: &Role) -> Result<Arc<Configs>, Problem> {
     Ok(Arc::new(Configs {
         own: CertifiedKey::from_der(vec![own.clone()], key.clone_key(), &provider)?,
         chain,
-        cluster_name: cluster_name(&text)?,
+        cluster: cluster_label(&text)?,
         client: Arc::new(client),
         web: server(verifier.clone().allow_unauthenticated())?,
         server: server(verifier)?,

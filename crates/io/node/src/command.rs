@@ -32,8 +32,8 @@ pub struct Args {
     /// nodes. Keep its disk apart from the masters' folders and their backups [--disk-size by default: 1MiB]
     #[arg(long)]
     witness: bool,
-    /// The masters' addresses, after the cluster's name unless the credential has it.
-    #[arg(long, value_name = "[NAME@]HOST:PORT,...", required = true)]
+    /// The cluster file's absolute path, or the masters' addresses after the cluster's id. With no id, the node keeps to its disks' cluster.
+    #[arg(long, value_name = "PATH|[ID@]HOST:PORT,...", required = true)]
     masters: Vec<MasterList>,
     /// Where to listen. Anywhere but loopback needs credentials.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7110")]
@@ -98,7 +98,7 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
 
     let masters = MasterList::join(&args.masters)?;
     let security = args.security.security().with_plaintext_bodies(args.plaintext_bodies);
-    let endpoint = Endpoint::new(&security.with_cluster_name(masters.name), Role::Node)?;
+    let endpoint = Endpoint::new(&security.with_masters(&masters), Role::Node)?;
     // Before the node listens, or a first request for its health would be taken for a bad handshake.
     let started = Arc::new(OnceLock::<Weak<Node>>::new());
     let watched = started.clone();

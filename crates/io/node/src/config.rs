@@ -68,7 +68,8 @@ impl Config {
     /// `None` while the way to the masters is unknown.
     pub(crate) fn listen_address(&self) -> Option<String> {
         self.listen.clone().or_else(|| {
-            let routes: Vec<_> = self.masters.iter().map(|master| (master, local_ip_towards(master))).collect();
+            let masters = self.endpoint.masters(&self.masters);
+            let routes: Vec<_> = masters.iter().map(|master| (master, local_ip_towards(master))).collect();
             Some(SocketAddr::new(choose_route(&routes)?, 0).to_string())
         })
     }

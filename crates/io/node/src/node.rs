@@ -1,7 +1,7 @@
 //! A running node, and the threads that it always has: master links, heartbeats, lanes, and for each disk one that flushes and one that retries reads.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io, mem,
     net::TcpListener,
     process,
@@ -12,7 +12,7 @@ use std::{
 
 use kvkeep_host::ParentOnly;
 use kvkeep_net::{LinkEvent, LinkSender, MasterLinks};
-use kvkeep_protocol::{ConnectionId, binding::Disks, control::FromMaster, limits::HEARTBEAT};
+use kvkeep_protocol::{ClusterId, ConnectionId, binding::Disks, control::FromMaster, limits::HEARTBEAT};
 use metrics::gauge;
 
 use crate::{
@@ -43,6 +43,7 @@ pub(crate) struct Server {
 #[derive(Default)]
 struct Heard {
     links: Option<LinkSender>,
+    named: Option<ClusterId>,
     announcements: BTreeMap<ConnectionId, FromMaster>,
 }
 
@@ -53,7 +54,7 @@ impl Server {
         volumes: Volumes,
         copy_orders: CopyOrders,
     ) -> Result<Self, Error> {
-        // A lender's disk keeps to its cluster, even if its client follows a new one.
+        // Its handshakes name a cluster only once a disk is open in it, and a lender's client must not share that.
         config.endpoint = config.endpoint.in_cluster(config.endpoint.cluster());
         let shared = Arc::new(Shared::new(&config, volumes)?);
         let connections = Arc::new(Connections::new(shared.clone()));
@@ -90,6 +91,7 @@ impl Server {
         start_threads(volume)?;
         shared.volumes.fill(place, volume.clone());
         heard.links.iter().for_each(|links| link_up(volume, links));
+        heard.named.into_iter().for_each(|cluster| volume.step(|node, _| node.settings_name(cluster)));
         for (&connection, announcement) in &heard.announcements {
             volume.step(|node, now| node.on_master(now, connection, announcement.clone()));
         }
@@ -123,11 +125,8 @@ impl Drop for Server {
 }
 
 fn own_clusters(shared: &Shared) -> Disks {
-    let in_use = |volume: &Arc<Volume>| {
-        volume.step(|node, _| Some((node.cluster().filter(|_| node.stopped().is_none())?, node.recovery())))
-    };
-    // In order, so that each cluster's latest recovery stays.
-    BTreeSet::from_iter(shared.volumes.iter().filter_map(in_use)).into_iter().collect()
+    let in_use = |volume: &Arc<Volume>| volume.step(|node, _| node.cluster().filter(|_| node.stopped().is_none()));
+    shared.volumes.iter().filter_map(in_use).collect()
 }
 
 fn start_threads(volume: &Arc<Volume>) -> io::Result<()> {
@@ -169,6 +168,10 @@ fn on_link_event(shared: &Arc<Shared>, heard: &Mutex<Heard>, links: &LinkSender,
         LinkEvent::Down(connection) => {
             heard.announcements.remove(&connection);
             shared.volumes.iter().for_each(|volume| volume.step(|node, now| node.on_closed(now, connection)));
+        }
+        LinkEvent::Named(cluster) => {
+            heard.named = Some(cluster);
+            shared.volumes.iter().for_each(|volume| volume.step(|node, _| node.settings_name(cluster)));
         }
         // The links have logged these.
         LinkEvent::Rejected(..) | LinkEvent::Disputed(_) => {}

@@ -31,8 +31,7 @@ pub(crate) type CopyQueue = mpsc::UnboundedSender<(NamespaceId, CopyOrder)>;
 pub(crate) type CopyOrders = mpsc::UnboundedReceiver<(NamespaceId, CopyOrder)>;
 
 pub(crate) struct Volume {
-    /// The id that it was opened with, and the one that it has taken since if it was behind. Reads ask with no lock.
-    ids: (NamespaceId, OnceLock<NamespaceId>),
+    ids: Ids,
     pub path: PathBuf,
     pub file: DiskFile,
     pub threads: Arc<DiskThreads>,
@@ -44,6 +43,15 @@ pub(crate) struct Volume {
     changed: Condvar,
     flush_wanted: Condvar,
     trial_read_wanted: Condvar,
+}
+
+/// The id that a disk was opened with, and each that it has taken since. Reads ask with no lock.
+struct Ids(NamespaceId, OnceLock<Box<Ids>>);
+
+impl Ids {
+    fn last(&self) -> &Self {
+        self.1.get().map_or(self, |next| next.last())
+    }
 }
 
 struct State {
@@ -58,7 +66,7 @@ type Locked<'a> = MutexGuard<'a, State>;
 impl Volume {
     pub fn new(path: PathBuf, file: DiskFile, node: Node, threads: Arc<DiskThreads>, copies: CopyQueue) -> Self {
         Self {
-            ids: (node.namespace(), OnceLock::new()),
+            ids: Ids(node.namespace(), OnceLock::new()),
             path,
             file,
             threads,
@@ -73,7 +81,7 @@ impl Volume {
     }
 
     pub fn namespace(&self) -> NamespaceId {
-        *self.ids.1.get().unwrap_or(&self.ids.0)
+        self.ids.last().0
     }
 
     /// Runs an I/O of a body. A job takes its pin and gives it back itself, so a pin never waits for a peer.
@@ -92,8 +100,8 @@ impl Volume {
 
     /// Carries out the logic's effects. None blocks, and doing it under the lock keeps them in order.
     fn settle(&self, state: &mut State) {
-        if state.node.namespace() != self.ids.0 {
-            self.ids.1.get_or_init(|| state.node.namespace());
+        if state.node.namespace() != self.namespace() {
+            self.ids.last().1.get_or_init(|| Box::new(Ids(state.node.namespace(), OnceLock::new())));
         }
         for effect in state.node.take_effects() {
             match effect {

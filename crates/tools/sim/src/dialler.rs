@@ -104,7 +104,6 @@ impl World {
         let Dialler { binding, cluster, open, .. } = self.dialler(host);
         let Open { address, .. } = open.remove(&id).expect("it was open");
         let word = match binding.word(&address) {
-            word if binding.shuns(&address) => word,
             Word::Names(named) if Some(named) == *cluster => Word::Awaited,
             Word::Names(other) => Word::Names(other),
             _ => Word::Nothing,
@@ -119,10 +118,7 @@ impl World {
     /// Brings the links into line with the binding.
     fn review(&mut self, host: HostId) {
         let disks = self.same_process(host).filter_map(|disk| self.nodes.get(&disk)?.node.as_ref());
-        let own = disks
-            .filter(|node| node.stopped().is_none())
-            .filter_map(|node| Some((node.cluster()?, node.recovery())))
-            .collect();
+        let own = disks.filter(|node| node.stopped().is_none()).filter_map(|node| node.cluster()).collect();
         let Dialler { binding, cluster, open, .. } = self.dialler(host);
         binding.review(&own);
         let earlier = mem::replace(cluster, binding.cluster());
@@ -131,7 +127,7 @@ impl World {
             tracing::info!(host, ?cluster, ?words, "bound");
         }
         let is_foreign = |its| cluster.map_or(earlier == Some(its), |ours| its != ours);
-        let must_go = |link: &Open| link.cluster().is_some_and(|its| is_foreign(its) || binding.shuns(&link.address));
+        let must_go = |link: &Open| link.cluster().is_some_and(is_foreign);
         let going = Vec::from_iter(open.iter().filter(|(_, it)| must_go(it)).map(|it| *it.0));
         if cluster.is_none() && BTreeSet::from_iter(open.values().filter_map(Open::cluster)).len() > 1 {
             probe::reached("sim: two clusters answered a process that had none");

@@ -36,7 +36,7 @@ mod transfer;
 
 use std::{io, sync::Arc};
 
-pub use backup::BackupWriter;
+pub use backup::{BackupReader, BackupWriter};
 pub use folder::{File, Folder};
 pub use increment::Span;
 use kvkeep_protocol::{

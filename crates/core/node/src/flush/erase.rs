@@ -95,6 +95,12 @@ impl Node {
         }
     }
 
+    /// Zeroes all that no copy covers, for no purge.
+    pub(crate) fn erase_free_space(&mut self) {
+        let (below, purges, left) = (ExtentGeneration(0), BTreeMap::new(), [self.geometry().data].into());
+        self.eraser = Eraser { walk: Some(Walk { below, purges, spares: false, left }), in_part: None };
+    }
+
     /// Whether this is an extent of a copy that the index is known to list, and that is not purged.
     fn is_listed(&self, range: Extent) -> bool {
         let next = self.copies.next_from(range.offset);

@@ -2,7 +2,7 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     hash::{BuildHasher, RandomState},
     io, mem,
     rc::Rc,
@@ -11,7 +11,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId,
+    Address, ClusterId, ConnectionId, MasterList,
     binding::{Binding, Disks, Dispute, Word},
     control::{Announce, FromMaster},
 };
@@ -21,8 +21,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{LinkEvent, LinkSender, announcement_at};
-use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection, socket};
+use super::{LinkEvent, LinkSender};
+use crate::{Endpoint, Error, HANDSHAKE_TIMEOUT, Link, Rejection, Role};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 /// Without a primary, which is then found within a quarter of a second.
@@ -33,8 +33,8 @@ const MAX_BACKOFF_WHILE_LED: Duration = Duration::from_secs(1);
 const REJECTED_BACKOFF: Duration = Duration::from_secs(1);
 /// About as long as a dial of a host that is down takes to fail.
 const LATE_AFTER: Duration = Duration::from_secs(1);
-/// Once most addresses agree, the rest get three times as long as those took, and at least this. Every new process pays it
-/// beside a frozen master, so it must fit in a short timeout.
+/// Once a process with no id has found a cluster, the other addresses get three times as long, and at least this. It pays
+/// that beside a frozen master, so it must fit in a short timeout.
 const LEAST_WAIT_FOR_RIVALS: Duration = Duration::from_millis(200);
 /// Longer than an election takes, or a standby to say that it hears no primary. So a failover brings no storm of tunnels.
 const TUNNEL_AFTER: Duration = Duration::from_millis(1500);
@@ -64,9 +64,9 @@ struct State {
     binding: Binding,
     /// What the binding said at the last review.
     cluster: Option<ClusterId>,
+    named: Option<ClusterId>,
     dispute: Option<Dispute>,
     dials: BTreeMap<Address, AbortHandle>,
-    resolving: BTreeSet<Address>,
     /// The addresses whose last dial found a mistake in the set-up.
     rejections: BTreeMap<Address, Rejection>,
     open: BTreeMap<ConnectionId, Open>,
@@ -146,7 +146,15 @@ impl Drop for Connected<'_> {
 
 impl Dialler {
     /// Call it inside a `LocalSet`.
-    pub fn start(endpoint: Endpoint, links: LinkSender, binding: Binding, own: Own, sink: Sink) -> Rc<Self> {
+    pub fn start(
+        endpoint: Endpoint,
+        links: LinkSender,
+        masters: Vec<Address>,
+        mut settings: watch::Receiver<MasterList>,
+        own: Own,
+        sink: Sink,
+    ) -> Rc<Self> {
+        let binding = Binding::new(endpoint.given_name(), &endpoint.masters(&masters));
         let state = RefCell::new(State { binding, ..State::default() });
         let dialler = Rc::new(Self {
             endpoint,
@@ -157,8 +165,29 @@ impl Dialler {
             hurry: Notify::new(),
             started: Instant::now(),
         });
-        dialler.review();
+        let follower = dialler.clone();
+        spawn_local(async move {
+            loop {
+                let current = settings.borrow_and_update().clone();
+                follower.take_settings(&current, &masters);
+                if settings.changed().await.is_err() {
+                    break;
+                }
+            }
+        });
         dialler
+    }
+
+    fn take_settings(self: &Rc<Self>, settings: &MasterList, given: &[Address]) {
+        if let Some(id) = settings.id {
+            let seeds = if settings.file.is_some() { &settings.addresses } else { given };
+            // Nodes must join a pending cluster, since it waits for witnesses.
+            let must_wait = settings.is_pending && matches!(self.endpoint.role(), Role::Tenant(_));
+            if let Err(outdated) = self.state.borrow_mut().binding.told(id, seeds, must_wait) {
+                tracing::error!("{outdated}");
+            }
+        }
+        self.review();
     }
 
     /// Drops the owner's callbacks, and all that they hold.
@@ -208,12 +237,6 @@ impl Dialler {
         late.iter().for_each(|address| self.heard(address, Word::Late));
     }
 
-    async fn resolve(self: Rc<Self>, host: Address) {
-        let places = timeout(HANDSHAKE_TIMEOUT, socket::resolve(&host)).await.ok().and_then(Result::ok);
-        self.state.borrow_mut().binding.resolved(host, places.unwrap_or_default());
-        self.review();
-    }
-
     /// Dials once, and serves the link until it ends.
     async fn dial(self: &Rc<Self>, address: &Address, backoff: &mut Duration) {
         let endpoint = self.endpoint.in_cluster(self.state.borrow().cluster);
@@ -228,10 +251,6 @@ impl Dialler {
                 }
                 let State { binding, cluster, .. } = &*self.state.borrow();
                 match binding.word(address) {
-                    word if binding.shuns(address) => {
-                        *backoff = REJECTED_BACKOFF;
-                        word
-                    }
                     Word::Names(named) if Some(named) == *cluster => Word::Awaited,
                     Word::Names(other) => Word::Names(other),
                     _ => Word::Nothing,
@@ -241,10 +260,7 @@ impl Dialler {
                 if self.state.borrow().cluster != Some(listener) {
                     *backoff = REJECTED_BACKOFF;
                 }
-                match endpoint.cluster() {
-                    Some(ours) if ours.is_related_to(listener) => self.ask_who(address).await.unwrap_or(Word::Nothing),
-                    _ => Word::Names(listener),
-                }
+                Word::Names(listener)
             }
             Err(Error::Rejected(Rejection::Name { listener, .. })) => {
                 *backoff = REJECTED_BACKOFF;
@@ -268,14 +284,6 @@ impl Dialler {
         self.heard(address, word);
         let refusal = self.state.borrow().refusal();
         refusal.into_iter().for_each(|event| self.emit(event));
-    }
-
-    /// Hears only a master's announcement, which tells a real successor from a backup's trial.
-    async fn ask_who(self: &Rc<Self>, address: &Address) -> Option<Word> {
-        let announce = announcement_at(&self.endpoint, address).await?;
-        self.state.borrow_mut().binding.announced(address, &announce);
-        self.review();
-        Some(self.state.borrow().binding.word(address))
     }
 
     async fn tunnel_if_need_be(self: &Rc<Self>, address: &Address) {
@@ -385,7 +393,7 @@ impl Dialler {
         if let FromMaster::Announce(announce) = &message {
             binding.announced(&link.address, announce);
             // An operator may have no other way to learn the id that `kvkeep init --succeeds` takes.
-            if let (Some(ours), None, Word::Empty) = (cluster, &link.announce, binding.word(&link.address)) {
+            if let (Some(ours), None, None) = (cluster, &link.announce, announce.cluster) {
                 tracing::warn!(master = %link.address, "a master of cluster {ours} has started on an empty folder");
             }
             let earlier = link.announce.replace(announce.clone());
@@ -422,14 +430,12 @@ impl Dialler {
         let own = self.own.borrow()();
         self.state.borrow_mut().binding.review(&own);
         self.close_other_clusters_links();
+        self.report_named();
         self.report_dispute();
         self.pass_on_held();
-        let State { binding, dials, resolving, rejections, has_awaited_rivals, .. } = &mut *self.state.borrow_mut();
+        let State { binding, dials, rejections, has_awaited_rivals, .. } = &mut *self.state.borrow_mut();
         if binding.awaits_only_rivals() && !mem::replace(has_awaited_rivals, true) {
             spawn_local(self.clone().await_rivals());
-        }
-        for host in binding.to_resolve().into_iter().filter(|&host| resolving.insert(host.clone())) {
-            spawn_local(self.clone().resolve(host.clone()));
         }
         let wanted = binding.to_dial();
         dials.extract_if(.., |address, _| !wanted.contains(address)).for_each(|(_, task)| task.abort());
@@ -447,23 +453,28 @@ impl Dialler {
         // With no cluster yet, any link may turn out to be the right one.
         let must_go = |link: &Open| {
             link.held.len() > MAX_HELD
-                || link.announce.is_some() && state.binding.shuns(&link.address)
                 || link.cluster().is_some_and(|its| cluster.map_or(earlier == Some(its), |ours| its != ours))
         };
         let going: Vec<_> = state.open.iter().filter(|(_, link)| must_go(link)).map(|(&id, _)| id).collect();
         drop(state);
         going.into_iter().for_each(|connection| self.close(connection));
         if let Some(left) = earlier.filter(|_| cluster != earlier) {
-            tracing::warn!(cluster = %left, "leaving a cluster, since the masters' addresses lead to another");
+            tracing::warn!(cluster = %left, "leaving a cluster, since the settings name another");
             self.hurry.notify_waiters();
         }
+    }
+
+    fn report_named(&self) {
+        let named = self.state.borrow().binding.named_cluster();
+        let earlier = mem::replace(&mut self.state.borrow_mut().named, named);
+        named.filter(|_| named != earlier).into_iter().for_each(|cluster| self.emit(LinkEvent::Named(cluster)));
     }
 
     fn report_dispute(&self) {
         let dispute = self.state.borrow().binding.dispute();
         if mem::replace(&mut self.state.borrow_mut().dispute, dispute.clone()) != dispute {
             if let Some(dispute) = &dispute {
-                tracing::error!("can't tell which cluster to join: {}", dispute.text);
+                tracing::error!("can't use a cluster: {}", dispute.text);
             }
             self.emit(LinkEvent::Disputed(dispute));
         }
