@@ -65,15 +65,15 @@ enum Command {
     Drain(disks::DrainArgs),
     /// Drop a disk and its records for good
     Forget(disks::ForgetArgs),
-    /// Go on when no witness can show that the masters have lost nothing
+    /// Go on from masters' folders of 0.3.0 or earlier, which name no witnesses
     Resume(resume::Args),
     /// Make another master the primary
     Handover(masters::HandoverArgs),
     /// Add or remove a master
     #[command(subcommand)]
     Masters(masters::Change),
-    /// Go on when the masters wait for one that will not return, or have lost history
-    Recover(recover::RecoverArgs),
+    #[command(hide = true)]
+    Recover(recover::Args),
     /// Write the tenants' quotas to a file, for `init --from`
     Backup(backup::BackupArgs),
     /// See who runs which release, or finish a rolling upgrade
@@ -144,7 +144,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Resume(args) => resume::run(args),
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
-        Command::Recover(args) => recover::run(args),
+        Command::Recover(_) => recover::refuse(),
         Command::Backup(args) => backup::back_up(args),
         Command::Upgrade(step) => upgrade::run(step),
         Command::Quota(args) => tenants::quota(args),

@@ -65,7 +65,7 @@ pub fn handover(args: HandoverArgs) -> anyhow::Result<()> {
     say_who_leads(&status)
 }
 
-pub fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
+fn say_who_leads(status: &ClusterStatus) -> anyhow::Result<()> {
     let primary = status.primary.as_ref().context("there is no primary")?;
     Ok(output::line(format_args!("{primary} is the primary, at epoch {}", status.epoch))?)
 }
@@ -158,7 +158,7 @@ fn add(ChangeArgs { operator, address }: &ChangeArgs) -> anyhow::Result<ClusterS
         (format!("{address} to catch up and vote"), |status: &ClusterStatus| entry(status, address).is_some());
     let has_committed = |operator: &mut Operator| -> anyhow::Result<bool> {
         let epoch = operator.insist_until(&what, Some(request.clone()), is_listed)?.epoch;
-        // A ticket goes through the log. A primary of 0.4.0 gives none.
+        // A ticket goes through the log.
         drop(operator.request(AdminRequest::TakeTicket));
         Ok(operator.status()?.epoch == epoch)
     };

@@ -1,4 +1,4 @@
-//! `kvkeep resume`: an operator's word where the witnesses can't give theirs.
+//! `kvkeep resume`: an operator's word for folders of 0.3.0 or earlier, which name no witnesses.
 //!
 //! It is a request and no setting of a master, so that it can't be left in a unit file and vouch for a later restore.
 
@@ -16,14 +16,8 @@ use crate::{
 pub struct Args {
     #[command(flatten)]
     operator: OperatorArgs,
-    #[command(flatten)]
-    choice: ChoiceArgs,
-}
-
-#[derive(clap::Args)]
-pub struct ChoiceArgs {
-    /// Serve the objects that are hidden for want of witnesses. If a master's folder is from a backup or was damaged,
-    /// removed values may then return
+    /// Serve the objects in folders of 0.3.0 or earlier. If a master's folder is from a backup or was damaged, removed
+    /// values may then return
     #[arg(long)]
     masters_are_current: bool,
     /// Drop the objects that are hidden for want of witnesses
@@ -31,16 +25,16 @@ pub struct ChoiceArgs {
     drop_hidden: bool,
 }
 
-impl ChoiceArgs {
-    pub fn chosen(&self) -> Option<Choice> {
-        self.masters_are_current.then_some(Choice::MastersAreCurrent).or(self.drop_hidden.then_some(Choice::DropHidden))
-    }
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let choice = args.choice.chosen().context("choose --masters-are-current or --drop-hidden")?;
+    let choice = args
+        .masters_are_current
+        .then_some(Choice::MastersAreCurrent)
+        .or(args.drop_hidden.then_some(Choice::DropHidden));
+    let choice = choice.context("choose --masters-are-current or --drop-hidden")?;
     let mut operator = args.operator.open()?;
-    ensure!(is_unconfirmed(&operator.status()?), "the cluster is not waiting for an operator's word");
+    let status = operator.status()?;
+    let is_stopped = is_unconfirmed(&status) || status.problems.iter().any(|it| it.kind == "cluster_lost");
+    ensure!(is_stopped, "the cluster is not waiting for an operator's word");
     operator.request(AdminRequest::Resume(choice))?;
     Ok(output::line(match choice {
         Choice::MastersAreCurrent => "resumed with the earlier objects",

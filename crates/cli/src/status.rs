@@ -11,7 +11,10 @@ use anyhow::bail;
 use kvkeep_net::{AdminError, ConnectArgs};
 use kvkeep_protocol::{
     Address,
-    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
+    admin::{
+        AdminReply, AdminRequest, ClusterStatus, MAKE_A_NEW_CLUSTER, MasterStatus, NamespaceState, NamespaceStatus,
+        Role,
+    },
     key_spaces::{KeySpace, KeySpaceStatus},
     mount::Gauge,
     outcomes::Period,
@@ -74,7 +77,10 @@ fn why_no_primary(waiting_for: &[Address]) -> String {
         return AdminError::NoPrimary.to_string();
     }
     let masters = waiting_for.iter().map(Address::as_str).collect::<Vec<_>>().join(", ");
-    format!("there is no primary: the group is waiting for {masters}. If they are gone for good, see `kvkeep recover`")
+    format!(
+        "there is no primary: the group is waiting for {masters}. Start them. If one is gone for good, start an empty master \
+         at its address. If most are, {MAKE_A_NEW_CLUSTER}"
+    )
 }
 
 fn unreachable(masters: &[Address]) -> ClusterStatus {
@@ -301,7 +307,7 @@ fn state(disk: &NamespaceStatus) -> String {
         (disk.departed, ", departed"),
         (!disk.silent && !disk.writable, ", takes no puts"),
         (disk.draining, ", draining"),
-        (disk.ahead, ", needs `kvkeep recover`"),
+        (disk.ahead, ", has seen lost history"),
     ];
     let notes: String = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();
     format!("{:?}{notes}", disk.state).to_lowercase()

@@ -1,13 +1,13 @@
 //! Which records may be of removed objects, because the log has or may have lost history, and who could tell.
 //!
-//! The rule: one panel of nodes' disks vouches for the log, and where it can't, the operator must. Until one of them has,
-//! the records from before a doubt are withheld. No put is granted while no panel sits.
+//! The rule: one panel of nodes' disks vouches for the log. Until it has, the records from before a doubt are withheld.
+//! No put is granted while no panel sits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kvkeep_protocol::{
-    Epoch, ExtentGeneration, KeyDigest, NamespaceId, TenantId,
+    Epoch, ExtentGeneration, KeyDigest, Level, MountGeneration, NamespaceId, TenantId,
     probe::{self, Guard},
 };
 
@@ -19,9 +19,9 @@ pub enum Trust {
     Trusted,
     /// Not until witnesses have answered, which should be soon.
     Doubted,
-    /// Not until witnesses have returned, or an operator has vouched. A put may replace it meanwhile.
+    /// Not until witnesses have returned. A put may replace it meanwhile.
     Hidden,
-    /// Never: it waits for a recovery to forget it.
+    /// Never: the masters have lost history.
     Lost,
 }
 
@@ -37,7 +37,7 @@ pub struct Doubts {
     /// The position of the last doubt, until the witnesses have stored a later mark. Any key may have a value in history
     /// that this log lacks, and if that history were put back, they would not know of a later one. So no put is granted.
     pub unwitnessed_doubt: Option<u64>,
-    /// The log came from a copied folder and [names no witnesses](Self::names_witnesses). A panel that sat now would
+    /// An earlier release found that the log came from a copied folder and [names no witnesses](Self::names_witnesses). A panel that sat now would
     /// share no disk with the one that the original may have, so none does.
     pub awaits_operator: bool,
     /// `Some` from the first sign of an earlier release until [`WitnessCommand::Upgrade`](crate::WitnessCommand::Upgrade).
@@ -118,6 +118,11 @@ impl Doubts {
     /// Whether some disk that the log names would know of any history that followed it.
     pub fn names_witnesses(&self) -> bool {
         self.seats.as_ref().is_some_and(|seats| !seats.sitting.can_agree(|_| false))
+    }
+
+    /// Whether this disk has a seat, and half of the witnesses have yet to store the masters' last restart.
+    pub fn awaits_witness(&self, disk: NamespaceId) -> bool {
+        self.unwitnessed_doubt.is_some() && self.panels().any(|panel| panel.disks.contains(&disk))
     }
 
     pub fn is_lost_for(&self, tenant: TenantId) -> bool {
@@ -236,6 +241,15 @@ impl Catalog {
         &self.doubts
     }
 
+    /// Whether the log is from 0.3.0 or earlier, and holds disks or records for which no witness can vouch. Only then does
+    /// an operator's word count.
+    pub fn predates_witnesses(&self) -> bool {
+        let Doubts { calls, awaits_operator, .. } = &self.doubts;
+        self.level() == Level::default()
+            && self.history.signing.is_some_and(|it| it.since > MountGeneration(0))
+            && (*awaits_operator || !self.doubts.names_witnesses() || calls.iter().any(|it| !it.is_heard(|_| true)))
+    }
+
     /// The disks on which the call may still withhold records. The log may have added some since the caller copied it.
     pub fn holders_in<'a>(&'a self, call: &'a Call) -> impl Iterator<Item = &'a Mounted> {
         let logged = self.doubts.calls.iter().filter(|it| it.through == call.through);
@@ -246,8 +260,7 @@ impl Catalog {
 
     pub(crate) fn doubt(&mut self, is_copied: bool) {
         self.doubts.unwitnessed_doubt = Some(self.position);
-        self.doubts.awaits_operator |=
-            is_copied && !self.doubts.names_witnesses() && !probe::broken(Guard::CopiedFolderWaits);
+        self.doubts.awaits_operator |= is_copied && !self.doubts.names_witnesses();
         self.call_witnesses();
     }
 

@@ -7,8 +7,7 @@
 //!
 //! Disbelieving a mark is always safe, since its disk is refused and then counts as silent, as a dead one does.
 //!
-//! A signature begins with a digest of who held the witnesses' seats. So a log can tell from a mark that it lacks whether
-//! the witnesses that it names still count in that history.
+//! A signature begins with a digest of who held the witnesses' seats. Only a recovery by 0.5.0 reads that.
 
 use std::hash::Hasher;
 
@@ -66,14 +65,6 @@ impl Catalog {
 
     pub(crate) fn digest_of_seats(&self) -> u64 {
         digest(self.doubts.panels())
-    }
-
-    /// Whether this mark of a node's disk is of lost history, with other witnesses than this log names or those `near`.
-    pub fn has_lost_a_change_of_seats(&self, mark: Mark, near: &Panel) -> bool {
-        let sitting = self.doubts.seats.iter().map(|seats| &seats.sitting);
-        ![0, self.digest_of_seats(), digest(sitting), digest([near])].contains(&(mark.signature & SEATS))
-            && self.has_lost(mark, None)
-            && self.may_be_genuine(mark, None)
     }
 
     /// Whether this disk may have joined in lost history that drew another secret, so that no signature could vouch for it.

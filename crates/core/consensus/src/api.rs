@@ -1,13 +1,11 @@
 //! What goes into a [`Consensus`](crate::Consensus) and what comes out.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::time::Duration;
 
 pub use bytes::Bytes;
 use kvkeep_protocol::{
     Address, ClusterId, ClusterName,
     admin::{MasterStatus, Problem},
-    mount::Recovery,
-    wire::Wire,
 };
 
 use crate::{LOG_MEMORY_BYTES, LogIndex, PeerMessage, SnapshotMeta, StoreBatch, TransferJob};
@@ -31,15 +29,13 @@ pub struct Config {
     pub snapshot_after_bytes: u64,
     /// Memory holds this much of the stored log. The rest is read back when it is needed.
     pub log_memory_bytes: u64,
-    /// A leader that needed every voter, or an operator's order, begins its term with this proposal, since two bad disks
-    /// may have cost it history. It comes before the entry that ends its voters' recovery, so every later leader has it too.
-    /// It is made from whether a master that voted [`is_copied`](Self::is_copied), and the others may lack a commit.
-    pub doubt: Option<fn(bool) -> Bytes>,
-    /// This master's folder is a copy. If such an election rests on it, even an unused log begins with the doubt.
+    /// A leader that needed every voter begins its term with this proposal, since two bad disks may have cost it history.
+    /// It comes before the entry that ends its voters' recovery, so every later leader has it too.
+    pub doubt: Option<Bytes>,
+    /// This master's folder is a copy, and so counts as damaged in an election.
     pub is_copied: bool,
-    /// Makes the proposal with which a leader says that its forced election lost nothing, from the numbers that
-    /// it skips and its own. It is stored together with the forced membership, so no crash comes between them.
-    pub lossless: Option<fn(RangeInclusive<u32>) -> Bytes>,
+    /// Whether the caller reports what is [witnessed](crate::Consensus::witnessed), so that changes of masters can wait for it.
+    pub has_witnesses: bool,
 }
 
 impl Config {
@@ -55,7 +51,7 @@ impl Config {
             log_memory_bytes: LOG_MEMORY_BYTES,
             doubt: None,
             is_copied: false,
-            lossless: None,
+            has_witnesses: false,
         }
     }
 }
@@ -93,25 +89,6 @@ impl Timings {
     pub fn tick(&self) -> Duration {
         self.heartbeat / 3
     }
-}
-
-/// An operator's order to go on without the masters that are out of reach.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
-pub struct Order {
-    /// From [`Consensus::next_recovery`](crate::Consensus::next_recovery). It serves for one order only.
-    pub recovery: Recovery,
-    pub keeps: Keeps,
-}
-
-/// When the state outlasts a recovery. It never does if the log lacks an earlier one that may have emptied it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
-pub enum Keeps {
-    /// The caller will find out from its witnesses whether anything was lost.
-    IfWitnessed,
-    /// The folders of those that go on must hold every commit.
-    IfIntact,
-    /// They go on as another cluster, which ignores the masters of the first.
-    Nothing { from: ClusterId, to: ClusterId },
 }
 
 /// Names one call of `read_barrier`. Never falls while the process lives.

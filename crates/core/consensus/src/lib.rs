@@ -14,14 +14,15 @@
 //! 5. Voters change by joint consensus, and a membership takes effect when it is appended.
 //! 6. The leader demotes a dead voter to learner, never below two voters, and promotes it once it has recovered and
 //!    caught up. Only a committed entry makes a learner a voter.
-//! 7. No every-voter election is held if most voters report empty or damaged disks, unless none is damaged and the best
-//!    log shows that the cluster was never used. That is how a cluster is created: every listed master must answer, and
-//!    the winner chooses the cluster's id. Masters that have a name also need an operator's [order](Consensus::init).
-//! 8. Two bad disks can win an every-voter election, and one can win a forced one. So the winner skips a random number
-//!    of terms, and its first entry makes every master withhold the restored records until the witnesses have been
-//!    heard.
+//! 7. No every-voter election is held if most voters report empty, damaged or copied folders, unless all of those are empty
+//!    and the best log shows that the cluster was never used. That is how a cluster is created: every listed master must
+//!    answer, and the winner must have an operator's [order](Consensus::init), which draws the cluster's id.
+//! 8. Two old drives can win an every-voter election. So the winner skips a random number of terms, and its first entry
+//!    makes every master withhold the restored records until the witnesses have been heard.
+//! 9. The voters can commit without an earlier set of voters only once the witnesses have stored the end of that set.
 //!
-//! `tests/model.rs` searches this rule exhaustively, and in wider bounds with `--ignored`.
+//! `tests/model.rs` searches this rule exhaustively, and in wider bounds with `--ignored`. `tests/history_model` searches what
+//! the witnesses add to it.
 //!
 //! # The driver's duties
 //!
@@ -48,9 +49,8 @@ mod replica;
 
 pub use api::*;
 pub use disk::{
-    BackupReader, BackupWriter, DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader,
-    SnapshotStore, SnapshotWriter, Span, StoreBatch, Stored, TransferDone, TransferJob, holds_no_history, open,
-    open_with,
+    BackupReader, DiskError, File, Folder, LogStore, MemoryFolder, Opened, Restored, SnapshotReader, SnapshotStore,
+    SnapshotWriter, Span, StoreBatch, Stored, TransferDone, TransferJob, holds_no_history, open, open_with,
 };
 pub use entry::SnapshotMeta;
 pub use limits::*;

@@ -159,6 +159,11 @@ impl Log {
         self.memberships.iter().rev().find(|(at, _)| *at <= index).map(|(at, membership)| (*at, membership))
     }
 
+    /// Oldest first.
+    pub fn memberships(&self) -> impl Iterator<Item = (LogIndex, &Membership)> {
+        self.memberships.iter().map(|(index, membership)| (*index, membership))
+    }
+
     pub fn membership(&self) -> Option<(LogIndex, &Membership)> {
         self.membership_at(LogIndex::MAX)
     }

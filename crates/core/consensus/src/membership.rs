@@ -50,11 +50,6 @@ impl Membership {
         majority(&self.voters) && (!self.is_joint() || majority(&self.outgoing))
     }
 
-    /// With two voters every commit is on both, so either one knows the whole history.
-    pub fn is_pair(&self) -> bool {
-        self.voters.len() == 2 && !self.is_joint()
-    }
-
     /// The joint step towards other voters. Members that are left out become learners.
     pub fn towards(&self, voters: BTreeSet<Address>) -> Self {
         let learners = self.members().into_iter().filter(|who| !voters.contains(who)).cloned().collect();

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use kvkeep_protocol::{Address, ClusterId, limits::MAX_VERSION_BYTES, mount::Recovery, wire::Wire};
 
 use crate::{
-    LogIndex, MAX_ENTRY_BYTES, MAX_MASTERS, Order,
-    disk::recovery::can_store,
+    LogIndex, MAX_MASTERS,
     entry::{BootId, DiskState, Entry, MAX_NUMBER, Position, SnapshotMeta},
     replica::Stamp,
 };
@@ -60,7 +59,7 @@ pub(crate) enum Body {
         /// The primary that it is or follows.
         #[wire(added)]
         primary: Option<Address>,
-        /// An operator has given this cluster up for the sender's, which has yet to elect anyone.
+        /// Only 0.5.0 sets it, during a recovery. It is ignored.
         #[wire(added)]
         leaving: Option<ClusterId>,
     },
@@ -127,14 +126,26 @@ pub(crate) enum Body {
     SnapshotRefused {
         last: Position,
     },
-    /// An operator told these masters to go on without the others.
+    /// An order of 0.5.0 to go on without the other masters. It is ignored.
     Force {
         survivors: BTreeSet<Address>,
         order: Order,
-        /// What the winner proposes with its election, if the state does not outlast it.
         #[wire(added)]
         on_loss: Option<Bytes>,
     },
+}
+
+#[derive(Clone, Debug, Wire)]
+pub(crate) struct Order {
+    recovery: Recovery,
+    keeps: Keeps,
+}
+
+#[derive(Clone, Debug, Wire)]
+enum Keeps {
+    IfWitnessed,
+    IfIntact,
+    Nothing { from: ClusterId, to: ClusterId },
 }
 
 impl PeerMessage {
@@ -151,13 +162,8 @@ impl PeerMessage {
                 Body::Hello { unheard, version, .. } => {
                     unheard.len() <= MAX_MASTERS && version.len() <= MAX_VERSION_BYTES
                 }
-                Body::PollGranted { .. } => true,
+                Body::PollGranted { .. } | Body::Force { .. } => true,
                 Body::Poll { last, .. } => within_term(last),
-                Body::Force { survivors, order, on_loss } => {
-                    (1..=MAX_MASTERS).contains(&survivors.len())
-                        && can_store(order.recovery)
-                        && on_loss.as_ref().is_none_or(|bytes| bytes.len() <= MAX_ENTRY_BYTES)
-                }
                 // The library takes a message of term 0 for one of its own.
                 _ if self.term == 0 => false,
                 Body::Vote { last } | Body::Appended { last } => within_term(last),

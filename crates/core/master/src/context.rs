@@ -53,7 +53,6 @@ pub(crate) struct Outbox {
     pub rng: SmallRng,
     /// Operators who are owed an image of the catalog, as it is now or later.
     pub dumps_due: VecDeque<Caller>,
-    pub backups_due: VecDeque<Caller>,
     /// In the order that they must enter the log.
     entries: VecDeque<Vec<u8>>,
     /// The log keeps an entry of the exact size, and this room is used again.
@@ -72,7 +71,6 @@ impl Outbox {
             totals: Totals::default(),
             rng,
             dumps_due: VecDeque::new(),
-            backups_due: VecDeque::new(),
             entries: VecDeque::new(),
             spare_entry: Vec::new(),
             proposed: VecDeque::new(),

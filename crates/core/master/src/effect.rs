@@ -28,15 +28,6 @@ pub enum Effect {
     WriteIncrement(Box<IncrementJob>),
     /// Run it on any thread, then call `snapshot_loaded`. If it fails, end the process.
     LoadSnapshot(Box<LoadJob>),
-    /// Send it as fast as the reader takes it, then `Done`.
-    Dump { connection: ConnectionId, request: RequestId, image: Box<Export> },
-}
-
-/// An image of the catalog, as an operator has asked for it.
-#[expect(clippy::large_enum_variant, reason = "it is boxed whole")]
-pub enum Export {
-    /// Each of [`Image::into_extents`] is an `AdminReply::Extents`.
-    Extents(Image),
-    /// What [`SnapshotJob::back_up`] writes goes as `AdminReply::Backup`.
-    Backup(SnapshotJob),
+    /// Send each of [`Image::into_extents`] as an `AdminReply::Extents`, as fast as the reader takes them, and then `Done`.
+    Dump { connection: ConnectionId, request: RequestId, image: Box<Image> },
 }

@@ -118,7 +118,6 @@ impl Master {
             self.ranking.told(catalog, tenant, chain);
         }
         let (mut changes, last_nonce) = (mem::take(&mut self.changes), catalog.nonce());
-        self.aftermath.observe(catalog, command);
         catalog.apply(position, command, &mut changes);
         self.deputies.observe(catalog, position, command, &changes);
         for change in &changes {

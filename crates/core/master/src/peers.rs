@@ -22,7 +22,7 @@ pub enum ToPeer {
     Busy(Busy),
     /// Where the sender stands.
     Rack(Option<String>),
-    /// Ahead of an order to recover: the marks of the disks that the sender has within reach.
+    /// Only 0.5.0 sends it, ahead of an order to recover. It is ignored.
     Shown(Recovery, Vec<Mark>),
     /// How many records fit in the sender's memory.
     DefaultRecordLimit(u64),
@@ -36,14 +36,21 @@ impl Master {
             ToPeer::Consensus(message) => self.consensus.receive(now, from, message),
             ToPeer::Briefing(briefing) if self.consensus.primary() == Some(from) => briefing.add_to(&mut self.briefed),
             ToPeer::Deputies(agreed) if self.consensus.primary() == Some(from) => self.deputies.agreed = agreed,
-            ToPeer::Briefing(_) | ToPeer::Deputies(_) => {}
+            ToPeer::Briefing(_) | ToPeer::Deputies(_) | ToPeer::Shown(..) => {}
             ToPeer::Uses(uses) => self.lookups.add_uses(uses),
             ToPeer::Rack(rack) => self.master_racks.heard(from, rack),
-            ToPeer::Shown(recovery, marks) => self.near_disks.note_order(recovery, marks),
             ToPeer::DefaultRecordLimit(records) => self.record_limit.heard(from, records),
             ToPeer::Busy(busy) => self.slack.heard(now, from, busy),
         }
         self.drop_stale_briefings();
+    }
+
+    /// The primary has the witnesses store each change of voters, which the next change may have to wait for.
+    pub(crate) fn review_changes_of_masters(&mut self, now: Time) {
+        let Some(index) = self.consensus.unwitnessed_change() else { return };
+        if self.as_primary(now, |primary, cx| primary.witness_change_of_masters(cx, index)) == Some(true) {
+            self.consensus.witnessed(index);
+        }
     }
 
     pub fn peer_closed(&mut self, now: Time, peer: &Address) {

@@ -6,7 +6,7 @@ use kvkeep_catalog::{Catalog, Command, MarkKey, TermCommand};
 use kvkeep_consensus::{Config, Consensus};
 use kvkeep_protocol::{
     ConnectionId, Epoch, Time,
-    control::{Announce, FromMaster},
+    control::{Announce, FromMaster, History},
 };
 use rand::Rng;
 
@@ -33,11 +33,10 @@ impl Role {
 
 /// What a master announces before it can serve. The cluster and its members both come from the folder, if that has any.
 pub(crate) fn introduction(config: &Config, consensus: &Consensus) -> Announce {
-    let mut status = consensus.status();
-    status.masters.retain(|master| consensus.may_dial(&master.address));
+    let status = consensus.status();
     let is_member = |who: &_| status.masters.iter().any(|master| master.address == *who);
-    // A list beside another cluster's folder says nothing of that cluster, until an operator has recovered it here.
-    let was_recovered = consensus.forced_recoveries() > 0 && is_member(&config.me);
+    // Workers of 0.5.0 read `left_behind` and `history`.
+    let was_recovered = consensus.last_recovery().number > 0 && is_member(&config.me);
     Announce {
         cluster: status.cluster,
         leads: None,
@@ -48,7 +47,7 @@ pub(crate) fn introduction(config: &Config, consensus: &Consensus) -> Announce {
         ticket: None,
         abstains: true,
         purged: None,
-        history: Some(consensus.history()),
+        history: Some(History { recovery: consensus.last_recovery(), restored_among: None }),
     }
 }
 
@@ -68,7 +67,6 @@ impl Master {
         let nonce = self.out.rng.random();
         self.out.propose(&Command::Term(self.count_of_recoveries()));
         self.out.propose(&Command::Term(TermCommand::Sign(MarkKey(derive(&self.seed, "marks")))));
-        self.note_for_next_epoch().into_iter().for_each(|note| self.out.propose(&Command::Term(note)));
         self.out.propose(&Command::Term(TermCommand::Promote { nonce, at_least }));
         self.founding_level().into_iter().for_each(|raise| self.out.propose(&Command::Term(raise)));
         self.role = Role::Promoting { nonce };

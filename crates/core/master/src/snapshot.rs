@@ -1,9 +1,9 @@
 //! Writing and loading snapshots, both on other threads than the master's.
 
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, BufReader, Read};
 
-use kvkeep_catalog::{Catalog, Image, Ranks, RunAll, StoredIncrement, run_in_turn};
-use kvkeep_consensus::{BackupReader, BackupWriter, SnapshotMeta, SnapshotStore, Span};
+use kvkeep_catalog::{Catalog, Command, Image, Ranks, RunAll, StoredIncrement, TermCommand, run_in_turn};
+use kvkeep_consensus::{BackupReader, Opened, SnapshotMeta, SnapshotStore, Span};
 use kvkeep_eviction::{Rank, View};
 use kvkeep_protocol::{TenantId, tasks::map_all};
 
@@ -27,6 +27,18 @@ pub fn quotas_in_backup(backup: impl Read) -> io::Result<Vec<(TenantId, Option<S
     Catalog::quotas_of_snapshot(&mut BackupReader::new(backup)?)
 }
 
+/// Whether 0.3.0 or an earlier release wrote all that the folder holds. Later ones log a key for marks at each promotion, and
+/// keep it in their snapshots.
+pub fn predates_signatures(Opened { snapshots, restored, .. }: &Opened) -> io::Result<bool> {
+    const FIRST_SIGNED_VERSION: u8 = 8;
+    let mut version = [0];
+    if let Some(meta) = restored.snapshot() {
+        snapshots.read(meta)?.read_exact(&mut version)?;
+    }
+    let mut commands = restored.proposals().flat_map(|entry| Command::decode_entry(entry).unwrap_or_default());
+    Ok(version[0] < FIRST_SIGNED_VERSION && !commands.any(|it| matches!(it, Command::Term(TermCommand::Sign(_)))))
+}
+
 pub struct SnapshotJob {
     pub(crate) meta: SnapshotMeta,
     pub(crate) image: Image,
@@ -47,13 +59,6 @@ impl SnapshotJob {
             writer.finish()
         });
         SnapshotWritten { meta: self.meta, size_bytes }
-    }
-
-    /// On this thread alone, since `out` may wait for a slow reader.
-    pub fn back_up(self, out: impl Write + Send) -> io::Result<()> {
-        let mut writer = BufWriter::with_capacity(64 << 10, BackupWriter::new(out, &self.meta)?);
-        self.image.write(&mut writer, |slot| self.ranks.rank(slot).0)?;
-        writer.into_inner()?.finish()
     }
 }
 

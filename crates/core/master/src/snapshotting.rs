@@ -1,11 +1,11 @@
-//! The master's own part in a snapshot, a backup or a dump: freezing its state for one, and swapping in a snapshot that was loaded.
+//! The master's own part in a snapshot or a dump: freezing its state for one, and swapping in a snapshot that was loaded.
 
 use std::mem;
 
 use kvkeep_catalog::PartialImage;
 use kvkeep_consensus::SnapshotMeta;
 
-use crate::{Effect, Export, LoadJob, Master, SnapshotJob, SnapshotWritten, State, context::Caller};
+use crate::{Effect, LoadJob, Master, SnapshotJob, SnapshotWritten, State, context::Caller};
 
 /// An image of the catalog that is being taken, a little at each flush.
 pub(crate) struct Freezing {
@@ -16,7 +16,6 @@ pub(crate) struct Freezing {
 enum Purpose {
     Snapshot(SnapshotMeta),
     Dump(Caller),
-    Backup(Caller, SnapshotMeta),
 }
 
 impl Master {
@@ -61,16 +60,11 @@ impl Master {
         self.freeze_some(self.config.pages_frozen_per_flush);
         if self.freezing.is_none()
             && !self.consensus.is_loading()
-            && let Some(purpose) = self.next_for_an_operator()
+            && let Some(caller) = self.out.dumps_due.pop_front()
         {
-            self.begin_freezing(purpose);
+            self.begin_freezing(Purpose::Dump(caller));
             self.freeze_some(self.config.pages_frozen_per_flush);
         }
-    }
-
-    fn next_for_an_operator(&mut self) -> Option<Purpose> {
-        let backup = || Some(Purpose::Backup(self.out.backups_due.pop_front()?, self.consensus.applied_meta()?));
-        self.out.dumps_due.pop_front().map(Purpose::Dump).or_else(backup)
     }
 
     fn begin_freezing(&mut self, purpose: Purpose) {
@@ -87,12 +81,8 @@ impl Master {
                 let job = SnapshotJob { meta, image, ranks: self.ranking.view.clone(), run_all: self.config.run_all };
                 self.out.effects.push(Effect::WriteSnapshot(job.into()));
             }
-            (Ok(image), Purpose::Backup(Caller { connection, request }, meta)) => {
-                let job = SnapshotJob { meta, image, ranks: self.ranking.view.clone(), run_all: self.config.run_all };
-                self.out.effects.push(Effect::Dump { connection, request, image: Export::Backup(job).into() });
-            }
             (Ok(image), Purpose::Dump(Caller { connection, request })) => {
-                self.out.effects.push(Effect::Dump { connection, request, image: Export::Extents(image).into() });
+                self.out.effects.push(Effect::Dump { connection, request, image: image.into() });
             }
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
     NamespaceId, TenantId, Time,
-    admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
+    admin::{self, ClusterStatus, MAKE_A_NEW_CLUSTER, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
     outcomes::Period,
 };
 
@@ -28,7 +28,7 @@ impl Master {
     /// Worked out from the present state each time, so a problem that is over needs no clearing.
     fn problems(&self, catalog: &Catalog) -> Vec<Problem> {
         let mut problems = self.consensus.status().problems;
-        problems.extend(self.word_of_used_disks().map(|word| Problem::new("masters_stuck", "disks", word)));
+        problems.extend(self.advice_on_used_disks().map(|advice| Problem::new("masters_stuck", "disks", advice)));
         if let Role::Primary(primary) = &self.role {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));
@@ -40,19 +40,13 @@ impl Master {
         for (disk, owner) in self.witnesses_of_lost_history(catalog) {
             let message = match owner {
                 None => format!(
-                    "Disk {disk} has seen history that the masters have lost. Restore their current files, or run `kvkeep recover`."
+                    "Disk {disk} has seen history that the masters have lost. Put back their current folders. If those are lost, {MAKE_A_NEW_CLUSTER}."
                 ),
                 Some(tenant) => format!(
-                    "Disk {disk}, lent by tenant {tenant}, says that the masters have lost history, so that tenant is not served. Run `kvkeep recover`, or if you doubt its word, purge the tenant."
+                    "Disk {disk}, lent by tenant {tenant}, says that the masters have lost history, so that tenant is not served. Put back the masters' current folders, or `kvkeep purge` the tenant."
                 ),
             };
             problems.push(Problem::new("history_lost", disk, message));
-        }
-        let is_alarmed = problems.iter().any(|it| ["history_lost", "master_diverged"].contains(&&*it.kind));
-        let was_overtaken = |begun| matches!(self.role, Role::Primary(_)) || self.consensus.superseded_by() == begun;
-        if self.unfinished_recovery().is_some_and(was_overtaken) && !is_alarmed {
-            let message = "A recovery was interrupted, and no other master can lead until it ends. To keep the cache, run `kvkeep recover` before you restart this one.";
-            problems.push(Problem::new("recovery_unfinished", &self.config.consensus.me, message));
         }
         problems
     }

@@ -80,6 +80,11 @@ impl Master {
 
     /// On the primary. With nothing to raise it still goes through the log, so that no deposed primary confirms it.
     pub(crate) fn finish_upgrade(&mut self, now: Time, caller: Caller, skip_dormant: bool) {
+        // At a later level, a restart before the first witnesses sit would cost the cluster.
+        if self.catalog().predates_witnesses() {
+            let why = "no witness sits yet: first see `kvkeep status`";
+            return self.out.answer(caller, AdminReply::Busy(why.into()));
+        }
         let status = self.upgrade_status();
         let behind = || status.behind().filter(|server| !(skip_dormant && server.dormant));
         if behind().next().is_none() {
@@ -96,7 +101,7 @@ impl Master {
     /// A new cluster begins at the newest level that the masters which can be heard support. So the order in which they
     /// start does not decide it.
     pub(crate) fn founding_level(&self) -> Option<TermCommand> {
-        let is_new = self.catalog().epoch() == Epoch(0) && self.consensus.forced_recoveries() == 0;
+        let is_new = self.catalog().epoch() == Epoch(0) && self.consensus.last_recovery().number == 0;
         let to = self.masters_releases().filter_map(|master| Some(master.release?.level)).min()?;
         (is_new && to > self.catalog().level()).then_some(TermCommand::RaiseLevel { to, skip_dormant: false })
     }

@@ -21,15 +21,20 @@ pub const BUSY_PERIOD: Duration = Duration::from_secs(1);
 /// From this share of what it can do, a link, drive or thread keeps a queue.
 pub const SATURATED: f64 = 0.9;
 
+/// The way on when the masters and witnesses can't prove that nothing was lost. Messages end with it.
+pub const MAKE_A_NEW_CLUSTER: &str = "make a new, empty cluster: empty every master's folder, run `kvkeep init --succeeds` \
+                                      with this cluster's id, set the quotas again and hand out the new id";
+
 /// What an operator decides for the objects that a roll call hides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Wire)]
 pub enum Choice {
-    /// They are served again, on the operator's word that the masters have lost no history.
+    /// They are served again, on the operator's word that the masters have lost no history. Only for folders of 0.3.0
+    /// and earlier, which name no witnesses.
     MastersAreCurrent,
     DropHidden,
 }
 
-/// Any master answers `Status`, `Init` and the requests about a recovery. The rest are for the primary.
+/// Any master answers `Status` and `Init`. The rest are for the primary.
 #[derive(Clone, Debug, PartialEq, Wire)]
 #[wire(named)]
 pub enum AdminRequest {
@@ -41,7 +46,7 @@ pub enum AdminRequest {
     Forget(NamespaceId),
     /// The same, with a choice for those objects.
     ForgetAnd(NamespaceId, Choice),
-    /// Goes on from a log that its witnesses can't vouch for. `Busy` while disks still have time to show their marks.
+    /// Goes on from folders that name no witnesses. `Busy` while disks still have time to show their marks.
     Resume(Choice),
     /// Starts or stops moving a namespace's objects to others. It takes no puts meanwhile. Watch `objects` in the status.
     Drain {
@@ -54,10 +59,8 @@ pub enum AdminRequest {
     AddMaster(Address),
     /// `Done` means that it has begun.
     RemoveMaster(Address),
-    /// Goes on although history may be lost. With no primary, this master stops waiting for the others. On a primary that has
-    /// lost history, it empties the cache. It is `Busy` until a majority of the witnesses have stored the recovery: repeat it.
+    /// Only 0.5.0 sends it. It is refused.
     Recover {
-        /// The operator says that the nodes which are out of reach are stopped.
         nodes_lost: bool,
     },
     SetQuota {
@@ -72,14 +75,11 @@ pub enum AdminRequest {
     PurgeOnce(TenantId, ExtentGeneration),
     /// Tells the master a tenant's name, so that it can show that in place of its id.
     NameTenant(String),
-    /// Changes nothing. `Done` if enough disks are within reach for that `Recover`, and `Busy` if too few are.
-    /// It is `Refused` while a master within reach has a primary.
+    /// Only 0.5.0 sends these three. They are refused.
     CanRecover {
         nodes_lost: bool,
     },
-    /// The masters within reach, and the disks that have no other primary, go on as a new, empty cluster.
     StartNewCluster,
-    /// Answered by the parts of a `Backup`, and then `Done`.
     Backup,
     /// Answered by `Upgrade`.
     UpgradeStatus,
@@ -114,15 +114,14 @@ pub enum AdminReply {
     #[wire(unknown)]
     Unknown(String),
     Upgrade(Box<UpgradeStatus>),
-    /// The next bytes of its file.
+    /// Only 0.5.0 sends it.
     Backup(Vec<u8>),
-    /// No recovery can be judged until this master has loaded its state.
+    /// Only 0.5.0 sends it.
     Loading(Address),
     /// It lies above every grant and every purge so far.
     Ticket(ExtentGeneration),
-    /// Only these tenants' lent disks have seen lost history. So there is nothing to recover: purge them.
+    /// Only 0.5.0 sends these two.
     PurgeInstead(Vec<TenantId>),
-    /// Unless more disks come within reach, that recovery would empty the cache, for this reason.
     WouldEmpty(String),
 }
 
@@ -250,7 +249,7 @@ pub struct NamespaceStatus {
     pub departed: bool,
     pub writable: bool,
     pub draining: bool,
-    /// It has seen history that the masters lack, and waits for `kvkeep recover`.
+    /// It has seen history that the masters lack, and so is refused.
     pub ahead: bool,
     /// The tenant that lends it.
     pub owner: Option<TenantId>,

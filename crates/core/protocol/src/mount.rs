@@ -323,7 +323,7 @@ pub struct Disk {
     pub write_budget: Option<u64>,
 }
 
-/// Names one `kvkeep recover`. Of two histories that have parted, the one with the lesser gives way. The default is that
+/// Names one recovery, which only 0.5.0 and earlier make. Of two histories that have parted, the one with the lesser gives way. The default is that
 /// of a cluster which has never been recovered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Wire)]
 pub struct Recovery {
@@ -356,7 +356,7 @@ pub enum MountRefusal {
     #[error("another instance holds this disk, at mount generation {current}")]
     Held { current: MountGeneration },
     /// Stop serving. The primary says `Remount` once an operator has let it go on.
-    #[error("this disk has seen history that the masters have lost; `kvkeep recover` empties the cache and goes on")]
+    #[error("this disk has seen history that the masters have lost: see `kvkeep status`")]
     HistoryLost,
     #[error("this disk belongs to another tenant, or this credential may not mount one")]
     NotAllowed,

@@ -376,7 +376,7 @@ pub enum NoRoom {
     LargerThanQuota,
     #[error("the object does not fit beside the pinned and kept objects")]
     Pinned,
-    #[error("the masters have lost history, and wait for `kvkeep recover`")]
+    #[error("the masters have lost history: see `kvkeep status`")]
     HistoryLost,
     #[error("the tenant does not lend the disk that the client calls its own")]
     AnothersDisk,

@@ -49,8 +49,14 @@ pub enum Guard {
     StandbyQuarantine,
     /// Broken: a recovering master's votes and acknowledgements count.
     Recovering,
-    /// Broken: empty masters that have a name make a cluster with no order.
+    /// Broken: empty masters make a cluster with no order.
     FoundingNeedsOrder,
+    /// Broken: a copied folder counts in an election as its original would.
+    CopyIsDamaged,
+    /// Broken: the voters may outgrow earlier ones before any witness knows.
+    GrowthWitnessed,
+    /// Broken: masters that have all restarted change the seats before half of the witnesses know.
+    SeatsWait,
     /// Broken: a master acknowledges entries without syncing its log.
     LogSync,
     /// Broken: a node acknowledges a write without syncing.
@@ -69,14 +75,6 @@ pub enum Guard {
     ClocksAgree,
     /// Broken: a load whose known copies are all gone is a miss at its deadline, with no master's word.
     MissNeedsLookup,
-    /// Broken: a forced recovery keeps the records.
-    RecoveryForgets,
-    /// Broken: a recovery goes on in the same cluster with no majority of the witnesses.
-    RecoveryFences,
-    /// Broken: a master that finds a later recovery on a disk goes on leading.
-    StandDown,
-    /// Broken: a primary serves on, though a member and most witnesses have long been out of its reach.
-    Tenure,
     /// Broken: a mount takes over from an instance that still answers.
     HolderAnswers,
     /// Broken: a file that is behind keeps its id.
@@ -97,8 +95,6 @@ pub enum Guard {
     OperatorVouches,
     /// Broken: puts are granted while no witness sits.
     PutsNeedWitnesses,
-    /// Broken: a copied folder that names no witnesses seats some without an operator.
-    CopiedFolderWaits,
     /// Broken: lost history does not go into the log.
     LostHistoryLogged,
     /// Broken: a held location is read from a peer, with no lookup to show that its key still holds the object.

@@ -1,4 +1,4 @@
-//! Dumps and backups, on threads of their own, each as fast as its reader takes it.
+//! Dumps, on threads of their own, each as fast as its reader takes it.
 
 use std::{
     io,
@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_master::Export;
+use kvkeep_master::Image;
 use kvkeep_net::FrameSender;
 use kvkeep_protocol::{RequestId, admin::AdminReply, control::FromMaster};
 use tokio::{
@@ -29,7 +29,7 @@ pub struct Dumps {
 
 struct Dump {
     reader: Reader,
-    contents: Export,
+    contents: Image,
     turn: OwnedSemaphorePermit,
 }
 
@@ -48,7 +48,7 @@ impl Dumps {
         Ok(Self { queue: threads.pool("dump", MAX_DUMPS, run)?, turns: Arc::new(Semaphore::new(MAX_DUMPS)) })
     }
 
-    pub fn start(&self, sender: FrameSender, request: RequestId, contents: Export) {
+    pub fn start(&self, sender: FrameSender, request: RequestId, contents: Image) {
         match self.turns.clone().try_acquire_owned() {
             Ok(turn) => {
                 _ = self.queue.send(Dump {
@@ -67,14 +67,10 @@ impl Dumps {
 
 impl Dump {
     fn run(self) {
-        let Self { mut reader, contents, turn } = self;
-        let sent = match contents {
-            Export::Extents(image) => {
-                let mut pages = image.into_extents().filter(|extents| !extents.is_empty());
-                pages.try_for_each(|extents| reader.send(AdminReply::Extents(extents)))
-            }
-            Export::Backup(job) => job.back_up(&mut reader),
-        };
+        let Self { reader, contents, turn } = self;
+        let mut pages = contents.into_extents().filter(|extents| !extents.is_empty());
+        let sent = pages.try_for_each(|extents| reader.send(AdminReply::Extents(extents)));
+        drop(pages);
         drop(turn);
         if sent.is_ok() {
             reader.sender.send(&FromMaster::Admin(reader.request, AdminReply::Done));
@@ -89,16 +85,6 @@ impl Reader {
             self.sender.close();
             return Err(io::ErrorKind::BrokenPipe.into());
         }
-        Ok(())
-    }
-}
-
-impl io::Write for Reader {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.send(AdminReply::Backup(bytes.into())).map(|()| bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -31,6 +31,10 @@ pub fn open(path: &Path) -> anyhow::Result<(Opened, bool)> {
             identity::renew(path)?;
         }
         let opened = kvkeep_consensus::open_with(directory.clone(), crate::background::run_all)?;
+        // Releases before 0.4.0 left no identity, so their folders can't be told from copies. An operator must vouch for them.
+        if !path.join(identity::FILE).exists() && kvkeep_master::predates_signatures(&opened)? {
+            identity::renew(path)?;
+        }
         // Only now is it known to be ours. A mounted volume may belong to another user, and its files are private anyway.
         if let Err(error) = directory.handle.set_permissions(Permissions::from_mode(0o700)) {
             tracing::warn!(%error, "cannot make the data directory private");

@@ -25,7 +25,6 @@ fn describe(file: &File) -> io::Result<String> {
     Ok(format!("kvkeep master folder 1, inode {}, born {}\n", metadata.ino(), born.as_nanos()))
 }
 
-/// False also if an earlier release made the folder.
 pub fn is_original(folder: &Path) -> bool {
     let matches = |file| Ok::<_, io::Error>(describe(&file)? == io::read_to_string(file)?);
     File::open(folder.join(FILE)).and_then(matches).unwrap_or(false)

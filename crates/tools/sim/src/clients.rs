@@ -61,10 +61,6 @@ struct Pending {
 }
 
 impl ClientHost {
-    pub fn calls_under_way(&self) -> impl Iterator<Item = Moment> {
-        self.calls.values().map(|pending| pending.began)
-    }
-
     /// A stored chunk enters its destination. The blocks go to the call's buffers from `first` on.
     pub fn fill(
         &mut self,
@@ -440,7 +436,6 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         }
         (Status::Hit, Call::Read { ends_a_get: true, .. }) => {}
         (Status::Hit | Status::Exists, _) => oracle.check_hit(name, began, whole),
-        _ if oracle.has_crossed_split(began) => {}
         (Status::Miss, Call::Read { location, .. }) => oracle.check_stale_location(name, location),
         (Status::Miss, Call::Remove { .. }) => {
             oracle.check_miss(name, began);

@@ -63,7 +63,7 @@ faults! {
     FullMaster,
     /// Hand over, drain, forget, purge or set a quota.
     Operate,
-    /// A standby and a node miss some changes. Then the other masters are lost, and an operator goes on without them.
+    /// A standby and a node miss some changes. Then the other masters are lost for good.
     LoseHistory,
     /// Most masters, or the only one, come back with old disks.
     TurnBack,
@@ -81,7 +81,7 @@ impl World {
         for host in self.master_hosts() {
             if self.has_caught_up(host) {
                 self.masters.entry(host).or_default().joined = true;
-                self.bad_master.take_if(|bad| *bad == host);
+                self.bad_master.take_if(|bad| *bad == host && !self.masters[&host].is_copied);
             }
         }
         if self.plan.racks > 0 && !self.plan.faults.is_empty() && self.rng.random_ratio(1, 3) {
@@ -301,7 +301,11 @@ impl World {
 
     /// Whether one disk may now go bad at no cost.
     pub fn masters_are_sound(&self) -> bool {
-        self.masters_have_joined() && self.plan.masters > 1 && self.bad_master.is_none() && !self.is_turning_back
+        self.masters_have_joined()
+            && self.plan.masters > 1
+            && self.bad_master.is_none()
+            && !self.is_turning_back
+            && !self.oracle.is_blind()
     }
 
     fn spoil_master(&mut self, fault: Fault) -> Option<()> {
@@ -312,8 +316,6 @@ impl World {
             folder.fail_after(Some(self.rng.random_range(0..20)));
             return Some(());
         }
-        // A copy made while a survivor was the only voter is a sole master's old disk, which the rule does not cover.
-        (!self.oracle.has_lost_history() || self.masters_are_sound()).then_some(())?;
         let backup = self.masters.get_mut(&host)?.backup.replace(folder.files());
         self.masters_are_sound().then_some(())?;
         let mut files = match fault {
@@ -328,7 +330,9 @@ impl World {
             bytes[at] ^= 0x10;
         }
         self.bounce(host, false)?;
-        self.masters.get_mut(&host)?.folder = MemoryFolder::with_files(files);
+        let is_copied = fault == Fault::OldMaster && self.rng.random();
+        let master = self.masters.get_mut(&host)?;
+        (master.folder, master.is_copied) = (MemoryFolder::with_files(files), is_copied);
         self.bad_master = Some(host);
         Some(())
     }

@@ -4,7 +4,6 @@
 //! A run injects faults under load, checks the promises at every step, then stops the faults and checks that service
 //! returns with every object that should have survived.
 
-mod anew;
 mod bodies;
 mod bursts;
 mod clients;
@@ -19,6 +18,7 @@ mod local_cache;
 mod lookups;
 mod masters;
 mod neighbour;
+mod new_cluster;
 mod nodes;
 mod operator;
 mod oracle;

@@ -212,10 +212,6 @@ impl World {
         }
     }
 
-    pub fn dialler_of(&mut self, id: ConnectionId) -> HostId {
-        self.link(id).dialler.host
-    }
-
     fn push_down(&mut self, id: ConnectionId, message: Segment<FromMaster>, extra: Duration) {
         let link = self.link(id);
         if link.is_guest {

@@ -91,7 +91,6 @@ impl World {
     fn reply_after(&mut self, host: HostId, work: Duration, (to, request): (ConnectionId, RequestId), reply: Reply) {
         let message = FromMaster::Reply(request, reply);
         self.check_quarantine(host, &message);
-        self.note_side(host, to, &message);
         self.spend(host, work);
         let wait = self.running(host).lookups.busy_until - self.now;
         self.step(host, wait, move |world| world.send_down(to, message));

@@ -21,7 +21,7 @@ struct Args {
     /// Makes the masters' disks go back in time in every run that lets them.
     #[arg(long)]
     turn_back: bool,
-    /// Leaves only emptied masters after that, which may go on as a second cluster.
+    /// Leaves only emptied masters after that.
     #[arg(long, conflicts_with = "turn_back")]
     emptied: bool,
     /// Copies disks as files, and puts such copies back with the masters' folders.

@@ -61,7 +61,7 @@ pub fn next_door(id: ConnectionId) -> Option<ConnectionId> {
 impl World {
     /// The name that our processes are given.
     pub fn cluster_name(&self) -> Option<ClusterName> {
-        (self.plan.loses_volumes || self.plan.has_neighbour && self.plan.seed % 2 == 1)
+        ((self.plan.loses_volumes || self.plan.has_neighbour) && self.plan.seed % 2 == 1)
             .then_some(ClusterName(*b"our name"))
     }
 

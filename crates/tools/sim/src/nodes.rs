@@ -2,13 +2,7 @@
 
 mod reports;
 
-use std::{
-    cell::{Cell, OnceCell},
-    collections::BTreeMap,
-    io,
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::Cell, collections::BTreeMap, io, rc::Rc, time::Duration};
 
 use kvkeep_node::{Config, Disk, Effect, MemoryDisk, Node, WriteId};
 use kvkeep_protocol::{
@@ -22,10 +16,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::{
-    oracle::FileId,
-    world::{HostId, World, address},
-};
+use crate::world::{HostId, World, address};
 
 /// Twice what every key of both tenants and every put under way can take.
 const ROOMY_BYTES: u64 = 8 << 20;
@@ -38,8 +29,6 @@ pub struct FaultyDisk {
     pub misdirected: Cell<bool>,
     /// Zero, unless it was made by copying a file. A snapshot of the drive keeps the number.
     born: u64,
-    /// From its first message.
-    id: OnceCell<FileId>,
 }
 
 impl Disk for FaultyDisk {
@@ -123,13 +112,14 @@ impl World {
             state.disk.memory.set_unreadable(false);
         }
         state.disk.misdirect_to.set(None);
-        let node = Node::open(&*state.disk, config.clone()).unwrap_or_else(|_| {
+        let mut node = Node::open(&*state.disk, config.clone()).unwrap_or_else(|_| {
             // The file is new, or so damaged that an operator deletes it.
             probe::reached("sim: formatted a disk");
             (state.disk, config.stamp) = (Rc::default(), 1);
             kvkeep_node::format(&*state.disk, size, self.rng.random::<u128>().into()).expect("the disk works");
             Node::open(&*state.disk, config).expect("it was just formatted")
         });
+        self.clusters.in_settings.into_iter().for_each(|cluster| node.settings_name(cluster));
         state.node = Some(node);
         self.tick_node(host);
     }
@@ -191,10 +181,12 @@ impl World {
         if state.disk.misdirected.take() {
             self.oracle.miswritten(node.namespace());
         }
-        let former = node.namespace();
+        let (former, cluster) = (node.namespace(), node.cluster());
         let result = act(node, now);
         let level = node.level();
-        if node.namespace() != former {
+        if node.namespace() != former && node.cluster() != cluster {
+            state.fenced = Default::default();
+        } else if node.namespace() != former {
             let (id, mut unproven) = (node.namespace(), Vec::new());
             for catalog in self.masters.values().filter_map(|it| Some(it.running.as_ref()?.master.catalog())) {
                 let Some(disk) = catalog.namespace_number(former).map(|disk| catalog.freeze(disk)) else { continue };
@@ -212,7 +204,7 @@ impl World {
 
     fn carry_out_for_node(&mut self, host: HostId, now: Time) {
         let node = self.nodes.get_mut(&host).and_then(|state| state.node.as_mut()).expect("it is up");
-        let (effects, flush, recovery) = (node.take_effects(), node.begin_flush(now), node.recovery());
+        let (effects, flush) = (node.take_effects(), node.begin_flush(now));
         if let Some(mut trial) = node.begin_trial_read(now) {
             let (reading, skew) = (self.disk_delay(), self.hosts[host].skew);
             self.step(host, reading, move |world| {
@@ -236,10 +228,6 @@ impl World {
         for effect in effects {
             match effect {
                 Effect::Send(connection, mut message) => {
-                    if let ToMaster::Node(namespace, message) = &message {
-                        let file = *self.nodes[&host].disk.id.get_or_init(|| self.oracle.moment());
-                        self.oracle.file_says((*namespace, file), recovery, connection, message);
-                    }
                     if let ToMaster::Node(_, NodeMessage::Mount(mount)) = &mut message {
                         mount.release = self.release_of(host);
                     }
@@ -264,9 +252,6 @@ impl World {
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Mount(mount)) = &message {
                         self.oracle.check_mark(*namespace, mount.seen.map(|mark| (mark.epoch, mark.position)));
-                        if let Some(shown) = mount.seen.filter(|_| self.principal(host) == Principal::Node) {
-                            self.oracle.note_late_disk(recovery, shown);
-                        }
                         self.send_false_mark(connection, mount);
                     }
                     if let ToMaster::Node(namespace, NodeMessage::Witnessed(mark)) = message {

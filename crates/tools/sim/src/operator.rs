@@ -1,4 +1,4 @@
-//! What an operator does: routine changes, waiting for a drain, and going on after most masters are lost.
+//! What an operator does: routine changes, and waiting for a drain.
 
 use std::time::Duration;
 
@@ -68,43 +68,6 @@ impl World {
             for disk in master.status().namespaces.into_iter().filter(|disk| disk.draining && disk.is_empty()) {
                 self.oracle.drained(disk.id);
             }
-        }
-    }
-
-    /// Once a run, since a survivor that missed one recovery would use its epochs again.
-    pub fn lose_history(&mut self) -> Option<()> {
-        (self.masters_are_sound() && !self.oracle.has_lost_history()).then_some(())?;
-        let (survivor, node) = (self.rng.random_range(self.master_hosts()), self.rng.random_range(self.node_hosts()));
-        for host in [survivor, node] {
-            self.kill(host, false);
-            self.same_process(host).for_each(|host| self.hosts[host].lost = true);
-        }
-        let missed = self.up_to(Duration::from_secs(1));
-        self.later(missed, move |world| {
-            world.oracle.lose_history();
-            world.hosts.iter_mut().for_each(|host| host.lost = false);
-            for host in world.master_hosts().filter(|&host| host != survivor) {
-                world.kill(host, false);
-                world.hosts[host].lost = true;
-                world.masters.insert(host, Default::default());
-            }
-            world.masters.entry(survivor).or_default().backup = None;
-            world.start(node);
-            world.force_recovery(survivor);
-        });
-        Some(())
-    }
-
-    fn force_recovery(&mut self, survivor: HostId) {
-        if self.oracle.is_blind() {
-            self.start(survivor);
-            self.start_new_cluster(survivor);
-            return self.later(POLL * 4, move |world| world.force_recovery(survivor));
-        }
-        self.oracle.upset(self.plan.lease);
-        for host in self.master_hosts() {
-            self.hosts[host].lost = false;
-            self.start(host);
         }
     }
 }

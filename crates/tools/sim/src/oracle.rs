@@ -10,12 +10,12 @@
 //! each of those has gone back in time too.
 
 mod fork;
+mod generations;
 mod heirs;
 mod keeps;
 mod pins;
 mod privacy;
 mod racks;
-mod split;
 mod surplus;
 mod upkeep;
 
@@ -38,7 +38,6 @@ use kvkeep_protocol::{
     probe,
 };
 use rand::RngCore;
-pub use split::FileId;
 use twox_hash::XxHash3_64;
 
 /// The first seven are the product's promises, in order.
@@ -150,8 +149,6 @@ pub struct Oracle {
     now: Duration,
     moment: Moment,
     log: BTreeMap<u64, u64>,
-    /// The entries of every history, lost or not.
-    ever_applied: BTreeSet<(u64, u64)>,
     /// Each object's blocks.
     runs: BTreeMap<ObjectId, Rc<[Rc<Value>]>>,
     written: BTreeMap<(NamespaceId, CopyId), Moment>,
@@ -171,7 +168,7 @@ pub struct Oracle {
     keeps: keeps::Keeps,
     heirs: heirs::Heirs,
     sealed: privacy::Sealed,
-    split: split::Split,
+    fences: generations::Fences,
     surplus: surplus::Surplus,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
@@ -185,7 +182,6 @@ impl Oracle {
             now: Duration::ZERO,
             moment: Moment(0),
             log: BTreeMap::new(),
-            ever_applied: BTreeSet::new(),
             runs: BTreeMap::new(),
             written: BTreeMap::new(),
             tenures: BTreeMap::new(),
@@ -200,11 +196,22 @@ impl Oracle {
             keeps: Default::default(),
             heirs: Default::default(),
             sealed: Default::default(),
-            split: Default::default(),
+            fences: Default::default(),
             surplus: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
+    }
+
+    /// An operator has stopped every master and client, to make a new cluster. That one is judged as the first was, and
+    /// holds none of its values. The nodes run on, so what they hold and are copying is remembered.
+    pub fn start_over(&mut self) {
+        self.lose_history();
+        let old = std::mem::replace(self, Self::new());
+        (self.violation, self.now, self.moment) = (old.violation, old.now, old.moment);
+        (self.runs, self.written, self.disks, self.sealed) = (old.runs, old.written, old.disks, old.sealed);
+        (self.copies, self.grant_marks) = (old.copies, old.grant_marks);
+        self.upkeep = old.upkeep.start_over();
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -236,11 +243,10 @@ impl Oracle {
         self.written.insert((grant.namespace, CopyId { generation: grant.generation, object: blocks.object }), moment);
     }
 
-    /// `nonce` is that of the promotion which made the grant.
-    pub fn granted(&mut self, grant: &Grant, nonce: u64) {
+    pub fn granted(&mut self, grant: &Grant) {
         self.note_racks(grant);
         self.grant_marks.insert((grant.namespace, grant.generation), grant.committed);
-        self.check_generation(grant, nonce);
+        self.check_generation(grant);
     }
 
     pub fn removing(&mut self, name: Name) {
@@ -276,7 +282,7 @@ impl Oracle {
         let was_released = unproven.iter().any(|copy| self.disks[&former].dropped.contains(copy));
         let has_lost_its_proof = self.disks[&former].has_lost_a_superblock && !unproven.is_empty();
         self.require(
-            cloned || may_be_behind || has_lost_its_proof || was_released && self.has_lost_history(),
+            cloned || may_be_behind || has_lost_its_proof || was_released && self.is_blind(),
             Promise::ReportReplaces,
             || format!("{former} was no copy, and took a new id"),
         );
@@ -391,17 +397,10 @@ impl Oracle {
         true
     }
 
-    /// A master that [was left behind](Self::is_left_behind) has applied this entry. It may commit nothing new.
-    pub fn replayed(&mut self, index: u64, entry: &[u8]) {
-        let is_known = self.ever_applied.contains(&(index, XxHash3_64::oneshot(entry)));
-        self.require(is_known, Promise::OneHistory, || format!("a history that was given up grew at index {index}"));
-    }
-
     /// A master has applied this entry.
     pub fn applied(&mut self, index: u64, entry: &[u8]) {
         let digest = XxHash3_64::oneshot(entry);
-        self.ever_applied.insert((index, digest));
-        if !self.follows(index) {
+        if self.is_blind() {
             return;
         }
         if self.log.last_key_value().is_some_and(|(&last, _)| index <= last) {
@@ -623,7 +622,7 @@ impl Oracle {
     }
 
     pub fn check_hit(&mut self, name: Name, began: Moment, object: Option<ObjectId>) {
-        if self.overlaps_fork(began) {
+        if self.is_forked() {
             return self.check_hit_after_fork(name, began, object);
         }
         let held = self.since(name, began).any(|tenure| object.is_none_or(|object| object == tenure.object));
@@ -637,9 +636,6 @@ impl Oracle {
 
     /// Only damage excuses a miss of an object that was there throughout. That its copy moved does not.
     pub fn check_miss(&mut self, name: Name, began: Moment) {
-        if self.is_alarmed_by_late_disk() {
-            return probe::reached("oracle: a miss after a late disk's alarm");
-        }
         let missed = self.throughout(name, began).filter(|&object| self.is_undamaged(object));
         self.require(missed.is_none(), Promise::NoLoss, || format!("{name:?} missed while it held {missed:?}"));
         let is_unbroken =
@@ -652,7 +648,7 @@ impl Oracle {
     pub fn check_stale_location(&mut self, name: Name, location: &Location) {
         let object = location.object;
         // It was saved while the log could not be followed.
-        if !self.copies.contains_key(&object) && self.has_lost_history() || self.is_alarmed_by_late_disk() {
+        if !self.copies.contains_key(&object) && self.is_blind() {
             return;
         }
         let missed = self.holder(name) == Some(object) && self.is_undamaged(object);
@@ -664,7 +660,7 @@ impl Oracle {
     }
 
     pub fn check_saved(&mut self, value: &Value, began: Moment) {
-        let is_recorded = value.stored.get() || self.overlaps_fork(began);
+        let is_recorded = value.stored.get() || self.is_forked();
         self.require(is_recorded, Promise::RightBytes, || format!("{:?} was saved with no record", value.name));
         value.confirmed.set(true);
         self.retire(|name| name == value.name, began);

@@ -79,7 +79,7 @@ pub struct Plan {
     pub copies_files: bool,
     /// A second cluster serves too, and some of the masters' addresses lead to it now and then.
     pub has_neighbour: bool,
-    /// The cluster has a name, and all its masters once boot on empty folders.
+    /// All the masters once boot on empty folders.
     pub loses_volumes: bool,
     pub has_false_marks: bool,
     /// Whether half of the puts pin, where else few do, and a prefix may leave its head to be pinned by name.

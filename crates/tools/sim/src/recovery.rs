@@ -1,4 +1,4 @@
-//! After the faults: service must return, unaided but for forgetting destroyed witnesses, and every object that no fault destroyed must hit.
+//! After the faults: service must return, with an operator's help only where disks were destroyed, and every object that no fault destroyed must hit.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -154,11 +154,12 @@ impl World {
     }
 
     pub fn is_whole(&self) -> bool {
-        self.master_hosts().all(|host| self.has_caught_up(host))
+        self.hosts.iter().all(|host| !host.lost)
+            && self.master_hosts().all(|host| self.has_caught_up(host))
             && self.clients.values().all(|client| client.is_idle())
             && self.primary().is_some_and(|(_, master)| {
                 master.catalog().doubts().calls.is_empty()
-                    && !master.catalog().doubts().awaits_operator
+                    && master.catalog().doubts().unwitnessed_doubt.is_none()
                     && self.live_disks().iter().all(|&(host, id)| is_open(master, id) && self.is_serving(host))
             })
     }
@@ -196,18 +197,14 @@ impl World {
             if is_named && self.live_disks().iter().all(|&(_, live)| live != disk) {
                 probe::reached("sim: forgot a missing witness");
                 self.oracle.may_forget(disk);
-                self.oracle.operator_chose(Choice::DropHidden, epoch);
+                self.oracle.may_drop_hidden(epoch);
                 self.ask_primary(AdminRequest::ForgetAnd(disk, Choice::DropHidden));
             }
         }
-        if advice.is_empty() && problems.iter().any(|it| it.message.contains("`kvkeep resume`")) {
-            probe::reached("sim: resumed where no witness could vouch");
-            let choice = if self.oracle.has_lost_history() { Choice::DropHidden } else { Choice::MastersAreCurrent };
-            self.oracle.operator_chose(choice, epoch);
-            self.ask_primary(AdminRequest::Resume(choice));
-        }
-        if problems.iter().any(|it| it.message.contains("Start a node")) {
-            self.replace_other_clusters_disks();
+        if advice.is_empty() && problems.iter().any(|it| it.message.contains("`kvkeep resume --drop-hidden`")) {
+            probe::reached("sim: dropped objects whose witnesses were forgotten");
+            self.oracle.may_drop_hidden(epoch);
+            self.ask_primary(AdminRequest::Resume(Choice::DropHidden));
         }
         self.later(Duration::from_millis(500), World::forget_missing_witnesses);
     }

@@ -70,6 +70,15 @@ impl World {
         }
     }
 
+    /// For a new cluster, which begins at the level that its masters support.
+    pub fn install_one_release(&mut self) {
+        let level = self.master_hosts().map(|host| self.release_of(host).level).fold(self.rollout.reached, Ord::max);
+        if self.plan.upgrades {
+            (0..=self.spare_host()).for_each(|host| self.install(host, level));
+            (self.rollout.allowed, self.rollout.reached) = (level, level);
+        }
+    }
+
     fn finish_upgrade(&mut self) {
         let tried = self.master_hosts().map(|host| self.rollout.tried.get(&host).copied().unwrap_or_default());
         self.rollout.allowed = tried.min().expect("there are masters");

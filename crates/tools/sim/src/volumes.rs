@@ -25,11 +25,12 @@ impl World {
         probe::reached("sim: the masters booted without their volumes");
         self.oracle.upset(self.plan.lease + ABSENCE);
         self.master_hosts().for_each(|host| self.kill(host, true));
+        self.clusters.lacks_volumes = true;
         let volumes = mem::take(&mut self.masters);
         self.master_hosts().for_each(|host| self.start(host));
         self.later(ABSENCE, move |world| {
             world.master_hosts().for_each(|host| world.kill(host, false));
-            world.masters = volumes;
+            (world.masters, world.clusters.lacks_volumes) = (volumes, false);
             world.master_hosts().for_each(|host| world.start(host));
         });
     }

@@ -15,13 +15,13 @@ use twox_hash::XxHash3_64;
 
 use crate::{
     Fault, Plan,
-    anew::Clusters,
     bursts::Spells,
     clients::ClientHost,
     dialler::Dialler,
     links::Links,
     masters::MasterHost,
     neighbour::Neighbour,
+    new_cluster::Clusters,
     nodes::NodeHost,
     oracle::{Moment, Oracle},
     transfers::{Body, Transfers},
@@ -46,7 +46,7 @@ pub struct Host {
     boot: u32,
     pub up: bool,
     pub frozen: bool,
-    /// It stays down until an operator has recovered the cluster without it, or first brings it in.
+    /// It stays down until an operator replaces it, or brings it in.
     pub lost: bool,
     /// How far its monotonic clock has jumped ahead.
     pub skew: Duration,
@@ -89,7 +89,7 @@ pub struct World {
     pub stormy: bool,
     /// A master whose disk went bad and which has not caught up since. There is at most one.
     pub bad_master: Option<HostId>,
-    /// The masters' disks are about to go back in time, or have.
+    /// A fault has begun that will take most masters' folders.
     pub is_turning_back: bool,
     /// For each of the operator's requests that is a purge, its tenant and when it was made.
     pub purges_asked: Vec<Option<(TenantId, Moment)>>,
@@ -111,7 +111,7 @@ impl World {
     pub fn new(plan: Plan) -> Self {
         let plan = plan.with_enough_nodes();
         let hosts = (0..plan.masters + plan.nodes + 1 + plan.clients).map(|_| Host::default()).collect();
-        Self {
+        let mut world = Self {
             rng: SmallRng::seed_from_u64(plan.seed),
             plan,
             now: Duration::ZERO,
@@ -139,7 +139,9 @@ impl World {
             queue: BTreeMap::new(),
             waiting: Vec::new(),
             scheduled: 0,
-        }
+        };
+        world.later(Duration::ZERO, World::init_if_wanted);
+        world
     }
 
     pub fn master_hosts(&self) -> Range<HostId> {
@@ -181,9 +183,7 @@ impl World {
             None => Duration::from_millis(500),
         };
         self.start_all();
-        if self.cluster_name().is_some() {
-            self.init_if_wanted();
-        }
+        self.later(calm, World::follow_advice);
         if self.plan.loses_volumes {
             self.lose_volumes_soon();
         }

@@ -42,8 +42,8 @@ fn when_the_masters_go_back_in_time_no_value_returns_past_a_witness() {
         assert_eq!(report.violation, None, "kvkeep-sim --turn-back --replay {seed}");
     }
     let runs_with = |path| reports.iter().filter(|report| report.reached.contains_key(path)).count();
-    assert!(runs_with("sim: recovered after an alarm") > 10);
-    assert!(runs_with("master: left a minority's recovery to the witnesses") > 0);
+    assert!(runs_with("sim: made a new cluster") > 10);
+    assert!(runs_with("node: moved to a successor") > 0);
 }
 
 #[test]
@@ -232,7 +232,6 @@ guards! {
     skipping_the_data_sync_is_caught: DataSync, under PowerCut, breaks NoLoss;
     expiring_by_each_wall_clock_is_caught: LoggedClock, under ClockJump Kill, breaks NoLoss RightBytes;
     believing_one_wall_clock_is_caught: ClocksAgree, under ClockJump Kill, breaks NoLoss;
-    keeping_records_after_lost_history_is_caught: RecoveryForgets, under LoseHistory, breaks RightBytes;
     acknowledging_a_removal_without_a_witness_is_caught: Witnesses, under TurnBack, breaks RightBytes;
     writing_without_the_grants_mark_is_caught: MarkWithWrite, under PowerCut, breaks OneHistory;
     serving_before_the_roll_call_is_caught: RollCall, under TurnBack, breaks RightBytes;
@@ -289,7 +288,7 @@ fn going_on_where_no_witness_can_vouch_is_caught() {
     let lender_first = |seed| alone(seed, &[Fault::TurnBack]).lender_first();
     let cases: [(_, _, &(dyn Fn(u64) -> Plan + Sync)); 3] = [
         (Guard::PutsNeedWitnesses, "while no witness sat", &lender_first),
-        (Guard::CopiedFolderWaits, "a copy that named no node", &lender_first),
+        (Guard::SeatsWait, "folders that named no node", &lender_first),
         (Guard::OperatorVouches, "was Heard without cause", &forgetting),
     ];
     for (guard, harm, plan) in cases {

@@ -1,11 +1,7 @@
-//! The start of a primary's term, and recoveries.
+//! The start of a primary's term, and the recoveries that earlier releases have logged.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{
-    Epoch, Level,
-    mount::Mark,
-    probe::{self, Guard},
-};
+use kvkeep_protocol::{Epoch, Level, mount::Mark, probe};
 
 use crate::{
     Catalog, Change, Doubts, MarkKey,
@@ -111,8 +107,7 @@ impl Catalog {
             position,
             nonce: RECOVERY,
         });
-        let all = self.namespaces().filter(|_| !probe::broken(Guard::RecoveryForgets));
-        for number in all.map(|(number, _)| number).collect::<Vec<_>>() {
+        for number in self.namespaces().map(|(number, _)| number).collect::<Vec<_>>() {
             self.begin_forgetting(number, changes);
         }
     }

@@ -15,7 +15,7 @@ pub enum WitnessCommand {
     /// Begins the term of a leader whose election could not rule out lost history. The records so far are withheld
     /// until [`WitnessCommand::Called`], and no put is granted until [`WitnessCommand::DoubtWitnessed`].
     Doubt {
-        /// The election depended on a folder that is a copy.
+        /// The election depended on a folder that is a copy. Only earlier releases hold such elections.
         is_copied: bool,
     } = 160,
     /// Enough of the witnesses have stored a mark from after the last doubt.
@@ -33,7 +33,7 @@ pub enum WitnessCommand {
     /// What the first primary has made of an earlier release's witnesses: see [`Catalog::upgrade`].
     Upgrade { seats: Option<Seats>, calls: Vec<Call>, awaits_operator: bool } = 167,
     /// Ends the nodes' alarm. The objects from before the [last seam](Catalog::last_seam) are hidden until they have been dropped,
-    /// and the history that was lost before it is forgiven. Since level 2.
+    /// and the history that was lost before it is forgiven. Only 0.5.0 logs it.
     GiveUp { seam: Epoch } = 168,
 }
 

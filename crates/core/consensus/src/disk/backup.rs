@@ -1,6 +1,6 @@
 //! Up to 0.5.0, a backup was a snapshot's file, away from any folder. Only its quotas are read now.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 
@@ -8,43 +8,7 @@ use super::{
     FILE_HEADER_BYTES, FORMAT_VERSION, file_header,
     snapshot::{BLOCK_BYTES, BLOCK_HEADER_BYTES, MAGIC, block_header},
 };
-use crate::entry::{Position, SnapshotMeta};
-
-/// Each write makes a block, so put a buffer before it.
-pub struct BackupWriter<W> {
-    out: W,
-    last: Position,
-    size: u64,
-}
-
-impl<W: Write> BackupWriter<W> {
-    pub fn new(mut out: W, meta: &SnapshotMeta) -> io::Result<Self> {
-        out.write_all(&file_header(MAGIC, FORMAT_VERSION))?;
-        let mut writer = Self { out, last: meta.last, size: FILE_HEADER_BYTES as u64 };
-        writer.write_block(&borsh::to_vec(meta)?)?;
-        Ok(writer)
-    }
-
-    fn write_block(&mut self, block: &[u8]) -> io::Result<()> {
-        self.out.write_all(block_header(self.last, self.size, block).as_flattened())?;
-        self.size += (BLOCK_HEADER_BYTES + block.len()) as u64;
-        self.out.write_all(block)
-    }
-
-    pub fn finish(mut self) -> io::Result<()> {
-        self.write_block(&[])
-    }
-}
-
-impl<W: Write> Write for BackupWriter<W> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        bytes.chunks(BLOCK_BYTES).try_for_each(|block| self.write_block(block)).map(|()| bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.out.flush()
-    }
-}
+use crate::entry::Position;
 
 /// Gives a backup's contents, and verifies each block before any of it is read.
 pub struct BackupReader<R> {

@@ -36,7 +36,7 @@ mod transfer;
 
 use std::{io, sync::Arc};
 
-pub use backup::{BackupReader, BackupWriter};
+pub use backup::BackupReader;
 pub use folder::{File, Folder};
 pub use increment::Span;
 use kvkeep_protocol::{
@@ -52,7 +52,8 @@ pub use transfer::{TransferDone, TransferJob};
 use twox_hash::XxHash3_64;
 
 use crate::{
-    entry::{DiskState, Position, SnapshotMeta},
+    Bytes,
+    entry::{DiskState, Payload, Position, SnapshotMeta},
     log::Log,
 };
 
@@ -95,6 +96,19 @@ pub struct Restored {
     pub(crate) snapshot: Option<(SnapshotMeta, u64)>,
     /// Those that lead on from the snapshot, in order.
     pub(crate) increments: Vec<Span>,
+}
+
+impl Restored {
+    /// The snapshot that a start would load.
+    pub fn snapshot(&self) -> Option<&SnapshotMeta> {
+        self.snapshot.as_ref().map(|(meta, _)| meta)
+    }
+
+    /// The newest proposals after it: those that are held in memory.
+    pub fn proposals(&self) -> impl Iterator<Item = &Bytes> {
+        let entries = self.log.after(self.log.cold_through().max(self.log.base().index));
+        entries.filter_map(|(_, entry)| if let Payload::Proposal(bytes) = &entry.payload { Some(bytes) } else { None })
+    }
 }
 
 /// Reads and checks a master's folder. A folder that is refused is left as it was.

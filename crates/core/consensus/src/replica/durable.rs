@@ -90,9 +90,6 @@ impl Consensus {
 
     /// The message says what is true of this master now, however long it is held.
     pub(super) fn send(&mut self, to: &Address, body: Body) {
-        if !self.may_dial(to) {
-            return;
-        }
         let as_follower = self.lead.as_ref().and_then(|lead| lead.followers.get(to)?.boot);
         let to_boot = as_follower.or(self.peers.get(to).map(|peer| peer.standing.boot)).unwrap_or_default();
         let heard = self.peers.get(to).filter(|peer| peer.heard.is_some() && peer.standing.boot == to_boot);
@@ -112,7 +109,7 @@ impl Consensus {
         let Durable { fresh, held, last_batch, term_batch, stored_batch, .. } = &mut self.durable;
         held.extend(fresh.drain(..).map(|(to, message)| {
             let batch = match message.body {
-                Body::Hello { .. } | Body::Force { .. } => 0,
+                Body::Hello { .. } => 0,
                 Body::Appended { .. } | Body::AppendRefused { .. } => *last_batch,
                 _ => *term_batch,
             };

@@ -13,7 +13,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::{Consensus, library::message, transfer::Outgoing};
 use crate::{
-    Attendance, Bytes, LogIndex, MAX_ENTRY_BYTES, Output, Refused,
+    Attendance, LogIndex, MAX_ENTRY_BYTES, Output, Refused,
     entry::{BootId, Payload, Position},
     membership::Membership,
     message::{Body, Standing},
@@ -29,8 +29,6 @@ pub(super) struct Leading {
     pub hand_over: Option<HandOver>,
     /// Whether `Elected` has been output.
     pub announced: bool,
-    /// Its forced election dropped masters that no operator has removed, and that may still be running.
-    pub has_dropped_masters: bool,
     /// The commit index at the last heartbeat. A follower that has stored this much has caught up.
     pub recent_commit: LogIndex,
     /// The last of the entries with which this term began.
@@ -194,34 +192,19 @@ impl Consensus {
         self.progress(who).map_or(0, |progress| progress.matched)
     }
 
-    /// `doubt` is there if history may have been lost, and says whether a copied folder voted. `outcome` says what a
-    /// forced election does to the state.
-    pub(super) fn begin_leading(
-        &mut self,
-        voted: BTreeMap<Address, BootId>,
-        membership: Option<Membership>,
-        doubt: Option<bool>,
-        outcome: Option<Bytes>,
-    ) {
+    pub(super) fn begin_leading(&mut self, voted: BTreeMap<Address, BootId>, is_in_doubt: bool) {
         tracing::info!(term = self.raft.term, every_voter = !voted.is_empty(), "won an election");
         self.stop_recovering();
         self.me.lagging = false;
         // A full window would take seconds to cross a slow link, and every poll and vote would wait behind it.
         self.peers.values_mut().filter(|it| it.standing.lagging).for_each(|it| it.window.resize(self.clock, 1));
-        let changed = self.log().membership().zip(membership.as_ref());
-        let has_dropped_masters = changed.is_some_and(|((_, old), new)| !old.members().is_subset(&new.members()));
-        self.lead = Some(Leading { voted: voted.clone(), has_dropped_masters, ..Leading::default() });
+        self.lead = Some(Leading { voted: voted.clone(), ..Leading::default() });
         self.settle();
-        if let Some((make, is_copied)) = self.config.doubt.zip(doubt)
-            && (is_copied || !self.log().never_held_proposals())
-        {
-            self.append(Payload::Proposal(make(is_copied)));
-        }
-        if let Some(membership) = membership {
-            self.append(Payload::Membership(Box::new(membership)));
-        }
-        if let Some(outcome) = outcome.filter(|_| !self.log().never_held_proposals()) {
-            self.append(Payload::Proposal(outcome));
+        if self.log().membership().is_none() {
+            let first = self.first_membership();
+            self.append(Payload::Membership(Box::new(first)));
+        } else if let Some(doubt) = self.config.doubt.clone().filter(|_| is_in_doubt) {
+            self.append(Payload::Proposal(doubt));
         }
         self.refresh_members();
         if !voted.is_empty() {
@@ -429,7 +412,7 @@ impl Consensus {
         if position.index >= base.index { !self.log().contains(position) } else { position.term > base.term }
     }
 
-    /// The follower has applied entries that this log lacks. Only an operator's order lets us overwrite them.
+    /// The follower has applied entries that this log lacks. They are overwritten only if a recovery gave them up.
     fn on_diverged(&mut self, who: &Address) {
         probe::reached("consensus: follower diverged");
         self.peers.get_mut(who).expect("it was admitted").has_diverged = true;

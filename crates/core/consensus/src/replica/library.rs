@@ -156,12 +156,12 @@ impl Consensus {
     /// Works out the membership in force, and tells the library.
     pub(super) fn refresh_members(&mut self) {
         let only = |voters| Membership { voters, ..Membership::default() };
-        self.members = match (self.election.survivors(), self.log().membership()) {
-            (Some(survivors), _) => only(survivors.clone()),
-            (None, Some((_, membership))) => membership.clone(),
-            (None, None) if self.config.join => Membership::default(),
-            (None, None) => only(self.config.masters.iter().cloned().collect()),
+        self.members = match self.log().membership() {
+            Some((_, membership)) => membership.clone(),
+            None if self.config.join => Membership::default(),
+            None => only(self.config.masters.iter().cloned().collect()),
         };
+        self.note_earlier_voters();
         self.me.forced = self.log().recovery_at(crate::LogIndex::MAX);
         for who in self.members.members().into_iter().filter(|who| **who != self.config.me) {
             self.peers.entry(who.clone()).or_insert_with(|| Peer::new(who));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kvkeep_protocol::{Address, mount::Recovery, probe};
+use kvkeep_protocol::{Address, probe};
 
 use super::Consensus;
 use crate::{MAX_MASTERS, Refused, entry::Payload, membership::Membership};
@@ -39,6 +39,9 @@ impl Consensus {
         if !next.has_quorum(|who| self.keeps_up(who)) {
             return invalid("too few of the other masters are reachable and have caught up");
         }
+        if self.outgrows_unwitnessed(&next) {
+            return Err(Refused::Busy("most of the witnesses have yet to store the last change of masters"));
+        }
         self.change_to(next);
         Ok(())
     }
@@ -47,7 +50,7 @@ impl Consensus {
         self.membership_index() <= self.committed()
     }
 
-    pub(super) fn ready_for_change(&mut self) -> Result<(), Refused> {
+    fn ready_for_change(&mut self) -> Result<(), Refused> {
         let handing_over = self.as_primary()?.hand_over.is_some();
         if handing_over || self.members.is_joint() || !self.is_membership_committed() {
             return Err(Refused::Busy("another change of masters is under way"));
@@ -55,32 +58,9 @@ impl Consensus {
         Ok(())
     }
 
-    pub(super) fn change_to(&mut self, next: Membership) {
+    fn change_to(&mut self, next: Membership) {
         tracing::info!(voters = ?next.voters, outgoing = ?next.outgoing, learners = ?next.learners, "changing masters");
         self.append(Payload::Membership(Box::new(next)));
-    }
-
-    /// The membership with which a new leader must open its term: a new cluster's, or the one an operator forced.
-    pub(super) fn opening_membership(&mut self, forced: Option<(BTreeSet<Address>, Recovery)>) -> Option<Membership> {
-        let logged = self.log().membership().map(|(_, membership)| membership.clone());
-        if logged.is_some() && forced.is_none() {
-            return None;
-        }
-        // A survivor whose log is lost may still know its cluster, and would ignore any other.
-        let mut survivors = forced.iter().flat_map(|(survivors, _)| survivors);
-        let known = self.cluster.or_else(|| survivors.find_map(|who| self.peers.get(who)?.cluster));
-        let current = logged.unwrap_or_else(|| Membership {
-            cluster: known.unwrap_or_else(|| self.new_cluster()),
-            voters: self.config.masters.iter().cloned().collect(),
-            ..Membership::default()
-        });
-        let Some((survivors, forced)) = forced else { return Some(current) };
-        probe::reached("consensus: forced recovery");
-        let stays = |who: &Address| !self.keeps_to_its_list() || self.may_dial(who);
-        let Membership { voters, learners, .. } = current.towards(survivors);
-        let learners = learners.into_iter().filter(|who| stays(who)).take(MAX_MASTERS - voters.len()).collect();
-        let cluster = known.unwrap_or(current.cluster);
-        Some(Membership { cluster, forced, voters, outgoing: BTreeSet::new(), learners })
     }
 
     pub(super) fn leave_joint_if_due(&mut self) {
@@ -102,7 +82,13 @@ impl Consensus {
                 || (matched > self.log().base().index && self.log().weight_after(matched) < 16 << 20)
         };
         let returned = self.members.learners.iter().filter(|who| self.is_live(who)).filter(caught_up);
-        voters.extend(returned.cloned());
+        for who in returned {
+            let mut more = voters.clone();
+            more.insert(who.clone());
+            if !self.outgrows_unwitnessed(&self.members.towards(more.clone())) {
+                voters = more;
+            }
+        }
         for who in self.members.voters.iter().filter(|who| self.stays_dead(who)) {
             // A sole voter's old disk would have no witness against it.
             if voters.len() > 2 {
@@ -116,7 +102,7 @@ impl Consensus {
         // A standby takes seconds to find that it lags. A demotion that waited for it could not be taken back.
         let is_level =
             |who: &Address| next.voters.len() >= next.outgoing.len() || self.matched(who) >= self.committed();
-        if next.has_quorum(|who| self.keeps_up(who) && is_level(who)) {
+        if next.has_quorum(|who| self.keeps_up(who) && is_level(who)) && !self.outgrows_unwitnessed(&next) {
             probe::reached(if next.voters.len() < next.outgoing.len() {
                 "consensus: demoted"
             } else {

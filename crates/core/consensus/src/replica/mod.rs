@@ -7,13 +7,14 @@
 mod durable;
 mod election;
 mod following;
-mod forced;
 mod founding;
+mod growth;
 mod leading;
 mod library;
 mod members;
 mod read_back;
 mod reads;
+mod recoveries;
 mod snapshots;
 mod status;
 mod transfer;
@@ -39,6 +40,7 @@ use self::{
     election::Election,
     following::{Backlog, Release},
     founding::Founding,
+    growth::Growth,
     leading::Leading,
     snapshots::Snapshots,
     wall_clocks::{Heard, OwnClock},
@@ -89,7 +91,8 @@ pub struct Consensus {
     last_ticket: u64,
     election: Election,
     founding: Option<Founding>,
-    has_used_disks: bool,
+    growth: Growth,
+    refuses_recoveries: bool,
     lead: Option<Leading>,
     durable: Durable,
     snapshots: Snapshots,
@@ -178,7 +181,8 @@ impl Consensus {
             last_ticket: 0,
             election: Election::default(),
             founding: None,
-            has_used_disks: false,
+            growth: Growth::default(),
+            refuses_recoveries: false,
             lead: None,
             durable: Durable::new(hard),
             snapshots: Snapshots::default(),
@@ -193,10 +197,7 @@ impl Consensus {
             // A sole voter asks no one, so give a primary that knows better the time to speak.
             this.postpone_election();
         }
-        if this.log().membership().is_none() {
-            // A node shows its disk a heartbeat after it has connected.
-            this.poll_no_sooner_than(2 * this.config.dialled_within);
-        } else if this.members.voters.len() == 1 {
+        if this.members.voters.len() == 1 {
             this.poll_no_sooner_than(this.config.dialled_within);
         }
         this
@@ -229,7 +230,7 @@ impl Consensus {
                 (peer.unheard, peer.voter_since) = (unheard, if gives_way { Position::default() } else { voter_since });
                 (peer.version, peer.primary) = (Some(version), primary);
             }
-            Body::Force { survivors, order, on_loss } if for_this_boot => self.on_force(survivors, order, on_loss),
+            Body::Force { .. } => {}
             _ if gives_way && !self.members.is_member(from) => {}
             Body::Poll { round, last, founds } => self.on_poll(from, term, sender, round, last, founds),
             Body::Vote { last } => self.on_vote_request(from, term, last),
@@ -306,22 +307,8 @@ impl Consensus {
             metrics::counter!("kvkeep_consensus_bad_messages_total").increment(1);
             return false;
         }
-        if let Body::Force { order, .. } = message.body
-            && message.to_boot == self.me.boot
-            && self.lead.is_none()
-            && self.election.leader.as_ref().is_none_or(|(leader, _)| leader == from)
-        {
-            self.change_cluster_for(order);
-        }
-        // A restart may have cost this master the order, which can't be carried out without it.
-        if let (&Body::Hello { leaving: Some(old), .. }, Some(to)) = (&message.body, message.cluster)
-            && self.me.recovering
-            && self.election.leader.is_none()
-            && self.members.is_member(from)
-        {
-            self.change_cluster(old, to);
-        }
-        if self.cluster.zip(message.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
+        let is_of_another_cluster = self.cluster.zip(message.cluster).is_some_and(|(ours, theirs)| ours != theirs);
+        if is_of_another_cluster || self.is_of_refused_recovery(&message.sender) {
             if self.foreigner.replace((from.clone(), self.clock)).is_none() {
                 tracing::error!(peer = %from, "ignoring a master whose disk belongs to another cluster");
             }
@@ -338,7 +325,7 @@ impl Consensus {
         (peer.hung_up, peer.cluster) = (false, message.cluster);
         let stamp = if message.to_boot == self.me.boot { message.stamp } else { message.stamp.without_echo() };
         peer.wall_clock = peer.wall_clock.then(stamp, self.last_now, awake);
-        // A backup's trial greets any master that dials it, and neither counts the other as a member.
+        // A backup that 0.5.0 has recovered elsewhere greets any master that dials it, and is no member.
         if self.members.is_member(from) || !matches!(message.body, Body::Hello { .. }) {
             self.stand_down_for(message.sender.prevailing);
         }
@@ -362,12 +349,11 @@ impl Consensus {
             version: VERSION.into(),
             voter_since: if self.members.is_voter(&self.config.me) { since } else { Position::default() },
             primary: self.primary().cloned(),
-            leaving: self.cluster_being_left(),
+            leaving: None,
         };
         for who in self.peers() {
             self.send(&who, hello.clone());
         }
-        self.repeat_force();
     }
 
     fn is_reachable(&self, who: &Address) -> bool {

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use kvkeep_protocol::{
     Address, ClusterId, VERSION,
-    admin::{MasterStatus, Problem, Role},
+    admin::{MAKE_A_NEW_CLUSTER, MasterStatus, Problem, Role},
+    mount::Recovery,
 };
 
 use super::Consensus;
@@ -44,9 +45,9 @@ impl Consensus {
         self.applied
     }
 
-    /// How many times an operator has forced recovery, by the latest membership in this master's log.
-    pub fn forced_recoveries(&self) -> u32 {
-        self.me.forced.number
+    /// The last recovery in this master's log. Only earlier releases make them.
+    pub fn last_recovery(&self) -> Recovery {
+        self.me.forced
     }
 
     /// The masters to keep links to, in order and without this one.
@@ -54,21 +55,7 @@ impl Consensus {
         // While recovering, the membership on disk may be out of date.
         let listed = self.config.masters.iter().filter(|_| self.me.recovering);
         let all: BTreeSet<_> = self.peers.keys().chain(listed).filter(|who| **who != self.config.me).collect();
-        all.into_iter().filter(|who| self.may_dial(who)).cloned().collect()
-    }
-
-    /// Whether this master's folder is a copy, or was made at another address. The masters that its log names may then be
-    /// the cluster that it was copied from, which must never hear of what happens here.
-    pub(super) fn keeps_to_its_list(&self) -> bool {
-        self.me.is_copied || self.log().membership().is_none_or(|(_, logged)| !logged.is_member(&self.config.me))
-    }
-
-    /// Whether this master may speak to that one, or lead clients and nodes there.
-    pub fn may_dial(&self, who: &Address) -> bool {
-        *who == self.config.me
-            || self.config.masters.contains(who)
-            || self.peers.get(who).is_some_and(|peer| peer.heard.is_some())
-            || self.members.is_member(who) && (self.has_order() || !self.keeps_to_its_list())
+        all.into_iter().cloned().collect()
     }
 
     /// The proposals in this master's log that have not been handed over. `None` unless it may be counted toward a
@@ -131,14 +118,14 @@ impl Consensus {
         }
     }
 
-    /// After two bad disks, those that hold the lost history. Only a forced recovery overwrites it.
+    /// After two bad disks, those that hold the lost history.
     fn diverged_masters(&self) -> impl Iterator<Item = Problem> {
         let followers = self.lead.iter().flat_map(|lead| &lead.followers);
         let stuck = followers
             .filter(|(who, follower)| follower.diverged && follower.transfer.is_none() && self.matched(who) == 0);
         // An operator has already given up the history of one that gives way.
         stuck.filter(|(who, _)| !self.gives_way(who)).map(|(who, _)| {
-            let message = format!("{who} holds history that the primary has lost. To keep it, restore the other masters' current files too. To give it up and empty the cache, run `kvkeep recover`.");
+            let message = format!("{who} holds history that the primary has lost. Put back the other masters' current folders. If those are lost, {MAKE_A_NEW_CLUSTER}.");
             Problem::new("master_diverged", who, message)
         })
     }
@@ -229,27 +216,21 @@ impl Consensus {
         if let Some((who, _)) = &self.foreigner {
             Some(format!("{who} and {me} have disks from different clusters"))
         } else if self.is_superseded() && self.primary().is_none() {
-            let advice = if self.has_left_its_cluster() || self.has_missed_an_emptying(self.memo.superseded_by) {
-                "`kvkeep recover` empties the cache"
-            } else {
-                "or if that recovery was interrupted, run `kvkeep recover`"
-            };
             Some(format!(
-                "the cluster was recovered without {me}: start the masters that went on, and add it if it was removed. \
-                 If they are gone for good, {advice}"
+                "an earlier release recovered the cluster without {me}: start the masters that went on, and add it if it \
+                 was removed. If they are gone for good, {MAKE_A_NEW_CLUSTER}"
             ))
-        } else if stuck && self.too_many_disks_lost(|who| self.standing(who).map(|standing| standing.disk)) {
-            Some(
-                "most masters' folders are empty or damaged: put back the current ones, or see `kvkeep recover`".into(),
-            )
-        } else if let Some(why) = self.why_no_cluster() {
-            Some(why.into())
         } else if self.needs_an_order() {
             Some(
-                "the masters' folders are empty, and a node has shown a disk of an earlier cluster. Start them on that \
-                 cluster's folders. To make a new cluster, run `kvkeep init`"
+                "the masters within reach have empty or damaged folders. If they had a cluster, start them on its volumes. \
+                 To make a new cluster, empty any damaged folder and run `kvkeep init`"
                     .into(),
             )
+        } else if stuck && self.too_many_disks_lost(|who| self.standing(who)) {
+            Some(format!(
+                "most masters' folders are empty, damaged or copies: put back the current originals. If those are lost, \
+                 {MAKE_A_NEW_CLUSTER}"
+            ))
         } else if !self.members.is_member(me) && self.primary().is_none() {
             Some(format!("{me} is not a master of any cluster that it knows, and waits to be added"))
         } else if self.is_log_full() {

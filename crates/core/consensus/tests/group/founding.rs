@@ -1,6 +1,6 @@
-//! Masters that have a name make a cluster only on an order.
+//! Masters make a cluster only on an order.
 
-use kvkeep_consensus::{Keeps, Refused};
+use kvkeep_consensus::Refused;
 use kvkeep_protocol::{ClusterId, ClusterName};
 
 use crate::world::World;
@@ -10,6 +10,7 @@ const NAME: ClusterName = ClusterName(*b"our name");
 /// Empty masters, of which the first `named` have the name. They have had time to make a cluster.
 fn empty(masters: usize, named: usize, seed: u64) -> World {
     let mut world = World::new(masters, seed);
+    world.inits = false;
     for master in 0..named {
         world.masters[master].name = Some(NAME);
         world.start(master);
@@ -27,12 +28,12 @@ fn makes_no_cluster(world: &mut World) {
 
 #[test]
 fn masters_without_their_volumes_wait_and_go_on_once_those_are_back() {
-    for masters in [1, 3] {
-        let mut world = empty(masters, masters, 1);
+    for (masters, named) in [(1, 1), (3, 3), (1, 0), (3, 0)] {
+        let mut world = empty(masters, named, 1);
         world.consensus(0).init(None).unwrap();
         world.wait_until_healthy();
         let cluster = world.consensus(0).cluster();
-        assert_eq!(cluster.map(ClusterId::name), Some(NAME));
+        assert_eq!(cluster.unwrap().name() == NAME, named > 0);
 
         let volumes = Vec::from_iter(world.masters.iter().map(|master| master.folder.files()));
         (0..masters).for_each(|master| world.kill(master));
@@ -40,8 +41,6 @@ fn masters_without_their_volumes_wait_and_go_on_once_those_are_back() {
         (0..masters).for_each(|master| world.restart_with(master, Default::default()));
         makes_no_cluster(&mut world);
         assert!(world.consensus(0).status().problems[0].message.contains("`kvkeep init`"));
-        let _ = world.force(0, Keeps::IfIntact);
-        makes_no_cluster(&mut world);
 
         volumes.into_iter().enumerate().for_each(|(master, files)| world.restart_with(master, files));
         world.wait_until_healthy();
@@ -101,5 +100,29 @@ fn empty_masters_take_no_order_beside_one_that_has_a_cluster() {
         world.run(1);
         assert!((0..3).all(|master| world.consensus(master).init(None).is_err()));
     }
-    assert_eq!((world.primary(), world.consensus(0).why_no_cluster()), (None, None));
+    assert_eq!((world.primary(), world.consensus(0).needs_an_order()), (None, false));
+}
+
+/// A doubt before the first witnesses sit would cost the cluster.
+#[test]
+fn a_second_election_at_the_founding_logs_a_doubt_only_if_a_master_has_restarted() {
+    for restarts in [false, true] {
+        let mut world = World::new(3, 1);
+        world.logs_doubts = true;
+        (0..3).for_each(|master| world.start(master));
+        let has_won = |world: &mut World| (0..3).find(|&master| world.consensus(master).log_end().is_some());
+        world.wait_until("a winner", |world| has_won(world).is_some());
+        let winner = has_won(&mut world).unwrap();
+        // Its first entries are lost on their way, so the others are still recovering when it steps down.
+        world.lose_what_is_in_flight();
+        world.isolate(winner);
+        world.run(3000);
+        if restarts {
+            world.kill(winner);
+            world.start(winner);
+        }
+        world.cut.clear();
+        world.wait_until_healthy();
+        assert_eq!(world.doubts_applied > 0, restarts);
+    }
 }

@@ -1,9 +1,9 @@
 //! The real replica in a simulated group. Times here are simulated, so they don't depend on the machine.
 
 mod founding;
+mod growth;
 mod lagging;
-mod overruling;
-mod parted;
 mod random;
+mod recoveries;
 mod stories;
 mod world;

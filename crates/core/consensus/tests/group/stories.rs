@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use kvkeep_consensus::{Keeps, MAX_ENTRY_BYTES, MemoryFolder, PeerMessage, Refused};
+use kvkeep_consensus::{MAX_ENTRY_BYTES, MemoryFolder, PeerMessage, Refused};
 use kvkeep_protocol::{admin::Role, probe, wire};
 use rand::Rng;
 
-use crate::world::{LOSSLESS, World, address};
+use crate::world::{World, address};
 
 fn voters(world: &mut World) -> Vec<String> {
     let Some(primary) = world.primary() else { return Vec::new() };
@@ -295,16 +295,7 @@ fn after_two_old_disks_the_master_with_the_lost_history_is_not_taken_for_a_follo
         let problems = world.consensus(world.primary().unwrap()).status().problems;
         assert!(problems.iter().any(|problem| problem.kind == "master_diverged"), "seed {seed}");
         assert_eq!(voters(&mut world).len(), 2);
-        if seed % 2 == 0 {
-            world.restart_with(2, BTreeMap::new());
-        } else {
-            world.isolate(2);
-            world.accept_loss(world.primary().unwrap()).unwrap();
-            world.run(200);
-            let problems = world.consensus(world.primary().unwrap()).status().problems;
-            assert!(problems.iter().all(|problem| problem.kind != "master_diverged"), "seed {seed}");
-            world.cut.clear();
-        }
+        world.restart_with(2, BTreeMap::new());
         world.wait_until("three voters", |world| voters(world).len() == 3);
     }
 }
@@ -414,132 +405,30 @@ fn the_status_warns_when_the_standbys_do_not_hear_each_other() {
 }
 
 #[test]
-fn an_operator_can_go_on_and_the_lost_history_gives_way() {
-    let mut world = World::healthy(3);
-    let (primary, survivor) = (world.primary().unwrap(), world.standby());
-    assert!(matches!(world.force(survivor, Keeps::IfIntact), Err(Refused::Invalid(_))));
-    world.isolate(survivor);
-    world.run(3000);
-    let absent = [primary, 3 - primary - survivor];
-    absent.into_iter().for_each(|master| world.kill(master));
-    world.cut.clear();
-    world.run(3000);
-    assert_eq!(world.consensus(survivor).status().waiting_for.len(), 2);
-
-    let survivors_last = world.process(survivor).state.0;
-    world.lose_history_after(survivors_last);
-    assert!(world.other_history.len() > 100);
-    world.force(survivor, Keeps::IfIntact).unwrap();
-    world.wait_for_progress();
-    // They apply their own history at first, which is what the operator gave up.
-    absent.into_iter().for_each(|master| world.start(master));
-    world.wait_until_healthy();
-    world.run(500);
-    world.other_history.clear();
-    world.wait_until_healthy();
-    assert!(probe::take_reached().contains_key("consensus: follower diverged"));
-    (0..3).for_each(|master| world.cut_power(master));
-    (0..3).for_each(|master| world.start(master));
-    world.wait_until_healthy();
-}
-
-#[test]
-fn a_forced_election_hears_every_survivor_and_logs_that_it_lost_nothing() {
-    for seed in 0..20 {
-        let mut world = World::new(5, seed);
-        world.delay_ms = 1..=20;
-        world.wait_until_healthy();
-        let primary = world.primary().unwrap();
-        let [returning, dead, survivor] = [1, 2, 3].map(|step| (primary + step) % 5);
-        [primary, returning, dead].into_iter().for_each(|master| world.kill(master));
-        world.start(returning);
-        world.run(3000);
-        assert_eq!(world.primary(), None);
-        world.force(survivor, Keeps::IfIntact).unwrap();
-        let is_verdict = |bytes: &[u8]| bytes.windows(LOSSLESS.len()).any(|part| part == LOSSLESS);
-        world.wait_until("the verdict", |world| world.in_flight().any(|(_, _, bytes)| is_verdict(bytes)));
-        assert_eq!(world.primary(), None, "it is part of the election");
-        world.wait_for_progress();
-    }
-}
-
-#[test]
-fn a_removed_master_that_still_runs_is_no_survivor() {
-    let mut world = World::healthy(4);
-    let primary = world.primary().unwrap();
-    let [removed, returning, survivor] = [1, 2, 3].map(|step| (primary + step) % 4);
-    world.consensus(primary).remove_master(&address(removed)).unwrap();
-    world.run(2000);
-    [primary, returning].into_iter().for_each(|master| world.kill(master));
-    world.start(returning);
-    world.run(3000);
-    world.force(returning, Keeps::IfIntact).unwrap();
-    world.wait_for_progress();
-    let mut expected = [returning, survivor].map(|master| address(master).to_string());
-    expected.sort();
-    assert_eq!(voters(&mut world), expected);
-}
-
-#[test]
-fn the_master_of_an_earlier_recovery_gives_way_to_a_later_one() {
-    for seed in 0..12 {
-        let mut world = World::new(3, seed);
-        world.wait_until_healthy();
-        // There will be two histories.
-        world.has_liars = true;
-        let [earlier, later] = [0, 1];
-        (0..3).for_each(|master| world.kill(master));
-        for master in [earlier, later] {
-            world.kill(earlier);
-            world.start(master);
-            world.run(3000);
-            world.force(master, Keeps::IfIntact).unwrap();
-            world.run(2000);
-        }
-        world.accept_loss(later).unwrap();
-        world.run(1000);
-        world.start(earlier);
-        world.run(5000);
-        let primary = world.primary().unwrap();
-        assert_eq!(world.consensus(primary).forced_recoveries(), 2, "seed {seed}");
-        assert_eq!(voters(&mut world).len(), 2, "seed {seed}");
-    }
-}
-
-#[test]
-fn after_a_recovery_a_leader_that_needs_an_emptied_master_can_still_fill_it() {
-    let mut world = World::healthy(3);
-    let primary = world.primary().unwrap();
-    world.accept_loss(primary).unwrap();
-    world.run(500);
-    for _ in 0..3 {
-        world.consensus(primary).snapshot_now();
-        world.run(500);
-    }
-    let [emptied, slow] = [1, 2].map(|step| (primary + step) % 3);
-    (0..3).for_each(|master| world.kill(master));
-    world.restart_with(emptied, BTreeMap::new());
-    world.start(primary);
-    world.start(slow);
-    // The other voter restarts before it has stored the winner's first entries.
-    world.wait_until("a winner", |world| [primary, slow].iter().any(|&it| world.consensus(it).log_end().is_some()));
-    let loser = if world.consensus(primary).log_end().is_some() { slow } else { primary };
-    world.cut_power(loser);
-    world.start(loser);
-    world.wait_until_healthy();
-}
-
-#[test]
-fn two_lost_disks_wait_for_an_operator_who_gets_the_best_log() {
+fn two_lost_disks_elect_no_one() {
     let mut world = World::healthy(3);
     let (primary, wiped) = (world.primary().unwrap(), world.standby());
     world.restart_with(wiped, BTreeMap::new());
     world.restart_with(3 - primary - wiped, BTreeMap::new());
     world.run(10_000);
     assert_eq!(world.primary(), None);
-    assert!(world.consensus(primary).status().problems[0].message.contains("empty or damaged"));
-    world.force(wiped, Keeps::IfIntact).unwrap();
-    world.wait_until_healthy();
+    assert!(world.consensus(primary).status().problems[0].message.contains("`kvkeep init --succeeds`"));
+}
+
+#[test]
+fn copied_folders_elect_no_one_where_empty_ones_would_not() {
+    for (masters, copied, emptied, elects) in
+        [(1, 1, 0, false), (3, 1, 0, true), (3, 2, 0, false), (3, 1, 1, false), (5, 2, 0, true)]
+    {
+        let mut world = World::healthy(masters);
+        (0..masters).for_each(|master| world.cut_power(master));
+        (0..copied).for_each(|master| world.masters[master].is_copied = true);
+        (copied..copied + emptied).for_each(|master| world.masters[master].folder = MemoryFolder::default());
+        (0..masters).for_each(|master| world.start(master));
+        world.run(10_000);
+        assert_eq!(world.primary().is_some(), elects, "{copied} copies and {emptied} empty folders of {masters}");
+        assert_eq!(world.consensus(0).status().problems.iter().any(|it| it.message.contains("copies")), !elects);
+    }
 }
 
 #[test]
@@ -559,10 +448,6 @@ fn a_sole_master_with_a_damaged_log_does_not_start_short() {
         assert!(!world.consensus(0).status().problems.is_empty());
         files = world.masters[0].folder.files();
     }
-    let applied = world.process(0).state.0;
-    world.lose_history_after(applied);
-    world.force(0, Keeps::IfIntact).unwrap();
-    world.wait_until_healthy();
 }
 
 #[test]
@@ -775,7 +660,7 @@ fn with_the_best_log_on_a_learner() -> World {
     world.cut.extend((0..5).map(|to| (primary, to)));
     world.wait_until("its promotion", |world| voters(world).len() == 5);
     world.isolate(primary);
-    world.wait_until("an election", |world| others.iter().any(|&it| world.consensus(it).is_forcing()));
+    world.wait_until("an election", |world| others.iter().any(|&it| world.consensus(it).log_end().is_some()));
     others.iter().for_each(|&master| world.kill(master));
     world.run(20);
     [primary, learner].into_iter().for_each(|master| world.kill(master));
@@ -792,31 +677,4 @@ fn masters_elect_a_primary_though_a_learner_has_the_best_log() {
     let mut world = with_the_best_log_on_a_learner();
     assert!(world.primary().is_some(), "no primary after 10 s");
     world.wait_until_healthy();
-}
-
-#[test]
-fn an_empty_master_whose_leader_dies_does_not_join_the_cluster_that_was_given_up() {
-    for wait_ms in 0..60 {
-        let mut world = World::new(3, 1);
-        // The first cluster's log takes several messages, and no snapshot replaces it.
-        (world.snapshot_after_bytes, world.proposal_bytes, world.has_liars) = (1 << 30, 8000, true);
-        (0..3).for_each(|master| world.restart_with(master, BTreeMap::new()));
-        world.wait_until_healthy();
-        world.run(1000);
-        world.load = 0.0;
-        let (from, to) = (world.consensus(0).cluster().unwrap(), 7.into());
-        [1, 2].into_iter().for_each(|master| world.kill(master));
-        world.run(1000);
-        world.force(0, Keeps::Nothing { from, to }).unwrap();
-        world.run(500);
-        world.restart_with(1, BTreeMap::new());
-        world.run(wait_ms);
-        // It reads the leader's last messages together with the end of their link.
-        world.masters[1].frozen = true;
-        world.kill(0);
-        world.run(10);
-        world.masters[1].frozen = false;
-        world.run(10);
-        assert_ne!(world.consensus(1).cluster(), Some(from), "it joined the old cluster");
-    }
 }

@@ -13,7 +13,7 @@ use kvkeep_protocol::{Address, ClusterName, Time, admin::Role, wire};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use twox_hash::XxHash3_64;
 
-pub const LOSSLESS: &[u8] = b"nothing was lost";
+pub const DOUBT: &[u8] = b"history may have been lost";
 
 pub fn address(master: usize) -> Address {
     format!("master-{master}:7100").as_str().into()
@@ -47,6 +47,7 @@ pub struct Master {
     pub process: Option<Process>,
     pub frozen: bool,
     pub joins: bool,
+    pub is_copied: bool,
     pub dialled_within: Duration,
     pub name: Option<ClusterName>,
     /// The story says when a snapshot has loaded.
@@ -82,6 +83,12 @@ pub struct World {
     pub other_history: BTreeMap<LogIndex, u64>,
     /// Messages are being forged, which Raft does not survive, so no history is checked.
     pub has_liars: bool,
+    /// Whether an operator repeats `init` until some master has a cluster.
+    pub inits: bool,
+    /// Whether changes of masters wait for the story to say that they are witnessed.
+    pub has_witnesses: bool,
+    pub logs_doubts: bool,
+    pub doubts_applied: u64,
     pub elections: u64,
     pub reads_confirmed: u64,
     pub trace: u64,
@@ -108,6 +115,10 @@ impl World {
             history: BTreeMap::new(),
             other_history: BTreeMap::new(),
             has_liars: false,
+            inits: true,
+            has_witnesses: false,
+            logs_doubts: false,
+            doubts_applied: 0,
             elections: 0,
             reads_confirmed: 0,
             trace: 0,
@@ -135,7 +146,8 @@ impl World {
         (config.join, config.snapshot_after_bytes) = (self.masters[master].joins, self.snapshot_after_bytes);
         (config.timings, config.name) = (self.timings, self.masters[master].name);
         config.dialled_within = self.masters[master].dialled_within;
-        config.lossless = Some(|_| LOSSLESS.into());
+        (config.is_copied, config.has_witnesses) = (self.masters[master].is_copied, self.has_witnesses);
+        config.doubt = self.logs_doubts.then_some(DOUBT.into());
         config.log_memory_bytes = self.snapshot_after_bytes / 4;
         self.masters[master].frozen = false;
         self.masters[master].process = Some(Process {
@@ -197,16 +209,6 @@ impl World {
         &mut self.process(master).consensus
     }
 
-    pub fn force(&mut self, master: usize, keeps: Keeps) -> Result<(), Refused> {
-        let recovery = self.consensus(master).next_recovery(Default::default(), false);
-        self.consensus(master).force_recovery(Order { recovery, keeps }, None)
-    }
-
-    pub fn accept_loss(&mut self, master: usize) -> Result<(), Refused> {
-        let recovery = self.consensus(master).next_recovery(Default::default(), false);
-        self.consensus(master).accept_loss(recovery)
-    }
-
     pub fn primary(&self) -> Option<usize> {
         let term =
             |master: &Master| master.process.as_ref().filter(|it| it.primary).map(|it| it.consensus.status().term);
@@ -223,7 +225,7 @@ impl World {
         self.history.last_key_value().map_or(0, |(index, _)| *index)
     }
 
-    /// The entries after this one are lost, to two bad disks or an operator's word.
+    /// The entries after this one are lost, to two bad disks.
     pub fn lose_history_after(&mut self, index: LogIndex) {
         self.other_history = self.history.split_off(&(index + 1));
     }
@@ -295,6 +297,10 @@ impl World {
         self.wire.values().filter_map(|(from, to, bytes)| Some((*from, *to, bytes.as_ref()?)))
     }
 
+    pub fn lose_what_is_in_flight(&mut self) {
+        self.wire.clear();
+    }
+
     pub fn step(&mut self) {
         self.now_ms += 1;
         while let Some(entry) = self.wire.first_entry().filter(|entry| entry.key().0 <= self.now_ms) {
@@ -319,6 +325,10 @@ impl World {
         let (now, consensus) = (self.now(), &mut process.consensus);
         if (self.now_ms + master as u64 * 3).is_multiple_of(10) {
             consensus.tick(now);
+            self.inits &= consensus.cluster().is_none();
+            if self.inits {
+                _ = consensus.init(None);
+            }
         }
         if process.primary && self.rng.random_bool(self.load) {
             let mut bytes = vec![0; self.proposal_bytes];
@@ -370,6 +380,7 @@ impl World {
             Output::Transfer(job) => process.jobs.push_back(job),
             Output::Apply { index, bytes } => {
                 assert!(index > process.state.0);
+                self.doubts_applied += u64::from(bytes == DOUBT);
                 if let Some(proposed) = process.proposed.remove(&index) {
                     assert_eq!(proposed, bytes, "a proposal was replaced without Deposed");
                 }

@@ -46,7 +46,7 @@ impl Source {
     /// A standby's source as it is now. It keeps whatever this one has decoded.
     pub(super) fn next_of_standby(&self, consensus: &Consensus, catalog: &Catalog, briefed: Option<&Briefed>) -> Self {
         // The next primary will forget every record, since a forced recovery may have lost its removal.
-        if catalog.times_forced() != Some(consensus.forced_recoveries()) {
+        if catalog.times_forced() != Some(consensus.last_recovery().number) {
             return Self::Abstaining;
         }
         let (Some(unapplied), Some(briefed)) = (consensus.unapplied(), briefed) else { return Self::Abstaining };

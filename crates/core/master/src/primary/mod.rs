@@ -29,6 +29,7 @@ use kvkeep_consensus::Attendance;
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{ConnectionId, NamespaceId, Time, admin::AdminReply};
 
+pub(crate) use self::pinning::keep_limits;
 use self::{
     admin::Admin,
     census::Census,
@@ -47,7 +48,6 @@ use self::{
     },
     sweeps::Sweeps,
 };
-pub(crate) use self::{history::tenure::RECOVERY_WAIT, pinning::keep_limits};
 use crate::{
     briefing::{Briefer, Briefing, KnownSpares},
     context::Context,
@@ -142,6 +142,11 @@ impl Primary {
     pub fn hear_members(&mut self, cx: &Context, members: Attendance, deputies: Vec<NamespaceId>) {
         self.witnesses.tenure.deputies = deputies;
         self.witnesses.hear_members(cx.now, members, &Seating { catalog: cx.catalog, namespaces: &self.namespaces });
+    }
+
+    /// Returns whether the witnesses have stored the change at this index of the log. If not, it asks them to.
+    pub fn witness_change_of_masters(&mut self, cx: &mut Context, index: u64) -> bool {
+        self.witnesses.store_on_majority(cx, &self.namespaces, index)
     }
 
     pub fn source(&mut self) -> Source {

@@ -1,19 +1,20 @@
 //! Known failures, each told as a story against the real master.
 
 mod absent_copies;
-mod after_recovery;
 mod chain_sizes;
 mod clocks;
 mod copies;
 mod crowd;
 mod eviction;
 mod fair_turns;
+mod group;
 mod keeps;
 mod lagging_policy;
 mod lasting_pins;
 mod mounts;
 mod moved_pins;
 mod odd_chains;
+mod one_history;
 mod operators;
 mod pins;
 mod placement;
@@ -22,7 +23,6 @@ mod prompts;
 mod puts;
 mod queue;
 mod racks;
-mod recoveries;
 mod relief;
 mod restored_disks;
 mod runs;

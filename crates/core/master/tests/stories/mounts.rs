@@ -1,14 +1,7 @@
 //! A namespace opens only through quarantine, whatever became of its last mount.
 
 use kvkeep_consensus::MemoryFolder;
-use kvkeep_master::Effect;
-use kvkeep_protocol::{
-    admin::*,
-    control::{FromMaster, ToMaster},
-    mount::*,
-    objects::*,
-    wire, *,
-};
+use kvkeep_protocol::{admin::*, control::ToMaster, mount::*, objects::*, wire, *};
 
 use crate::stage::*;
 
@@ -223,16 +216,7 @@ fn a_disk_that_has_seen_lost_history_serves_nothing_until_it_is_emptied() {
     stage.pass_ms(2000);
     assert_eq!((stage.node(0).refusal, stage.find(0)), (Some(MountRefusal::HistoryLost), Found::Miss));
     assert!(stage.namespace(0).ahead);
-
-    // The key is absent at once, before its record has been swept away.
-    stage.hold_jobs = true;
-    assert_eq!(stage.admin(AdminRequest::Recover { nodes_lost: false }), AdminReply::Done);
-    let removal = stage.try_ask(CLIENT, Request::Remove { key: 0.into(), object: None });
-    assert_eq!((stage.find(0), removal), (Found::Miss, Some(Reply::Removed(Removed::Unwitnessed))));
-    stage.release_jobs();
-    stage.pass_ms(500);
-    assert_eq!((stage.namespace(0).state, stage.find(0)), (NamespaceState::Open, Found::Miss));
-    stage.put(0);
+    assert!(crate::witnesses::problem(&stage, "history_lost").contains(MAKE_A_NEW_CLUSTER));
 }
 
 #[test]
@@ -468,57 +452,6 @@ fn a_recovery_that_no_master_signed_costs_only_the_disk_that_names_it() {
     stage.send(liar, ToMaster::Node(7.into(), NodeMessage::Mount(mount)));
     stage.pass_ms(1000);
     assert_eq!((stage.hits(0..4), stage.master.status().namespaces.len()), (4, 2));
-}
-
-#[test]
-fn a_recovery_that_an_empty_master_began_and_never_finished_costs_no_disk() {
-    let mut stage = Stage::with_nodes(1);
-    (0..4).for_each(|key| _ = stage.put(key));
-    let (link, now, disk) = (stage.node(0).link, Time(stage.now), NamespaceId::from(0));
-    let seen = stage.node(0).mount.seen;
-
-    // The master starts on an empty folder, is told to recover, and dies before it has stored anything.
-    let restored = kvkeep_consensus::open(std::sync::Arc::new(MemoryFolder::default())).unwrap().restored;
-    let config = kvkeep_master::Config::new(kvkeep_consensus::Config::new("master:1".into(), vec!["master:1".into()]));
-    let mut empty = kvkeep_master::Master::new(config, restored, [1; 32], now, stage.wall());
-    empty.connected(link, Principal::Node);
-    empty.connected(OPERATOR, Principal::Operator);
-    empty.receive(
-        now,
-        link,
-        ToMaster::Node(
-            disk,
-            NodeMessage::Leaderless {
-                latest: Recovery::default(),
-                seen,
-                is_copy: false,
-                cluster: None,
-                is_unstamped: false,
-            },
-        ),
-    );
-    empty.receive(now, OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Recover { nodes_lost: false }));
-    let (mut stored, mut answer) = (None, None);
-    for effect in empty.flush(now).unwrap() {
-        match effect {
-            Effect::Send(_, FromMaster::Node(_, NodeOrder::Recover(recovery))) => stored = Some(recovery),
-            Effect::Send(OPERATOR, FromMaster::Admin(_, reply)) => answer = Some(reply),
-            _ => {}
-        }
-    }
-    assert_eq!(answer, Some(AdminReply::Done));
-
-    // Its own folder is put back. A node names its latest recovery before it mounts.
-    let node = stage.nodes.remove(&disk).unwrap();
-    stage.restart();
-    stage.master.connected(link, Principal::Node);
-    if let Some(latest) = stored {
-        stage.send(link, ToMaster::Node(disk, NodeMessage::Recovered { latest, is_durable: true, seen }));
-    }
-    stage.nodes.insert(disk, node.clone());
-    stage.send(link, ToMaster::Node(disk, NodeMessage::Mount(node.mount)));
-    stage.pass_ms(1000);
-    assert_eq!(stage.hits(0..4), 4);
 }
 
 #[test]

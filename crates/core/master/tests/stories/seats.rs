@@ -921,7 +921,7 @@ fn a_lender_whose_alarm_an_earlier_purge_overtook_opens_after_the_next() {
         stage.send(OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Purge(tenant())));
         stage.hold_log = false;
         stage.pass_ms(1000);
-        assert_eq!(stage.master.only_lenders_ahead().is_some(), is_refused);
+        assert_eq!(stage.master.status().namespaces.iter().any(|disk| disk.ahead), is_refused);
     }
     assert_eq!(stage.namespace(7).state, NamespaceState::Open);
 }

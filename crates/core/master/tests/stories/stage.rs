@@ -148,6 +148,7 @@ impl Stage {
             replies,
             last_id: 10,
         };
+        stage.master.receive(Time(now), OPERATOR, ToMaster::Admin(RequestId(1), AdminRequest::Init { succeeds: None }));
         stage.pass_ms(1000);
         (0..nodes).for_each(|node| stage.add_node(node.into()));
         stage

@@ -6,6 +6,7 @@ use kvkeep_consensus::MemoryFolder;
 use kvkeep_master::Config;
 use kvkeep_protocol::{
     ConnectionId, Few, Identity, InstanceId, Principal, RequestId, TenantId, Time,
+    admin::AdminRequest,
     control::{FromMaster, ToMaster},
     data::Grant,
     mount::NodeMessage,
@@ -63,6 +64,9 @@ impl World {
             reserves: BTreeMap::new(),
             last_number: 100,
         };
+        let init = ToMaster::Admin(RequestId(0), AdminRequest::Init { succeeds: None });
+        world.operator = world.connect(Principal::Operator);
+        world.host.master.receive(world.host.now, world.operator, init);
         world.connect_once_it_leads();
         (0..world.disks.len()).for_each(|disk| world.start_disk(disk));
         world.settle();

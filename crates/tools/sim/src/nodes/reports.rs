@@ -46,7 +46,7 @@ impl World {
         let (held, (namespace, mount)) = (BTreeSet::from_iter(node.durable_copies()), report.of);
         let catalog = &self.oracle.catalog;
         let logged = catalog.namespace_number(namespace).map(|disk| &catalog.namespace(disk).mounted);
-        if logged.is_none_or(|logged| logged.mount != mount) || self.oracle.has_lost_history() {
+        if logged.is_none_or(|logged| logged.mount != mount) || self.oracle.is_blind() {
             return;
         }
         probe::reached("oracle: a report was compared with a whole one");

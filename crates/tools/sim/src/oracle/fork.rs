@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Call, CallOutcome, CallState, Catalog, CopyName, Doubts, Name, Panel};
-use kvkeep_protocol::{Address, Epoch, NamespaceId, ObjectId, TenantId, admin::Choice, mount::Mark, probe};
+use kvkeep_catalog::{Call, CallOutcome, CallState, CopyName, Doubts, Name, Panel};
+use kvkeep_protocol::{Address, Epoch, NamespaceId, ObjectId, TenantId, probe};
 
 use super::{DiskAccount, Moment, Oracle, Promise};
 
@@ -27,8 +27,8 @@ pub(super) struct Witnesses {
     displaced: BTreeSet<NamespaceId>,
     /// Witnesses whose seats were given up without them. They count as having stored that, and as rolled back if they return.
     written_off: BTreeSet<NamespaceId>,
-    /// What an operator has chosen for hidden objects, and in which epoch.
-    choices: Vec<(Choice, Epoch)>,
+    /// The epochs in which an operator has given up hidden objects.
+    dropped_in: Vec<Epoch>,
     fork: Option<Fork>,
 }
 
@@ -49,10 +49,8 @@ struct Fork {
     copied: BTreeSet<NamespaceId>,
     /// When each owner's disk was first told that history is lost.
     alarms: BTreeMap<Option<TenantId>, Moment>,
-    /// Every master is on a copy from before the first node, or from while every node was forgotten.
-    needs_operator: bool,
-    /// When a recovery let the log be followed again.
-    ended: Option<Moment>,
+    /// Every master is on a folder from before the first node, or from while every node was forgotten.
+    names_no_witnesses: bool,
 }
 
 fn is_spoiled(disks: &BTreeMap<NamespaceId, DiskAccount>, disk: NamespaceId) -> bool {
@@ -95,6 +93,9 @@ impl Oracle {
     pub(super) fn note_seats(&mut self, panel: &Panel) {
         let is_lent = |&disk: &NamespaceId| self.catalog.kept_disk(disk).is_some_and(|it| it.owner.is_some());
         self.require(!panel.disks.iter().any(is_lent), Promise::OneHistory, || format!("{panel:?} has a lent disk"));
+        let doubts = self.catalog.doubts();
+        let is_first_in_doubt = doubts.seats.is_none() && doubts.unwitnessed_doubt.is_some();
+        self.require(!is_first_in_doubt, Promise::OneHistory, || "restarted masters seated a first panel".into());
         let (seated_at, terms) = (self.point(), &mut self.witnesses.terms);
         terms.iter_mut().for_each(|term| _ = term.replaced_at.get_or_insert(seated_at));
         terms.push(Term { panel: panel.clone(), seated_at, replaced_at: None, retired: None });
@@ -109,8 +110,8 @@ impl Oracle {
         self.witnesses.forgotten.insert(disk);
     }
 
-    pub fn operator_chose(&mut self, choice: Choice, epoch: Epoch) {
-        self.witnesses.choices.push((choice, epoch));
+    pub fn may_drop_hidden(&mut self, epoch: Epoch) {
+        self.witnesses.dropped_in.push(epoch);
     }
 
     /// Vacant seats excuse much, so each must be a forgotten disk's.
@@ -145,7 +146,6 @@ impl Oracle {
 
     pub(super) fn check_called(&mut self, through: Epoch, outcome: CallOutcome) {
         let Some(call) = self.catalog.doubts().calls.iter().find(|call| call.through == through) else { return };
-        let has_chosen = |choice| self.witnesses.choices.iter().any(|&(it, epoch)| it == choice && through < epoch);
         let is_emptied = || {
             let is_left = |disk, generation| self.catalog.kept_disk(disk).is_some() && call.is_about(generation);
             !self.copies.values().flatten().any(|(&(disk, copy), &kept)| kept && is_left(disk, copy.generation))
@@ -157,8 +157,8 @@ impl Oracle {
                 (call.is_heard(|_| true), Promise::RightBytes)
             }
             CallOutcome::Heard => (call.is_heard(|disk| self.has_been_fenced(disk)), Promise::RightBytes),
-            CallOutcome::Vouched => (has_chosen(Choice::MastersAreCurrent), Promise::RightBytes),
-            CallOutcome::Abandoned => (has_chosen(Choice::DropHidden), Promise::NoLoss),
+            CallOutcome::Vouched => (false, Promise::RightBytes),
+            CallOutcome::Abandoned => (self.witnesses.dropped_in.iter().any(|&epoch| through < epoch), Promise::NoLoss),
             CallOutcome::Emptied => (is_emptied(), Promise::RightBytes),
         };
         self.require(has_cause, promise, || format!("the roll call through {through} was {outcome:?} without cause"));
@@ -185,8 +185,11 @@ impl Oracle {
         let point = (self.catalog.epoch(), since);
         let has_stored = |disk, point| self.witnesses.marks.get(&disk).is_some_and(|&stored| stored >= point);
         let knows = |disk| has_stored(disk, point);
-        if self.has_lost_history() || panel.has_majority(knows) {
+        if panel.has_majority(knows) {
             return;
+        }
+        if self.catalog.doubts().unwitnessed_doubt.is_some() {
+            return self.violate(Promise::OneHistory, format!("restarted masters gave up on {panel:?}"));
         }
         let is_gone = |disk| self.catalog.kept_disk(disk).is_none() || self.witnesses.displaced.contains(&disk);
         let has_vacated = |disk| !panel.disks.contains(&disk) && self.witnesses.forgotten.contains(&disk);
@@ -221,50 +224,40 @@ impl Oracle {
 
     pub fn fork(&mut self) {
         self.lose_history();
-        self.split.forget_grants();
+        self.fences.forget_grants();
         self.witnesses.fork = Some(Fork::default());
     }
 
-    pub fn expect_an_operator(&mut self) {
-        self.witnesses.fork.iter_mut().for_each(|fork| fork.needs_operator = true);
+    pub fn expect_no_witnesses(&mut self) {
+        self.witnesses.fork.iter_mut().for_each(|fork| fork.names_no_witnesses = true);
     }
 
-    /// A panel that sat now would let it confirm what the newer folder could never learn of.
-    pub fn check_copy_waits(&mut self, primary: &Doubts) {
-        let Witnesses { fork, choices, .. } = &self.witnesses;
-        let must_wait = fork.as_ref().is_some_and(|it| it.needs_operator && it.ended.is_none()) && choices.is_empty();
-        let is_waiting = !primary.names_witnesses();
-        self.require(is_waiting || !must_wait, Promise::OneHistory, || "a copy that named no node went on".into());
+    /// A panel that sat now would let the masters confirm what their newer folders could never learn of.
+    pub fn check_no_panel_sits(&mut self, primary: &Doubts) {
+        let must_wait = self.witnesses.fork.as_ref().is_some_and(|fork| fork.names_no_witnesses);
+        self.require(!must_wait || !primary.names_witnesses(), Promise::OneHistory, || {
+            "masters on folders that named no node seated a panel".into()
+        });
+    }
+
+    /// A cluster may end only if most masters' folders were harmed, or the masters restarted when no panel sat or after
+    /// faults or an operator had taken too many of its disks.
+    pub fn check_cause_to_give_up(&mut self) {
+        let is_sound = |disk| !is_spoiled(&self.disks, disk);
+        let doubts = self.catalog.doubts();
+        let has_cause = self.is_blind() || doubts.unwitnessed_doubt.is_some() && !doubts.can_witness(is_sound);
+        self.require(has_cause, Promise::NoLoss, || "an operator was told to give up a sound cluster".into());
     }
 
     pub fn is_forked(&self) -> bool {
-        self.witnesses.fork.as_ref().is_some_and(|fork| fork.ended.is_none())
-    }
-
-    /// Whether a call that began then may have been answered from the restored log, or the absent masters'.
-    pub(super) fn overlaps_fork(&self, began: Moment) -> bool {
-        self.witnesses.fork.as_ref().is_some_and(|fork| fork.ended.is_none_or(|ended| began < ended))
-            || self.has_crossed_split(began)
-    }
-
-    /// Returns whether the fork is over, which it is once a recovery has leapt past every epoch so far.
-    pub(super) fn follow_fork(&mut self, primary: &Catalog) -> bool {
-        let moment = self.moment();
-        let Some(fork) = &mut self.witnesses.fork else { return true };
-        // A purge may leap too. Only a recovery vouches for a mark that was never given.
-        if primary.has_seen(Mark { epoch: Epoch(0), position: 0, nonce: 0, signature: 0 }) {
-            fork.ended.get_or_insert(moment);
-        }
-        fork.ended.is_some()
+        self.witnesses.fork.is_some()
     }
 
     pub fn told_of_lost_history(&mut self, owner: Option<TenantId>) {
         let now = self.moment();
         match &mut self.witnesses.fork {
             Some(fork) => _ = fork.alarms.entry(owner).or_insert(now),
-            None => {
-                self.require(self.has_lost_history(), Promise::OneHistory, || "a false alarm of lost history".into())
-            }
+            None => self.require(self.is_blind(), Promise::OneHistory, || "a false alarm of lost history".into()),
         }
     }
 
@@ -280,7 +273,7 @@ impl Oracle {
         let mut has_one = false;
         for term in its_terms {
             let point = term.replaced_at.map_or(ended_at, |replaced_at| replaced_at.min(ended_at));
-            let has_stored = |disk| marks.get(&disk) >= Some(&point) || self.has_served_both_sides(disk, point);
+            let has_stored = |disk| marks.get(&disk) >= Some(&point);
             for disk in term.panel.disks.iter().filter(|&&disk| has_stored(disk)) {
                 let shown = fork.shown.get(disk).filter(|_| fork.accepted.contains(disk));
                 if shown.is_some_and(|&shown| shown >= Some(ended_at)) {
@@ -294,7 +287,7 @@ impl Oracle {
 
     pub(super) fn check_hit_after_fork(&mut self, name: Name, began: Moment, object: Option<ObjectId>) {
         let Witnesses { retired, fork, .. } = &self.witnesses;
-        let fork = fork.as_ref().expect("the call overlaps it");
+        let fork = fork.as_ref().expect("there is one");
         if object.and_then(|object| retired.get(&(name, object))).is_none_or(|told| *told >= began) {
             return;
         }
@@ -379,7 +372,7 @@ mod tests {
                 apply(&mut oracle, Command::Disk(DiskCommand::Forget { namespace, mount: MountGeneration(number) }));
             }
             assert_eq!(oracle.violation, None);
-            is_ordered.then(|| oracle.operator_chose(Choice::DropHidden, Epoch(2)));
+            is_ordered.then(|| oracle.may_drop_hidden(Epoch(2)));
             let abandoned = WitnessCommand::Called { through: Epoch(1), outcome: CallOutcome::Abandoned };
             apply(&mut oracle, Command::Witness(abandoned));
 

@@ -26,7 +26,7 @@ impl Oracle {
     pub fn kept(&mut self, name: Name, began: Moment, until: Duration) {
         let mut tenures = self.tenures.get(&name).into_iter().flatten();
         let may_have_ended = tenures.any(|it| it.until > Some(began) && !self.keeps.evicted.contains(&it.object));
-        if self.now < until && !may_have_ended && !self.is_blind() && !self.overlaps_fork(began) {
+        if self.now < until && !may_have_ended && !self.is_blind() && !self.is_forked() {
             probe::reached("oracle: a block was kept");
             let is_stored = self.catalog.live_holder(name).is_some();
             self.require(is_stored, Promise::Kept, || format!("{name:?} was said to be kept, and is not stored"));
@@ -64,11 +64,6 @@ impl Oracle {
             let is_due = self.keeps.until.get(&name).is_none_or(|&until| until <= self.now) || self.is_blind();
             self.require(is_due, Promise::Kept, || format!("{name:?} was evicted while it was kept"));
         }
-    }
-
-    /// The log has gone back in time, perhaps to before these were granted.
-    pub(super) fn forget_keeps(&mut self) {
-        self.keeps.until.clear();
     }
 
     /// A command has been applied. Each other way for a block to end is judged where it is seen.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kvkeep_catalog::{Catalog, Cause, Command, Name, Pin, PinCommand, Removal};
+use kvkeep_catalog::{Catalog, Cause, Command, Name, PinCommand, Removal};
 use kvkeep_protocol::{KeyDigest, ObjectId, TenantId, mount::CopyId, probe};
 
 use super::{Oracle, Promise};
@@ -50,16 +50,6 @@ impl Pins {
 }
 
 impl Oracle {
-    /// Takes them from a catalog that the oracle did not see being built.
-    pub(super) fn find_pins_again(&mut self) {
-        self.forget_keeps();
-        let pin = |name| Some((name, (self.catalog.holder(name)?.object, self.catalog.pins().get(name)?.follows)));
-        self.pins.held = self.values().filter_map(|(_, value)| pin(self.catalog.object_name(value.name))).collect();
-        let (catalog, names) = (&self.catalog, self.pins.held.keys().copied());
-        self.pins.kept = names.clone().filter(|&name| is_kept(catalog, name)).collect();
-        self.pins.asked = names.filter(|&name| catalog.pins().get(name).is_some_and(Pin::is_renewed_by_use)).collect();
-    }
-
     /// A command has been applied.
     pub(super) fn check_pins(&mut self, command: &Command) {
         let (pins, catalog) = (&mut self.pins, &self.catalog);

@@ -6,11 +6,10 @@ use std::{
 };
 
 use kvkeep_catalog::{
-    Catalog, Cause, ClockCommand, Command, DiskCommand, Name, ObjectCommand, TenantCommand, TenantNumber, TermCommand,
-    WitnessCommand, run_in_turn,
+    Catalog, Cause, ClockCommand, Command, DiskCommand, Name, ObjectCommand, TenantCommand, TenantNumber,
+    WitnessCommand,
 };
-use kvkeep_master::Master;
-use kvkeep_protocol::{ExtentGeneration, MountGeneration, NamespaceId, ObjectId, mount::Recovery};
+use kvkeep_protocol::{ExtentGeneration, MountGeneration, NamespaceId, ObjectId};
 
 use super::{Moment, Oracle, Promise};
 
@@ -39,21 +38,15 @@ pub(super) struct Upkeep {
     drained: BTreeSet<NamespaceId>,
     /// An operator has asked for these to be forgotten.
     unwanted: BTreeSet<NamespaceId>,
-    history: History,
-    /// The one with which the log was found again.
-    recovery: Recovery,
-    /// An operator who was told that it would has ordered another recovery.
-    may_empty_the_cache: bool,
+    /// The log may have forked, so it is not followed until there is a new cluster.
+    is_history_lost: bool,
 }
 
-#[derive(Default, PartialEq)]
-enum History {
-    #[default]
-    Whole,
-    /// The log may now fork, so it is not followed until a primary leads again.
-    Lost,
-    /// Entries after this index are followed.
-    FoundAt(u64),
+impl Upkeep {
+    /// Clocks that have jumped stay wrong.
+    pub(super) fn start_over(self) -> Self {
+        Self { distrusts_clocks: self.distrusts_clocks, ..Self::default() }
+    }
 }
 
 impl Oracle {
@@ -99,7 +92,7 @@ impl Oracle {
     /// Whether time may have jumped, or an operator may have made a bound on pins shrink.
     pub(super) fn may_end_pins(&self) -> bool {
         let Upkeep { had_quota, had_drain, distrusts_clocks, ref unwanted, .. } = self.upkeep;
-        distrusts_clocks || had_quota || had_drain || !unwanted.is_empty() || self.has_lost_history()
+        distrusts_clocks || had_quota || had_drain || !unwanted.is_empty() || self.is_blind()
     }
 
     pub(super) fn before(&mut self, command: &Command) {
@@ -119,9 +112,6 @@ impl Oracle {
                 self.disks.entry(namespace).or_default().adopted.insert((mount, copy.generation));
             }
             Command::Disk(DiskCommand::Drain { .. }) => self.upkeep.had_drain = true,
-            Command::Term(TermCommand::Forced { .. } | TermCommand::ForcedApart { .. }) => {
-                self.upkeep.may_empty_the_cache |= self.is_alarmed_by_late_disk();
-            }
             _ => {}
         }
         let &Command::Disk(DiskCommand::Mount { namespace, instance, replaces, ref disk, .. }) = command else {
@@ -166,14 +156,6 @@ impl Oracle {
                 self.upkeep.purged.insert(below, starts.collect());
             }
             Command::Tenant(TenantCommand::SetQuota { .. }) => self.upkeep.had_quota = true,
-            Command::Term(TermCommand::Recover | TermCommand::Forced { .. } | TermCommand::ForcedApart { .. }) => {
-                let catalog = &self.catalog;
-                self.upkeep.drained.retain(|&disk| catalog.namespace_number(disk).is_some());
-                let is_emptied = catalog.namespaces().all(|(_, it)| it.mounted.forgetting);
-                if std::mem::take(&mut self.upkeep.may_empty_the_cache) && is_emptied {
-                    self.end_tenures(|_, _| true);
-                }
-            }
             Command::Disk(DiskCommand::Drain { namespace, on: false }) => _ = self.upkeep.drained.remove(&namespace),
             Command::Disk(DiskCommand::Forget { namespace, .. }) => {
                 // No run is as long as the retention.
@@ -230,10 +212,6 @@ impl Oracle {
         self.upkeep.distrusts_clocks = true;
     }
 
-    pub fn may_empty_the_cache(&mut self) {
-        self.upkeep.may_empty_the_cache = true;
-    }
-
     pub fn may_forget(&mut self, namespace: NamespaceId) {
         self.upkeep.unwanted.insert(namespace);
     }
@@ -247,71 +225,26 @@ impl Oracle {
         self.require(holds, Promise::NoLoss, || format!("a copy was saved on {namespace} after it was called empty"));
     }
 
-    pub fn has_lost_history(&self) -> bool {
-        self.upkeep.history != History::Whole
-    }
-
     pub fn is_blind(&self) -> bool {
-        self.upkeep.history == History::Lost
-    }
-
-    pub(super) fn follows(&self, index: u64) -> bool {
-        match self.upkeep.history {
-            History::Whole => true,
-            History::Lost => false,
-            History::FoundAt(found) => index > found,
-        }
-    }
-
-    /// None, until the log has been found again.
-    pub(super) fn followed_recovery(&self) -> Recovery {
-        self.upkeep.recovery
-    }
-
-    /// Whether this master holds only history from before the recovery, and answers nothing. It still replays that.
-    pub fn is_left_behind(&self, master: &Master) -> bool {
-        let consensus = master.consensus();
-        consensus.committed_recovery() < self.upkeep.recovery
-            && master.announced().leads.is_none()
-            && consensus.log_end().is_none()
-            && consensus.unapplied().is_none()
+        self.upkeep.is_history_lost
     }
 
     /// From now on every earlier object may miss, and none may hit.
     pub fn lose_history(&mut self) {
-        self.upkeep.history = History::Lost;
+        self.upkeep.is_history_lost = true;
         self.end_tenures(|_, _| true);
         self.copies.values_mut().flatten().for_each(|(_, kept)| *kept = false);
         self.disks.values_mut().for_each(|disk| (disk.extents, disk.reports) = Default::default());
         self.homes.clear();
         self.log.clear();
-        let unwanted = std::mem::take(&mut self.upkeep.unwanted);
+        let Upkeep { unwanted, distrusts_clocks, .. } = std::mem::take(&mut self.upkeep);
         self.upkeep = Upkeep {
-            history: History::Lost,
+            is_history_lost: true,
             upset_until: Duration::MAX,
             had_quota: true,
-            // The survivor is a sole master for a while.
-            distrusts_clocks: true,
+            distrusts_clocks,
             unwanted,
             ..Upkeep::default()
         };
-    }
-
-    /// Takes the state of the first primary after the loss.
-    pub fn find_history_again(&mut self, primary: &Master) {
-        if self.is_blind() && self.follow_fork(&primary.catalog()) {
-            let mut image = Vec::new();
-            primary.catalog().image().write(&mut image, |_| 0).expect("writing to memory cannot fail");
-            self.catalog = Catalog::read(&mut &image[..], 0, run_in_turn).expect("it was just written").0;
-            self.upkeep.history = History::FoundAt(self.catalog.mark().position);
-            self.upkeep.recovery = primary.consensus().committed_recovery();
-            self.find_pins_again();
-            // The survivor may have held saves that only now commit.
-            for (object, value) in self.values() {
-                if self.catalog.holder(value.name).is_some_and(|it| it.object == object) {
-                    value.stored.set(true);
-                }
-            }
-        }
     }
 }

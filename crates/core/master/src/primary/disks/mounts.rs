@@ -16,10 +16,10 @@ use kvkeep_catalog::{
 };
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
-    ConnectionId, Epoch, NamespaceId, TenantId,
+    ConnectionId, Epoch, Level, NamespaceId, TenantId,
     admin::Problem,
     data::GrantKey,
-    mount::{Mount, MountRefusal, NodeOrder},
+    mount::{Mount, MountRefusal, Newest, NodeOrder},
     parse_rack,
     probe::{self, Guard},
     release::TooOld,
@@ -27,7 +27,7 @@ use kvkeep_protocol::{
 use rand::Rng;
 
 use super::moved;
-use crate::{context::Context, primary::barriers::Barriers, secrets::derive, unstamped::is_copy};
+use crate::{context::Context, primary::barriers::Barriers, secrets::derive};
 
 const MAX_LENT: usize = MAX_NAMESPACES / 4 * 3;
 const MAX_LENT_BY_ONE: usize = MAX_NAMESPACES / 2;
@@ -35,7 +35,7 @@ const MAX_LABEL_BYTES: usize = 300;
 /// Of a path, or of one of a node's problems.
 const MAX_TEXT_BYTES: usize = 8192;
 /// A mark further ahead than this is not believed, so that one disk can't use up the epochs. It leaves room for a
-/// backup that is a thousand recoveries old.
+/// thousand of the leaps that purges and earlier releases' recoveries make.
 const MAX_EPOCHS_AHEAD: u32 = 1_000_000;
 
 pub(crate) struct MountRequest {
@@ -338,6 +338,12 @@ impl Mounts {
     pub fn problems(&self, problems: &mut Vec<Problem>) {
         problems.extend(self.node_problems.values().flatten().cloned());
     }
+}
+
+/// A file that 0.4.0 served last has no stamp, and can't tell by itself. It is a copy if the original is known to have one.
+fn is_copy(catalog: &Catalog, disk: NamespaceId, file: &Newest) -> bool {
+    let release = catalog.kept_disk(disk).filter(|it| it.reported).and_then(|it| catalog.release_of(it));
+    file.is_copy || file.is_unstamped && release.is_some_and(|it| it.level >= Level::SPARES)
 }
 
 fn is_behind(catalog: &Catalog, number: NamespaceNumber, Mount { newest, .. }: &Mount) -> bool {

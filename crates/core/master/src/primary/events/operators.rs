@@ -3,8 +3,7 @@
 use kvkeep_catalog::{Catalog, Command, NamespaceNumber, TenantCommand};
 use kvkeep_protocol::{
     Address, ConnectionId, Epoch, Level, NamespaceId, TenantId,
-    admin::{AdminReply, AdminRequest, NamespaceStatus, Problem},
-    mount::Mark,
+    admin::{AdminReply, AdminRequest, Choice, NamespaceStatus, Problem},
 };
 
 use crate::{
@@ -16,7 +15,6 @@ impl Primary {
     pub fn admin(&mut self, cx: &mut Context, caller: Caller, request: AdminRequest) {
         match request {
             AdminRequest::Dump => self.reads.push(cx, Read::Dump(caller)),
-            AdminRequest::Backup => cx.out.backups_due.push_back(caller),
             AdminRequest::Forget(disk) | AdminRequest::ForgetAnd(disk, _)
                 if self.witnesses.rests_on_deputies_of(
                     cx.now,
@@ -29,10 +27,15 @@ impl Primary {
                 cx.out.answer(caller, AdminReply::Refused(why.into()));
             }
             AdminRequest::Forget(disk) => {
-                self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, None)
+                self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, false)
             }
-            AdminRequest::ForgetAnd(disk, choice) => {
-                self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, Some(choice));
+            AdminRequest::ForgetAnd(_, Choice::MastersAreCurrent) => {
+                let why =
+                    "since 0.6.0 only the witnesses can vouch for hidden objects: start them, or use --drop-hidden";
+                cx.out.answer(caller, AdminReply::Refused(why.into()));
+            }
+            AdminRequest::ForgetAnd(disk, Choice::DropHidden) => {
+                self.admin.forget(cx, &self.namespaces, &mut self.roll_call, caller, disk, true);
             }
             AdminRequest::Resume(choice) => self.admin.resume(cx, &mut self.roll_call, caller, choice),
             AdminRequest::Drain { namespace, on } => self.admin.drain(cx, caller, namespace, on),
@@ -80,10 +83,6 @@ impl Primary {
         self.mounts.ahead().filter_map(|ahead| Some(ahead.mount.seen?.epoch)).chain(logged).max()
     }
 
-    pub fn marks_lost_by_nodes(&self) -> impl Iterator<Item = Mark> {
-        self.mounts.ahead().filter(|it| it.owner.is_none()).filter_map(|it| it.mount.seen)
-    }
-
     /// Adds what only the primary knows.
     pub fn describe(&self, catalog: &Catalog, number: NamespaceNumber, status: &mut NamespaceStatus) {
         let namespace = &self.namespaces[number];
@@ -109,18 +108,11 @@ impl Primary {
         self.namespaces.iter().filter_map(|(_, namespace)| namespace.link)
     }
 
-    /// The lent disks that have mounted here, or wait to because they are ahead.
-    pub fn lent_disks(&self, catalog: &Catalog) -> Vec<(NamespaceId, ConnectionId)> {
-        let mounted = self.namespaces.iter().filter(|&(number, _)| catalog.namespace(number).mounted.owner.is_some());
-        let ahead = self.mounts.ahead().filter(|it| it.owner.is_some()).map(|it| (it.namespace, it.connection));
-        mounted.filter_map(|(_, it)| Some((it.id, it.link?))).chain(ahead).collect()
-    }
-
     pub fn disks_ahead(&self) -> impl Iterator<Item = (NamespaceId, Option<TenantId>)> {
         self.mounts.ahead().map(|ahead| (ahead.namespace, ahead.owner))
     }
 
-    /// The disks that wait for `kvkeep recover` although the log has never heard of them.
+    /// The disks that have seen lost history, and that the log has never heard of.
     pub fn unknown_and_ahead(&self, catalog: &Catalog) -> impl Iterator<Item = NamespaceStatus> {
         let unknown = self.mounts.ahead().filter(|ahead| catalog.namespace_number(ahead.namespace).is_none());
         unknown.map(|ahead| NamespaceStatus {

@@ -1,8 +1,10 @@
 //! Hearing the witnesses. Every mount shows its disk's mark, and one that the log lacks proves lost history.
 //!
 //! After an election that could not rule that out, the catalog withholds the restored records. Only the marks of a
-//! majority of the witnesses end that, or an operator's [`Choice`], and silence never does. The other disks get a lease to
-//! speak, in case some witness has gone back in time too. A new primary begins the roll call again.
+//! majority of the witnesses end that, and silence never does. The other disks get a lease to speak, in case some witness has
+//! gone back in time too. A new primary begins the roll call again.
+//!
+//! An operator may drop the hidden records. One may vouch for them only in folders of 0.3.0 or earlier, which name no witnesses.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +15,7 @@ use kvkeep_catalog::{Call, CallOutcome, CallState, Catalog, Command, Mounted, Wi
 use kvkeep_namespace::Namespaces;
 use kvkeep_protocol::{
     NamespaceId, TenantId,
-    admin::{AdminReply, Choice, Problem},
+    admin::{Choice, MAKE_A_NEW_CLUSTER, Problem},
     limits::SILENT_AFTER,
     probe::{self, Guard},
 };
@@ -29,9 +31,6 @@ use crate::{
 };
 
 const STILL_LISTENING: &str = "the masters are still hearing the disks: try again in a lease";
-const CHOICES: &str = "`--masters-are-current` keeps them, if no master's folder is from a backup or was damaged. `--drop-hidden` drops them";
-
-const ONLY_DROP: &str = "`--drop-hidden` drops them. Only the witnesses can keep them, since the masters were recovered or their folders are copies";
 
 pub(crate) struct RollCall {
     calls: Vec<Calling>,
@@ -39,8 +38,6 @@ pub(crate) struct RollCall {
     waited: Duration,
     /// The disks that have asked to mount, and may not yet. Their heartbeats hold no call open.
     put_off: BTreeSet<NamespaceId>,
-    /// The witnesses of which a copy has asked to mount, and has shown no lost history.
-    copied: BTreeSet<NamespaceId>,
 }
 
 struct Calling {
@@ -110,7 +107,7 @@ impl RollCall {
         let calls =
             if let Some(WitnessCommand::Upgrade { calls, .. }) = &upgrade { calls } else { &catalog.doubts().calls };
         let calls = calls.iter().map(|call| Calling::new(catalog, call)).collect();
-        Self { calls, waited: Duration::ZERO, put_off: BTreeSet::new(), copied: BTreeSet::new() }
+        Self { calls, waited: Duration::ZERO, put_off: BTreeSet::new() }
     }
 
     pub fn is_over(&self) -> bool {
@@ -126,14 +123,7 @@ impl RollCall {
 
     /// Needs no quorum check: a deposed primary, to which every later mark looks lost, can commit nothing.
     pub fn shown(&mut self, cx: &mut Context, request: &MountRequest) {
-        if mounts::check(cx.catalog, request).is_err() {
-            return;
-        }
-        if !request.has_seen_lost_history(cx.catalog) {
-            let former = request.mount.newest.former;
-            if request.owner.is_none() && self.calls.iter().any(|it| it.call.names(former)) {
-                self.copied.insert(former);
-            }
+        if mounts::check(cx.catalog, request).is_err() || !request.has_seen_lost_history(cx.catalog) {
             return;
         }
         let &MountRequest { owner, namespace, .. } = request;
@@ -184,7 +174,7 @@ impl RollCall {
     }
 
     /// Call before a disk is forgotten, and don't forget it if this gives a reason.
-    pub fn forgetting(&mut self, cx: &mut Context, disk: NamespaceId, choice: Option<Choice>) -> Result<(), String> {
+    pub fn forgetting(&mut self, cx: &mut Context, disk: NamespaceId, drops_hidden: bool) -> Result<(), String> {
         let catalog = cx.catalog;
         let needs_it = |call: &Call| {
             call.names(disk)
@@ -192,80 +182,54 @@ impl RollCall {
                 && !can_be_heard(catalog, call, Some(disk))
                 && catalog.holders_in(call).any(|holder| holder.id != disk)
         };
-        match choice {
-            // The next primary would wait for the disk even if this one has heard it.
-            Some(Choice::MastersAreCurrent) => self.decide(cx, Choice::MastersAreCurrent, |call| call.names(disk)),
-            Some(Choice::DropHidden) => self.decide(cx, Choice::DropHidden, needs_it),
-            None if !self.calls.iter().any(|calling| needs_it(&calling.call)) => Ok(()),
-            None => Err(format!(
-                "other disks' objects are hidden until {disk} is heard. Start it, or choose: {}",
-                self.choices(catalog)
-            )),
-        }
-    }
-
-    /// No operator can know that a recovered or copied log is current, unless its witnesses were moved with it.
-    fn refusal_to_vouch(&self, catalog: &Catalog) -> Option<String> {
-        let has_moved = |Calling { call, unheard }: &Calling| {
-            call.panels.iter().all(|panel| panel.is_heard(|it| !unheard.contains_key(&it) || self.copied.contains(&it)))
-        };
-        let mut open = self.calls.iter().filter(|it| it.call.state != CallState::Abandoned);
-        (catalog.follows_a_note() && !open.all(has_moved))
-            .then(|| format!("objects are hidden until more witnesses are heard. Start those, or else {ONLY_DROP}"))
-    }
-
-    fn choices(&self, catalog: &Catalog) -> &'static str {
-        if self.refusal_to_vouch(catalog).is_some() { ONLY_DROP } else { CHOICES }
-    }
-
-    /// Ends the calls as an operator says. Vouching is refused while disks still have their lease to say otherwise.
-    fn decide(&mut self, cx: &mut Context, choice: Choice, is_meant: impl Fn(&Call) -> bool) -> Result<(), String> {
-        let (waited, lease) = (self.waited, cx.config.lease);
-        let is_meant = |calling: &Calling| is_meant(&calling.call) && calling.call.state != CallState::Abandoned;
-        if choice == Choice::DropHidden {
-            for calling in self.calls.iter_mut().filter(|calling| is_meant(calling)) {
-                calling.call.state = CallState::Abandoned;
-                cx.out.propose(&calling.command(CallOutcome::Abandoned));
-            }
-        } else if self.calls.iter().any(|calling| is_meant(calling) && calling.is_listening(waited, lease)) {
-            return Err(STILL_LISTENING.into());
-        } else if let Some(refusal) = self.refusal_to_vouch(cx.catalog).filter(|_| self.calls.iter().any(is_meant)) {
-            return Err(refusal);
-        } else {
-            for calling in self.calls.extract_if(.., |calling| is_meant(calling)) {
-                tracing::warn!("serving restored records, on an operator's word that the masters have lost no history");
-                cx.out.propose(&calling.command(CallOutcome::Vouched));
-            }
+        if drops_hidden {
+            self.abandon(cx, needs_it);
+        } else if self.calls.iter().any(|calling| needs_it(&calling.call)) {
+            return Err(format!(
+                "other disks' objects are hidden until {disk} is heard. Start it, or add --drop-hidden to drop them"
+            ));
         }
         Ok(())
     }
 
-    /// An operator's answer to the whole of `history_unconfirmed`.
-    pub fn resume(&mut self, cx: &mut Context, choice: Choice) -> Result<(), AdminReply> {
+    fn abandon(&mut self, cx: &mut Context, is_meant: impl Fn(&Call) -> bool) {
+        for calling in self.calls.iter_mut().filter(|it| it.call.state != CallState::Abandoned && is_meant(&it.call)) {
+            calling.call.state = CallState::Abandoned;
+            cx.out.propose(&calling.command(CallOutcome::Abandoned));
+        }
+    }
+
+    /// An operator's answer to every call. It must wait while disks still have their lease to say otherwise.
+    pub fn resume(&mut self, cx: &mut Context, choice: Choice) -> Result<(), &'static str> {
         let (waited, lease) = (self.waited, cx.config.lease);
         // A call that ended by itself meanwhile would serve what is to be dropped.
         let is_urgent = choice == Choice::DropHidden && self.calls.iter().any(|it| it.call.is_heard(|_| true));
         if !is_urgent && self.calls.iter().any(|calling| calling.is_listening(waited, lease)) {
-            return Err(AdminReply::Busy(STILL_LISTENING.into()));
+            return Err(STILL_LISTENING);
         }
-        self.decide(cx, choice, |_| true).map_err(AdminReply::Refused)
+        if choice == Choice::DropHidden {
+            self.abandon(cx, |_| true);
+        }
+        for calling in self.calls.extract_if(.., |it| it.call.state != CallState::Abandoned) {
+            tracing::warn!("serving restored records, on an operator's word that the masters have lost no history");
+            cx.out.propose(&calling.command(CallOutcome::Vouched));
+        }
+        Ok(())
     }
 
     pub fn problems(&self, catalog: &Catalog, problems: &mut Vec<Problem>) {
-        let choices = self.choices(catalog);
-        let no_witnesses = format!(
-            "The masters have restarted, and too few witnesses are named in their folders to show that no history was lost. So earlier objects are hidden. Put back the current folders, or run `kvkeep resume`: {choices}."
-        );
-        let mut needs_operator = catalog.doubts().awaits_operator;
+        let is_restarted = catalog.doubts().unwitnessed_doubt.is_some();
+        let last_resort = if is_restarted { MAKE_A_NEW_CLUSTER } else { "`kvkeep forget` them with --drop-hidden" };
+        let mut is_hopeless = false;
         for Calling { call, unheard } in &self.calls {
             let message = match call.state {
                 CallState::Abandoned => continue,
                 _ if !can_be_heard(catalog, call, None) => {
-                    needs_operator = true;
+                    is_hopeless = true;
                     continue;
                 }
                 CallState::Stalled => format!(
-                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, `kvkeep forget` them, and choose for the objects: {choices}.",
+                    "The masters have restarted, and hide earlier objects until more witnesses show that no history was lost. Start {}. If they are gone for good, {last_resort}.",
                     list(catalog, unheard.keys().copied().filter(|&disk| call.names(disk)))
                 ),
                 CallState::Listening if self.waited <= SILENT_AFTER => continue,
@@ -277,8 +241,18 @@ impl RollCall {
             problems.extend(unheard.keys().next().map(|first| Problem::new("history_unconfirmed", first, message)));
         }
         // `resume` decides for every call, so it would drop objects that a witness is about to vouch for.
-        let may_yet_end = |it: &Calling| it.call.state == CallState::Listening && can_be_heard(catalog, &it.call, None);
-        needs_operator &= !self.calls.iter().any(may_yet_end);
-        problems.extend(needs_operator.then(|| Problem::new("history_unconfirmed", "masters", no_witnesses)));
+        if self.calls.iter().any(|it| it.call.state == CallState::Listening && can_be_heard(catalog, &it.call, None)) {
+            return;
+        }
+        let message = if catalog.predates_witnesses()
+            && (is_hopeless || is_restarted || catalog.doubts().awaits_operator)
+        {
+            "The masters' folders are from 0.3.0 or earlier, and name too few witnesses to show that no history was lost. So earlier objects are hidden. Run `kvkeep resume`: `--masters-are-current` keeps them, if no folder is from a backup or was damaged. `--drop-hidden` drops them."
+        } else if is_hopeless && !is_restarted {
+            "Earlier objects are hidden, and the witnesses that could vouch for them have been forgotten. Run `kvkeep resume --drop-hidden` to drop them."
+        } else {
+            return;
+        };
+        problems.push(Problem::new("history_unconfirmed", "masters", message));
     }
 }

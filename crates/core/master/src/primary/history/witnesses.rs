@@ -90,7 +90,7 @@ impl Witnesses {
     }
 
     /// For an answer that has left no trace in the log. The entry also takes a new mark, and only that shows that the disks
-    /// have not gone to a recovered master.
+    /// have not gone to other masters, on old drives.
     pub fn hold_after_new_entry(&mut self, cx: &mut Context, caller: Caller, answer: Answer) {
         if self.awaiting_entry.len() >= MAX_HELD {
             return answer.give_unwitnessed(cx, caller, self.tenure.holds(cx.now));
@@ -137,6 +137,22 @@ impl Witnesses {
         self.changed |= held != self.tenure.holds(now);
     }
 
+    /// Returns whether most of the witnesses have stored a mark from after this index of the log. If not, it asks them to.
+    pub fn store_on_majority(&mut self, cx: &mut Context, namespaces: &Namespaces, index: u64) -> bool {
+        let catalog = cx.catalog;
+        // Masters that go back to a log with no panel can seat none, so there is nothing to tell.
+        if catalog.doubts().panels().all(|panel| panel.has_majority(|disk| self.stored(disk) >= Some(index))) {
+            return true;
+        }
+        if catalog.mark().position >= index {
+            self.ask_all(cx, &Seating { catalog, namespaces }, index);
+        } else if self.in_log.len() == 0 {
+            // Marks are only of commands.
+            self.in_log.push(cx, ());
+        }
+        false
+    }
+
     /// Whether the seats can't be filled until a master returns or is removed.
     pub fn await_absent_master(&self) -> bool {
         self.awaits_members && self.members.is_anyone_away
@@ -153,7 +169,7 @@ impl Witnesses {
 
     pub fn problem(&self) -> Option<Problem> {
         let message = if self.tenure.has_long_lapsed() && self.members.is_anyone_away {
-            "A master and most of the witnesses are out of reach, and may have been recovered without this one. So gets and puts are unavailable. Start either, or if the master is gone for good, run `kvkeep masters remove`."
+            "A master and most of the witnesses are out of reach, so gets and puts are unavailable. This wait is needed only until `kvkeep upgrade finish`. Start either, or if the master is gone for good, run `kvkeep masters remove`."
         } else if self.await_absent_master() {
             "Witnesses were forgotten or replaced while a master is away, which must learn of that before others take their seats. Removes may be unavailable until then. Start it, or if it is gone for good, run `kvkeep masters remove`."
         } else {
@@ -247,7 +263,7 @@ impl Witnesses {
             let owed_since = |disk| self.disks.get(&disk)?.owes_since;
             let is_hung = |disk| owed_since(disk).is_some_and(|since| cx.now - since > HUNG_AFTER);
             let change = seating.change(|disk| self.stored(disk), is_hung);
-            // A master that lacked the entry could be recovered beside the old files, and neither would know of it.
+            // A master that lacked the entry could win beside one bad folder and the old files, and none would know of it.
             let is_unknown = |(old, since): &(Panel, u64)| {
                 !old.has_majority(|disk| self.stored(disk) >= Some(*since)) && self.members.stored < *since
             };
