@@ -84,21 +84,3 @@ impl Ran {
         self.out
     }
 }
-
-/// What the guide asks for once copies of all the disks have started beside copies of the masters' folders.
-#[allow(dead_code)]
-pub fn forget_the_originals(cluster: &mut kvkeep_cluster::Cluster) -> anyhow::Result<()> {
-    use kvkeep_protocol::admin::{ClusterStatus, NamespaceState::*};
-    let with = |status: &ClusterStatus, state| {
-        Vec::from_iter(status.namespaces.iter().filter(|it| it.state == state).map(|it| it.id.to_string()))
-    };
-    let disks = cluster.nodes.len();
-    let status = cluster.wait_for("the copies to take over", |status| {
-        [Open, Dormant].map(|state| with(status, state).len()) == [disks; 2]
-            && status.problems.iter().any(|it| it.message.contains("--masters-are-current"))
-    })?;
-    for original in with(&status, Dormant) {
-        kvkeep(["forget", &original, "--masters-are-current", "--masters", &cluster.masters_flag()]).succeeds();
-    }
-    Ok(())
-}

@@ -1,7 +1,13 @@
 //! Whole clusters' files, in each version of the formats, must open in every later build. The scripts in
 //! `tests/fixtures` made them.
 
-use std::{collections::BTreeSet, fs, path::Path, process::Command, time::UNIX_EPOCH};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::Path,
+    process::Command,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use kvkeep::{Client, Status};
 use kvkeep_cluster::{Cluster, Port, Spec};
@@ -136,34 +142,20 @@ fn clusters_of_later_versions_open_whole_and_again_after_new_writes() {
 }
 
 #[test]
-fn stored_runs_and_encrypted_bodies_open_from_their_folder_and_from_their_backup() {
-    for from_backup in [false, true] {
-        let mut cluster = Cluster::plan(Spec { disk_size: 32 << 20, ..spec(1, 1) }).unwrap();
-        unpack("version-10-runs", cluster.dir());
-        let (folder, backup) = (cluster.masters[0].data.clone(), cluster.dir().join("backup"));
-        if from_backup {
-            kvkeep(["restore", backup.to_str().unwrap(), "--dir", folder.to_str().unwrap()]).succeeds();
-        } else {
-            fs::rename(cluster.dir().join("master"), folder).unwrap();
-        }
-        plan_as_stored(&mut cluster);
-        cluster.start_all().unwrap();
-        let mut site = Site { cluster };
-        if from_backup {
-            site.run(&["recover", "--accept-loss"]).succeeds();
-        }
-        site.cluster.wait_ready().unwrap();
-        if from_backup {
-            // The disk was put back with the folder, so it can't vouch for that.
-            resume(&site);
-        }
-        for (tenant, encrypt) in [("plain", false), ("encrypted", true)] {
-            let client = Client::new(kvkeep::Config { encrypt, ..site.config(tenant) }).unwrap();
-            for place in ["snapshot", "log"] {
-                (0..40).filter(|&n| n != 30).for_each(|n| assert_holds_in(&client, &format!("{place} {n}"), 3000));
-                assert_eq!(client.get(format!("{place} 30")).unwrap(), None);
-                assert_holds_in(&client, &format!("{place} lone"), 300_000);
-            }
+fn stored_runs_and_encrypted_bodies_open_whole() {
+    let mut cluster = Cluster::plan(Spec { disk_size: 32 << 20, ..spec(1, 1) }).unwrap();
+    unpack("version-10-runs", cluster.dir());
+    fs::rename(cluster.dir().join("master"), &cluster.masters[0].data).unwrap();
+    plan_as_stored(&mut cluster);
+    let mut site = Site { cluster };
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
+    for (tenant, encrypt) in [("plain", false), ("encrypted", true)] {
+        let client = Client::new(kvkeep::Config { encrypt, ..site.config(tenant) }).unwrap();
+        for place in ["snapshot", "log"] {
+            (0..40).filter(|&n| n != 30).for_each(|n| assert_holds_in(&client, &format!("{place} {n}"), 3000));
+            assert_eq!(client.get(format!("{place} 30")).unwrap(), None);
+            assert_holds_in(&client, &format!("{place} lone"), 300_000);
         }
     }
 }
@@ -234,6 +226,7 @@ fn a_backup_from_before_the_upgrade_brings_no_removed_value_back() {
         site.cluster.masters[0].restore_copy(&backup).unwrap();
         site.cluster.masters[0].start().unwrap();
         site.cluster.nodes[node].start().unwrap();
+        site.cluster.id = site.cluster.wait_for("a primary", |_| true).unwrap().cluster;
         let has_state = |status: &ClusterStatus, state| status.namespaces.iter().any(|disk| disk.state == state);
         let has_waited = |it: &ClusterStatus| has_state(it, Open) && has_state(it, Dormant) && !it.withholding;
         site.cluster.wait_for("a lease", has_waited).unwrap();
@@ -273,21 +266,27 @@ fn a_backup_from_before_the_upgrade_brings_back_no_value_whose_removal_was_confi
 
 /// B1756.
 #[test]
-fn a_whole_cluster_that_is_put_back_from_0_4_0_serves_nothing_without_an_operators_word() {
+fn a_whole_cluster_that_is_put_back_from_0_4_0_serves_nothing() {
     let mut site = plan_stored("version-10");
     let (dir, folder) = (site.cluster.dir().to_owned(), site.cluster.masters[0].data.clone());
     fs::remove_dir_all(&folder).unwrap();
     unpack_as_copies("version-10", &dir);
     fs::rename(dir.join("master"), folder).unwrap();
-    // A second start makes neither the folder nor the files pass for the originals.
+    site.cluster.is_new = false;
+    // A second start does not make the folder pass for the original.
     for _ in 0..2 {
         site.cluster.kill_all();
         site.cluster.start_all().unwrap();
-        site.cluster.wait_ready().unwrap();
-        site.cluster.wait_for("the roll call", |status| !status.withholding).unwrap();
-        assert!(!matches!(site.client("acme").get("log byte"), Ok(Some(_))));
+        let is_stuck = |status: ClusterStatus| status.problems.iter().any(|it| it.kind == "masters_stuck");
+        eventually("the master to wait", || site.cluster.status().is_ok_and(is_stuck));
+        site.cluster.id = site.cluster.status().unwrap().cluster;
+        let client = site.client("acme").with_timeout(Duration::from_secs(3));
+        assert_eq!(client.get_into("log byte", &mut [0; 1]).unwrap().status, Status::Unavailable);
     }
-    resume(&site);
+    site.cluster.kill_all();
+    identity::renew(&site.cluster.masters[0].data).unwrap();
+    site.cluster.start_all().unwrap();
+    site.cluster.wait_ready().unwrap();
     assert_whole(&site);
 }
 
@@ -393,7 +392,7 @@ fn a_group_in_which_a_voter_was_replaced_opens_whole() {
 }
 
 #[test]
-fn a_cluster_that_an_earlier_release_recovered_opens_whole_and_can_be_recovered_again() {
+fn a_cluster_that_an_earlier_release_recovered_opens_whole_and_again() {
     let assert_whole = |site: &Site| {
         for key in ["first", "second", "third", "stored"] {
             assert_eq!(site.client("acme").get(key).unwrap(), Some(key.into()));
@@ -403,13 +402,8 @@ fn a_cluster_that_an_earlier_release_recovered_opens_whole_and_can_be_recovered_
     let mut site = open_fixture("version-7-recovered");
     assert_whole(&site);
     site.cluster.kill_all();
-    site.cluster.masters[0]
-        .argv
-        .iter_mut()
-        .filter(|word| **word == MASTER)
-        .for_each(|word| *word = "moved.invalid:7100".into());
     site.cluster.start_all().unwrap();
-    site.run(&["recover", "--accept-loss"]).succeeds();
+    site.cluster.wait_ready().unwrap();
     assert_whole(&site);
 }
 
@@ -430,7 +424,12 @@ fn a_node_that_joined_after_the_upgrade_raises_the_alarm_when_all_else_is_put_ba
     site.cluster.wait_ready().unwrap();
     site.cluster.nodes[added].start().unwrap();
     site.cluster.wait_for("the alarm", |it| it.problems.iter().any(|it| it.kind == "history_lost")).unwrap();
-    site.run(&["recover", "--accept-loss"]).succeeds();
+    assert_eq!(site.client("acme").get("log byte").unwrap(), None);
+    site.cluster.give_nodes_the_file();
+    site.cluster.nodes.iter_mut().for_each(|node| node.restart().unwrap());
+    site.cluster.make_successor().unwrap();
     site.cluster.wait_ready().unwrap();
     assert_eq!(site.client("acme").get("log byte").unwrap(), None);
+    save(&site.client("acme"), "new");
+    assert!(holds(&site.client("acme"), "new"));
 }

@@ -1,9 +1,14 @@
-//! Where no witness can vouch for the masters' folders, nothing is served until an operator does.
+//! Where no witness can vouch for the masters' folders, nothing is served. An operator can, only for those of 0.3.0.
 
-use std::{fs, time::Duration};
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    time::Duration,
+};
 
 use kvkeep::{Client, Config, Disk, Status};
-use kvkeep_cluster::{Cluster, Port, Spec};
+use kvkeep_cluster::{Cluster, Port, Process, Spec, spawn_tied};
+use kvkeep_protocol::admin::{ClusterStatus, NamespaceState};
 
 use crate::{
     formats::{assert_holds_in, plan_as_stored, unpack},
@@ -34,6 +39,15 @@ fn assert_shut(site: &Site, tenant: &str, key: &str) {
     await_advice(site, "`kvkeep resume`");
     let client = impatient(site, tenant);
     assert!(!matches!(client.get(key), Ok(Some(_))), "{key} was served");
+    assert_eq!(client.put(key, vec![2; 2]).unwrap().status, Status::Unavailable);
+}
+
+#[track_caller]
+fn assert_stuck(site: &Site, key: &str) {
+    let is_stuck = |status: ClusterStatus| status.problems.iter().any(|it| it.kind == "masters_stuck");
+    eventually("the masters to wait", || site.cluster.status().is_ok_and(is_stuck));
+    let client = impatient(site, "acme");
+    assert_eq!(client.get_into(key, &mut vec![0; SIZE]).unwrap().status, Status::Unavailable);
     assert_eq!(client.put(key, vec![2; 2]).unwrap().status, Status::Unavailable);
 }
 
@@ -79,17 +93,20 @@ fn a_stored_cluster_of_lenders_opens_whole_on_an_operators_word_given_once() {
 }
 
 #[test]
-fn resume_outwaits_the_default_lease_of_an_absent_disk() {
-    let mut site = Site { cluster: Cluster::plan(spec(1, 2)).unwrap() };
-    site.cluster.start_all().unwrap();
-    site.cluster.wait_ready().unwrap();
+fn resume_drops_the_objects_of_later_folders_after_the_default_lease_and_never_serves_them() {
+    let mut site = Site::open(spec(1, 2));
     let client = site.client("acme").with_options(kvkeep::PutOptions { copies: 2, ..Default::default() });
-    save(&client, "kept");
+    save(&client, "hidden");
     site.cluster.kill_all();
     site.cluster.masters[0].start().unwrap();
     site.cluster.nodes[0].start().unwrap();
-    site.run(&["resume", "--masters-are-current"]).succeeds();
-    eventually("a hit", || matches!(client.get("kept"), Ok(Some(bytes)) if bytes == body("kept")));
+    site.run(&["resume", "--masters-are-current"]).fails(1, "init --succeeds");
+    assert!(!matches!(impatient(&site, "acme").get("hidden"), Ok(Some(_))));
+    site.run(&["resume", "--drop-hidden"]).succeeds();
+    let client = site.client("acme");
+    assert!(!holds(&client, "hidden"));
+    save(&client, "hidden");
+    assert!(holds(&client, "hidden"));
 }
 
 /// 0.3.0 made `backup` while lender a held the keys "removed" and "kept". It went on with lender b alone, removed the first,
@@ -132,16 +149,19 @@ fn a_copy_from_before_the_first_node_takes_no_put_though_the_original_would() {
         let mut site = Site { cluster: Cluster::plan(with_a_short_lease(masters, 2)).unwrap() };
         let dir = site.cluster.dir().to_owned();
         let aside = |name: &str, master: usize| dir.join(format!("{name}-{master}"));
-        let restart = |site: &mut Site, node: Option<usize>| {
+        let restart = |site: &mut Site, node: usize| {
             site.cluster.kill_all();
             site.cluster.masters.iter_mut().for_each(|master| master.start().unwrap());
-            node.into_iter().for_each(|node| site.cluster.nodes[node].start().unwrap());
-            site.cluster.wait_ready().unwrap();
+            site.cluster.nodes[node].start().unwrap();
         };
-        restart(&mut site, None);
-        site.cluster.kill_all();
-        site.cluster.masters.iter_mut().enumerate().for_each(|(at, it)| it.save_copy(&aside("copy", at)).unwrap());
-        restart(&mut site, Some(0));
+        site.cluster.masters.iter_mut().for_each(|master| master.start().unwrap());
+        site.cluster.wait_ready().unwrap();
+        for (at, master) in site.cluster.masters.iter_mut().enumerate() {
+            master.freeze();
+            master.save_copy(&aside("copy", at)).unwrap();
+            master.wake();
+        }
+        site.cluster.nodes[0].start().unwrap();
         save(&site.client("acme"), "key");
 
         site.cluster.kill_all();
@@ -151,8 +171,8 @@ fn a_copy_from_before_the_first_node_takes_no_put_though_the_original_would() {
         }
         // A second start does not make it pass for the original.
         for _ in 0..2 {
-            restart(&mut site, Some(1));
-            assert_shut(&site, "acme", "key");
+            restart(&mut site, 1);
+            assert_stuck(&site, "key");
         }
 
         site.cluster.kill_all();
@@ -160,7 +180,7 @@ fn a_copy_from_before_the_first_node_takes_no_put_though_the_original_would() {
             fs::rename(&master.data, aside("copy", at)).unwrap();
             fs::rename(aside("original", at), &master.data).unwrap();
         }
-        restart(&mut site, Some(0));
+        restart(&mut site, 0);
         assert!(holds(&site.client("acme"), "key"));
     }
 }
@@ -202,15 +222,39 @@ fn a_log_counts_as_copied_only_if_the_original_folders_are_no_majority() {
             master.save_copy(&aside).unwrap();
             master.restore_copy(&aside).unwrap();
         }
-        site.cluster.masters.iter_mut().for_each(|master| master.start().unwrap());
-        await_advice(&site, "`--drop-hidden`");
-        let resumed = site.run(&["resume", "--masters-are-current"]);
+        site.cluster.start_all().unwrap();
         if copied == 1 {
-            resumed.succeeds();
-            site.cluster.nodes[0].start().unwrap();
-            eventually("a hit", || matches!(client.get("kept"), Ok(Some(bytes)) if bytes == body("kept")));
+            assert!(holds(&client, "kept") && !holds(&client, "removed"));
         } else {
-            resumed.fails(1, "their folders are copies");
+            assert_stuck(&site, "kept");
         }
     }
+}
+
+#[test]
+fn a_drain_waits_for_the_witnesses_even_once_the_roll_call_has_stalled() -> anyhow::Result<()> {
+    let mut site = Site::open(spec(1, 3));
+    save(&site.client("acme"), "kept");
+    site.cluster.processes().for_each(Process::kill);
+    site.cluster.masters[0].start()?;
+    site.cluster.wait_for("the roll call to stall", |status| {
+        !status.withholding && status.problems.iter().any(|it| it.kind == "history_unconfirmed")
+    })?;
+
+    let new = site.cluster.plan_node()?;
+    site.cluster.nodes[new].start()?;
+    let address = site.cluster.nodes[new].address.clone();
+    site.cluster.wait_for("an empty disk", |status| {
+        status.namespaces.iter().any(|it| it.address == address && it.state == NamespaceState::Open)
+    })?;
+    let mut drain = spawn_tied(command(["drain", address.as_str(), "--masters", &site.cluster.masters_flag()]))?;
+    let (mut errors, mut said) = (BufReader::new(drain.stderr.take().unwrap()), String::new());
+    errors.read_line(&mut said)?;
+    assert!(said.starts_with("still waiting"), "{said}");
+
+    site.cluster.start_all()?;
+    site.cluster.wait_ready()?;
+    assert!(drain.wait()?.success());
+    assert!(holds(&site.client("acme"), "kept"));
+    Ok(())
 }

@@ -1,10 +1,10 @@
-//! Nothing makes a named cluster, or moves to another, by itself.
+//! Nothing makes a cluster, or moves to another, by itself.
 
 use std::fs;
 
 use kvkeep::{Client, Config, Disk};
 use kvkeep_cluster::{Cluster, Port, Process};
-use kvkeep_protocol::admin::{AdminRequest, ClusterStatus};
+use kvkeep_protocol::admin::AdminRequest;
 
 use crate::support::*;
 
@@ -66,7 +66,6 @@ fn a_boot_without_the_volumes_confirms_nothing_and_all_is_as_it_was_once_they_ar
         confirms_nothing(&client, &objects)?;
         confirms_nothing(&Client::new(cluster.client_config(TENANT))?, &objects)?;
         run(&cluster, "purge default --timeout=2s").fails(4, "there is no primary");
-        run(&cluster, "recover --accept-loss --nodes-lost").fails(1, "`kvkeep init`");
 
         reboot(&mut cluster, mount)?;
         cluster.wait_ready()?;
@@ -78,11 +77,11 @@ fn a_boot_without_the_volumes_confirms_nothing_and_all_is_as_it_was_once_they_ar
 
 #[test]
 fn init_makes_no_cluster_while_an_address_is_silent_or_leads_to_one() -> Result<()> {
-    let named = || Spec { name: Some("ours".parse().unwrap()), ..as_shipped(1, 0) };
+    let named = || Spec { name: Some("ours".parse().unwrap()), ..as_shipped(1, 1) };
     let (mut ours, mut stray) = (Cluster::start(named())?, Cluster::plan(named())?);
-    stray.start_all()?;
+    stray.masters[0].start()?;
     assert_eq!(stray.status()?.cluster, None);
-    let both = format!("{},{}", stray.masters_flag(), ours.masters_flag());
+    let both = format!("{},{}", stray.masters_flag(), ours.masters[0].address);
     assert!(kvkeep(["init", "--masters", &both, "--timeout=60s"]).succeeds().contains("exists already"));
     ours.kill_all();
     kvkeep(["init", "--masters", &both, "--timeout=3s"]).fails(4, ours.masters[0].address.as_str());
@@ -99,35 +98,43 @@ fn a_running_client_stays_with_its_cluster_when_another_is_made_from_the_same_cr
     objects.put(&client)?;
 
     reboot(&mut cluster, unmount)?;
+    let first = cluster.id.take();
     run(&cluster, "init --timeout=60s").succeeds();
     cluster.wait_ready()?;
     objects.version(7).put(&Client::new(cluster.client_config(TENANT))?)?;
     confirms_nothing(&client, &objects)?;
 
     reboot(&mut cluster, mount)?;
+    cluster.id = first;
     cluster.wait_ready()?;
     eventually("hits", || Ok(count(&objects.try_get(&client)?, Status::Hit) == objects.len()))
 }
 
 #[test]
-fn a_running_client_moves_to_a_successor_and_never_back() -> Result<()> {
+fn a_running_client_moves_to_a_successor_only_if_its_file_says_so_and_never_back() -> Result<()> {
     let mut cluster = first_start(3)?;
-    run(&cluster, "init --timeout=60s").succeeds();
-    cluster.wait_ready()?;
-    let (client, objects) = (Client::new(cluster.client_config(TENANT))?, Objects::new("shared", 20, &[KB]));
+    cluster.init(None)?;
+    let mut cluster = Rig::start(cluster)?;
+    let (client, objects) = (Client::new(cluster.config_from_file()?)?, Objects::new("shared", 20, &[KB]));
     objects.put(&client)?;
-    let old = cluster.status()?.cluster.unwrap();
+    let (old, line) = (cluster.id, fs::read(cluster.cluster_file())?);
+    assert_eq!(objects.hits(&cluster.client)?, objects);
 
     reboot(&mut cluster, unmount)?;
-    run(&cluster, &format!("init --timeout=60s --succeeds={old}")).succeeds();
+    cluster.init(old)?;
     cluster.wait_ready()?;
+    confirms_nothing(&cluster.client, &objects)?;
     eventually("misses", || Ok(count(&objects.try_get(&client)?, Status::Miss) == objects.len()))?;
     objects.version(7).put(&client)?;
     assert_eq!(objects.version(7).hits(&client)?.len(), objects.len());
 
     reboot(&mut cluster, mount)?;
+    fs::write(cluster.cluster_file(), line)?;
+    cluster.id = old;
     cluster.wait_ready()?;
-    confirms_nothing(&client, &objects.version(7))
+    confirms_nothing(&client, &objects.version(7))?;
+    cluster.all_hit(&objects)?;
+    cluster.finish()
 }
 
 #[test]
@@ -135,7 +142,7 @@ fn beside_used_disks_init_must_name_their_cluster_which_status_shows() -> Result
     let mut cluster = first_start(3)?;
     run(&cluster, "init --timeout=60s").succeeds();
     cluster.wait_ready()?;
-    let old = cluster.status()?.cluster.unwrap();
+    let old = cluster.id.take().unwrap();
     reboot(&mut cluster, |process| if process.data.is_dir() { unmount(process) } else { Ok(()) })?;
     let mut admin = cluster.admin()?;
     for master in cluster.addresses() {
@@ -147,7 +154,9 @@ fn beside_used_disks_init_must_name_their_cluster_which_status_shows() -> Result
     run(&cluster, "init --timeout=60s").fails(1, &old.to_string());
     run(&cluster, &format!("init --timeout=60s --succeeds={}", old.successor([0; 4]))).fails(1, &old.to_string());
     assert_eq!(cluster.status()?.cluster, None);
-    run(&cluster, &format!("init --timeout=60s --succeeds={old}")).succeeds();
+    cluster.give_nodes_the_file();
+    cluster.nodes[0].restart()?;
+    cluster.init(Some(old))?;
     assert!(cluster.wait_for("a primary", |_| true)?.cluster.unwrap().succeeds(old));
     Ok(())
 }
@@ -180,42 +189,31 @@ fn empty_masters_with_no_name_go_on_waiting_when_the_used_disks_fall_silent() ->
     let objects = rig.put("kept", 20, &[KB])?;
     rig.masters[0].kill();
     unmount(&rig.masters[0])?;
-    // A node that a busy machine holds up may be too late for one start.
-    eventually("a start beside the used disk", || {
-        rig.masters[0].kill();
-        rig.masters[0].wipe()?;
-        rig.masters[0].start()?;
-        let has_advice = |status: &ClusterStatus| format!("{:?}", status.problems).contains("--succeeds");
-        let mut seen = None;
-        eventually("advice or a cluster", || {
-            seen = kvkeep_net::Admin::connect(&rig.security(), &rig.addresses())?.status(BRIEFLY).ok();
-            Ok(seen.as_ref().is_some_and(|status| has_advice(status) || status.cluster.is_some()))
-        })?;
-        Ok(seen.is_some_and(|status| status.cluster.is_none()))
-    })?;
+    rig.masters[0].start()?;
+    rig.id = None;
+    eventually("the advice", || Ok(format!("{:?}", rig.status()?.problems).contains("--succeeds")))?;
     for silence in [Process::freeze, Process::kill] {
         silence(&mut rig.nodes[0]);
         confirms_nothing(&rig.new_client()?, &objects)?;
     }
     assert_eq!(rig.status()?.cluster, None);
     assert!(run(&rig, "status").out.contains("`kvkeep init`"));
-    run(&rig, "init --timeout=60s").succeeds();
-    Ok(())
+    rig.masters[0].kill();
+    mount(&rig.masters[0])?;
+    rig.revive()?;
+    rig.all_hit(&objects)?;
+    rig.finish()
 }
 
 #[test]
 fn beside_running_nodes_an_empty_witness_and_a_new_lender_confirm_nothing_with_or_without_a_name() -> Result<()> {
-    for (tenants, restores) in [(vec![TENANT.into()], true), (Vec::new(), false)] {
+    for tenants in [vec![TENANT.into()], Vec::new()] {
         let mut cluster = Cluster::plan(Spec { tenants, ..as_shipped(3, 2) })?;
         cluster.plan_witness(Port::free()?);
         cluster.start_all()?;
         cluster.wait_ready()?;
         let (client, objects) = (Client::new(cluster.client_config(TENANT))?, Objects::new("kept", 20, &[KB]));
         objects.put(&client)?;
-        let backup = cluster.dir().join("backup").display().to_string();
-        // Marks that the disks store after a backup would count as lost history.
-        std::thread::sleep(14 * BRIEFLY);
-        run(&cluster, &format!("backup {backup} --timeout=60s")).succeeds();
 
         cluster.masters.iter_mut().for_each(Process::freeze);
         for process in cluster.masters.iter_mut().chain(&mut cluster.witnesses) {
@@ -237,22 +235,10 @@ fn beside_running_nodes_an_empty_witness_and_a_new_lender_confirm_nothing_with_o
         run(&cluster, "purge default --timeout=4s").fails(4, "there is no primary");
 
         cluster.masters.iter_mut().chain(&mut cluster.witnesses).for_each(Process::kill);
-        let mut kept = objects.len();
-        if restores {
-            for master in &cluster.masters {
-                master.wipe()?;
-                kvkeep(["restore", &backup, "--dir", master.data.to_str().unwrap()]).succeeds();
-            }
-            cluster.start_all()?;
-            if run(&cluster, "recover --accept-loss --timeout=20s").succeeds().contains("emptied the cache") {
-                kept = 0;
-            }
-        } else {
-            cluster.masters.iter().chain(&cluster.witnesses).try_for_each(mount)?;
-            cluster.start_all()?;
-        }
+        cluster.masters.iter().chain(&cluster.witnesses).try_for_each(mount)?;
+        cluster.start_all()?;
         cluster.wait_ready()?;
-        assert_eq!(objects.hits(&client)?.len(), kept);
+        assert_eq!(objects.hits(&client)?.len(), objects.len());
     }
     Ok(())
 }

@@ -1,11 +1,8 @@
-//! Masters' disks go back in time. One costs nothing, and two or a `recover` may cost objects, but no removed value returns.
+//! Masters' disks go back in time. One costs nothing, and two may cost the cluster, but no removed value returns.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-use kvkeep::{Client, Config, LocalCache};
+use kvkeep::{Client, Config, Disk, LocalCache};
 use kvkeep_protocol::admin::ClusterStatus;
 
 use crate::support::*;
@@ -20,13 +17,15 @@ impl Rig {
         Ok(())
     }
 
+    /// As a snapshot of its drive, so that only the witnesses can tell.
     fn put_back(&mut self, master: usize) -> Result<()> {
-        Ok(self.masters[master].restore_copy(&self.path(&format!("backup-{master}")))?)
+        self.masters[master].restore_copy(&self.path(&format!("backup-{master}")))?;
+        pass_for_original(&self.masters[master])
     }
 
     fn caching_client(&self, tenant: &str) -> Result<Client> {
         let local_cache = Some(LocalCache::new(self.path("local-cache"), 64 << 20));
-        Ok(Client::new(Config { local_cache, ..Config::new(self.addresses(), tenant) })?)
+        Ok(Client::new(Config { local_cache, ..self.client_config(tenant) })?)
     }
 }
 
@@ -129,9 +128,11 @@ impl Scene {
         Ok(())
     }
 
-    fn recover_and_finish(mut self) -> Result<()> {
-        self.rig.recover();
-        self.rig.revive()?;
+    fn make_new_cluster_and_finish(mut self) -> Result<()> {
+        self.rig.start_all()?;
+        self.rig.make_new_cluster()?;
+        // Its local cache still holds the old values.
+        self.client = self.rig.caching_client(TENANT)?;
         assert!(!says_history_is_lost(&self.rig.status()?));
         self.all_miss()?;
         let new = self.old.version(2);
@@ -162,7 +163,7 @@ fn with_two_old_disks_nothing_is_served_before_the_witness_speaks_nor_after() ->
         scene.all_miss()?;
         assert!(says_history_is_lost(&scene.rig.status()?));
         assert_eq!(count(&Objects::new("later", 1, &[KB]).try_put(&scene.client)?, Status::Unavailable), 1);
-        scene.recover_and_finish()?;
+        scene.make_new_cluster_and_finish()?;
     }
     Ok(())
 }
@@ -214,32 +215,26 @@ fn lost_history_stays_known_through_a_paused_primary_a_hand_over_and_a_restart()
     scene.rig.wait_ready()?;
     scene.all_miss()?;
     scene.rig.run(&["check"]).fails(1, "problem");
-    scene.recover_and_finish()
+    scene.make_new_cluster_and_finish()
 }
 
 #[test]
-fn recovery_from_an_old_disk_and_one_that_missed_the_removals_brings_nothing_back() -> Result<()> {
+fn an_old_disk_and_one_that_missed_the_removals_bring_nothing_back() -> Result<()> {
     let Scene { mut rig, old, client } = Scene::after_removals()?;
     // They are a majority with their files intact, as far as they can tell.
     rig.put_back(0)?;
     [0, 2].into_iter().try_for_each(|master| rig.masters[master].start())?;
     rig.nodes[0].start()?;
     eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| status.waiting_for.len() == 1)))?;
-    let masters = rig.masters_flag();
-    let recovery =
-        thread::spawn(move || kvkeep(["recover", "--accept-loss", "--masters", &masters, "--timeout", "20s"]));
     none_hits_for(Duration::from_secs(2), &old, &client)?;
-    assert_eq!(rig.status()?.primary, None, "one witness of two is no majority");
     rig.nodes[1].start()?;
-    while !recovery.is_finished() {
-        none_hits_for(BRIEFLY, &old, &client)?;
-    }
-    recovery.join().expect("it only runs a command").succeeds();
-    rig.wait_ready()?;
-    assert_eq!(count(&old.try_get(&client)?, Status::Miss), old.len());
-    old.version(1).put(&client)?;
-    rig.all_hit(&old.version(1))?;
-    rig.finish()
+    none_hits_for(Duration::from_secs(2), &old, &client)?;
+    assert_eq!(rig.status()?.primary, None);
+    // The manual's step for a master that is gone for good.
+    rig.masters[1].wipe()?;
+    rig.masters[1].start()?;
+    none_hits_for(LEASE + Duration::from_secs(2), &old, &client)?;
+    Scene { rig, old, client }.make_new_cluster_and_finish()
 }
 
 #[test]
@@ -290,18 +285,20 @@ fn a_disk_that_stays_away_delays_a_restart_by_one_lease() -> Result<()> {
 }
 
 #[test]
-fn forgetting_one_node_of_two_keeps_the_hidden_objects_if_the_masters_are_vouched_for() -> Result<()> {
+fn after_a_restart_one_node_of_two_is_forgotten_only_with_the_hidden_objects() -> Result<()> {
     let mut rig = Rig::with(as_shipped(1, 2))?;
     let dead = rig.disk_of(1)?.id;
     let (_, kept) = rig.split(&rig.put("old", 40, &[KB])?, dead)?;
     rig.kill_all();
     rig.masters[0].start()?;
     rig.nodes[0].start()?;
-    rig.wait_for("the advice", |status| status.problems.iter().any(|it| it.message.contains("--masters-are-current")))?;
+    rig.wait_for("the advice", |status| status.problems.iter().any(|it| it.message.contains("--drop-hidden")))?;
+    rig.run(&["forget", &dead.to_string(), "--masters-are-current"]).fails(2, "--masters-are-current");
     none_hits_for(BRIEFLY, &kept, &rig.client)?;
-    rig.run(&["forget", &dead.to_string(), "--masters-are-current"]).succeeds();
-    eventually("hits", || Ok(count(&kept.try_get(&rig.client)?, Status::Hit) == kept.len()))?;
-    rig.all_hit(&kept)?;
+    rig.run(&["forget", &dead.to_string(), "--drop-hidden"]).succeeds();
+    rig.all_miss(&kept)?;
+    kept.version(1).put(&rig.client)?;
+    rig.all_hit(&kept.version(1))?;
     rig.finish()
 }
 
@@ -330,7 +327,7 @@ fn masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup() -> 
     rig.run(&back_up).succeeds();
     let newer = std::fs::read(&file)?;
     rig.masters[0].kill();
-    rig.masters[0].save_copy(&current)?;
+    std::fs::rename(&rig.masters[0].data, &current)?;
     rig.put_back(0)?;
     rig.nodes.iter_mut().for_each(|node| node.kill());
     rig.masters[0].start()?;
@@ -344,10 +341,48 @@ fn masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup() -> 
     assert!(std::fs::read(&file)? == newer);
 
     rig.masters[0].kill();
-    rig.masters[0].restore_copy(&current)?;
+    rig.masters[0].wipe()?;
+    std::fs::rename(&current, &rig.masters[0].data)?;
     rig.masters[0].start()?;
     rig.all_hit(&objects)?;
     rig.run(&["drain", &node]).succeeds();
     rig.nodes[0].kill();
     rig.all_hit(&objects)
+}
+
+#[test]
+fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
+    let mut rig = Rig::with(as_shipped(3, 1))?;
+    let lend = |rig: &Rig| {
+        let disk = Some(Disk::new(rig.path("lent.disk"), 16 << 20));
+        Client::new(Config { disk, ..rig.client_config(TENANT) })
+    };
+    let backup = |rig: &Rig, name: &str| rig.path(&format!("{name}.backup"));
+    let old = rig.put("old", 10, &[KB])?;
+    rig.stop_all();
+    rig.masters.iter().chain(&rig.nodes).try_for_each(|it| it.save_copy(&backup(&rig, &it.name)))?;
+    rig.revive()?;
+    rig.run(&["handover"]).succeeds();
+    Objects::new("lent", 10, &[KB]).put(&lend(&rig)?)?;
+    rig.stop_all();
+    rig.masters.iter().chain(&rig.nodes).try_for_each(|it| it.restore_copy(&backup(&rig, &it.name)))?;
+    rig.processes().try_for_each(|it| pass_for_original(it))?;
+    rig.start_all()?;
+    let lender = lend(&rig)?;
+    rig.wait_for("the alarm", says_history_is_lost)?;
+    // It stops only its own tenant, so a backup waits for nothing but the roll call.
+    rig.run(&["backup", rig.path("file").to_str().unwrap()]).succeeds();
+
+    rig.run(&["purge", TENANT]).succeeds();
+    let (new, lent) = (rig.put("new", 10, &[KB])?, Objects::new("lent", 10, &[KB]).version(1));
+    rig.run(&["handover"]).succeeds();
+    let status = rig.wait_for("both disks", |status| {
+        says_history_is_lost(status) || status.namespaces.iter().filter(|disk| disk.state == Open).count() == 2
+    })?;
+    assert!(!says_history_is_lost(&status));
+    lent.put(&lender)?;
+    rig.all_miss(&old)?;
+    rig.all_hit(&new)?;
+    rig.all_hit(&lent)?;
+    rig.finish()
 }

@@ -197,7 +197,7 @@ fn two_stale_masters_wait_for_the_one_that_knows_more() -> Result<()> {
 }
 
 #[test]
-fn when_two_die_and_one_returns_an_operator_can_go_on() -> Result<()> {
+fn when_all_die_and_one_is_gone_for_good_an_empty_one_takes_its_place() -> Result<()> {
     let mut rig = Rig::new(1)?;
     let old = rig.put("old", 200, &[KB])?;
     let load = Load::start(&rig)?;
@@ -207,10 +207,8 @@ fn when_two_die_and_one_returns_an_operator_can_go_on() -> Result<()> {
     rig.nodes[0].start()?;
     eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
 
-    let recover =
-        |more: &[&str]| kvkeep([&["recover", "--masters", &rig.masters_flag(), "--timeout", "20s"], more].concat());
-    recover(&[]).fails(1, "--accept-loss");
-    recover(&["--accept-loss"]).succeeds();
+    rig.masters[gone].wipe()?;
+    rig.masters[gone].start()?;
 
     // Every acknowledged entry was on two of the three, so these two lack none.
     rig.all_hit(&old)?;
@@ -219,7 +217,7 @@ fn when_two_die_and_one_returns_an_operator_can_go_on() -> Result<()> {
 }
 
 #[test]
-fn recovery_on_a_master_and_a_node_that_both_missed_a_removal_brings_no_value_back() -> Result<()> {
+fn a_master_and_a_node_that_both_missed_a_removal_bring_no_value_back() -> Result<()> {
     let mut rig = Rig::new(2)?;
     let old = rig.put("old", 40, &[KB])?;
     let [primary, stale, other] = rig.roles()?;
@@ -232,9 +230,10 @@ fn recovery_on_a_master_and_a_node_that_both_missed_a_removal_brings_no_value_ba
     rig.nodes[0].start()?;
     eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
 
-    let recover = ["recover", "--accept-loss", "--masters", &rig.masters_flag(), "--timeout", "20s"];
-    kvkeep([&recover[..], &["--nodes-lost"]].concat()).succeeds();
-    [0, 1].into_iter().try_for_each(|node| rig.disk_of(node).map(drop))?;
+    [primary, other].into_iter().try_for_each(|index| rig.masters[index].wipe())?;
+    [primary, other].into_iter().try_for_each(|index| rig.masters[index].start())?;
+    assert_eq!(count(&old.try_get(&rig.client.with_timeout(LEASE))?, Status::Unavailable), old.len());
+    rig.make_new_cluster()?;
     rig.all_miss(&old)?;
     old.version(2).put(&rig.client)?;
     rig.revive()?;
@@ -255,13 +254,13 @@ fn a_node_refuses_masters_that_all_went_back_in_time() -> Result<()> {
 
     rig.kill_all();
     (0..3).try_for_each(|index| rig.masters[index].restore_copy(&older(&rig, index)))?;
+    rig.masters.iter().try_for_each(pass_for_original)?;
     rig.start_all()?;
     rig.wait_for("the node to object", |status| status.namespaces.iter().any(|disk| disk.ahead))?;
     assert_eq!(count(&removed.try_get(&rig.client.with_timeout(BRIEFLY))?, Status::Hit), 0);
     rig.run(&["check"]).fails(1, "problem");
 
-    rig.run(&["recover", "--accept-loss"]).succeeds();
-    rig.wait_ready()?;
+    rig.make_new_cluster()?;
     rig.all_miss(&removed)?;
     rig.all_miss(&late)?;
     late.version(1).put(&rig.client)?;

@@ -177,7 +177,6 @@ fn changes_that_make_no_sense_are_refused() -> Result<()> {
     rig.run(&["masters", "remove", rig.masters[0].address.as_str()]).fails(1, "refused");
     rig.run(&["handover"]).fails(1, "refused");
     rig.run(&["handover", "--to", stranger.address().as_str()]).fails(1, "refused");
-    assert!(rig.run(&["recover", "--accept-loss"]).succeeds().contains("nothing to recover"));
     rig.all_hit(&rig.put("new", 1, &[KB])?)?;
     rig.finish()
 }

@@ -50,28 +50,13 @@ fn a_tenant_whose_only_put_was_given_up_is_erased() -> Result<()> {
 }
 
 #[test]
-fn a_tenant_that_a_recovery_gave_up_is_erased() -> Result<()> {
+fn a_tenant_of_a_cluster_that_was_given_up_is_erased() -> Result<()> {
     let mut rig = Rig::with(small_site())?;
-    let [_, stale, third] = rig.roles()?;
-    rig.wait_for("a witness", |status| status.namespaces.iter().any(|disk| disk.seated))?;
-    // With the third master frozen, this one must store the node's new mount, and so the witness before it.
-    rig.masters[third].freeze();
-    rig.nodes[0].restart()?;
-    rig.wait_ready()?;
-    rig.masters[third].wake();
-    rig.wait_ready()?;
-    rig.masters[stale].kill();
-    let client = Client::new(Config::new(rig.addresses(), "acme"))?.with_timeout(kvkeep_cluster::PATIENCE);
+    let client = Client::new(rig.client_config("acme"))?.with_timeout(kvkeep_cluster::PATIENCE);
     assert_eq!(client.put("secret", body("secret"))?.status, Status::Saved);
-    drop(client);
-    rig.kill_all();
-    rig.masters[stale].start()?;
-    rig.nodes[0].start()?;
-    eventually("the wait to show", || Ok(rig.status().is_ok_and(|status| !status.waiting_for.is_empty())))?;
-    rig.recover();
-    rig.disk_of(0)?;
-    assert_eq!(rig.status()?.tenants, []);
     assert!(has_bytes_of(&rig.nodes[0].data, "secret")?);
+    rig.make_new_cluster()?;
+    assert_eq!(rig.status()?.tenants, []);
 
     rig.run(&["purge", "acme"]).succeeds();
     assert!(!has_bytes_of(&rig.nodes[0].data, "secret")?);

@@ -169,7 +169,7 @@ fn an_original_that_returns_after_an_older_clone_has_started_serves_beside_it() 
 }
 
 #[test]
-fn a_restored_witness_does_not_vouch_for_restarted_masters_and_the_operator_can() -> Result<()> {
+fn a_restored_witness_does_not_vouch_for_restarted_masters_and_nor_can_the_operator() -> Result<()> {
     let mut rig = Rig::new(1)?;
     let disk = rig.disk_of(0)?.id;
     let (early, removed) = (rig.put("early", 20, &[KB])?, rig.put("removed", 20, &[KB])?);
@@ -180,16 +180,15 @@ fn a_restored_witness_does_not_vouch_for_restarted_masters_and_the_operator_can(
     rig.kill_all();
     rig.start_all()?;
     assert_eq!(rig.disk_of(0)?.objects, 20);
-    rig.wait_for("the advice", |status| status.problems.iter().any(|it| it.message.contains("--masters-are-current")))?;
+    rig.wait_for("the advice", |status| status.problems.iter().any(|it| it.message.contains("init --succeeds")))?;
     assert_eq!(count(&early.try_get(&rig.client)?, Status::Hit), 0);
 
     rig.wait_state(disk, Dormant)?;
-    rig.run(&["forget", &disk.to_string(), "--masters-are-current"]).succeeds();
-    rig.all_hit(&early)?;
-    rig.all_miss(&removed)?;
-    rig.all_miss(&late)?;
+    rig.run(&["forget", &disk.to_string(), "--drop-hidden"]).fails(1, "the masters have restarted");
+    rig.make_new_cluster()?;
+    [&early, &removed, &late].into_iter().try_for_each(|objects| rig.all_miss(objects))?;
     late.version(1).put(&rig.client)?;
-    early.remove(&rig.client)?;
+    rig.all_hit(&late.version(1))?;
     rig.finish()
 }
 
@@ -207,14 +206,17 @@ fn a_restore_needs_no_operator_if_the_masters_restart_later_or_the_original_retu
         }
         rig.start_all()?;
         rig.disk_of(0)?;
-        let meanwhile = rig.put("meanwhile", 20, &[KB])?;
-        meanwhile.numbered(10..20).remove(&rig.client)?;
+        let meanwhile = Objects::new("meanwhile", 20, &[KB]);
         if restarts_at_once {
+            assert_eq!(count(&meanwhile.try_put(&rig.client)?, Status::Unavailable), meanwhile.len());
             let original = rig.plan_node()?;
             fs::rename(rig.path("aside-0"), &rig.nodes[original].data)?;
             rig.nodes[original].start()?;
             rig.all_hit(&late)?;
-        } else {
+        }
+        meanwhile.put(&rig.client)?;
+        meanwhile.numbered(10..20).remove(&rig.client)?;
+        if !restarts_at_once {
             rig.kill_all();
             rig.start_all()?;
         }

@@ -15,7 +15,7 @@ use std::{
 use anyhow::Result;
 use kvkeep::{Client, Config};
 use kvkeep_cluster::{Cluster, PATIENCE, Port, Process, Spec, eventually};
-use kvkeep_protocol::release::UpgradeStatus;
+use kvkeep_protocol::{Address, release::UpgradeStatus};
 use rustix::process::Signal;
 
 use crate::common::{PROGRAM, Ran, get};
@@ -39,7 +39,7 @@ impl Build {
 
     pub fn version(self) -> String {
         match self {
-            Self::Released => "0.4.0".into(),
+            Self::Released => "0.5.0".into(),
             Self::This => kvkeep_protocol::VERSION.into(),
             Self::Next => format!("{}+next", kvkeep_protocol::VERSION),
         }
@@ -74,6 +74,40 @@ impl Fleet {
         Ok(Self { cluster: Cluster::plan(spec)?, workers: Vec::new() })
     }
 
+    /// Makes a cluster with the last release's servers and its own `init`.
+    pub fn released(spec: Spec) -> Result<Self> {
+        let mut fleet = Self::plan(spec)?;
+        fleet.start_released()?;
+        Ok(fleet)
+    }
+
+    pub fn start_released(&mut self) -> Result<()> {
+        self.cluster.is_new = false;
+        self.cluster.processes().for_each(|process| process.argv[0] = Build::Released.program().into());
+        self.cluster.start_all()?;
+        self.run(Build::Released, "init --timeout=60s").succeeds();
+        self.cluster.wait_ready()?;
+        self.cluster.wait_for("the witnesses", |status| status.namespaces.iter().any(|disk| disk.seated)).map(drop)
+    }
+
+    /// The first step of the upgrade. This release's `init` only records the id of a cluster that runs.
+    pub fn record_id(&mut self) -> Result<()> {
+        let id = self.cluster.id;
+        self.cluster.init(None)?;
+        assert_eq!(self.cluster.id, id);
+        Ok(())
+    }
+
+    /// What a node or worker is given. The last release has no id in its settings, and can't read a cluster file.
+    fn masters_for(&self, build: Build, has_rolled: bool) -> OsString {
+        match build {
+            Build::Released if has_rolled => self.cluster.masters_flag().into(),
+            Build::Released => Vec::from_iter(self.cluster.addresses().iter().map(Address::as_str)).join(",").into(),
+            _ if self.cluster.cluster_file().exists() => self.cluster.cluster_file().into(),
+            _ => self.cluster.masters_flag().into(),
+        }
+    }
+
     pub fn credentials(&self) -> PathBuf {
         self.cluster.credentials().expect("it has a tenant")
     }
@@ -97,7 +131,7 @@ impl Fleet {
         let words = "chaos load --tenants=acme --keys=256 --threads=1 --duration=1h --usual-timeout=1s";
         let mut argv = Vec::from_iter([build.program().into()].into_iter().chain(words.split(' ').map(OsString::from)));
         let mut flag = |name: &str, value: OsString| argv.extend([name.into(), value]);
-        flag("--masters", self.cluster.masters_flag().into());
+        flag("--masters", self.masters_for(build, false));
         flag("--credentials", self.credentials().into());
         flag("--out", self.history().into());
         flag("--local-cache", self.cluster.dir().join("cache").into());
@@ -158,8 +192,12 @@ impl Fleet {
         self.stop(member);
         let files = || self.history().read_dir().map_or(0, Iterator::count);
         let (histories, history) = (files(), self.history());
+        let masters = self.masters_for(build, true);
         let process = self.process(member);
         process.argv[0] = build.program().into();
+        if !matches!(member, Member::Master(_)) {
+            process.set_masters(masters);
+        }
         process.start()?;
         let (address, serves) = (process.address.clone(), process.data.exists());
         eventually("it to be ready", || {
@@ -173,6 +211,12 @@ impl Fleet {
             let mut releases = self.status().servers.into_iter().filter(|it| it.address == address && !it.dormant);
             Ok(!serves || releases.any(|it| it.release.is_some_and(|release| release.version == build.version())))
         })
+    }
+
+    /// Rolls every master and node to this release.
+    pub fn roll_servers(&mut self) -> Result<()> {
+        let (masters, nodes) = (0..self.cluster.masters.len(), 0..self.cluster.nodes.len());
+        masters.map(Member::Master).chain(nodes.map(Member::Node)).try_for_each(|member| self.roll(member, Build::This))
     }
 
     /// Starts it with this release, which must exit. Gives its last words.

@@ -1,6 +1,7 @@
 //! Rolling upgrades on real processes, between this release and the last, or a build that stands for the next. Run
 //! `scripts/test-upgrade`.
 
+mod backups;
 #[expect(dead_code, unused_imports, reason = "the other suites use the rest")]
 #[path = "../common/mod.rs"]
 mod common;
@@ -176,7 +177,7 @@ fn a_new_cluster_begins_at_its_masters_level() -> Result<()> {
 
 #[test]
 #[ignore = "needs the next release's build"]
-fn an_old_release_is_refused_a_later_clusters_backup_and_a_place_among_its_masters() -> Result<()> {
+fn an_old_release_is_refused_a_place_among_a_later_clusters_masters() -> Result<()> {
     let mut fleet = Fleet::plan(Spec { masters: 1, nodes: 1, ..Spec::default() })?;
     fleet.cluster.processes().for_each(|process| process.argv[0] = Next.program().into());
     fleet.cluster.start_all()?;
@@ -195,13 +196,6 @@ fn an_old_release_is_refused_a_later_clusters_backup_and_a_place_among_its_maste
     refused.fails(1, &format!("runs {}, and the cluster is at {NEXT_LEVEL}", This.version()));
     assert_eq!(masters, 1);
     add(Next)?.0.succeeds();
-
-    let [backup, folder] = ["backup", "restored"].map(|name| fleet.cluster.dir().join(name));
-    fleet.run(This, &format!("backup {}", backup.display())).succeeds();
-    let restore = format!("restore {} --dir {}", backup.display(), folder.display());
-    fleet.run(This, &restore).fails(1, "restore it with the release that the cluster ran");
-    assert_eq!(fs::read_dir(&folder)?.count(), 0);
-    fleet.run(Next, &restore).succeeds();
     Ok(())
 }
 

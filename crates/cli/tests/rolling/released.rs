@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kvkeep::{Client, Config, PutOptions, Status};
-use kvkeep_cluster::{PATIENCE, Spec, Value, eventually};
-use kvkeep_protocol::Level;
+use kvkeep_cluster::{Objects, PATIENCE, Process, Spec, Value, eventually};
+use kvkeep_protocol::{
+    Level,
+    admin::{NamespaceState, NamespaceStatus},
+};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 use crate::{
@@ -65,16 +68,14 @@ impl Prompts {
 #[test]
 #[ignore = "needs the last release's build"]
 fn a_fleet_of_the_last_release_rolls_to_this_one_and_back_under_load() -> Result<()> {
-    let (mut fleet, mut rng) = (Fleet::plan(Spec { nodes: 3, ..Spec::default() })?, SmallRng::seed_from_u64(1));
-    fleet.cluster.processes().for_each(|process| process.argv[0] = Released.program().into());
-    fleet.cluster.start_all()?;
-    fleet.cluster.wait_ready()?;
+    let (mut fleet, mut rng) = (Fleet::released(Spec { nodes: 3, ..Spec::default() })?, SmallRng::seed_from_u64(1));
     // The last worker stays on the last release to the end.
     fleet.start_load(Released)?;
     let (mut trail, mut prompts) = (Trail::new(&fleet)?, Prompts::new(&fleet)?);
     trail.go_on()?;
     prompts.go_on(&fleet)?;
 
+    fleet.record_id()?;
     let mut members = [Master(0), Master(1), Master(2), Node(0), Node(1), Node(2), LENDER, Worker(1)];
     for build in [This, Released, This] {
         // The other release then starts from these.
@@ -85,10 +86,59 @@ fn a_fleet_of_the_last_release_rolls_to_this_one_and_back_under_load() -> Result
             trail.go_on()?;
             prompts.go_on(&fleet)?;
         }
+        assert_eq!(fleet.status().level, Level::SPARES);
     }
     fleet.run(This, FINISH).succeeds();
-    assert_eq!(fleet.status().level, Level::SUPPORTED);
+    assert_eq!(fleet.status().level, Level::ONE_HISTORY);
+    trail.go_on()?;
+    prompts.go_on(&fleet)?;
+
+    fleet.take_snapshots()?;
+    fleet.cluster.kill_all();
+    fleet.cluster.start_all()?;
+    fleet.cluster.wait_ready()?;
     trail.go_on()?;
     prompts.go_on(&fleet)?;
     fleet.check_load()
+}
+
+/// B1786. Two of the three witnesses share a rack, which is lost with the primary.
+#[test]
+#[ignore = "needs the last release's build"]
+fn the_loss_of_a_rack_stops_no_get_or_new_put_before_or_after_the_upgrade_is_finished() -> Result<()> {
+    for is_finished in [false, true] {
+        let mut fleet = Fleet::plan(Spec { nodes: 3, ..Spec::default() })?;
+        for (node, rack) in fleet.cluster.nodes.iter_mut().zip(["--rack=a", "--rack=a", "--rack=b"]) {
+            node.argv.push(rack.into());
+        }
+        fleet.start_released()?;
+        fleet.record_id()?;
+        fleet.roll_servers()?;
+        if is_finished {
+            fleet.run(This, FINISH).succeeds();
+        }
+        let client = fleet.client()?.with_options(PutOptions { copies: 2, ..PutOptions::default() });
+        let [old, new] = ["old", "new"].map(|name| Objects::new(name, 30, &[100]));
+        old.put(&client)?;
+        let primary = fleet.cluster.primary()?;
+        fleet.cluster.masters[primary].kill();
+        fleet.cluster.nodes[..2].iter_mut().for_each(Process::kill);
+        let is_dormant = |disk: &&NamespaceStatus| disk.state == NamespaceState::Dormant;
+        fleet
+            .cluster
+            .wait_for("the rack's leases", |status| status.namespaces.iter().filter(is_dormant).count() == 2)?;
+        new.put(&fleet.client()?)?;
+        assert_eq!([old.hits(&client)?, new.hits(&client)?], [old, new]);
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs the last release's build"]
+fn a_worker_with_credentials_and_no_id_is_told_the_upgrades_step() -> Result<()> {
+    let fleet = Fleet::released(Spec { masters: 1, nodes: 1, ..Spec::default() })?;
+    let get = format!("get key --tenant=acme --timeout=60s --masters={}", fleet.cluster.masters[0].address);
+    fleet.run(Released, &get).fails(3, "not cached");
+    fleet.run(This, &get).fails(1, "kvkeep init");
+    Ok(())
 }

@@ -102,7 +102,7 @@ fn record(args: &Args, seed: u64, out: &Path) -> Result<()> {
             .extend(["--usual-timeout=1s", "--local-cache-size=6MiB", "--large-one-in=1", "--keys=48"].map(Into::into));
     }
     let mut stage = Stage::start(spec, seed, args.faketime.as_deref(), &load_args)?;
-    let admin = stage.cluster.admin()?;
+    let admin = stage.cluster.admin_from_file()?;
     let driver = Driver::default();
     let watch = || driver.repeat([admin], |admin| load::watch(admin, &recorder));
     let outcome = driver.during(watch, || {

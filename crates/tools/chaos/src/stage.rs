@@ -61,13 +61,14 @@ impl Stage {
         if let Some(library) = faketime {
             cluster.masters.iter_mut().try_for_each(|master| fake_clock(master, library))?;
         }
-        let (relayed, credentials) = (cluster.masters_flag(), credentials_flag(&cluster));
+        cluster.give_nodes_the_file();
+        let (file, credentials) = (cluster.cluster_file().display().to_string(), credentials_flag(&cluster));
         let mut workers = Vec::new();
         for worker in 0..WORKERS {
             let (name, port) = (format!("worker-{worker}"), Port::free()?);
             let (disk, listen) = (cluster.dir().join(format!("{name}.disk")), port.address());
             let seed = seed.wrapping_add(worker as u64).to_string();
-            let words = ["chaos", "load", "--masters", &relayed, "--duration", "1year", "--seed", &seed];
+            let words = ["chaos", "load", "--masters", &file, "--duration", "1year", "--seed", &seed];
             let argv = [&[program().into()], &words.map(OsString::from)[..], &credentials, load_args].concat();
             let mut process = Process::new(name, port, disk.clone(), argv);
             process.argv.extend(cluster.spec.rack_of(worker).map(|rack| format!("--rack={rack}").into()));
@@ -84,6 +85,7 @@ impl Stage {
             workers.push(process);
         }
         cluster.start_all()?;
+        cluster.init(None)?;
         cluster.wait_ready()?;
         let mut stage = Self { workers, cluster, network, wiped: HashSet::new() };
         stage.everyone().try_for_each(|index| stage.revive(index))?;

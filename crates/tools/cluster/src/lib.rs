@@ -17,6 +17,7 @@ mod cluster;
 mod deployment;
 mod driver;
 mod files;
+mod init;
 mod interrupt;
 mod master_folder;
 mod network;

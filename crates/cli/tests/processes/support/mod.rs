@@ -51,3 +51,11 @@ pub fn forge_stamp(path: &std::path::Path) -> Result<()> {
     kvkeep_node::forge_stamp(&disk, born.duration_since(std::time::UNIX_EPOCH)?.as_nanos() as u64)?;
     Ok(std::fs::write(path, disk.image())?)
 }
+
+/// Makes the copied data of a stopped master or node look as a snapshot of its drive would.
+pub fn pass_for_original(process: &kvkeep_cluster::Process) -> Result<()> {
+    if process.data.is_dir() {
+        return Ok(kvkeep_master_server::identity::renew(&process.data)?);
+    }
+    forge_stamp(&process.data)
+}

@@ -53,23 +53,6 @@ impl Rig {
         Self::start(Cluster::plan(spec)?)
     }
 
-    /// Each of its three masters knows the witnesses even if it is killed at once, and so can be recovered alone.
-    pub fn with_stored_seats(spec: Spec) -> Result<Self> {
-        let mut rig = Self::with(spec)?;
-        rig.wait_for("the witnesses", |status| status.namespaces.iter().all(|disk| disk.seated))?;
-        let [_, standbys @ ..] = rig.roles()?;
-        // With one frozen, the other must store a later entry, and with it how far the log is committed.
-        for standby in standbys {
-            let mut admin = rig.admin()?;
-            admin.status(kvkeep_cluster::PATIENCE)?;
-            rig.masters[standby].freeze();
-            admin.request(kvkeep_protocol::admin::AdminRequest::TakeTicket, kvkeep_cluster::PATIENCE)?;
-            rig.masters[standby].wake();
-            rig.wait_ready()?;
-        }
-        Ok(rig)
-    }
-
     pub fn start(cluster: Cluster) -> Result<Self> {
         // Only a rig shows the logs if the start fails, so it has a client before the cluster has an id.
         let mut rig = Self { client: Client::new(Config::new(cluster.addresses(), TENANT))?, cluster, finished: false };
@@ -108,9 +91,21 @@ impl Rig {
         kvkeep([arguments, &["--masters", &self.masters_flag(), "--timeout", "60s"]].concat())
     }
 
-    /// Runs `kvkeep recover`, which spends part of its timeout waiting for absent masters.
-    pub fn recover(&self) {
-        kvkeep(["recover", "--accept-loss", "--masters", &self.masters_flag(), "--timeout", "20s"]).succeeds();
+    /// Makes a successor, and hands its id to the client and the nodes. Those that are down stay so. Gives the notes of `init`.
+    pub fn make_new_cluster(&mut self) -> Result<String> {
+        self.give_nodes_the_file();
+        let Cluster { nodes, witnesses, .. } = &mut self.cluster;
+        nodes.iter_mut().chain(witnesses).filter(|node| node.pid().is_some()).try_for_each(Process::restart)?;
+        let notes = self.make_successor()?;
+        self.client = self.new_client()?;
+        self.wait_ready()?;
+        Ok(notes)
+    }
+
+    /// For a client that follows the cluster file.
+    pub fn config_from_file(&self) -> Result<Config> {
+        let list = self.cluster_file().display().to_string().parse()?;
+        Ok(Config { credentials: self.credentials(), ..Config::from_list(list, TENANT) })
     }
 
     /// Puts new objects.

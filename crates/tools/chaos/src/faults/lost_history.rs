@@ -1,19 +1,16 @@
-//! Rounds in which most masters' disks are lost or go back in time, and an operator runs `recover`.
+//! Rounds in which most masters' disks are lost or go back in time, and an operator makes a new cluster.
 
-use std::{
-    process::{Command, Stdio},
-    thread,
-};
+use std::thread;
 
-use anyhow::{Result, ensure};
-use kvkeep_cluster::{program, spawn_tied};
+use anyhow::Result;
+use kvkeep_master_server::identity;
 use kvkeep_protocol::admin::ClusterStatus;
 use rand::Rng;
 
 use super::Faults;
 use crate::{
-    history::{Event, now},
-    stage::{LEASE, credentials_flag},
+    history::{Event, Micros, now},
+    stage::LEASE,
 };
 
 impl Faults<'_> {
@@ -23,16 +20,15 @@ impl Faults<'_> {
         let survivor = (self.stage.cluster.primary()? + 1) % masters.end;
         [survivor, masters.end].into_iter().try_for_each(|index| self.kill(index).map(drop))?;
         self.pause(LEASE / 2);
+        let begin = now();
         for index in masters.clone().filter(|&index| index != survivor) {
             self.kill(index)?;
             self.stage.process(index).wipe()?;
         }
-        for disk in &status.namespaces {
-            self.recorder.record(&Event::DiskLost { at: now(), namespace: disk.id, since: 0 })?;
-        }
-        [survivor, masters.end].into_iter().try_for_each(|index| self.stage.revive(index))?;
-        self.recover()?;
-        masters.into_iter().try_for_each(|index| self.stage.revive(index))
+        // The operator first tries empty masters in place of the lost ones.
+        (0..=masters.end).try_for_each(|index| self.stage.revive(index))?;
+        self.pause(LEASE);
+        self.make_new_cluster(begin, status)
     }
 
     /// A standby and a node miss some changes, and then every other master returns with an old disk, or one not at all.
@@ -51,23 +47,25 @@ impl Faults<'_> {
         if self.rng.random() {
             self.kill_everything()?;
         }
+        // Copies keep the masters from electing. Snapshots pass for the originals, so only the witnesses can tell.
+        let are_snapshots = self.rng.random_ratio(3, 4);
         for &index in &others {
             self.kill(index)?;
             self.note("roll back", index)?;
             let copy = self.copy_path(index);
             self.stage.process(index).restore_copy(&copy)?;
+            if are_snapshots {
+                identity::renew(&self.stage.process(index).data)?;
+            }
         }
         nodes.clone().try_for_each(|index| self.stage.revive(index))?;
         let absent = self.rng.random_ratio(1, 3).then_some(others[0]);
         masters.clone().filter(|&index| Some(index) != absent).try_for_each(|index| self.stage.revive(index))?;
         match absent {
-            Some(index) => self.stage.process(index).wipe()?,
-            None => self.try_to_lose_the_alarm()?,
+            None if are_snapshots => self.try_to_lose_the_alarm()?,
+            _ => self.pause(2 * LEASE),
         }
-        self.recover()?;
-        let namespaces = status.namespaces.iter().map(|disk| disk.id).collect();
-        self.recorder.record(&Event::HistoryLost { begin, end: now(), namespaces })?;
-        masters.into_iter().try_for_each(|index| self.stage.revive(index))
+        self.make_new_cluster(begin, status)
     }
 
     /// Once the nodes have spoken, they fall silent and the standbys have to answer.
@@ -83,15 +81,15 @@ impl Faults<'_> {
         self.stage.cluster.wait_for("a primary", |_| true).map(drop)
     }
 
-    fn recover(&mut self) -> Result<()> {
-        // A master rolled back to before the recovery would be a second bad disk.
-        let masters = self.stage.masters();
-        self.copied.retain(|index, _| !masters.contains(index));
-        self.recorder.record(&Event::Fault { at: now(), what: "recover".into() })?;
-        let mut recover = Command::new(program());
-        recover.args(["recover", "--accept-loss", "--timeout", "20s", "--masters", &self.stage.cluster.masters_flag()]);
-        recover.args(credentials_flag(&self.stage.cluster)).stdout(Stdio::null());
-        ensure!(spawn_tied(recover)?.wait()?.success(), "kvkeep recover failed");
-        Ok(())
+    /// Every object that was saved up to here may be lost from `begin` on, and no removed value may return.
+    fn make_new_cluster(&mut self, begin: Micros, status: &ClusterStatus) -> Result<()> {
+        // The copies are the old cluster's.
+        self.copied.clear();
+        self.recorder.record(&Event::Fault { at: now(), what: "make a new cluster".into() })?;
+        self.stage.check_alive()?;
+        self.stage.cluster.make_successor()?;
+        let namespaces = status.namespaces.iter().map(|disk| disk.id).collect();
+        self.recorder.record(&Event::HistoryLost { begin, end: now(), namespaces })?;
+        self.stage.everyone().try_for_each(|index| self.stage.revive(index))
     }
 }
