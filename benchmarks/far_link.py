@@ -70,7 +70,9 @@ def main() -> None:
             addresses = ["--listen", f"{NEAR}:{port}", "--advertise", f"{FAR}:{port}"]
             server = stack.enter_context(subprocess.Popen([args.kvkeep, *role, *addresses, *connect, "--log=warn"]))
             stack.callback(server.kill)
-        subprocess.run([args.kvkeep, "init", *connect, "--timeout=1m"], check=True, stdout=subprocess.DEVNULL)
+        init = [args.kvkeep, "init", *connect, f"--cluster-file={folder}/cluster", "--timeout=1m"]
+        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        connect = ["--masters", f"{folder}/cluster", "--credentials", credentials]
         status = [args.kvkeep, "status", *connect]
         for _ in range(100):
             table = subprocess.run(status, capture_output=True, text=True, check=False).stdout

@@ -135,6 +135,11 @@ class Machine:
     def status(self) -> Any:
         return json.loads(self.kvkeep("status --json", "status", stdout=subprocess.PIPE).communicate()[0] or "{}")
 
+    def learn_id(self) -> None:
+        """Workers need the cluster's id, which the first step leaves on each machine."""
+        cluster = (self.options.dir / "cluster-id").read_text()
+        self.env["KVKEEP_MASTERS"] = f"{cluster}@{','.join(self.addresses)}"
+
     def start(self) -> None:
         for server in self.masters + self.nodes:
             self.launch(server)
@@ -144,6 +149,8 @@ class Machine:
             if time.time() > deadline:
                 sys.exit(f"not every disk has opened: see the logs in {self.options.out}")
             time.sleep(0.5)
+        self.options.dir.mkdir(parents=True, exist_ok=True)
+        (self.options.dir / "cluster-id").write_text(self.status()["cluster"])
 
     def stop(self) -> None:
         for server in self.masters + self.nodes:
@@ -151,6 +158,7 @@ class Machine:
 
     def begin_workers(self, traffic: str, name: str, flags: str) -> list[subprocess.Popen[bytes]]:
         options, workers = self.options, []
+        self.learn_id()
         options.dir.mkdir(parents=True, exist_ok=True)
         for number in self.own(self.all_workers, options.client_hosts):
             worker = number * len(TRAFFIC) + list(TRAFFIC).index(traffic)

@@ -22,7 +22,6 @@ ip address add 192.0.2.1/24 dev near && ip link set near up
 "$kvkeep" credentials create --tenant fleet >/dev/null 2>&1
 export KVKEEP_CREDENTIALS=credentials KVKEEP_MASTERS=192.0.2.1:7100,192.0.2.1:7101,192.0.2.1:7102 KVKEEP_LOG=error
 for port in 7100 7101 7102; do "$kvkeep" master --dir $port --listen 192.0.2.1:$port & done
-"$kvkeep" init >/dev/null
 start_node() {
     # shellcheck disable=SC2046
     "${on_node[@]}" "$kvkeep" node --listen 192.0.2.2:7110 --disk-size $((objects * 5000)) $(seq -f '--disk=%g.disk' "$disks") &
@@ -32,6 +31,8 @@ count_open() { "$kvkeep" status --json | grep -o '"writable":true' | wc -l; }
 load=("$kvkeep" bench fleet load --worker 0 --ledger ledger)
 
 start_node
+"$kvkeep" init --cluster-file "$dir/cluster" --timeout 1m >/dev/null
+KVKEEP_MASTERS=$dir/cluster
 until [[ $(count_open) = "$disks" ]]; do sleep 0.1; done
 "${load[@]}" --fill $((disks * objects)) >/dev/null
 for rate in ${rates:-10gbit}; do

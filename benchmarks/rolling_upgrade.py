@@ -30,8 +30,9 @@ class Cluster:
         subprocess.check_output([program, "credentials", "create", f"--dir={folder}/credentials", "--tenant=replay"])
         for port in self.ports:
             self.start(port, program)
-        # 0.4.0 has no such command, and needs none.
-        subprocess.run([program, "init", *self.flags], check=False, capture_output=True)
+        subprocess.check_output([program, "init", "--timeout=1m", *self.flags])
+        cluster = json.loads(subprocess.check_output([program, "status", "--json", *self.flags]))["cluster"]
+        self.flags[0] = f"--masters={cluster}@{masters}"
         for port in self.ports:
             self.wait_until_ready(port)
 

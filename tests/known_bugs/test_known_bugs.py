@@ -18,8 +18,6 @@ import pytest
 
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
-#: What `scripts/test-upgrade --build` makes.
-RELEASED = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "kvkeep-releases/cce27b73/bin/kvkeep")
 LONGEST_S = 300
 AT_ONCE = max(1, os.cpu_count() // 4)
 OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
@@ -36,7 +34,7 @@ def run(case, log):
     """Gives the script's exit code, or None if it took too long."""
     _, kind, script, *flags = case.split()
     python = [ROOT / "scripts/test-engines", "--run"] if "engines" in kind else [sys.executable]
-    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "KVKEEP_RELEASED": str(RELEASED)}
+    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
     with log.open("w") as out:
         command = [*OWN_NETWORK, *python, HERE / script, *flags]
         child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, process_group=0)
@@ -80,9 +78,9 @@ if CASES:
         shows(case, runs)
 
 
-@pytest.mark.parametrize("folder", ["cluster", "disks"])
-def test_a_rig_claims_its_ports_as_local_clusters_do(folder):
-    free_address = runpy.run_path(str(HERE / folder / "rig.py"))["free_address"]
+@pytest.mark.parametrize("rig", ["any_shape.py", "three_masters.py"])
+def test_a_rig_claims_its_ports_as_local_clusters_do(rig):
+    free_address = runpy.run_path(str(HERE / "rigs" / rig))["free_address"]
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as rival, pytest.raises(OSError, match="in use"):
         rival.bind(f"\0kvkeep-port-{free_address().split(':')[1]}")
 

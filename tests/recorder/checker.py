@@ -534,7 +534,7 @@ def check_calls(record, world, checked):
         (it["start"] + 0.2, it["end"], it)
         for it in facts["faults"]
         if it["alone"]
-        and it["kind"] not in ("wreck", "lose_history", "lose_witnesses", "clone_frozen", "recover", "several")
+        and it["kind"] not in ("wreck", "lose_history", "lose_witnesses", "clone_frozen", "lose_master", "several")
     ]
     lost = [it["lost"] for it in facts["faults"] if "lost" in it]
     stalls = {who: (spans, [it[1] for it in spans]) for who, spans in record.stalls.items()}

@@ -224,7 +224,7 @@ class Faults:
         threading.Thread(target=until_it_votes, daemon=True).start()
 
     def lose_history(self):
-        """Every master goes back in time while the nodes are up. After `recover` anything may miss, but nothing old may return."""
+        """Every master goes back in time while the nodes are up. In the new cluster anything may miss, but nothing old may return."""
         rig = self.rig
         masters = [self.take(it) for it in rig.masters]
         olds, span = [self.copy_of(it, it.data) for it in masters], [now(), math.inf]
@@ -233,13 +233,13 @@ class Faults:
         for it in masters:
             it.kill()
         for it, old in zip(masters, olds):
-            shutil.rmtree(it.data), os.rename(old, it.data), it.start()
+            put_back_as_snapshot(old, it.data), it.start()
         if not rig.wait(lambda status: "history_lost" in json.dumps(status["problems"]), 30):
             rig.problem("history", "status never said history_lost")
         self.fault["lost"] = [now()]
         time.sleep(2)
         self.fault["lost"].append(now())
-        rig.cli("recover", "--accept-loss", timeout="20s")
+        rig.make_successor()
         rig.wait(lambda status: rig.is_healthy(status) and "history" not in json.dumps(status["problems"]), 30)
         span[1] = now()
         rig.set_quota(rig.shape["quotas"][0])
@@ -258,10 +258,10 @@ class Faults:
         for it in masters + others:
             it.kill()
         for it, old in zip(masters, olds):
-            shutil.rmtree(it.data), os.rename(old, it.data), it.start()
+            put_back_as_snapshot(old, it.data), it.start()
         late.start(), time.sleep(rig.shape["lease"] + 4), [it.start() for it in others]
         rig.wait(lambda status: "history_lost" in json.dumps(status["problems"]), 30)
-        rig.cli("recover", "--accept-loss", timeout="20s")
+        rig.make_successor()
         rig.wait(lambda status: rig.is_healthy(status) and "history" not in json.dumps(status["problems"]), 30)
         span[1] = now()
 
@@ -429,8 +429,8 @@ class Faults:
         if (done := rig.cli("masters", "add", it.address, timeout="20s")).returncode:
             rig.problem("membership", done.stderr)
 
-    def recover(self):
-        """A majority dies, all but one of it return intact, and an operator goes on. The cache must be kept."""
+    def lose_master(self):
+        """A majority dies, all but one of it return intact, and an empty master takes that one's place. The cache must be kept."""
         rig = self.rig
         if len(rig.masters) < 3:
             raise Busy
@@ -441,7 +441,7 @@ class Faults:
             [it.start() for it in others],
             time.sleep(2),
         )
-        rig.cli("recover", "--accept-loss", timeout="20s"), rig.count("P131"), self.pause(), last.start()
+        shutil.rmtree(last.data), last.start(), rig.count("P131"), self.pause()
 
     def rotate(self):
         """Renews every credential, and then replaces the authority."""
@@ -510,6 +510,14 @@ class Faults:
             time.sleep(0.3)
         rig.cli("drain", disk["id"], "--cancel")
         rig.draining.release()
+
+
+def put_back_as_snapshot(old, folder):
+    """A master's folder then passes for the original, so only the witnesses can tell that it is old."""
+    shutil.rmtree(folder), os.rename(old, folder)
+    line = sh("stat", "--printf", "kvkeep master folder 1, inode %i, born %.9W\n", f"{folder}/identity").stdout
+    with open(f"{folder}/identity", "w") as file:
+        file.write(line.replace(".", ""))
 
 
 def scribble(rng, path, places, skip):

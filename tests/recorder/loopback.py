@@ -59,7 +59,7 @@ class Cluster:
     def __init__(self, *flags):
         self.dir = tempfile.mkdtemp(prefix="kvkeep-")
         self.addresses, self.nodes = [free_address() for _ in range(3)], []
-        self.list = ",".join(self.addresses)
+        self.list, self.is_new = ",".join(self.addresses), True
         argv = lambda n, it: [
             "kvkeep",
             "master",
@@ -108,7 +108,10 @@ class Cluster:
         return next(it for it in self.masters if it.address == address)
 
     def settle(self):
-        """Waits until every master votes and every running node's disk is open."""
+        """Makes the cluster the first time. Waits until every master votes and every running node's disk is open."""
+        if self.is_new:
+            need((made := self.cli("init", timeout="60s")).returncode == 0, made.stderr)
+            self.is_new = False
 
         def is_well():
             status = self.status()

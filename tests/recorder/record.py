@@ -24,7 +24,7 @@ Modes:
   shares   six tenants whose quotas fill small disks, with pins, keeps, and lenders that leave for good. `fit` says whether
            the quotas add up to the "nodes", to those and the "lent" disks, or are "loose", with one tenant that has none
   wreck    a node's or lender's disk also comes back empty, old or rotten. Objects with two copies must still hit
-  history  all masters also go back in time, and an operator recovers. Nothing old may return
+  history  all masters also go back in time, and an operator makes a new cluster. Nothing old may return
   calm     no fault at all
 """
 
@@ -110,7 +110,7 @@ SINGLE += [
     "purge",
     "quota",
 ]
-SINGLE += ["replace_master master", "recover", "move node", "witness", "several"] + ["rack"] * 5
+SINGLE += ["replace_master master", "lose_master", "move node", "witness", "several"] + ["rack"] * 5
 
 
 def shape_of(args):

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import shutil
 import subprocess
 import sys
 import threading
@@ -87,6 +88,7 @@ class Rig:
             counts={},
         )
         self.bad_master, self.draining, self.drained, self.left = None, threading.Lock(), set(), set()
+        self.quotas = {}
         self.facts["wall"] = time.time() - now()
 
     def problem(self, rule, what):
@@ -115,11 +117,12 @@ class Rig:
         self.workers = [Actor(self, f"w{at}", "worker") for at in range(4)]
         self.lenders = [Actor(self, f"l{at}", "lender") for at in range(shape["lenders"])]
         self.clients, self.addresses = self.workers + self.lenders, ",".join(it.address for it in self.masters)
+        self.cluster_file = f"{self.data}/cluster"
         common = lambda it: [
             "--listen",
             it.address,
             "--masters",
-            self.addresses,
+            self.addresses if it.role == "master" else self.cluster_file,
             "--credentials",
             self.credentials,
             "--rack",
@@ -146,7 +149,7 @@ class Rig:
             it.argv = lambda it=it: self.worker_argv(it, it.name)
         for it in self.masters + self.nodes:
             it.start()
-        self.cli("init", timeout="30s")
+        self.init()
         if not self.wait(
             lambda status: self.is_healthy(status) and len(status["namespaces"]) == len(self.nodes) + 1, 60
         ):
@@ -157,8 +160,7 @@ class Rig:
         shape["began"] = now()
         sh(*self.worker_argv(None, "filler", fill=True))
         if shape["mode"] != "shares":
-            self.cli(
-                "quota",
+            self.quota(
                 "still",
                 next(it["used"] for it in self.status()["tenants"] if it["name"] == "still") * 100 // 95,
             )
@@ -180,12 +182,12 @@ class Rig:
         if shape["fit"] == "loose":
             del shape["shares"]["plain"]
         for tenant, size in shape["shares"].items():
-            self.cli("quota", tenant, size)
+            self.quota(tenant, size)
 
     def set_quota(self, size):
         """In bytes, or under `shares` as a part of each tenant's first quota."""
         for tenant in ("churn", "hold"):
-            self.cli("quota", tenant, int(size * self.shape.get("shares", {}).get(tenant, 1)))
+            self.quota(tenant, int(size * self.shape.get("shares", {}).get(tenant, 1)))
 
     def worker_argv(self, actor, name, **more):
         life, cache = next(self.lives), self.caches.get(name)
@@ -195,7 +197,7 @@ class Rig:
         cfg = dict(
             self.shape,
             life=life,
-            masters=self.addresses,
+            masters=self.cluster_file,
             credentials=self.credentials,
             pools=f"{self.data}/pools",
             hush=f"{self.data}/hush",
@@ -212,8 +214,27 @@ class Rig:
 
     def cli(self, *words, timeout="3s"):
         return sh(
-            "kvkeep", *words, "--masters", self.addresses, "--timeout", timeout, "--credentials", self.credentials
+            "kvkeep", *words, "--masters", self.cluster_file, "--timeout", timeout, "--credentials", self.credentials
         )
+
+    def init(self, *flags):
+        words = ["--masters", self.addresses, "--cluster-file", self.cluster_file, "--credentials", self.credentials]
+        if (done := sh("kvkeep", "init", *words, "--timeout=60s", *flags)).returncode:
+            raise RuntimeError(f"init failed: {done.stderr}")
+
+    def make_successor(self):
+        """Empties the masters' folders, and makes a new cluster with the same quotas. The rest follow the cluster file."""
+        for it in self.masters:
+            it.kill()
+        for it in self.masters:
+            shutil.rmtree(it.data), it.start()
+        self.init("--succeeds", open(self.cluster_file).read().partition("@")[0])
+        for tenant, size in self.quotas.items():
+            self.quota(tenant, size)
+
+    def quota(self, tenant, size):
+        self.quotas[tenant] = size
+        self.cli("quota", tenant, size)
 
     def status(self):
         return json.loads(self.cli("status", "--json", timeout="1s").stdout or "{}")

@@ -58,6 +58,7 @@ class Cluster:
                 )
             )
         self.masters, self.nodes = self.all[:masters], self.all[masters:]
+        self.cli("init", "--timeout=60s")
         for _ in range(20):
             if self.cli("put", "ready", "-", "--copies", str(min(nodes, 8)), input=b"x").returncode in (0, 5):
                 self.cli("remove", "ready")
