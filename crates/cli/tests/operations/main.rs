@@ -1,5 +1,6 @@
 //! What an operator does to a cluster of real processes: securing it, limiting it, watching it and maintaining it.
 
+mod backups;
 #[path = "../common/mod.rs"]
 mod common;
 mod formats;

@@ -317,28 +317,23 @@ fn with_no_node_up_a_remove_is_unavailable() -> Result<()> {
 }
 
 #[test]
-fn masters_that_have_lost_history_call_no_disk_empty_and_replace_no_backup() -> Result<()> {
+fn masters_that_have_lost_history_call_no_disk_empty() -> Result<()> {
     let mut rig = Rig::with(as_shipped(1, 3))?;
     rig.put("early", 1, &[KB])?;
     rig.back_up(0)?;
-    let (objects, file, current) = (rig.put("later", 60, &[KB])?, rig.path("file"), rig.path("current"));
-    let (node, back_up) = (rig.nodes[0].address.to_string(), ["backup", file.to_str().unwrap()]);
+    let (objects, current) = (rig.put("later", 60, &[KB])?, rig.path("current"));
+    let node = rig.nodes[0].address.to_string();
     rig.put("witnessed", 1, &[KB])?.remove(&rig.client)?;
-    rig.run(&back_up).succeeds();
-    let newer = std::fs::read(&file)?;
     rig.masters[0].kill();
     std::fs::rename(&rig.masters[0].data, &current)?;
     rig.put_back(0)?;
     rig.nodes.iter_mut().for_each(|node| node.kill());
     rig.masters[0].start()?;
     rig.wait_for("the roll call", |status| status.withholding)?;
-    kvkeep([back_up[0], back_up[1], "--masters", &rig.masters_flag(), "--timeout=5s"]).fails(4, "witnesses");
     rig.nodes.iter_mut().try_for_each(|node| node.start())?;
     rig.wait_for("the alarm", says_history_is_lost)?;
     rig.run(&["drain", &node]).fails(1, "history");
     assert!(rig.status()?.namespaces.iter().all(|disk| !disk.draining));
-    rig.run(&back_up).fails(1, "history");
-    assert!(std::fs::read(&file)? == newer);
 
     rig.masters[0].kill();
     rig.masters[0].wipe()?;
@@ -370,8 +365,6 @@ fn a_purge_ends_a_lenders_alarm_for_every_later_primary() -> Result<()> {
     rig.start_all()?;
     let lender = lend(&rig)?;
     rig.wait_for("the alarm", says_history_is_lost)?;
-    // It stops only its own tenant, so a backup waits for nothing but the roll call.
-    rig.run(&["backup", rig.path("file").to_str().unwrap()]).succeeds();
 
     rig.run(&["purge", TENANT]).succeeds();
     let (new, lent) = (rig.put("new", 10, &[KB])?, Objects::new("lent", 10, &[KB]).version(1));

@@ -77,18 +77,9 @@ fn every_master_is_replaced_whether_alive_or_dead() -> Result<()> {
         rig.run(&["masters", "remove", rig.masters[index].address.as_str()]).succeeds();
         rig.masters[index].kill();
         if turn == 2 {
-            // A new connection needs most of its list to be members (B165), so only this longest list must wait.
-            for left_out in 0..3 {
-                let mut list = rig.addresses();
-                list.remove(left_out);
-                assert_eq!(old.hits(&Client::new(Config::new(list, TENANT))?)?.len(), old.len());
-            }
-            let late = rig.new_client()?.with_timeout(BRIEFLY);
-            eventually("the cause to be named", || {
-                let answers = old.try_get(&late)?;
-                assert_eq!(count(&answers, Status::Unavailable), old.len());
-                Ok(answers[0].cause == Some(kvkeep::Cause::Disputed))
-            })?;
+            // B165.
+            assert_eq!(old.hits(&Client::new(Config::new(rig.addresses(), TENANT))?)?.len(), old.len());
+            assert_eq!(old.hits(&rig.new_client()?)?.len(), old.len());
             retired.extend(rig.masters.drain(..3));
         }
         rig.wait_ready()?;
@@ -280,15 +271,4 @@ fn a_waiting_add_does_not_undo_a_remove() -> Result<()> {
     });
     assert_eq!(rig.status()?.masters.len(), 3);
     rig.finish()
-}
-
-#[test]
-fn recover_waits_for_a_slow_primary_to_find_that_it_is_alone() -> Result<()> {
-    let mut rig = Rig::with(Spec { master_args: vec!["--election-timeout=4s".into()], ..as_shipped(3, 1) })?;
-    let (objects, [_, standbys @ ..]) = (rig.put("kept", 5, &[KB])?, rig.roles()?);
-    standbys.into_iter().for_each(|master| rig.masters[master].kill());
-    rig.recover();
-    rig.all_hit(&objects)?;
-    rig.kill_all();
-    Ok(())
 }

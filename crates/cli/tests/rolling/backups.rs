@@ -39,7 +39,7 @@ fn a_backup_that_the_last_release_restores_rolls_to_this_one_with_every_object()
     let (mut fleet, objects, backup) = backed_up()?;
     for master in &fleet.cluster.masters {
         let restore = format!("restore {backup} --dir {}", master.data.display());
-        fleet.run(This, &restore).fails(2, "0.5.0");
+        fleet.run(This, &restore).fails(2, "restore");
         fleet.run(Released, &restore).succeeds();
     }
     fleet.cluster.start_all()?;

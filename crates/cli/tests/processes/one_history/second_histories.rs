@@ -262,8 +262,7 @@ fn a_spare_cluster_disturbs_no_lender_that_visits_it_and_no_worker_that_lists_it
     let (mut scene, mut spare) = (Scene::new(named(3, 3))?, Scene::new(named(1, 1))?);
     scene.save("saved");
     spare.save("spare");
-    let ran = spare.run("restore backup --dir folder");
-    assert!(ran.code == Some(2) && ran.error.contains("--from"), "{ran:?}");
+    spare.run("restore backup --dir folder").fails(2, "restore");
     let (disk, lent) = (Disk::new(scene.path("lent.disk"), 16 << 20), Objects::new("lent", 20, &[KB]));
     let lend = |to: &Scene| Client::new(Config { disk: Some(disk.clone()), ..to.client_config(TENANT) });
     lent.put(&lend(&scene)?)?;
@@ -280,5 +279,26 @@ fn a_spare_cluster_disturbs_no_lender_that_visits_it_and_no_worker_that_lists_it
     spare.kill_all();
     scene.run(&format!("masters add {address}")).fails(4, "Nothing was changed");
     assert_eq!(scene.status()?.masters.len(), 3);
+    Ok(())
+}
+
+#[test]
+fn a_master_that_only_the_masters_cannot_reach_serves_no_removed_value_and_makes_no_cluster() -> Result<()> {
+    let mut cluster = Cluster::plan(nameless(3, 2))?;
+    let board = Switchboard::install(&mut cluster)?;
+    let mut scene = Scene::start(cluster)?;
+    scene.save("old");
+    let [.., lone] = scene.roles()?;
+    let (id, address) = (scene.id.unwrap(), scene.masters[lone].address.clone());
+    board.cut_off_from_masters(Some(address.clone()));
+    scene.keeps_all("old");
+
+    scene.list = format!("{id}@{address}");
+    scene.cannot_be_recovered();
+    scene.run(&format!("init --succeeds={id} --timeout=60s")).fails(1, "already have");
+    assert!(!scene.get(A_WHILE).contains("old"));
+    board.cut_off_from_masters(None);
+    scene.save("new");
+    scene.keeps_all("new");
     Ok(())
 }
