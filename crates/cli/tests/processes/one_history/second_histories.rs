@@ -224,13 +224,13 @@ fn a_master_that_is_cut_off_with_a_clone_of_the_only_witness_serves_nothing() ->
     scene.nodes[0].stop();
     scene.nodes[0].save_copy(&scene.nodes[clone].data)?;
     pass_for_original(&scene.nodes[clone])?;
-    scene.masters[lone].freeze();
+    scene.masters[lone].kill();
     scene.nodes[0].start()?;
     scene.keeps_all("old");
 
     [one, other].into_iter().for_each(|master| scene.masters[master].freeze());
     scene.nodes[0].freeze();
-    scene.masters[lone].wake();
+    scene.masters[lone].start()?;
     scene.nodes[clone].argv[0] = program();
     scene.nodes[clone].start()?;
     scene.cannot_be_recovered();
