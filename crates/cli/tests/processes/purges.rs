@@ -44,7 +44,7 @@ fn a_tenant_whose_only_put_was_given_up_is_erased() -> Result<()> {
     relay.release();
     assert_eq!(rig.status()?.tenants, []);
 
-    rig.run(&["purge", "acme"]).succeeds();
+    rig.run(&["purge", "acme", "--force"]).succeeds();
     assert!(!has_start_of(&rig.nodes[0].data, &secret)?);
     rig.finish()
 }
@@ -58,7 +58,7 @@ fn a_tenant_of_a_cluster_that_was_given_up_is_erased() -> Result<()> {
     rig.make_new_cluster()?;
     assert_eq!(rig.status()?.tenants, []);
 
-    rig.run(&["purge", "acme"]).succeeds();
+    rig.run(&["purge", "acme", "--force"]).succeeds();
     assert!(!has_bytes_of(&rig.nodes[0].data, "secret")?);
     rig.finish()
 }
