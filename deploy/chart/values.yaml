@@ -23,6 +23,8 @@ ipv6: false
 rackLabel: topology.kubernetes.io/zone
 # An admission policy holds each rollout while a pod of its set is down. It needs Kubernetes 1.30, and the right to make such a policy.
 guardRollouts: true
+# The id of a cluster that is lost for good. With empty masters, this makes its successor, and every disk is emptied.
+succeeds: ""
 
 master:
   # 1, 3 or 5. Run `kvkeep masters add` after raising it, and `kvkeep masters remove` before lowering it.

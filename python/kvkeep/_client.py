@@ -35,7 +35,8 @@ class Client:
     `timeout=`, the deadline of the whole call in seconds, and never touches its buffers after it returns.
 
     Args:
-        masters: Any of the masters, as `host:port`, in a list or joined by commas.
+        masters: The cluster file's absolute path, or its line, `ID@host:port,...`, which may also be a list. On loopback
+            with no credentials, the addresses alone will do.
         tenant: Whose objects these are. Tenants never see each other's.
         timeout: The default deadline of a call.
         recompute_rate: How many bytes a second the caller could compute itself. A load then ends early rather than be
@@ -56,7 +57,7 @@ class Client:
 
     def __init__(
         self,
-        masters: str | Iterable[str],
+        masters: str | os.PathLike[str] | Iterable[str],
         tenant: str = "default",
         timeout: float = 5.0,
         *,
@@ -83,7 +84,7 @@ class Client:
         rack = os.environ.get("KVKEEP_RACK", "") if rack is None else rack
         if not isinstance(rack, str):
             raise ConfigError(f"rack must be text, not {rack!r}")
-        addresses = masters.split(",") if isinstance(masters, str) else list(masters)
+        addresses = [os.path.expanduser(masters)] if isinstance(masters, str | os.PathLike) else list(masters)
         credentials = credentials or os.environ.get("KVKEEP_CREDENTIALS") or None
         # Paths often come from an engine's JSON or YAML, where no shell has expanded them.
         credentials, disk, local_cache = (

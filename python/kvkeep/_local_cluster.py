@@ -48,6 +48,7 @@ class LocalCluster:
             raise
         described = json.loads(self._description.read_text())
         self.addresses: list[str] = described["masters"]
+        self.cluster_file: str = described["cluster_file"]
         #: Each one's role, address, pid, argv and data, by its address.
         self.processes: dict[str, dict[str, Any]] = {entry["address"]: entry for entry in described["processes"]}
 

@@ -20,7 +20,7 @@ class ControlPlane:
         run("openssl", "genrsa", "-out", "accounts.key", "2048")
         spawn(stack, "etcd.log", "etcd", "--data-dir=/run/etcd-" + self.token)
         flags = f"""--etcd-servers=http://127.0.0.1:2379 --cert-dir=. --token-auth-file=tokens.csv
-            --bind-address=127.0.0.1 --advertise-address={GATEWAY} --service-cluster-ip-range=10.96.0.0/16
+            --authorization-mode=RBAC --advertise-address={GATEWAY} --service-cluster-ip-range=10.96.0.0/16
             --service-account-key-file=accounts.key --service-account-signing-key-file=accounts.key
             --service-account-issuer=test --disable-admission-plugins=TaintNodesByCondition
             --feature-gates=PodTopologyLabelsAdmission=true"""

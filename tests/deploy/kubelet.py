@@ -20,10 +20,10 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from lab import NEXT_RELEASE, new_host, publish_names, run
+from lab import GATEWAY, NEXT_RELEASE, new_host, publish_names, run
 
 IMAGE = "registry.example/kvkeep:"
-#: Seconds until a changed secret reaches a machine's pods. A real kubelet takes a minute or two.
+#: Seconds until a changed secret or ConfigMap reaches a machine's pods. A real kubelet takes a minute or two.
 SECRET_DELAYS = {"machine1": 0, "machine2": 2, "machine3": 8}
 
 
@@ -39,6 +39,19 @@ def unpack_image(archive, root):
 
 def read_secret(api, namespace, secret):
     return api.call(f"/api/v1/namespaces/{namespace}/secrets/{secret['secretName']}")["data"]
+
+
+def read_config_map(api, namespace, source):
+    """As a secret's data is, in base64."""
+    data = api.call(f"/api/v1/namespaces/{namespace}/configmaps/{source['name']}").get("data", {})
+    return {name: base64.b64encode(text.encode()).decode() for name, text in data.items()}
+
+
+def can_mount(api, pod):
+    """A pod waits for the keys that its volumes list."""
+    sources = [volume["configMap"] for volume in pod["spec"]["volumes"] if "configMap" in volume]
+    namespace = pod["metadata"]["namespace"]
+    return all(it["key"] in read_config_map(api, namespace, source) for source in sources for it in source.get("items", []))
 
 
 def write_secret(api, namespace, secret, folder, group):
@@ -85,6 +98,7 @@ class Pod:
         fields = {"metadata.name": self.name, "spec.nodeName": self.spec["nodeName"], "status.podIP": self.address}
         fields |= {f"metadata.labels['{name}']": value for name, value in self.labels.items()}
         env = dict(variable.split("=", 1) for variable in image["Env"])
+        env |= {"KUBERNETES_SERVICE_HOST": GATEWAY, "KUBERNETES_SERVICE_PORT": "6443"}
         for variable in self.container.get("env", []):
             env[variable["name"]] = variable.get("value") or self._look_up(variable["valueFrom"], fields)
         words = image["Entrypoint"] + self.container["args"]
@@ -112,7 +126,17 @@ class Pod:
 
     def _attach(self, use, volume):
         if "secret" in volume:
-            self.secrets.append((volume["secret"], Path(f"{self.root}{use['mountPath']}")))
+            self.secrets.append((read_secret, volume["secret"], Path(f"{self.root}{use['mountPath']}")))
+        elif "configMap" in volume:
+            self.secrets.append((read_config_map, volume["configMap"], Path(f"{self.root}{use['mountPath']}")))
+        elif "projected" in volume:
+            account = f"/api/v1/namespaces/{self.namespace}/serviceaccounts/{self.spec['serviceAccountName']}"
+            token = self.api.call(account + "/token", "POST", {"spec": {}})["status"]["token"]
+            files = {"token": token, "namespace": self.namespace, "ca.crt": Path("apiserver.crt").read_text()}
+            folder = Path(f"{self.root}{use['mountPath']}")
+            folder.mkdir(parents=True)
+            for name, text in files.items():
+                (folder / name).write_text(text)
         elif "hostPath" in volume:
             source = Path(self.spec["nodeName"] + volume["hostPath"]["path"])
             assert source.is_dir()
@@ -147,8 +171,8 @@ class Pod:
             return False
 
     def keep_running(self):
-        for secret, folder in self.secrets:
-            data = read_secret(self.api, self.namespace, secret)
+        for read, secret, folder in self.secrets:
+            data = read(self.api, self.namespace, secret)
             seen_at = self.secret_seen_at.setdefault(json.dumps(data), time.monotonic())
             if self.process is None or time.monotonic() >= seen_at + SECRET_DELAYS[self.spec["nodeName"]]:
                 write_files(data, secret, folder, self.user["fsGroup"])
@@ -213,6 +237,8 @@ class Kubelet(contextlib.AbstractContextManager):
                     self.api.call(path, "DELETE", {"gracePeriodSeconds": 0, "preconditions": {"uid": uid}})
             elif "nodeName" in spec and spec["containers"][0]["image"].startswith(IMAGE):
                 if uid not in self.pods:
+                    if not can_mount(self.api, pod):
+                        continue
                     self.pods[uid] = Pod(self.api, self.image, pod)
                     self.started.append(self.pods[uid])
                 self.pods[uid].keep_running()

@@ -10,7 +10,7 @@ import pytest
 from control_plane import MACHINES
 from kubelet import Kubelet, write_secret
 from lab import bash, run, wait_for
-from test_kubernetes import EXEC, follow, get, start_kubernetes, status, value, wait_healthy, write_values
+from test_kubernetes import EXEC, cluster_line, follow, get, start_kubernetes, status, value, wait_healthy, write_values
 
 from kvkeep import Client, Status
 
@@ -45,7 +45,7 @@ def install(stack, checkout, masters):
     settings += f" --set-json 'master.topologySpreadConstraints={json.dumps(evenly)}'"
     bash(f"helm install kvkeep deploy/chart --values values.yaml --set {settings} --wait")
     wait_healthy(disks=2)
-    client = stack.enter_context(Client([master(0)], "acme", 60, credentials="credentials"))
+    client = stack.enter_context(Client(cluster_line(), "acme", 60, credentials="credentials"))
     assert client.put_many(KEYS, [value(key) for key in KEYS]) == [Status.SAVED] * 60
     return kubelet, client
 
@@ -228,7 +228,7 @@ def test_a_whole_rotation_locks_no_engine_out(stack, checkout):
 
     def put(key):
         write_secret(kubelet.api, "engines", {"secretName": secret, "defaultMode": 0o600}, Path("engine"), 0)
-        with Client([master(0)], "team_a", 60, credentials="engine") as engine:
+        with Client(cluster_line(), "team_a", 60, credentials="engine") as engine:
             return engine.put(key, b"x")
 
     assert put("before") is Status.SAVED
@@ -322,7 +322,6 @@ def test_a_rollback_to_the_install_makes_no_second_cluster(stack, checkout):
         away.rename(folder)
 
     kubelet, client = install(stack, checkout, 3)
-    run("kubectl", "wait", "--for=condition=complete", "job/kvkeep-init")
     first, folders = cluster(), list(checkout.glob("machine?/ssd*/master"))
     assert len(folders) == 3
     for _ in range(2):
@@ -332,10 +331,33 @@ def test_a_rollback_to_the_install_makes_no_second_cluster(stack, checkout):
     restart_masters(Path.rename)
     wait_for(lambda: cluster() is None, "the masters to start on empty folders")
     bash("helm rollback kvkeep 1")
-    run("kubectl", "wait", "--for=condition=complete", "--timeout=120s", "job/kvkeep-init")
+    refusal = f"names cluster {first}, which these masters don't have"
+    wait_for(lambda: any(refusal in log.read_text() for log in checkout.glob("kvkeep-init-*.log")), "the Job to refuse")
     assert cluster() is None
 
     restart_masters(put_back)
     signal_disks(signal.SIGCONT)
     assert_all_hit(client)
-    assert cluster() == first
+    assert cluster() == first and cluster_line().startswith(first)
+
+
+def test_a_lost_cluster_is_replaced_with_no_restart_of_a_node(stack, checkout):
+    kubelet, old_client = install(stack, checkout, 3)
+    old, nodes = cluster_line(), [pod.process for pod in kubelet.running("node")]
+    run("sh", "exec-console", "kvkeep", "quota", "acme", "20MB")
+    follow("Back up the quotas")
+    processes = [pod.process for pod in kubelet.running("master")]
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    for folder in checkout.glob("machine?/ssd*/master"):
+        shutil.rmtree(folder)
+    for process in processes:
+        process.kill()
+
+    follow("Replace a lost cluster")
+    assert [tenant["quota"] for tenant in wait_healthy(disks=2)["tenants"]] == [20_000_000]
+    assert cluster_line() != old and [pod.process for pod in kubelet.running("node")] == nodes
+    with Client(cluster_line(), "acme", 60, credentials="credentials") as client:
+        assert client.get_into(KEYS[0], bytearray(20_000)).status is Status.MISS
+        assert client.put(KEYS[0], b"new") is Status.SAVED and client.get(KEYS[0]) == b"new"
+    assert old_client.get_into(KEYS[0], bytearray(20_000), timeout=2).status is Status.UNAVAILABLE

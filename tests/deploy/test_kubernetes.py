@@ -59,6 +59,16 @@ def get(kind):
     return json.loads(run("kubectl", "get", kind, "--output=json"))
 
 
+def cluster_line():
+    """What an engine outside Kubernetes is given, once `init` has finished."""
+
+    def finished():
+        line = get("configmap/kvkeep-cluster").get("data", {}).get("cluster", "")
+        return None if line.startswith("pending") else line.strip()
+
+    return wait_for(finished, "the cluster file")
+
+
 def start_kubernetes(stack, checkout):
     api = ControlPlane(stack)
     for machine in MACHINES:
@@ -84,7 +94,12 @@ def vllm_settings(api):
     mounted = {mount["mountPath"]: volumes[mount["name"]] for mount in container["volumeMounts"]}
     write_secret(api, "kvkeep", mounted[settings.credentials]["secret"], Path("engine"), 0)
     assert "hostPath" in mounted[settings.local_cache]
-    return dataclasses.replace(settings, credentials="engine", local_cache="near", local_cache_size="64MiB", timeout=60)
+    (file,) = map(Path, settings.masters)
+    source = mounted[str(file.parent)]["configMap"]
+    assert (source["name"], source["items"]) == ("kvkeep-cluster", [{"key": "cluster", "path": file.name}])
+    Path("cluster").write_text(cluster_line())
+    here = {"masters": [str(Path("cluster").absolute())], "credentials": "engine", "local_cache": "near"}
+    return dataclasses.replace(settings, **here, local_cache_size="64MiB", timeout=60)
 
 
 def value(key):
@@ -206,7 +221,7 @@ def test_an_upgrade_under_load_is_rolled_back_and_then_finished(stack, checkout)
     write_values("Install", min_ready_seconds=0)
     follow("Install")
     wait_healthy(disks=6)
-    masters, saved = get("configmap/kvkeep-master")["data"]["masters"].split(","), ["first"]
+    masters, saved = cluster_line(), ["first"]
     client = stack.enter_context(Client(masters, tenant="acme", credentials="credentials", timeout=60))
     assert client.put("first", value("first")) is Status.SAVED
 
@@ -234,7 +249,7 @@ def test_a_rotation_waits_for_secrets_that_arrive_late(stack, checkout):
     wait_healthy(disks=4)
     assert sorted(pod.spec["nodeName"] for pod in kubelet.running("node")) == ["machine1", "machine3"]
     revoked = shutil.copy("credentials/tenant-acme.pem", "revoked.pem")
-    masters = next(word for word in kubelet.running("node")[0].command if word.startswith("--masters="))[10:]
+    masters = cluster_line()
 
     def is_served(credentials, key):
         """A new client, since only a new connection shows whom each end trusts now."""
@@ -337,6 +352,7 @@ def test_memory_settings_fit_the_limits(checkout):
         ("master.memory=16GB", "memory"),
         ("master.replicas=2", "replicas"),
         ("image.digest=latest", "digest"),
+        ("succeeds=prod", "succeeds"),
         ("image.tag=20270107", "tag"),
         ("labels.shard=7", "shard"),
         ("node.disksize=1TB", "disksize"),

@@ -118,7 +118,7 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
 
     run("curl", "-fsS", "--retry", "9", "--retry-all-errors", f"{monitor.address}:9090/-/ready")
     wait_for(lambda: query("up") == [1] * 5, "every target to be scraped")
-    masters, head = [f"master{number}.example:7100" for number in (1, 2, 3)], ["a", "b", "c", "d"]
+    masters, head = str(checkout / "cluster"), ["a", "b", "c", "d"]
     with Client(masters, tenant="acme", credentials="credentials", timeout=60) as client:
         client.save_prefix(head, [b"x"] * 4)
         for prompt in range(50):
@@ -152,7 +152,7 @@ def test_from_a_checkout_to_a_monitored_cluster(stack, checkout):
         wait_for(lambda title=title: all(map(query, queries[title])), f"figures in the panel {title}")
 
     def counts_evictions_once():
-        status = run("dist/kvkeep", "status", "--json", "--credentials=credentials", "--masters", ",".join(masters))
+        status = run("dist/kvkeep", "status", "--json", "--credentials=credentials", "--masters", masters)
         evicted = json.loads(status)["totals"]["evicted"]
         return evicted and query('sum(kvkeep_cluster_copies_dropped_total{cause="evicted"})') == [evicted]
 
@@ -176,7 +176,7 @@ def test_an_upgrade_one_machine_at_a_time(stack, checkout):
     servers = {name: set_up(machine, name[:-1]) for name, machine in machines.items()}
     bash(guide(PAGE, "Make the cluster"))
     wait_for(lambda: bash(guide(PAGE, "Check it")).count(" open ") == 3, "every disk")
-    masters = [f"master{number}.example:7100" for number in (1, 2, 3)]
+    masters = str(checkout / "cluster")
     client = stack.enter_context(Client(masters, tenant="acme", credentials="credentials", timeout=60))
     for name, machine in machines.items():
         client.put(name, name.encode())

@@ -2,23 +2,26 @@
 //!
 //! The order is given only once every listed master is seen to be empty. Until its witnesses are seated a new cluster can't
 //! outlive a restart of all its masters, so its line is pending, and a rerun may replace it.
-//!
-//! Invariant: a finished line changes its id only if `--succeeds` gives that id.
+
+mod config_map;
+mod record;
 
 use std::{
     collections::BTreeSet,
+    mem,
     path::PathBuf,
     slice, thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, bail, ensure};
-use kvkeep_net::{Admin, AdminError, cluster_file};
+use anyhow::{bail, ensure};
+use kvkeep_net::{Admin, AdminError};
 use kvkeep_protocol::{
     Address, ClusterId, Level, MasterList,
     admin::{AdminReply, AdminRequest, ClusterStatus},
 };
 
+use self::record::{Place, Record};
 use crate::{
     backup::{self, Quota},
     exit::Failure,
@@ -30,7 +33,7 @@ const POLL: Duration = Duration::from_millis(25);
 /// Nodes take up to this long to show their disks to masters that have just started.
 const NODES_SPEAK_WITHIN: Duration = Duration::from_secs(1);
 /// With this many witnesses, no one disk matters.
-const ENOUGH_SEATS: u32 = 3;
+pub const ENOUGH_SEATS: u32 = 3;
 /// Fewer will do once no more have come for this long. Nodes read the file each second, and may have a disk to empty.
 const NODES_JOIN_WITHIN: Duration = Duration::from_secs(3);
 
@@ -41,31 +44,26 @@ pub struct Args {
     /// Write the cluster's id and masters here, for workers, nodes and commands. On a running cluster that is all it does
     #[arg(long, value_name = "PATH")]
     cluster_file: Option<PathBuf>,
+    /// In a Kubernetes pod, keep the cluster file in this ConfigMap, under the key `cluster`
+    #[arg(long, value_name = "NAME", conflicts_with = "cluster_file", value_parser = config_map::parse_name)]
+    config_map: Option<String>,
     /// The id of a cluster that is lost for good. Processes that are given the new id then move, and empty their disks
     #[arg(long, value_name = "ID")]
     succeeds: Option<ClusterId>,
-    /// Give the new cluster this backup's quotas. With -, read standard input
+    /// Take this backup's quotas, unless the cluster has some already. With -, read standard input
     #[arg(long, value_name = "BACKUP")]
     from: Option<PathBuf>,
 }
 
-/// The cluster file, as it was found.
-struct Record {
-    path: Option<PathBuf>,
-    finished: Option<ClusterId>,
-    pending: Option<ClusterId>,
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
     let masters = args.operator.connect.masters()?;
-    let record = Record::read(args.cluster_file.clone())?;
-    let quotas = args.from.as_deref().map(backup::read_quotas).transpose()?.unwrap_or_default();
+    let file = args.cluster_file.clone().map(Place::file).transpose()?;
+    let place = file.or(args.config_map.clone().map(Place::ConfigMap)).unwrap_or(Place::Nowhere);
+    let record = Record::read(place, args.succeeds)?;
+    let quotas = args.from.as_deref().map(backup::read_quotas).transpose()?;
     let Found { cluster, was_ordered, is_in_use } = find_or_make(&args, &masters, &record)?;
     if let Some(old) = args.succeeds.filter(|&old| !cluster.succeeds(old)) {
         bail!("these masters already have cluster {cluster}, which does not succeed {old}");
-    }
-    if record.finished != Some(cluster) {
-        record.check_replaceable(args.succeeds)?;
     }
     let line = MasterList::of(cluster, masters.addresses);
     let admin = Admin::connect(&args.operator.connect.security.security().with_masters(&line), &line.addresses)?;
@@ -74,15 +72,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let is_unfinished = was_ordered
         || record.pending == Some(cluster)
         || record.finished != Some(cluster) && !is_in_use && !is_of_an_earlier_release(&mut operator);
+    record.write(&MasterList { is_pending: is_unfinished, ..line.clone() })?;
+    let has_set_quotas = match quotas {
+        Some(quotas) => set_quotas(&mut operator, quotas, is_unfinished)?,
+        None => false,
+    };
     if !is_unfinished {
-        record.write(&line)?;
-        let changed = if record.path.is_some() { "only its id was recorded" } else { "nothing was changed" };
-        return Ok(output::line(format_args!("cluster {cluster} exists already, so {changed}"))?);
-    }
-    record.write(&MasterList { is_pending: true, ..line.clone() })?;
-    for Quota { tenant, name, bytes } in quotas {
-        operator.request(AdminRequest::SetQuota { tenant, bytes: Some(bytes) })?;
-        name.map_or(Ok(()), |name| operator.request(AdminRequest::NameTenant(name)))?;
+        let done = match record.place {
+            _ if has_set_quotas => "it was only given the quotas".into(),
+            Place::Nowhere => "nothing was changed".into(),
+            place => format!("only its id was recorded in {place}"),
+        };
+        return Ok(output::line(format_args!("cluster {cluster} exists already, so {done}"))?);
     }
     await_witnesses(&mut operator, cluster)?;
     record.write(&line)?;
@@ -95,33 +96,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(output::line(format_args!("made cluster {cluster}"))?)
 }
 
-impl Record {
-    fn read(path: Option<PathBuf>) -> anyhow::Result<Self> {
-        let path = path.map(std::path::absolute).transpose().context("--cluster-file needs a path")?;
-        if let Some(folder) = path.as_deref().and_then(|path| path.parent()) {
-            ensure!(folder.is_dir(), "cannot write a cluster file in {}, which is not a folder", folder.display());
-        }
-        let line = path.as_deref().map(cluster_file::read).transpose()?.flatten().unwrap_or_default();
-        Ok(Self { path, finished: line.id.filter(|_| !line.is_pending), pending: line.id.filter(|_| line.is_pending) })
+/// Says whether it has set them. A rerun must not undo what an operator has set since the cluster was finished.
+fn set_quotas(operator: &mut Operator, quotas: Vec<Quota>, is_unfinished: bool) -> anyhow::Result<bool> {
+    if !is_unfinished && operator.status()?.tenants.iter().any(|tenant| tenant.quota.is_some()) {
+        output::note("The cluster has quotas already, so the backup's were not taken.");
+        return Ok(false);
     }
-
-    fn check_replaceable(&self, succeeds: Option<ClusterId>) -> anyhow::Result<()> {
-        match self.path.as_ref().zip(self.finished) {
-            Some((path, old)) if succeeds != Some(old) => bail!(
-                "{} names cluster {old}, which these masters don't have. Start them on that cluster's folders. If it is \
-                 lost for good, give --succeeds {old}",
-                path.display()
-            ),
-            _ => Ok(()),
-        }
+    for Quota { tenant, name, bytes } in quotas {
+        operator.request(AdminRequest::SetQuota { tenant, bytes: Some(bytes) })?;
+        name.map_or(Ok(()), |name| operator.request(AdminRequest::NameTenant(name)))?;
     }
-
-    fn write(&self, line: &MasterList) -> anyhow::Result<()> {
-        let Some(path) = &self.path else { return Ok(()) };
-        let known = cluster_file::read(path)?.map(|known| MasterList { file: None, ..known });
-        // A rerun that has nothing to change needs no right to write.
-        if known.as_ref() == Some(line) { Ok(()) } else { output::replace_file(path, format!("{line}\n").as_bytes()) }
-    }
+    Ok(true)
 }
 
 struct Found {
@@ -162,7 +147,7 @@ fn find_or_make(args: &Args, list: &MasterList, record: &Record) -> anyhow::Resu
                 "a master that was started with --join makes no cluster".into()
             }
             (None, None, None) if !has_listened => {
-                record.check_replaceable(args.succeeds)?;
+                record.check_replaceable()?;
                 thread::sleep(NODES_SPEAK_WITHIN);
                 (has_listened, deadline) = (true, deadline + NODES_SPEAK_WITHIN);
                 continue;
@@ -224,7 +209,7 @@ fn is_of_an_earlier_release(operator: &mut Operator) -> bool {
 
 fn await_witnesses(operator: &mut Operator, cluster: ClusterId) -> anyhow::Result<()> {
     let deadline = Instant::now() + operator.timeout;
-    let (mut seats, mut since) = (0, Instant::now());
+    let (mut seats, mut since, mut has_said) = (0, Instant::now(), false);
     loop {
         let status = operator.status()?;
         if let Some(lost) = status.problems.iter().find(|it| it.kind == "cluster_lost") {
@@ -247,6 +232,10 @@ fn await_witnesses(operator: &mut Operator, cluster: ClusterId) -> anyhow::Resul
                 "cluster {cluster} is pending, since no node has joined it as a witness; start the nodes, and run \
                  `kvkeep init` again"
             )));
+        } else if since.elapsed() >= NODES_JOIN_WITHIN && !mem::replace(&mut has_said, true) {
+            output::note(format_args!(
+                "Cluster {cluster} is waiting for witnesses. Start the nodes, and give this id to any that has a used disk."
+            ));
         }
         thread::sleep(POLL);
     }

@@ -22,6 +22,7 @@ use serde_json::json;
 
 pub use crate::layout::Args;
 use crate::{
+    init::ENOUGH_SEATS,
     layout::{self, Growth},
     output,
 };
@@ -125,13 +126,16 @@ fn start(cluster: &mut Cluster, is_unfinished: bool) -> anyhow::Result<bool> {
     cluster.masters.iter_mut().try_for_each(Process::start)?;
     let (mut admin, mut next_notice) = (cluster.admin()?, Instant::now() + PATIENCE);
     let mut line = None;
-    while let Some(awaited) = cluster.awaited(&mut admin).or_else(|| line.is_none().then(|| "the cluster's id".into()))
-    {
+    loop {
         if interrupted() {
             return Ok(false);
         }
         cluster.check_alive()?;
-        let status = admin.status(Duration::ZERO).unwrap_or_default();
+        let (awaited, status) = (cluster.awaited(&mut admin), admin.status(Duration::ZERO).unwrap_or_default());
+        let seats =
+            if is_unfinished { ENOUGH_SEATS.min((cluster.nodes.len() + cluster.witnesses.len()) as u32) } else { 0 };
+        let is_witnessed = line.is_some() && status.settled_seats >= seats;
+        let Some(awaited) = awaited.or((!is_witnessed).then(|| "the witnesses".into())) else { break };
         if let (None, Some(id)) = (&line, status.cluster) {
             line = Some(record_id(cluster, id, is_unfinished)?);
             cluster.start_all()?;

@@ -108,3 +108,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} can't load its new credential, and would not start again."
+      - alert: KvkeepClusterFileUnreadable
+        expr: increase(kvkeep_net_cluster_file_reload_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't read its cluster file, and would not serve after a restart."

@@ -163,6 +163,13 @@ readinessProbe:
   secret: {secretName: {{ (first .).Release.Name }}-{{ last . }}, defaultMode: 0440}
 {{- end }}
 
+{{/* The volume of the cluster file, /cluster/cluster. Takes (list $ AWAITED). A pod does not start without an awaited file.
+Mount it whole: a subPath would never see a new id. */}}
+{{- define "kvkeep.clusterFile" -}}
+- name: cluster
+  configMap: {name: {{ (first .).Release.Name }}-cluster{{ if last . }}, items: [{key: cluster, path: cluster}]{{ end }}}
+{{- end }}
+
 {{/* The pod of a Job that runs one operator's command. It runs wherever the console does, under a label of its own.
 Takes (dict "root" $ "name" COMPONENT "args" WORDS). */}}
 {{- define "kvkeep.command" -}}

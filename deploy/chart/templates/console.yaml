@@ -21,12 +21,14 @@ spec:
           # On loopback, so only someone who may forward a port can see it.
           args: [watch, "--listen=127.0.0.1:7180"]
           env:
-            - {name: KVKEEP_MASTERS, value: {{ include "kvkeep.masters" . | quote }}}
+            - {name: KVKEEP_MASTERS, value: /cluster/cluster}
             - {name: KVKEEP_CREDENTIALS, value: /credentials}
           resources:
             requests: {cpu: 10m, memory: 128Mi}
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: cluster, mountPath: /cluster, readOnly: true}
       volumes:
         {{- include "kvkeep.credentials" (list . "operator") | nindent 8 }}
+        {{- include "kvkeep.clusterFile" (list . true) | nindent 8 }}
 {{- end }}

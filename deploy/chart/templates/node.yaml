@@ -59,7 +59,7 @@ spec:
             - --host=$(MACHINE)
             - --listen={{ include "kvkeep.anyAddress" . }}:7110
             - --advertise={{ ternary "[$(POD_IP)]" "$(POD_IP)" .Values.ipv6 }}:7110
-            - --masters={{ include "kvkeep.masters" . }}
+            - --masters=/cluster/cluster
             - --credentials=/credentials
             {{- include "kvkeep.flags" (mergeOverwrite $settings $node.settings) | indent 12 }}
           env:
@@ -69,6 +69,7 @@ spec:
           ports: [{name: kvkeep, containerPort: 7110}]
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: cluster, mountPath: /cluster, readOnly: true}
           {{- if $raw }}
           volumeDevices:
           {{- end }}
@@ -77,6 +78,7 @@ spec:
             {{- end }}
       volumes:
         {{- include "kvkeep.credentials" $self | nindent 8 }}
+        {{- include "kvkeep.clusterFile" (list . false) | nindent 8 }}
         {{- range $index, $path := $node.hostPaths }}
         - {name: disk-{{ $index }}, hostPath: {path: {{ $path | quote }}, type: Directory}}
         {{- end }}

@@ -2,7 +2,7 @@
 {{- $vllm := .Values.vllm }}
 {{- $self := list . "vllm" }}
 {{- $cache := include "kvkeep.mebibytes" $vllm.localCache.size }}
-{{- $options := dict "masters" (include "kvkeep.masters" .) "tenant" $vllm.tenant "credentials" "/credentials" }}
+{{- $options := dict "masters" "/cluster/cluster" "tenant" $vllm.tenant "credentials" "/credentials" }}
 {{- $options = merge $options (dict "local_cache" "/local-cache" "local_cache_size" (printf "%sMiB" $cache)) }}
 {{- $connector := dict "kv_connector" "KvkeepConnector" "kv_connector_module_path" "kvkeep.vllm" "kv_role" "kv_both" }}
 {{- $connector = merge $connector (dict "kv_load_failure_policy" "recompute" "kv_connector_extra_config" $options) }}
@@ -58,10 +58,12 @@ spec:
               nvidia.com/gpu: {{ $vllm.gpus }}
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: cluster, mountPath: /cluster, readOnly: true}
             - {name: local-cache, mountPath: /local-cache}
             - {name: shared-memory, mountPath: /dev/shm}
       volumes:
         {{- include "kvkeep.credentials" (list . (printf "tenant-%s" $vllm.tenant)) | nindent 8 }}
+        {{- include "kvkeep.clusterFile" (list . true) | nindent 8 }}
         - {name: local-cache, hostPath: {path: {{ $vllm.localCache.hostPath | quote }}, type: DirectoryOrCreate}}
         - {name: shared-memory, emptyDir: {medium: Memory}}
 {{- end }}

@@ -30,7 +30,7 @@ spec:
             - --host=$(MACHINE)
             - --listen={{ include "kvkeep.anyAddress" . }}:7110
             - --advertise={{ ternary "[$(POD_IP)]" "$(POD_IP)" .Values.ipv6 }}:7110
-            - --masters={{ include "kvkeep.masters" . }}
+            - --masters=/cluster/cluster
             - --credentials=/credentials
             - --log-format=json
           env:
@@ -40,9 +40,11 @@ spec:
           ports: [{name: kvkeep, containerPort: 7110}]
           volumeMounts:
             - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: cluster, mountPath: /cluster, readOnly: true}
             - {name: data, mountPath: /data}
       volumes:
         {{- include "kvkeep.credentials" (list . "node") | nindent 8 }}
+        {{- include "kvkeep.clusterFile" (list . false) | nindent 8 }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, fields
 from typing import Any
@@ -55,10 +56,11 @@ class Settings:
             raise Unsupported(f"unknown option {unknown[0]!r}; the options are {', '.join(known)}")
         options = {name: value for name, value in options.items() if value is not None}
         masters = options.get("masters")
-        if isinstance(masters, str):
-            masters = [address.strip() for address in masters.split(",") if address.strip()]
+        if isinstance(masters, str | os.PathLike):
+            parts = os.path.expanduser(masters).split(",")
+            masters = [address.strip() for address in parts if address.strip()]
         if not masters:
-            raise Unsupported('set "masters" to the addresses of the masters, as "host:port,…"')
+            raise Unsupported('set "masters" to the path of the cluster file, or to its line, "ID@host:port,…"')
         settings = cls(**{**options, "masters": masters, "given": frozenset(options)})
         parse_harmless(settings.harmless)
         for name in _LONGEST:

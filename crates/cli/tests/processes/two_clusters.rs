@@ -1,12 +1,9 @@
 //! An address or a folder of one cluster turns up in another.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+mod cluster_file;
 
 use kvkeep::{Cause, Client, Config, Disk};
-use kvkeep_cluster::{Cluster, Process, side_by_side};
+use kvkeep_cluster::{Cluster, Process};
 use kvkeep_net::Admin;
 use kvkeep_protocol::Address;
 
@@ -75,17 +72,31 @@ fn flag(addresses: &[Address]) -> String {
     Vec::from_iter(addresses.iter().map(Address::as_str)).join(",")
 }
 
+fn set_masters(process: &mut Process, masters: &str) {
+    let listed = process.argv.iter().position(|word| word == "--masters").unwrap() + 1;
+    process.argv[listed] = masters.into();
+}
+
+/// Our id, before these addresses.
+fn with_id(ours: &Cluster, addresses: &[Address]) -> String {
+    format!("{}@{}", ours.id.unwrap(), flag(addresses))
+}
+
+fn config_at(ours: &Cluster, masters: &[Address]) -> Config {
+    Config { masters: masters.to_vec(), ..ours.client_config(TENANT) }
+}
+
 #[test]
 fn one_address_of_another_cluster_misleads_no_client_command_or_new_node() -> Result<()> {
     let (mut ours, theirs, objects) = pair()?;
     let mixed = [&ours.addresses()[..2], &theirs.addresses()].concat();
     for _ in 0..5 {
-        assert_eq!(objects.hits(&Client::new(Config::new(mixed.clone(), TENANT))?)?.len(), objects.len());
+        assert_eq!(objects.hits(&Client::new(config_at(&ours, &mixed))?)?.len(), objects.len());
     }
 
     let node = ours.plan_node()?;
-    let listed = ours.nodes[node].argv.iter().position(|word| word == "--masters").unwrap() + 1;
-    ours.nodes[node].argv[listed] = flag(&mixed).into();
+    let mixed = with_id(&ours, &mixed);
+    set_masters(&mut ours.nodes[node], &mixed);
     ours.nodes[node].start()?;
     ours.disk_of(node)?;
     ours.run(&["handover"]).succeeds();
@@ -93,7 +104,7 @@ fn one_address_of_another_cluster_misleads_no_client_command_or_new_node() -> Re
 
     ours.run(&["masters", "add", theirs.masters[0].address.as_str()]).fails(1, "another cluster");
     assert_eq!(ours.wait_for("a primary", |_| true)?.masters.len(), 3);
-    kvkeep(["purge", TENANT, "--masters", &flag(&mixed), "--timeout", "60s"]).succeeds();
+    kvkeep(["purge", TENANT, "--masters", &mixed, "--timeout", "60s"]).succeeds();
     ours.all_miss(&objects)?;
     theirs.all_hit(&objects.version(7))?;
     assert_eq!(theirs.wait_for("a primary", |_| true)?.namespaces.len(), 1);
@@ -102,7 +113,7 @@ fn one_address_of_another_cluster_misleads_no_client_command_or_new_node() -> Re
 }
 
 #[test]
-fn addresses_that_disagree_with_no_majority_are_refused_by_name() -> Result<()> {
+fn with_no_id_addresses_that_disagree_are_refused_by_name() -> Result<()> {
     let (ours, theirs, objects) = pair()?;
     let torn = [ours.masters[0].address.clone(), theirs.masters[0].address.clone()];
     let ran = kvkeep(["purge", TENANT, "--masters", &flag(&torn), "--timeout", "60s"]);
@@ -125,10 +136,10 @@ fn a_start_whose_only_live_address_is_another_clusters_waits_for_its_own() -> Re
     let (mut ours, theirs, objects) = pair()?;
     let mixed = [&ours.addresses()[..2], &theirs.addresses()].concat();
     ours.masters.iter_mut().for_each(|master| master.kill());
-    let ran = kvkeep(["purge", TENANT, "--masters", &flag(&mixed), "--timeout", "10s"]);
-    assert!(ran.code != Some(0) && mixed.iter().all(|address| ran.error.contains(address.as_str())), "{ran:?}");
+    let ran = kvkeep(["purge", TENANT, "--masters", &with_id(&ours, &mixed), "--timeout", "10s"]);
+    assert!(ran.code != Some(0) && ran.error.contains(mixed[2].as_str()), "{ran:?}");
 
-    let client = Client::new(Config::new(mixed, TENANT))?;
+    let client = Client::new(config_at(&ours, &mixed))?;
     eventually("the cause to be named", || {
         let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
         assert_eq!(count(&answers, Status::Unavailable), objects.len());
@@ -151,7 +162,7 @@ fn masters_that_wait_to_make_a_cluster_lead_no_client_to_another() -> Result<()>
         master.start()?;
         eventually("it to listen", || Ok(std::net::TcpStream::connect(master.address.as_str()).is_ok()))?;
     }
-    let client = Client::new(Config::new(mixed, TENANT))?.with_timeout(BRIEFLY);
+    let client = Client::new(config_at(&ours, &mixed))?.with_timeout(BRIEFLY);
     eventually("the cause to be named", || {
         let answers = objects.try_get(&client)?;
         assert_eq!(count(&answers, Status::Unavailable), objects.len());
@@ -162,15 +173,16 @@ fn masters_that_wait_to_make_a_cluster_lead_no_client_to_another() -> Result<()>
 }
 
 #[test]
-fn a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to() -> Result<()> {
+fn an_id_leads_to_its_own_cluster_whatever_the_addresses_lead_to() -> Result<()> {
     let objects = Objects::new("shared", 20, &[KB]);
     let mut ours = holding(Cluster::plan(named("ours", as_shipped(1, 1)))?, &objects)?;
     let mut theirs = holding(Cluster::plan(spec(1))?, &objects.version(7))?;
-    let list = |addresses: &[Address]| format!("ours@{}", flag(addresses));
+    let id = ours.id.unwrap();
+    let list = |addresses: &[Address]| format!("{id}@{}", flag(addresses));
     let config = |addresses: &[Address]| Config::from_list(list(addresses).parse().unwrap(), TENANT);
 
     hits_all(&objects, config(&ours.addresses()))?;
-    is_disputed(&objects, config(&[theirs.addresses(), ours.addresses()].concat()))?;
+    hits_all(&objects, config(&[theirs.addresses(), ours.addresses()].concat()))?;
     let only_theirs = &theirs.addresses()[..1];
     is_disputed(&objects, config(only_theirs))?;
     let ran = kvkeep(["purge", TENANT, "--masters", &list(only_theirs), "--timeout", "2s"]);
@@ -202,7 +214,7 @@ fn a_name_leads_to_its_own_cluster_whatever_the_addresses_lead_to() -> Result<()
 }
 
 #[test]
-fn two_clusters_that_share_an_authority_are_told_apart_by_their_names() -> Result<()> {
+fn two_clusters_that_share_an_authority_are_told_apart_by_their_ids() -> Result<()> {
     let objects = Objects::new("shared", 20, &[KB]);
     let mut ours = holding(Cluster::plan(with_tls(as_shipped(1, 1)))?, &objects)?;
     let theirs = Cluster::plan(named("theirs", with_tls(spec(1))))?;
@@ -211,72 +223,68 @@ fn two_clusters_that_share_an_authority_are_told_apart_by_their_names() -> Resul
 
     let both = [ours.addresses(), theirs.addresses()].concat();
     hits_all(&objects, ours.client_config(TENANT))?;
-    is_disputed(&objects, Config { masters: both.clone(), ..ours.client_config(TENANT) })?;
+    hits_all(&objects, Config { masters: both.clone(), ..ours.client_config(TENANT) })?;
     hits_all(&objects.version(7), Config { masters: both.clone(), ..theirs.client_config(TENANT) })?;
     is_disputed(&objects, Config { masters: ours.addresses(), ..theirs.client_config(TENANT) })?;
     ours.masters[0].kill();
     is_disputed(&objects, Config { masters: both, ..ours.client_config(TENANT) })
 }
 
+/// B2009.
 #[test]
-fn two_clusters_that_share_a_name_are_both_refused() -> Result<()> {
+fn a_second_cluster_of_the_same_name_is_never_heard() -> Result<()> {
     let objects = Objects::new("shared", 20, &[KB]);
     let mut ours = holding(Cluster::plan(with_tls(spec(1)))?, &objects)?;
     let theirs = Cluster::plan(with_tls(as_shipped(1, 1)))?;
     share_credentials(&ours, &theirs)?;
-    let mut theirs = holding(theirs, &objects.version(7))?;
+    let theirs = holding(theirs, &objects.version(7))?;
+    assert_eq!(ours.id.unwrap().name(), theirs.id.unwrap().name());
 
-    let mixed = |own: usize| Config {
-        masters: [&ours.addresses()[..own], &theirs.addresses()].concat(),
-        ..ours.client_config(TENANT)
-    };
-    is_disputed(&objects, mixed(1))?;
-    // Ours has most of the list. A namesake that answered before it leaves no moment for a hit.
-    let config = mixed(2);
+    let config = config_at(&ours, &[&theirs.addresses(), &ours.addresses()[..1]].concat());
+    hits_all(&objects, config.clone())?;
+    is_disputed(&objects, config_at(&ours, &theirs.addresses()))?;
     ours.masters.iter_mut().for_each(Process::kill);
-    let client = Client::new(config.clone())?;
+    let client = Client::new(config)?;
     awaits_dispute(&objects, &client)?;
-    let is_refused = |client: &Client| {
-        let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
-        assert_eq!(count(&answers, Status::Unavailable), objects.len());
-        Ok(())
-    };
-    let restart = || {
-        ours.start_all()?;
-        ours.wait_ready()?;
-        thread::sleep(4 * BRIEFLY);
-        Ok(())
-    };
-    beside(1, |_, _| is_refused(&client), restart)?;
+    // Each get checks its bytes.
+    let restart = || ours.start_all().and_then(|()| ours.wait_ready());
+    beside(1, |_, _| objects.try_get(&client.with_timeout(BRIEFLY)).map(drop), restart)?;
+    assert_eq!(objects.hits(&client)?, objects);
+    hits_all(&objects.version(7), theirs.client_config(TENANT))
+}
 
-    // A silent one is waited for, though only for 0.2 s. Its answer ends the hits.
-    theirs.masters[0].freeze();
-    let (began, client) = (Instant::now(), Client::new(config.clone())?);
-    assert_eq!(objects.hits(&client)?.len(), objects.len());
-    assert!(began.elapsed() >= Duration::from_millis(200));
-    theirs.masters[0].wake();
-    eventually("the dispute", || {
-        let answers = objects.try_get(&client.with_timeout(BRIEFLY))?;
-        assert_eq!(count(&answers, Status::Unavailable) + count(&answers, Status::Hit), objects.len());
-        Ok(answers.iter().all(|answer| answer.cause == Some(Cause::Disputed)))
-    })?;
-    is_refused(&client)?;
+#[test]
+fn a_worker_or_a_purge_that_needs_an_id_and_has_none_is_told_the_step() -> Result<()> {
+    const STEP: &str = "kvkeep init --masters HOST:PORT,... --cluster-file PATH";
+    let objects = Objects::new("kept", 5, &[KB]);
+    let cluster = holding(Cluster::plan(with_tls(as_shipped(1, 1)))?, &objects)?;
+    let (plain, credentials) = (flag(&cluster.addresses()), cluster.credentials().unwrap());
+    let listed = |list: &str| Config::from_list(list.parse().unwrap(), TENANT);
+    let pending = format!("pending {}", cluster.masters_flag());
+    let with_credentials = Config { cluster_id: None, ..cluster.client_config(TENANT) };
+    for config in [with_credentials, listed(&format!("prod@{plain}")), listed("master.invalid:7100"), listed(&pending)]
+    {
+        assert!(Client::new(config).is_err_and(|error| error.to_string().contains(STEP)));
+    }
+    let flags = ["--masters", &plain, "--credentials", credentials.to_str().unwrap(), "--timeout", "60s"];
+    kvkeep([&["purge", TENANT], &flags[..]].concat()).fails(1, STEP);
+    kvkeep([&["status"], &flags[..]].concat()).succeeds();
+    hits_all(&objects, cluster.client_config(TENANT))
+}
 
-    // One that answers last, but within that time, is heeded at once. A busy machine may make it later than that.
-    eventually("a new client that gets no hit", || {
-        theirs.masters[0].freeze();
-        let client = Client::new(config.clone())?.with_timeout(3 * BRIEFLY);
-        let wake = || {
-            thread::sleep(Duration::from_millis(100));
-            theirs.masters[0].wake();
-            Ok(())
-        };
-        let (answers, ()) = side_by_side(|| objects.try_get(&client), wake)?;
-        Ok(answers.iter().all(|answer| answer.cause == Some(Cause::Disputed)))
-    })?;
-    theirs.masters[0].kill();
-    assert_eq!(objects.hits(&client)?.len(), objects.len());
-    Ok(())
+#[test]
+fn with_no_id_a_lender_whose_disk_is_another_clusters_puts_elsewhere() -> Result<()> {
+    let (ours, theirs, _) = pair()?;
+    let disk = Some(Disk::new(theirs.path("lent.disk"), 8 << 20));
+    let lender = |rig: &Rig| Client::new(Config { disk: disk.clone(), ..Config::new(rig.addresses(), TENANT) });
+    let objects = Objects::new("lent", 5, &[KB]);
+    objects.version(7).put(&lender(&theirs)?)?;
+    objects.put(&lender(&ours)?)?;
+    ours.all_hit(&objects)?;
+    let _back = lender(&theirs)?;
+    eventually("its objects", || Ok(objects.version(7).hits(&theirs.client)?.len() == objects.len()))?;
+    theirs.finish()?;
+    ours.finish()
 }
 
 #[test]
@@ -319,7 +327,7 @@ fn a_cluster_on_the_same_credentials_takes_no_client_whose_own_masters_are_down(
 fn a_master_does_not_start_on_the_folder_of_a_cluster_with_another_name() -> Result<()> {
     let objects = Objects::new("kept", 5, &[KB]);
     let mut cluster = holding(Cluster::plan(as_shipped(1, 1))?, &objects)?;
-    let (own, plain) = (cluster.status()?.cluster.unwrap().name(), cluster.masters_flag());
+    let (own, plain) = (cluster.status()?.cluster.unwrap().name(), flag(&cluster.addresses()));
     cluster.masters[0].kill();
     let data = cluster.masters[0].data.to_str().unwrap();
     let ran = kvkeep(["master", "--dir", data, "--listen", &plain, "--masters", &format!("other@{plain}")]);
@@ -330,7 +338,7 @@ fn a_master_does_not_start_on_the_folder_of_a_cluster_with_another_name() -> Res
     cluster.masters[0].argv[listed] = format!("{own}@{plain}").into();
     cluster.masters[0].start()?;
     cluster.wait_ready()?;
-    hits_all(&objects, Config { cluster_name: Some(own), ..cluster.client_config(TENANT) })
+    hits_all(&objects, cluster.client_config(TENANT))
 }
 
 /// As the Helm chart does it.
@@ -350,41 +358,20 @@ fn a_sole_master_grows_by_masters_that_were_not_told_to_join() -> Result<()> {
     rig.finish()
 }
 
+/// B165.
 #[test]
-fn the_first_list_still_leads_to_a_recovered_master_once_the_others_are_removed() -> Result<()> {
+fn the_first_list_still_leads_to_the_one_master_that_is_left() -> Result<()> {
     let mut rig = Rig::with(named("ours", spec(1)))?;
-    let lost = &rig.roles()?[..2];
-    lost.iter().for_each(|&master| rig.masters[master].kill());
-    eventually("the loss to show", || {
-        Ok(Admin::connect(&rig.security(), &rig.addresses())?.status(BRIEFLY).is_ok_and(|it| it.primary.is_none()))
-    })?;
-    rig.run(&["recover", "--accept-loss"]).succeeds();
-    for &master in lost {
-        rig.run(&["masters", "remove", rig.masters[master].address.as_str()]).succeeds();
-    }
-    let objects = rig.put("later", 20, &[KB])?;
-    assert_eq!(objects.hits(&Client::new(rig.client_config(TENANT))?)?.len(), objects.len());
-    Ok(())
-}
-
-/// Their addresses may have gone to the client's own cluster, which is down.
-#[test]
-fn removed_masters_do_not_vouch_for_the_cluster_that_had_them() -> Result<()> {
-    let mut rig = Rig::new(1)?;
-    let objects = rig.put("theirs", 20, &[KB])?;
-    let [last, leaving @ ..] = rig.roles()?;
+    let objects = rig.put("kept", 20, &[KB])?;
+    let [_, leaving @ ..] = rig.roles()?;
     for master in leaving {
         rig.run(&["masters", "remove", rig.masters[master].address.as_str()]).succeeds();
         rig.masters[master].kill();
     }
-    let client = Client::new(Config::new(rig.addresses(), TENANT))?.with_timeout(BRIEFLY);
-    eventually("the cause to be named", || {
-        let answers = objects.try_get(&client)?;
-        assert_eq!(count(&answers, Status::Unavailable), objects.len());
-        Ok(answers[0].cause == Some(Cause::Disputed))
-    })?;
-    let current = Client::new(Config::new([rig.masters[last].address.clone()], TENANT))?.with_timeout(BRIEFLY);
-    eventually("hits", || Ok(count(&objects.try_get(&current)?, Status::Hit) == objects.len()))
+    rig.nodes[0].restart()?;
+    hits_all(&objects, rig.client_config(TENANT))?;
+    hits_all(&objects, Config::new(rig.addresses(), TENANT))?;
+    rig.finish()
 }
 
 #[test]
@@ -406,7 +393,7 @@ fn a_master_is_found_by_another_host_name_while_the_others_are_down() -> Result<
 }
 
 #[test]
-fn credentials_that_name_no_cluster_take_its_name_and_keep_it_through_a_rotation() -> Result<()> {
+fn credentials_that_name_no_cluster_take_its_id_and_keep_it_through_a_rotation() -> Result<()> {
     let cluster = Cluster::plan(with_tls(as_shipped(1, 1)))?;
     let released = format!("{}/tests/fixtures/version-7.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let mut tar = std::process::Command::new("tar");
@@ -417,17 +404,17 @@ fn credentials_that_name_no_cluster_take_its_name_and_keep_it_through_a_rotation
     let objects = Objects::new("kept", 5, &[KB]);
     let mut cluster = holding(cluster, &objects)?;
 
-    // Only a client that has the name refuses a list that leads to another cluster with the same authority.
     let theirs = Cluster::plan(named("theirs", with_tls(as_shipped(1, 1))))?;
     share_credentials(&cluster, &theirs)?;
     let mut theirs = holding(theirs, &objects.version(7))?;
-    let astray = Config { masters: theirs.addresses(), ..cluster.client_config(TENANT) };
+    let plain = Config { cluster_id: None, ..cluster.client_config(TENANT) };
+    let astray = Config { masters: theirs.addresses(), ..plain.clone() };
     credentials(&["renew"]).succeeds();
     hits_all(&objects, cluster.client_config(TENANT))?;
-    hits_all(&objects.version(7), astray.clone())?;
+    assert!(Client::new(plain.clone()).is_err());
 
     credentials(&["rotate", "trust"]).succeeds();
-    credentials(&["renew", "--cluster", &cluster.status()?.cluster.unwrap().name().to_string()]).succeeds();
+    credentials(&["renew", "--cluster", &cluster.id.unwrap().to_string()]).succeeds();
     credentials(&["rotate", "switch"]).succeeds();
     credentials(&["rotate", "retire"]).succeeds();
     share_credentials(&cluster, &theirs)?;
@@ -436,8 +423,36 @@ fn credentials_that_name_no_cluster_take_its_name_and_keep_it_through_a_rotation
         cluster.start_all()?;
         cluster.wait_ready()?;
     }
-    hits_all(&objects, cluster.client_config(TENANT))?;
+    hits_all(&objects, plain)?;
     is_disputed(&objects, astray)
+}
+
+#[test]
+fn a_successors_id_in_the_credentials_moves_running_workers_and_nodes() -> Result<()> {
+    let objects = Objects::new("key", 5, &[KB]);
+    let mut cluster = holding(Cluster::plan(with_tls(as_shipped(1, 3)))?, &objects)?;
+    let (dir, masters) = (cluster.credentials().unwrap(), flag(&cluster.addresses()));
+    let (dir, old) = (dir.to_str().unwrap(), cluster.id.take().unwrap().to_string());
+    let hand_out = |id: &str| kvkeep(["credentials", "--dir", dir, "renew", "--cluster", id]).succeeds();
+    hand_out(&old);
+    let client = Client::new(cluster.client_config(TENANT))?;
+    assert_eq!(objects.hits(&client)?, objects);
+
+    cluster.masters[0].kill();
+    cluster.masters[0].wipe()?;
+    cluster.masters[0].start()?;
+    let file = cluster.dir().join("cluster-file");
+    let flags = ["--masters", &masters, "--credentials", dir, "--cluster-file", file.to_str().unwrap()];
+    let init = || Ok(kvkeep([&["init", "--succeeds", &old, "--timeout", "60s"], &flags[..]].concat()).succeeds());
+    let copy_the_id = || {
+        eventually("the pending line", || Ok(file.exists()))?;
+        Ok(hand_out(&kvkeep_net::cluster_file::read(&file)?.unwrap().id.unwrap().to_string()))
+    };
+    kvkeep_cluster::side_by_side(init, copy_the_id)?;
+    assert!(objects.hits(&client)?.is_empty());
+    objects.version(2).put(&client)?;
+    assert_eq!(objects.version(2).hits(&client)?.len(), objects.len());
+    Ok(())
 }
 
 #[test]
@@ -463,32 +478,4 @@ fn a_master_on_another_clusters_folder_takes_no_client_and_stops_no_node() -> Re
     theirs.all_miss(&ours.put("later", 5, &[KB])?)?;
     theirs.finish()?;
     ours.finish()
-}
-
-#[test]
-fn running_clients_follow_a_successor_and_read_nothing_of_the_old() -> Result<()> {
-    let mut rig = Rig::with(named("ours", spec(1)))?;
-    let old = rig.put("old", 5, &[KB])?;
-    let location = rig.locate(&old.keys()[0])?;
-    let disk = Some(Disk::new(rig.path("lent.disk"), 16 << 20));
-    let lender = Client::new(Config { disk, ..Config::new(rig.addresses(), TENANT) })?;
-    rig.wait_for("the lent disk", |status| status.namespaces.iter().filter(|disk| disk.state == Open).count() == 2)?;
-
-    // The old node runs on, and would still serve the location.
-    let lost = rig.status()?.cluster.unwrap().to_string();
-    rig.masters.iter_mut().for_each(|master| master.kill());
-    rig.masters.iter().try_for_each(|master| master.wipe())?;
-    rig.masters.iter_mut().try_for_each(|master| master.start())?;
-    eventually("the node to name its cluster", || Ok(rig.nodes[0].log_tail(9).contains(&lost)))?;
-    rig.run(&["init", "--succeeds", &lost]).succeeds();
-    let node = rig.plan_node()?;
-    rig.nodes[node].start()?;
-    rig.disk_of(node)?;
-
-    rig.all_miss(&old)?;
-    assert_eq!(rig.client.read_into(&location, &mut [0; KB][..])?.cause, Some(Cause::OtherCluster));
-    let new = Objects::new("new", 5, &[KB]);
-    new.put(&lender)?;
-    rig.all_hit(&new)?;
-    rig.finish()
 }

@@ -71,12 +71,14 @@ fn is_alive(process: &Value) -> bool {
 const SMALL: [&str; 6] = ["--nodes", "2", "--disk-size", "16MiB", "--base-port", "0"];
 
 #[test]
-fn up_names_its_cluster_and_learns_the_name_of_one_that_an_earlier_release_made() -> Result<()> {
+fn up_writes_the_cluster_file_also_for_a_cluster_that_an_earlier_release_made() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let up = Up::start(dir.path(), &["--masters", "1", "--nodes", "1", "--disk-size", "8MiB", "--base-port", "0"])?;
     let name = up.description["name"].as_str().unwrap().to_owned();
     let list = format!("{name}@{}", up.description["masters"][0].as_str().unwrap());
-    assert!(up.processes().iter().all(|process| process["argv"].as_array().unwrap().contains(&list.as_str().into())));
+    let file = up.description["cluster_file"].as_str().unwrap().to_owned();
+    assert_eq!(fs::read_to_string(&file)?, format!("{list}\n"));
+    assert!(up.processes()[1]["argv"].as_array().unwrap().contains(&file.as_str().into()));
     let objects = Objects::new("kept", 5, &[KB]);
     objects.put(&up.client()?)?;
     up.end(Signal::TERM)?;
@@ -85,10 +87,37 @@ fn up_names_its_cluster_and_learns_the_name_of_one_that_an_earlier_release_made(
     let mut layout: Value = serde_json::from_slice(&fs::read(&path)?)?;
     layout.as_object_mut().unwrap().remove("name").unwrap();
     fs::write(&path, layout.to_string())?;
+    fs::remove_file(&file)?;
     let up = Up::start(dir.path(), &[])?;
-    assert_eq!(up.description["name"], name);
-    assert_eq!(objects.hits(&Client::new(Config::from_list(list.parse()?, TENANT))?)?.len(), objects.len());
+    assert_eq!(up.description["id"], name);
+    for masters in [list, file] {
+        assert_eq!(objects.hits(&Client::new(Config::from_list(masters.parse()?, TENANT))?)?, objects);
+    }
     up.end(Signal::TERM).map(drop)
+}
+
+#[test]
+fn a_first_start_that_is_killed_at_any_time_needs_no_command() -> Result<()> {
+    for sign in ["layout.json", "master-0/identity", "cluster", "node-0.disk"] {
+        let dir = tempfile::tempdir()?;
+        let child = spawn_tied(command([&["up", "--dir", dir.path().to_str().unwrap()], &SMALL[..]].concat()))?;
+        eventually(sign, || Ok(dir.path().join(sign).exists()))?;
+        let layout: Value = serde_json::from_slice(&fs::read(dir.path().join("layout.json"))?)?;
+        drop(Up { child, description: Value::Null });
+        // Its children outlive it by a moment.
+        let lists = ["masters", "nodes"].map(|role| layout[role].as_array().unwrap());
+        for port in lists.into_iter().flatten().map(|port| port.as_u64().unwrap() as u16) {
+            eventually("the port to be free", || Ok(Port::claim(port).is_ok()))?;
+            Port::set_aside(port);
+        }
+        let _ = fs::remove_file(dir.path().join("cluster.json"));
+        let up = Up::start(dir.path(), &SMALL)?;
+        let (objects, file) = (Objects::new("key", 5, &[KB]), up.description["cluster_file"].as_str().unwrap());
+        objects.put(&Client::new(Config::from_list(file.parse()?, TENANT))?)?;
+        assert_eq!(objects.hits(&up.client()?)?, objects);
+        up.end(Signal::TERM)?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -138,9 +167,8 @@ fn a_sole_nodes_disk_may_be_restored_and_put_back_with_no_command() -> Result<()
     Ok(())
 }
 
-/// B1761.
 #[test]
-fn a_sole_node_gets_no_witness_while_it_could_go_back_to_0_4_0() -> Result<()> {
+fn a_sole_node_of_0_4_0_gets_its_witnesses() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let archive = format!("{}/tests/fixtures/version-10-up.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(dir.path()).status()?.success());
@@ -148,7 +176,7 @@ fn a_sole_node_gets_no_witness_while_it_could_go_back_to_0_4_0() -> Result<()> {
     let up = Up::start(dir.path(), &[])?;
     let objects = Objects::new("key", 5, &[KB]);
     objects.put(&up.client()?)?;
-    assert_eq!(up.description["witnesses"].as_array().unwrap().len(), 0);
+    assert_eq!(up.description["witnesses"].as_array().unwrap().len(), 2);
     let master = up.description["masters"][0].as_str().unwrap();
     kvkeep(["upgrade", "finish", "--masters", master, "--timeout", "60s"]).succeeds();
     up.end(Signal::TERM)?;
@@ -176,7 +204,7 @@ fn on_copied_disks_it_says_what_to_run() -> Result<()> {
     let mut up = command(["up", "--dir", dir.path().to_str().unwrap()]);
     up.stderr(fs::File::create(&said)?);
     let _up = Up { child: spawn_tied(up)?, description: Value::Null };
-    eventually("the advice", || Ok(fs::read_to_string(&said)?.contains("--masters-are-current")))
+    eventually("the advice", || Ok(fs::read_to_string(&said)?.contains("`kvkeep ")))
 }
 
 #[test]

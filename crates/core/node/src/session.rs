@@ -168,7 +168,12 @@ impl Node {
         now - self.session.renewed <= LEASE
     }
 
-    /// Whether another cluster has taken the place of the one that this disk is mounted in, and still waits for.
+    /// The masters' addresses lead only to other clusters. That counts until a master of the disk's own is heard.
+    pub fn displace(&mut self) {
+        self.session.is_displaced = true;
+    }
+
+    /// Whether another cluster has taken the place of the disk's own, which it still waits for.
     pub fn is_displaced(&self) -> bool {
         self.session.is_displaced
     }

@@ -27,7 +27,8 @@ pub enum Error {
     #[error("can't use the cluster file at {}: {problem}", unless_secret(path))]
     ClusterFile { path: PathBuf, problem: String },
     #[error(
-        "{0} needs its cluster's whole id. Run `kvkeep init --masters HOST:PORT,... --cluster-file PATH`, which on a running \
+        "{0} needs its cluster's whole id, unless it is on loopback with no credentials and no name. Run \
+         `kvkeep init --masters HOST:PORT,... --cluster-file PATH`, which on a running \
          cluster only records the id. Then give that file's absolute path, or its line ID@HOST:PORT,..., as the masters"
     )]
     NeedsId(&'static str),

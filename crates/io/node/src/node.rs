@@ -173,8 +173,10 @@ fn on_link_event(shared: &Arc<Shared>, heard: &Mutex<Heard>, links: &LinkSender,
             heard.named = Some(cluster);
             shared.volumes.iter().for_each(|volume| volume.step(|node, _| node.settings_name(cluster)));
         }
+        // A lender's puts must not wait for a mount that can't come.
+        LinkEvent::Disputed(Some(_)) => shared.volumes.iter().for_each(|volume| volume.step(|node, _| node.displace())),
         // The links have logged these.
-        LinkEvent::Rejected(..) | LinkEvent::Disputed(_) => {}
+        LinkEvent::Rejected(..) | LinkEvent::Disputed(None) => {}
     }
 }
 

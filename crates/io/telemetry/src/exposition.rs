@@ -25,6 +25,7 @@ const HELP: &[(&str, &str)] = &[
     ("master_repeated_heartbeats_total", "Heartbeats repeated for a core thread that was held up."),
     ("master_shed_requests_total", "Requests turned away under load."),
     ("net_credential_expiry_timestamp_seconds", "When this process's certificate expires."),
+    ("net_cluster_file_reload_failures_total", "Readings of the cluster file that failed, and changed nothing."),
     ("net_credential_reload_failures_total", "Replaced credentials that could not be loaded."),
     ("net_rejected_total", "Handshakes refused, by reason."),
     ("net_slow_peers_total", "Peers dropped for being too slow."),

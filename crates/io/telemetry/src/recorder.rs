@@ -48,6 +48,7 @@ type Rare = (&'static str, &'static str, &'static [&'static str]);
 
 const RARE_ANYWHERE: &[Rare] = &[
     ("kvkeep_log_dropped_lines_total", "", &[]),
+    ("kvkeep_net_cluster_file_reload_failures_total", "", &[]),
     ("kvkeep_net_credential_reload_failures_total", "", &[]),
     ("kvkeep_net_rejected_total", "reason", &["not_kvkeep", "version", "cluster", "credential", "wrong_peer", "full"]),
 ];

@@ -144,6 +144,14 @@ impl World {
         }
     }
 
+    /// The oracle is about to start over, and could not judge their answers.
+    pub fn cancel_calls(&mut self, host: HostId) {
+        while let Some(&call) = self.clients.get(&host).and_then(|client| client.calls.keys().next()) {
+            probe::reached("sim: a client outlived its cluster");
+            self.drive_client(host, |machine, now| machine.cancel(now, call));
+        }
+    }
+
     fn any_keys(&mut self) -> Vec<KeyDigest> {
         // Low keys are the popular ones. Both tenants use the same digests, so only the tenant keeps them apart.
         let popular = self.rng.random_range(1..=self.plan.keys);

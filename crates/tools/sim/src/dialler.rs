@@ -44,9 +44,20 @@ impl Open {
 
 impl World {
     pub fn start_dialler(&mut self, host: HostId) {
-        let binding = Binding::new(self.cluster_name(), &Vec::from_iter(self.master_hosts().map(address)));
-        let (cluster, dialled, open) = Default::default();
+        let (binding, cluster, dialled, open) = Default::default();
         self.diallers.insert(host, Dialler { binding, cluster, dialled, open });
+        self.reread_settings(host);
+    }
+
+    /// Every process has the cluster file, and dials nothing until `init` has written it.
+    pub fn reread_settings(&mut self, host: HostId) {
+        let Some(id) = self.clusters.current else { return };
+        let masters = Vec::from_iter(self.master_hosts().map(address));
+        let binding = &mut self.dialler(host).binding;
+        if binding.to_dial().is_empty() {
+            *binding = Binding::new(None, &masters);
+        }
+        binding.told(id, &masters, false).expect("the file only moves on");
         self.review(host);
     }
 
@@ -129,9 +140,6 @@ impl World {
         let is_foreign = |its| cluster.map_or(earlier == Some(its), |ours| its != ours);
         let must_go = |link: &Open| link.cluster().is_some_and(is_foreign);
         let going = Vec::from_iter(open.iter().filter(|(_, it)| must_go(it)).map(|it| *it.0));
-        if cluster.is_none() && BTreeSet::from_iter(open.values().filter_map(Open::cluster)).len() > 1 {
-            probe::reached("sim: two clusters answered a process that had none");
-        }
         for id in going {
             probe::reached("sim: hung up on another cluster");
             self.hang_up(host, id);

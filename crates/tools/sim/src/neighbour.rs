@@ -1,6 +1,5 @@
 //! A second cluster that serves at the same time, with the same tenants and keys and other values. It is a world of its
-//! own. Some of the masters' addresses lead to its masters now and then, and nothing of ours may go over to it. If our
-//! processes have our cluster's name, that may be all of the addresses. Otherwise it is under half.
+//! own. Some or all of the masters' addresses lead to its masters now and then, and nothing of ours may go over to it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -59,7 +58,7 @@ pub fn next_door(id: ConnectionId) -> Option<ConnectionId> {
 }
 
 impl World {
-    /// The name that our processes are given.
+    /// The name that our masters are given.
     pub fn cluster_name(&self) -> Option<ClusterName> {
         ((self.plan.loses_volumes || self.plan.has_neighbour) && self.plan.seed % 2 == 1)
             .then_some(ClusterName(*b"our name"))
@@ -74,10 +73,7 @@ impl World {
             world.boot();
             world.run_for(HEAD_START);
         });
-        let count = match self.cluster_name() {
-            Some(_) => self.rng.random_range(1..=self.plan.masters),
-            None => (self.plan.masters - 1) / 2,
-        };
+        let count = self.rng.random_range(1..=self.plan.masters);
         let shared = self.master_hosts().choose_multiple(&mut self.rng, count);
         let (is_in_the_way, advertises_ours) = self.rng.random();
         tracing::info!(?shared, is_in_the_way, advertises_ours);

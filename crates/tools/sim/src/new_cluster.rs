@@ -110,14 +110,22 @@ impl World {
             || primary.catalog().doubts().can_witness(|disk| live.iter().any(|&(_, it)| it == disk))
     }
 
-    /// The clients stop too, since the code that moves a running one to another cluster is not simulated.
+    /// Whether the nodes are given the successor's id. Otherwise the operator deletes their disks.
+    fn hands_id_to_nodes(&self) -> bool {
+        self.plan.has_neighbour || !self.plan.seed.is_multiple_of(4)
+    }
+
+    /// In half of the runs the clients go on, with their local caches and the locations that they hold.
     fn give_up_cluster(&mut self) {
         probe::reached("sim: gave up a cluster");
         tracing::info!(cluster = ?self.clusters.current, "giving up");
-        for host in self.master_hosts().chain(self.client_hosts()) {
+        let is_stopped = |&host: &HostId| self.plan.seed.is_multiple_of(2) || self.hosts[host].frozen;
+        let stopped = Vec::from_iter(self.client_hosts().filter(is_stopped));
+        for host in self.master_hosts().chain(stopped) {
             self.kill(host, false);
             self.hosts[host].lost = true;
         }
+        self.client_hosts().for_each(|host| self.cancel_calls(host));
         self.masters.values_mut().for_each(|master| *master = Default::default());
         (self.clusters.given_up, self.clusters.rests_on_copies) = (self.clusters.current.take(), false);
         self.bad_master = None;
@@ -139,6 +147,9 @@ impl World {
             self.oracle.violate(Promise::OneHistory, format!("master {host} was elected on copied folders"));
         } else if self.clusters.current.is_none() {
             self.clusters.current = cluster;
+            for process in Vec::from_iter(self.diallers.keys().copied()) {
+                self.step(process, Duration::ZERO, move |world| world.reread_settings(process));
+            }
             self.clusters.given_up.into_iter().for_each(|_| self.later(Duration::ZERO, World::hand_out_id));
         } else if self.clusters.current != cluster {
             self.oracle.violate(Promise::OneHistory, format!("master {host} made a second cluster unasked"));
@@ -148,8 +159,7 @@ impl World {
     fn hand_out_id(&mut self) {
         probe::reached("sim: made a new cluster");
         self.oracle.upset(self.plan.lease);
-        self.clusters.in_settings =
-            self.clusters.current.filter(|_| !self.plan.has_neighbour && !self.plan.seed.is_multiple_of(4));
+        self.clusters.in_settings = self.clusters.current.filter(|_| self.hands_id_to_nodes());
         if let Some(cluster) = self.clusters.in_settings {
             self.nodes.values_mut().filter_map(|it| it.node.as_mut()).for_each(|node| node.settings_name(cluster));
         }

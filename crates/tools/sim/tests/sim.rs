@@ -43,7 +43,7 @@ fn when_the_masters_go_back_in_time_no_value_returns_past_a_witness() {
     }
     let runs_with = |path| reports.iter().filter(|report| report.reached.contains_key(path)).count();
     assert!(runs_with("sim: made a new cluster") > 10);
-    assert!(runs_with("node: moved to a successor") > 0);
+    assert!(runs_with("node: moved to a successor") > 0 && runs_with("sim: a client outlived its cluster") > 0);
 }
 
 #[test]
@@ -90,11 +90,7 @@ fn beside_a_second_cluster_no_client_or_disk_goes_over_to_it() {
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --neighbour --replay {seed}");
     }
-    for path in [
-        "sim: two clusters answered a process that had none",
-        "sim: hung up on another cluster",
-        "sim: read while an address led to another cluster",
-    ] {
+    for path in ["sim: hung up on another cluster", "sim: read while an address led to another cluster"] {
         assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 30, "{path}");
     }
 }
@@ -118,7 +114,7 @@ fn listening_to_any_cluster_is_caught() {
 }
 
 #[test]
-fn ignoring_the_clusters_name_is_caught() {
+fn ignoring_the_clusters_id_is_caught() {
     going_next_door_is_caught(Guard::ClusterName);
 }
 

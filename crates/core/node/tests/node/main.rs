@@ -6,6 +6,7 @@ mod durability;
 mod fences;
 mod format;
 mod meter;
+mod moving;
 mod popularity;
 mod restored;
 mod rig;
