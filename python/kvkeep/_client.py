@@ -35,8 +35,8 @@ class Client:
     `timeout=`, the deadline of the whole call in seconds, and never touches its buffers after it returns.
 
     Args:
-        masters: The cluster file's absolute path, or its line, `ID@host:port,...`, which may also be a list. On loopback
-            with no credentials, the addresses alone will do.
+        masters: The cluster file's absolute path, or its line, `ID@host:port,...`, which may also be a list. On
+            loopback with no credentials, the addresses alone will do.
         tenant: Whose objects these are. Tenants never see each other's.
         timeout: The default deadline of a call.
         recompute_rate: How many bytes a second the caller could compute itself. A load then ends early rather than be

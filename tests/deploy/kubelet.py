@@ -51,7 +51,9 @@ def can_mount(api, pod):
     """A pod waits for the keys that its volumes list."""
     sources = [volume["configMap"] for volume in pod["spec"]["volumes"] if "configMap" in volume]
     namespace = pod["metadata"]["namespace"]
-    return all(it["key"] in read_config_map(api, namespace, source) for source in sources for it in source.get("items", []))
+    return all(
+        it["key"] in read_config_map(api, namespace, source) for source in sources for it in source.get("items", [])
+    )
 
 
 def write_secret(api, namespace, secret, folder, group):
