@@ -14,7 +14,7 @@ mod objects;
 mod operator;
 mod output;
 mod racks;
-mod recover;
+mod removed;
 mod resume;
 mod settings;
 mod status;
@@ -74,7 +74,9 @@ enum Command {
     #[command(subcommand)]
     Masters(masters::Change),
     #[command(hide = true)]
-    Recover(recover::Args),
+    Recover(removed::Args),
+    #[command(hide = true)]
+    Restore(removed::Args),
     /// Write the tenants' quotas to a file, for `init --from`
     Backup(backup::BackupArgs),
     /// See who runs which release, or finish a rolling upgrade
@@ -145,7 +147,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Resume(args) => resume::run(args),
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
-        Command::Recover(_) => recover::refuse(),
+        Command::Recover(_) => removed::recover(),
+        Command::Restore(_) => removed::restore(),
         Command::Backup(args) => backup::back_up(args),
         Command::Upgrade(step) => upgrade::run(step),
         Command::Quota(args) => tenants::quota(args),

@@ -15,7 +15,7 @@ use kvkeep_protocol::NamespaceId;
 pub struct Panel {
     pub disks: BTreeSet<NamespaceId>,
     pub vacant: u8,
-    /// Every seat must witness, so any one disk ends a roll call. That suits two drives which reboot together.
+    /// Every seat must witness, so any one disk ends a roll call. Only earlier releases seat such a panel.
     pub is_unanimous: bool,
 }
 

@@ -604,7 +604,7 @@ fn extreme_numbers_in_messages_cause_no_panic() {
 /// `mangle` gives the offset of what it changed.
 fn deliver_mangled(mangle: impl Fn(&mut World, usize, &mut Vec<u8>) -> usize) {
     let mut delivered = 0;
-    for seed in 0..60 {
+    for seed in 0..80 {
         let mut world = World::new(3, seed);
         world.has_liars = true;
         for step in 0..4000 {

@@ -26,6 +26,8 @@ struct Group {
     mounted_on: Option<usize>,
     reply: Option<AdminReply>,
     disk: NamespaceId,
+    /// While set, it stores no mark.
+    is_deaf: bool,
     configure: fn(&mut Config),
     lender: Option<tenure::Lender>,
 }
@@ -52,6 +54,7 @@ impl Group {
             mounted_on: None,
             reply: None,
             disk: 0.into(),
+            is_deaf: false,
             configure,
             lender: None,
         };
@@ -159,7 +162,7 @@ impl Group {
             NodeOrder::SendReport { mount, .. } => {
                 NodeMessage::Report { mount, from: 0, copies: Generations(Vec::new()), next: None }
             }
-            NodeOrder::Witness(mark) => NodeMessage::Witnessed(*self.mount.seen.insert(mark)),
+            NodeOrder::Witness(mark) if !self.is_deaf => NodeMessage::Witnessed(*self.mount.seen.insert(mark)),
             NodeOrder::Ping(ping) => NodeMessage::Pong(ping),
             NodeOrder::Remount => NodeMessage::Mount(self.mount.clone()),
             _ => return,
@@ -226,4 +229,24 @@ fn the_commands_of_0_5_0_recover_no_master() {
     }
     group.pass_ms(5000);
     assert_eq!(group.master(lone).consensus().primary(), None);
+}
+
+/// Otherwise the first master's old drive could elect itself beside the witness, while the second served on alone.
+#[test]
+fn a_sole_master_is_replaced_only_once_the_witness_has_stored_a_mark_from_after_its_successor_joined() {
+    let mut group = Group::with(|Config { consensus, .. }| {
+        consensus.join = consensus.me != address(0);
+        consensus.masters.truncate(1);
+    });
+    assert_eq!(group.ask(0, AdminRequest::AddMaster(address(1))), Some(AdminReply::Done));
+    let (before, remove) = (group.mount.seen, AdminRequest::RemoveMaster(address(0)));
+    group.is_deaf = true;
+    group.pass_ms(500);
+    assert!(matches!(group.ask(0, remove.clone()), Some(AdminReply::Busy(why)) if why.contains("witnesses")));
+    group.is_deaf = false;
+    group.mount();
+    assert!(group.mount.seen > before);
+    assert_eq!(group.ask(0, remove), Some(AdminReply::Done));
+    group.pass_ms(2000);
+    assert_eq!(group.primary(), 1);
 }

@@ -14,7 +14,6 @@ mod lasting_pins;
 mod mounts;
 mod moved_pins;
 mod odd_chains;
-mod one_history;
 mod operators;
 mod pins;
 mod placement;

@@ -443,7 +443,7 @@ fn a_client_is_told_which_of_the_disks_that_it_cannot_reach_are_away() {
 
 #[test]
 fn a_recovery_that_no_master_signed_costs_only_the_disk_that_names_it() {
-    let mut stage = Stage::with_nodes(2);
+    let mut stage = Stage::new(2, |config| config.release.level = kvkeep_protocol::Level::SPARES);
     (0..4).for_each(|key| _ = stage.put(key));
     let (liar, mount) = (ConnectionId(5), stage.node(0).mount.clone());
     let latest = kvkeep_protocol::mount::Recovery { number: 9, id: 9 };

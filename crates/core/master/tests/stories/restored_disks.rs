@@ -432,7 +432,7 @@ fn a_drained_original_costs_its_backup_nothing_that_it_has_adopted() {
 }
 
 #[test]
-fn what_a_copy_adopts_during_a_roll_call_stays_hidden_when_the_original_is_forgotten() {
+fn what_a_copy_adopts_during_a_roll_call_stays_hidden_and_no_witness_is_forgotten_meanwhile() {
     let mut stage = one_disk_and_witnesses(|_| {});
     (0..4).for_each(|key| save(&mut stage, key, SMALL, 1));
     let backup = back_up(&mut stage, 0);
@@ -441,13 +441,15 @@ fn what_a_copy_adopts_during_a_roll_call_stays_hidden_when_the_original_is_forgo
     stage.restart();
     stage.pass_ms(11_000);
     assert_ne!(start(&mut stage, backup), 0);
-    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    for disk in [0, WITNESSES[0]] {
+        assert!(matches!(stage.admin(AdminRequest::Forget(disk.into())), AdminReply::Refused(_)));
+    }
     stage.pass_ms(3000);
-    assert_eq!((stage.find(0), stage.master.catalog().records()), (Found::Hidden, 4));
-    assert!(matches!(stage.admin(AdminRequest::Forget(WITNESSES[0].into())), AdminReply::Refused(_)));
+    assert_eq!(stage.find(0), Found::Hidden);
 
     [first, second].into_iter().for_each(|file| _ = start(&mut stage, file));
-    assert_eq!(stage.hits(0..5), 4);
+    assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done);
+    assert_eq!((stage.hits(0..5), stage.master.catalog().records()), (4, 4));
 }
 
 #[test]

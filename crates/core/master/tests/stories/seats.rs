@@ -1,6 +1,6 @@
 //! What the witnesses cost when disks leave, hang or are forgotten.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_protocol::{admin::*, control::*, mount::*, objects::*, *};
@@ -37,10 +37,19 @@ fn with_a_witness() -> Stage {
     stage
 }
 
-fn resume(stage: &mut Stage, choice: Choice) {
-    assert!(problem(stage, "history_unconfirmed").contains("`kvkeep resume`"));
-    assert_eq!(stage.admin(AdminRequest::Resume(choice)), AdminReply::Done);
-    stage.pass_ms(1000);
+/// The masters have restarted on folders that name too few witnesses, so nothing but a new cluster helps.
+#[track_caller]
+fn assert_is_lost(stage: &mut Stage) {
+    assert!(problem(stage, "cluster_lost").contains(MAKE_A_NEW_CLUSTER));
+    for choice in [Choice::MastersAreCurrent, Choice::DropHidden] {
+        assert!(
+            matches!(stage.admin(AdminRequest::Resume(choice)), AdminReply::Refused(why) if why.contains(MAKE_A_NEW_CLUSTER))
+        );
+    }
+    stage.add_node(50.into());
+    stage.pass_ms(2 * LEASE_MS);
+    assert_eq!((reserved(stage, 50), stage.hits(0..4)), (Reserved::Unwitnessed, 0));
+    assert!(!seated(stage).contains(&50));
 }
 
 fn put_on(stage: &mut Stage, disk: u128, key: u128) {
@@ -149,18 +158,15 @@ fn a_draining_node_does_not_leave_its_seat_to_one_that_is_away() {
 }
 
 #[test]
-fn an_operator_who_vouches_for_the_masters_keeps_what_a_dead_witness_hides() {
+fn no_operator_can_vouch_for_what_a_dead_witness_hides() {
     let (mut stage, _) = with_a_stalled_roll_call(|_| {});
-    stage.restart();
-    stage.pass_ms(2000);
-    assert!(matches!(
-        stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::MastersAreCurrent)),
-        AdminReply::Refused(_)
-    ));
-    stage.pass_ms(LEASE_MS);
-    assert_eq!(stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::MastersAreCurrent)), AdminReply::Done);
+    let vouch = Choice::MastersAreCurrent;
+    for request in [AdminRequest::ForgetAnd(1.into(), vouch), AdminRequest::Resume(vouch)] {
+        assert!(matches!(stage.admin(request), AdminReply::Refused(_)));
+    }
     stage.pass_ms(1000);
-    assert_eq!((stage.hits(0..4), seated(&stage)), (4, vec![0]));
+    assert_eq!((stage.find(0), seated(&stage)), (Found::Hidden, vec![0, 1]));
+    assert!(problem(&stage, "history_unconfirmed").contains("--drop-hidden"));
 }
 
 #[test]
@@ -262,6 +268,41 @@ fn the_seats_do_not_stay_with_the_nodes_that_started_first() {
     assert_eq!(seated(&stage), Vec::from_iter(0..7));
 }
 
+fn add_dedicated_witness(stage: &mut Stage, disk: u128, host: &str) {
+    stage.add_node(disk.into());
+    (stage.node(disk).mount.disk.write_budget, stage.node(disk).mount.disk.host) = (Some(0), host.into());
+    stage.restart_node(disk.into());
+    stage.pass_ms(200);
+}
+
+#[test]
+fn three_dedicated_witnesses_take_all_the_seats_so_every_node_may_lose_its_drive_in_a_power_cut() {
+    let mut stage = Stage::with_nodes(9);
+    [(100, "a"), (101, "b")].into_iter().for_each(|(disk, host)| add_dedicated_witness(&mut stage, disk, host));
+    assert_eq!(stage.master.status().settled_seats, 7);
+    add_dedicated_witness(&mut stage, 102, "c");
+    assert_eq!((seated(&stage), stage.master.status().settled_seats), (vec![100, 101, 102], 3));
+    // One that is away keeps its seat, or the nodes would hold most of them again.
+    stop(&mut stage, 102);
+    stage.pass_ms(LEASE_MS);
+    assert_eq!(seated(&stage), [100, 101, 102]);
+
+    stage.put(0);
+    stage.nodes.retain(|&disk, _| disk >= 100.into());
+    stage.restart();
+    stage.add_node(20.into());
+    stage.pass_ms(LEASE_MS);
+    stage.put(0);
+    assert_eq!(removed(&mut stage, 0), DONE);
+}
+
+#[test]
+fn dedicated_witnesses_on_fewer_hosts_than_the_nodes_do_not() {
+    let mut stage = Stage::with_nodes(3);
+    (100..103).for_each(|disk| add_dedicated_witness(&mut stage, disk, "one"));
+    assert_eq!(seated(&stage), [0, 1, 2, 100]);
+}
+
 #[test]
 fn a_lender_that_saved_nothing_before_the_first_node_leaves_no_trace() {
     let mut stage = Stage::with_nodes(0);
@@ -329,10 +370,7 @@ fn a_backup_from_while_every_witness_was_forgotten_brings_no_value_back() {
     stage.add_node(2.into());
     stage.pass_ms(2 * LEASE_MS);
     assert_eq!((stage.find(0), stage.node(9).refusal), (Found::Hidden, None));
-    resume(&mut stage, Choice::DropHidden);
-    assert_eq!((stage.find(0), stage.master.status().problems), (Found::Miss, vec![]));
-    put_on(&mut stage, 9, 0);
-    assert_eq!(stage.hits(0..1), 1);
+    assert_is_lost(&mut stage);
 }
 
 /// Key 0 is on lent disk 9, which is away. Disk 0 was the only witness.
@@ -349,27 +387,12 @@ fn with_every_witness_forgotten() -> (Stage, FakeNode) {
 }
 
 #[test]
-fn a_restart_with_every_witness_forgotten_keeps_what_absent_disks_hold() {
-    let (mut stage, lender) = with_every_witness_forgotten();
-    stage.restart();
-    stage.pass_ms(2 * LEASE_MS);
-    start(&mut stage, 9, lender);
-    assert_eq!(stage.find(0), Found::Hidden);
-    resume(&mut stage, Choice::MastersAreCurrent);
-    assert_eq!((stage.hits(0..1), reserved(&mut stage, 1)), (1, Reserved::Unwitnessed));
-    assert!(problem(&stage, "witnesses_missing").contains("--witness"));
-    stage.add_node(1.into());
-    assert_eq!((removed(&mut stage, 0), stage.master.status().problems), (DONE, vec![]));
-}
-
-#[test]
 fn lenders_take_no_put_until_a_witness_runs() {
     let mut stage = Stage::with_nodes(0);
     lend(&mut stage, 9);
     let wanted = Reserve { own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
     assert_eq!((stage.reserve(CLIENT, &wanted), seated(&stage)), (Reserved::Unwitnessed, vec![]));
     assert!(problem(&stage, "witnesses_missing").contains("--witness"));
-    stage.restart();
     stage.add_node(0.into());
     put_on(&mut stage, 9, 0);
     assert_eq!((stage.hits(0..1), seated(&stage), stage.master.status().problems), (1, vec![0], vec![]));
@@ -426,28 +449,31 @@ fn an_older_folder_takes_no_put_until_its_witnesses_know() {
 }
 
 #[test]
-fn puts_go_on_after_a_restart_once_the_missing_witness_is_back_replaced_or_forgotten() {
-    let remedies: [fn(&mut Stage, FakeNode); 3] = [
-        |stage, old| start(stage, 0, old),
-        |stage, old| {
-            stage.node(1).mount.disk = old.mount.disk;
-            stage.restart_node(1.into());
-        },
-        |stage, _| assert_eq!(stage.admin(AdminRequest::Forget(0.into())), AdminReply::Done),
-    ];
-    for remedy in remedies {
-        let mut stage = Stage::with_nodes(0);
-        stage.add_node(0.into());
-        stage.put(0);
-        let old = stop(&mut stage, 0);
-        stage.restart();
-        stage.add_node(1.into());
-        stage.pass_ms(LEASE_MS);
-        remedy(&mut stage, old);
-        stage.pass_ms(200);
-        stage.put(1);
-        assert_eq!(stage.hits(1..2), 1);
+fn after_a_restart_only_the_missing_witness_itself_lets_puts_go_on() {
+    let mut stage = Stage::with_nodes(0);
+    stage.add_node(0.into());
+    stage.put(0);
+    let old = stop(&mut stage, 0);
+    stage.restart();
+    // An empty file in its very place.
+    stage.add_node(1.into());
+    stage.node(1).mount.disk = old.mount.disk.clone();
+    stage.restart_node(1.into());
+    stage.pass_ms(LEASE_MS);
+    for request in [
+        AdminRequest::Forget(0.into()),
+        AdminRequest::ForgetAnd(0.into(), Choice::DropHidden),
+        AdminRequest::Resume(Choice::DropHidden),
+    ] {
+        assert!(matches!(stage.admin(request), AdminReply::Refused(why) if why.contains(MAKE_A_NEW_CLUSTER)));
     }
+    assert_eq!((reserved(&mut stage, 1), seated(&stage)), (Reserved::Unwitnessed, vec![0]));
+    assert!(problem(&stage, "witnesses_missing").contains(MAKE_A_NEW_CLUSTER));
+
+    stop(&mut stage, 1);
+    start(&mut stage, 0, old);
+    stage.put(1);
+    assert_eq!(stage.hits(0..2), 2);
 }
 
 #[test]
@@ -537,17 +563,6 @@ fn a_node_that_is_drained_and_stopped_gives_up_its_seat() {
 }
 
 #[test]
-fn vouching_for_the_masters_outlasts_a_primary_that_had_heard_the_dead_witness() {
-    let (mut stage, late) = with_a_stalled_roll_call(|_| {});
-    stop(&mut stage, 0);
-    assert_eq!(stage.admin(AdminRequest::ForgetAnd(0.into(), Choice::MastersAreCurrent)), AdminReply::Done);
-    stage.restart();
-    stage.pass_ms(LEASE_MS);
-    start(&mut stage, 1, late);
-    assert_eq!(stage.hits(0..4), 4);
-}
-
-#[test]
 fn two_nodes_of_three_that_are_drained_may_stop_together() {
     let mut stage = Stage::with_nodes(3);
     (0..9).for_each(|key| _ = stage.put(key));
@@ -590,25 +605,6 @@ fn while_one_lender_of_three_is_drained_another_may_stay_dead() {
     assert_eq!(stage.hits(0..1), 1);
 }
 
-#[test]
-fn a_sole_node_that_reboots_with_a_new_disk_leaves_no_roll_call_past_the_retention() {
-    let mut stage = Stage::new(1, |config| config.retention = Duration::from_secs(30));
-    for disk in 0..3 {
-        stage.put(disk);
-        let old = stop(&mut stage, disk);
-        stage.restart();
-        stage.add_node((disk + 1).into());
-        stage.node(disk + 1).mount.disk = old.mount.disk;
-        stage.restart_node((disk + 1).into());
-        stage.pass_ms(LEASE_MS);
-    }
-    stage.put(3);
-    assert_eq!(stage.master.catalog().doubts().calls.len(), 3);
-    stage.pass_ms(40_000);
-    assert_eq!((stage.master.catalog().namespaces().len(), stage.master.status().problems), (1, vec![]));
-    assert_eq!((stage.hits(3..4), stage.master.catalog().doubts().calls.len()), (1, 0));
-}
-
 /// One node has disks 0 and 1. Key 0 is on the first.
 fn with_two_drives() -> Stage {
     let mut stage = Stage::with_nodes(1);
@@ -621,28 +617,25 @@ fn with_two_drives() -> Stage {
 }
 
 #[test]
-fn a_sole_nodes_drive_that_is_dead_after_a_reboot_does_not_cost_the_others_objects() {
+fn a_sole_nodes_drive_that_is_dead_after_a_reboot_does_not_end_the_cluster() {
     let mut stage = with_two_drives();
     stage.nodes.remove(&1.into());
     stage.restart();
     stage.pass_ms(LEASE_MS);
-    assert_eq!(stage.hits(0..1), 1);
-    assert!(problem(&stage, "witnesses_missing").contains(&NamespaceId::from(1).to_string()));
-    assert_eq!(stage.admin(AdminRequest::Forget(1.into())), AdminReply::Done);
-    stage.pass_ms(200);
     stage.put(1);
-    assert_eq!((stage.hits(0..2), removed(&mut stage, 0), seated(&stage)), (2, DONE, vec![0]));
+    assert!(problem(&stage, "history_unconfirmed").contains(&NamespaceId::from(1).to_string()));
+    assert_eq!(stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::DropHidden)), AdminReply::Done);
+    stage.pass_ms(1000);
+    assert_eq!((stage.find(0), removed(&mut stage, 1), seated(&stage)), (Found::Miss, DONE, vec![0]));
 }
 
 #[test]
-fn neither_of_a_sole_nodes_two_drives_witnesses_or_unseats_the_other_alone() {
+fn neither_of_a_sole_nodes_two_drives_unseats_the_other_alone() {
     let mut stage = with_two_drives();
-    let away = stop(&mut stage, 1);
+    stop(&mut stage, 1);
     stage.add_node(2.into());
     stage.pass_ms(LEASE_MS);
-    assert_eq!(removed(&mut stage, 0), UNWITNESSED);
-    start(&mut stage, 1, away);
-    assert_eq!(removed(&mut stage, 0), Some(Reply::Removed(Removed::Miss)));
+    assert_eq!((removed(&mut stage, 0), seated(&stage)), (DONE, vec![0, 1]));
 }
 
 #[test]
@@ -721,46 +714,22 @@ fn reserved(stage: &mut Stage, key: u128) -> Reserved {
 }
 
 #[test]
-fn a_restart_with_every_witness_forgotten_keeps_what_a_node_with_no_seat_holds() {
-    for is_a_new_node_first in [false, true] {
-        let (mut stage, spare) = with_only_a_spare_left(|_| ());
-        for _ in 0..2 {
-            stage.restart();
-            stage.pass_ms(2 * LEASE_MS);
-        }
-        if is_a_new_node_first {
-            stage.add_node(4.into());
-            stage.pass_ms(200);
-            stage.put(7);
-        }
-        start(&mut stage, 3, spare);
-        assert_eq!(stage.find(0), Found::Hidden);
-        resume(&mut stage, Choice::MastersAreCurrent);
-        assert_eq!((stage.hits(0..3), removed(&mut stage, 0)), (3, DONE));
-        stage.put(0);
-        stage.restart();
-        stage.pass_ms(LEASE_MS);
-        assert_eq!(stage.hits(0..8), 3 + usize::from(is_a_new_node_first));
-    }
-}
-
-#[test]
-fn what_an_operator_vouched_for_outlasts_another_restart_with_every_witness_forgotten() {
-    let mut stage = Stage::with_nodes(4);
-    put_copies(&mut stage, 0, 4);
-    let spare = stop(&mut stage, 3);
-    stage.pass_ms(LEASE_MS);
-    (0..3).for_each(|disk| _ = stop(&mut stage, disk));
-    stage.restart();
-    stage.pass_ms(LEASE_MS);
-    for disk in 0..3 {
-        assert_eq!(stage.admin(AdminRequest::ForgetAnd(disk.into(), Choice::MastersAreCurrent)), AdminReply::Done);
-    }
+fn a_restart_with_every_witness_forgotten_ends_the_cluster() {
+    let (mut stage, spare) = with_only_a_spare_left(|_| ());
     stage.restart();
     stage.pass_ms(2 * LEASE_MS);
     start(&mut stage, 3, spare);
-    resume(&mut stage, Choice::MastersAreCurrent);
-    assert_eq!((stage.hits(0..1), removed(&mut stage, 0)), (1, DONE));
+    assert_eq!(stage.find(0), Found::Hidden);
+    assert_is_lost(&mut stage);
+}
+
+/// B163.
+#[test]
+fn masters_that_restart_before_any_witness_sits_seat_none() {
+    let mut stage = Stage::with_nodes(0);
+    assert_eq!(stage.master.status().settled_seats, 0);
+    stage.restart();
+    assert_is_lost(&mut stage);
 }
 
 #[test]
@@ -800,10 +769,7 @@ fn a_backup_with_a_vacant_seat_brings_no_value_back() {
     start(&mut stage, 3, spare);
     stage.pass_ms(2 * LEASE_MS);
     assert_eq!(stage.find(0), Found::Hidden);
-    resume(&mut stage, Choice::DropHidden);
-    assert_eq!((stage.find(0), stage.node(3).refusal, stage.master.catalog().records()), (Found::Miss, None, 0));
-    stage.put(0);
-    assert_eq!(stage.hits(0..1), 1);
+    assert_is_lost(&mut stage);
 }
 
 #[test]
@@ -867,20 +833,12 @@ fn with_a_lender_ahead() -> (Stage, ConnectionId) {
 }
 
 #[test]
-fn a_lenders_lost_mark_makes_no_recovery_empty_the_cache() {
+fn a_lenders_lost_mark_calls_for_a_purge_and_costs_no_other_tenant() {
     let (mut stage, other) = with_a_lender_ahead();
-    assert_eq!(stage.admin(AdminRequest::Recover { nodes_lost: false }), AdminReply::PurgeInstead(vec![tenant()]));
+    assert!(!problem(&stage, "history_lost").contains(MAKE_A_NEW_CLUSTER));
+    assert_eq!(stage.admin(AdminRequest::Purge(tenant())), AdminReply::Done);
     stage.pass_ms(1000);
     assert!(matches!(stage.find_as(other, 1), Found::Hit(_)));
-}
-
-#[test]
-fn a_primary_moves_its_lent_disks_to_a_new_cluster() {
-    let (mut stage, _) = with_a_lender_ahead();
-    stage.nodes.clear();
-    assert_eq!(stage.admin(AdminRequest::StartNewCluster), AdminReply::Done);
-    let moved = stage.unobeyed.iter().filter(|(_, order)| matches!(order, NodeOrder::MoveTo(_)));
-    assert_eq!(BTreeSet::from_iter(moved.map(|&(disk, _)| disk)), [0, 7, 8].map(NamespaceId::from).into());
 }
 
 #[test]
@@ -896,17 +854,6 @@ fn a_dormant_lender_that_mounts_while_its_purge_is_in_the_log_opens() {
     stage.hold_log = false;
     stage.pass_ms(1000);
     assert_eq!(stage.namespace(7).state, NamespaceState::Open, "{:?}", stage.master.status().problems);
-}
-
-#[test]
-fn a_lender_that_is_ahead_does_not_stop_a_recovery_without_the_nodes() {
-    let (mut stage, _) = with_a_lender_ahead();
-    stage.node(0).beating = false;
-    stage.pass_ms(LEASE_MS);
-    assert!(matches!(stage.admin(AdminRequest::Recover { nodes_lost: false }), AdminReply::Busy(_)));
-    assert_eq!(stage.admin(AdminRequest::Recover { nodes_lost: true }), AdminReply::Done);
-    stage.pass_ms(1000);
-    assert!(stage.master.status().problems.iter().all(|problem| problem.kind != "history_lost"));
 }
 
 #[test]

@@ -242,7 +242,7 @@ fn puts_replace_what_a_stalled_roll_call_hides_and_forgetting_its_witness_drops_
     let AdminReply::Refused(why) = stage.admin(AdminRequest::Forget(1.into())) else {
         panic!("no choice was asked for")
     };
-    assert!(why.contains("--masters-are-current") && why.contains("--drop-hidden"), "{why}");
+    assert!(!why.contains("--masters-are-current") && why.contains("--drop-hidden"), "{why}");
     assert_eq!((stage.find(1), seated(&stage)), (Found::Hidden, vec![0, 1]));
     assert_eq!(stage.admin(AdminRequest::ForgetAnd(1.into(), Choice::DropHidden)), AdminReply::Done);
     stage.pass_ms(1000);

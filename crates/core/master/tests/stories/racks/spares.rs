@@ -7,16 +7,16 @@ use super::*;
 /// The first blocks of 12 conversations lie on disk 0, which has had the most grants, and have spares in the other racks.
 fn hot_conversations(configure: fn(&mut Config)) -> (Stage, Vec<Prompt>) {
     let mut stage = Stage::new(0, configure);
-    if stage.master.catalog().level() < Level::SUPPORTED {
-        stage.configure = |_| {};
-        stage.restart();
-    }
     let add = |stage: &mut Stage, node: u128| {
         stage.add_disk(node.into(), ROOMY, 1 << 16);
         label(stage, node, Some(node));
         stage.pass_ms(500);
     };
     add(&mut stage, 0);
+    if stage.master.catalog().level() < Level::SUPPORTED {
+        stage.configure = |_| {};
+        stage.restart();
+    }
     (0..100).for_each(|key| put(&mut stage, key, 1));
     let prompts = Vec::from_iter((0..12).map(|chain| Prompt { chain, system_prompts: 0 }));
     prompts.iter().for_each(|prompt| prompt.save(&mut stage, 0..1, 1));
