@@ -13,6 +13,7 @@ use rand::Rng;
 
 use crate::{
     Promise,
+    recovery::AFTERMATH,
     world::{HostId, World},
 };
 
@@ -77,6 +78,11 @@ impl World {
             return;
         }
         self.replace_old_disks();
+        let alarms = self.primary().map(|(_, primary)| primary.status().namespaces).unwrap_or_default();
+        for tenant in alarms.iter().filter(|disk| disk.ahead).filter_map(|disk| disk.owner) {
+            probe::reached("sim: purged a lender that had seen lost history");
+            self.ask_primary(AdminRequest::Purge(tenant));
+        }
         let lost = Vec::from_iter(self.master_hosts().filter(|&host| self.hosts[host].lost));
         for &host in &lost {
             probe::reached("sim: started an empty master in a lost one's place");
@@ -84,7 +90,8 @@ impl World {
             self.start(host);
         }
         if lost.is_empty() && self.is_told_to_give_up() {
-            self.oracle.check_cause_to_give_up();
+            let files = self.nodes.values().filter_map(|it| Some(kvkeep_node::inspect(&*it.disk).ok()??.namespace));
+            self.oracle.check_cause_to_give_up(&files.collect());
             self.give_up_cluster();
         }
     }
@@ -92,7 +99,9 @@ impl World {
     fn is_told_to_give_up(&self) -> bool {
         let is_final = |problem: &Problem| match problem.kind.as_str() {
             // A disk that is named may yet return.
-            "witnesses_missing" | "history_unconfirmed" => !self.stormy && !self.can_live_disks_witness(),
+            "witnesses_missing" | "history_unconfirmed" => {
+                self.now > self.plan.faults_for + AFTERMATH && !self.can_live_disks_witness()
+            }
             _ => true,
         };
         let says = |problem: &Problem| problem.message.contains(MAKE_A_NEW_CLUSTER) && is_final(problem);

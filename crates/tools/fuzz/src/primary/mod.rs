@@ -14,7 +14,7 @@ use std::time::Duration;
 use kvkeep_master::Config;
 use kvkeep_protocol::{
     Identity, Principal, RequestId, TenantId,
-    admin::{AdminRequest, NamespaceState},
+    admin::{AdminRequest, Choice, MAKE_A_NEW_CLUSTER, NamespaceState},
     control::ToMaster,
     footprint,
     limits::MAX_RESERVATION,
@@ -162,8 +162,8 @@ fn check_recovery(world: &mut World) {
         assert!(world.judge.tampered.len() > 1 || !world.judge.has_room, "a tenant stopped the cluster");
         return;
     }
-    if may_await_witnesses {
-        forget_the_liar_if_puts_wait_for_it(world);
+    if may_await_witnesses && has_lost_its_witnesses(world) {
+        return;
     }
     let status = world.host.master.status();
     let nodes = world.disks[..LENT_DISK].iter().map(|disk| disk.id).filter(|id| !world.judge.tampered.contains(id));
@@ -178,29 +178,24 @@ fn check_recovery(world: &mut World) {
     }
 }
 
-/// After a restart no put is granted without the witnesses, so an operator must give up on one that has left.
-fn forget_the_liar_if_puts_wait_for_it(world: &mut World) {
-    let status = world.host.master.status();
+/// After a restart no put is granted without half of the witnesses. If too many were liars that have left, or were forgotten,
+/// the status must send the operator to a new cluster.
+fn has_lost_its_witnesses(world: &mut World) -> bool {
     // The lying node may have taken a lent disk's id, and then the lender is no witness.
     let is_running = |disk| world.disks[..LENT_DISK].iter().any(|it| it.id == disk && it.link.is_some());
-    let is_short = world.judge.may_await_witnesses() && world.judge.short_panels(is_running).next().is_some();
-    // A new panel's vacant seats are filled only once most of the old one have agreed to the change.
-    let doubts = world.judge.catalog.doubts();
-    let blocks = !doubts.can_witness(is_running) || doubts.panels().any(|panel| !panel.can_agree(is_running));
-    let short = doubts.panels().filter(|_| is_short && blocks).map(|panel| &panel.disks);
-    let has_left = |&disk: &_| world.judge.tampered.contains(&disk) && !is_running(disk);
-    for disk in Vec::from_iter(short.flatten().copied().filter(has_left)) {
-        let is_advice = |message: &str| message.contains("all puts") && message.contains(&disk.to_string());
-        if status.problems.iter().any(|it| is_advice(&it.message)) {
-            let request = AdminRequest::ForgetAnd(disk, kvkeep_protocol::admin::Choice::DropHidden);
-            world.send(world.operator, ToMaster::Admin(RequestId(0), request));
-            world.pass(LEASE);
-        }
+    if !world.judge.may_await_witnesses() || world.judge.short_panels(is_running).next().is_none() {
+        return false;
     }
+    let problems = world.host.master.status().problems;
+    assert!(
+        problems.iter().any(|it| it.message.contains(MAKE_A_NEW_CLUSTER)),
+        "the status gives no way on: {problems:?}"
+    );
+    true
 }
 
 /// Hidden objects are not moved, so an operator must answer a roll call that only the liar could end.
-fn vouch_if_a_roll_call_waits_for_the_liar(world: &mut World) {
+fn forget_the_liar_if_a_roll_call_waits_for_it(world: &mut World) {
     let liar = world.disks[LYING_NODE].id;
     let waits = |world: &World| {
         world.judge.catalog.doubts().calls.iter().any(|call| call.names(liar) && !call.is_heard(|disk| disk != liar))
@@ -211,16 +206,15 @@ fn vouch_if_a_roll_call_waits_for_the_liar(world: &mut World) {
     }
     if waits(world) {
         let problems = world.host.master.status().problems;
-        let is_advised = problems.iter().any(|it| it.message.contains("--masters-are-current"));
+        let is_advised = problems.iter().any(|it| it.message.contains("--drop-hidden"));
         assert!(is_advised, "a roll call waits, and the status gives no way on: {problems:?}");
-        let request = AdminRequest::ForgetAnd(liar, kvkeep_protocol::admin::Choice::MastersAreCurrent);
-        world.send(world.operator, ToMaster::Admin(RequestId(0), request));
+        world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::ForgetAnd(liar, Choice::DropHidden)));
         world.pass(LEASE);
     }
 }
 
 fn check_a_drain_ends(world: &mut World) {
-    vouch_if_a_roll_call_waits_for_the_liar(world);
+    forget_the_liar_if_a_roll_call_waits_for_it(world);
     let namespace = world.disks[LENT_DISK - 1].id;
     world.send(world.operator, ToMaster::Admin(RequestId(0), AdminRequest::Drain { namespace, on: true }));
     // An expired object is not moved. It waits for the next sweep.

@@ -93,9 +93,8 @@ impl Oracle {
     pub(super) fn note_seats(&mut self, panel: &Panel) {
         let is_lent = |&disk: &NamespaceId| self.catalog.kept_disk(disk).is_some_and(|it| it.owner.is_some());
         self.require(!panel.disks.iter().any(is_lent), Promise::OneHistory, || format!("{panel:?} has a lent disk"));
-        let doubts = self.catalog.doubts();
-        let is_first_in_doubt = doubts.seats.is_none() && doubts.unwitnessed_doubt.is_some();
-        self.require(!is_first_in_doubt, Promise::OneHistory, || "restarted masters seated a first panel".into());
+        let is_in_doubt = self.catalog.doubts().unwitnessed_doubt.is_some();
+        self.require(!is_in_doubt, Promise::OneHistory, || "restarted masters seated a panel".into());
         let (seated_at, terms) = (self.point(), &mut self.witnesses.terms);
         terms.iter_mut().for_each(|term| _ = term.replaced_at.get_or_insert(seated_at));
         terms.push(Term { panel: panel.clone(), seated_at, replaced_at: None, retired: None });
@@ -241,9 +240,9 @@ impl Oracle {
     }
 
     /// A cluster may end only if most masters' folders were harmed, or the masters restarted when no panel sat or after
-    /// faults or an operator had taken too many of its disks.
-    pub fn check_cause_to_give_up(&mut self) {
-        let is_sound = |disk| !is_spoiled(&self.disks, disk);
+    /// faults or an operator had taken too many of its disks. The nodes now have `files`.
+    pub fn check_cause_to_give_up(&mut self, files: &BTreeSet<NamespaceId>) {
+        let is_sound = |disk| files.contains(&disk) && !is_spoiled(&self.disks, disk);
         let doubts = self.catalog.doubts();
         let has_cause = self.is_blind() || doubts.unwitnessed_doubt.is_some() && !doubts.can_witness(is_sound);
         self.require(has_cause, Promise::NoLoss, || "an operator was told to give up a sound cluster".into());
