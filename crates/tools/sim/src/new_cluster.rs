@@ -34,7 +34,7 @@ pub struct Clusters {
     pub in_settings: Option<ClusterId>,
     /// The last that was given up.
     given_up: Option<ClusterId>,
-    /// Most masters' folders are copies, so no master may lead.
+    /// Every master's folder is a copy or empty, so no master may lead.
     pub rests_on_copies: bool,
     /// The masters run without their volumes, and the operator knows that those will return.
     pub lacks_volumes: bool,
@@ -62,6 +62,7 @@ impl World {
     pub fn init_if_wanted(&mut self) {
         if self.clusters.current.is_none() {
             self.later(INIT_AGAIN, World::init_if_wanted);
+            self.allow_founding_level();
             let succeeds = self.clusters.given_up;
             self.master_hosts().for_each(|host| _ = self.ask(host, AdminRequest::Init { succeeds }));
         }

@@ -186,6 +186,7 @@ impl World {
         let level = node.level();
         if node.namespace() != former && node.cluster() != cluster {
             state.fenced = Default::default();
+            self.oracle.moved(former, node.namespace());
         } else if node.namespace() != former {
             let (id, mut unproven) = (node.namespace(), Vec::new());
             for catalog in self.masters.values().filter_map(|it| Some(it.running.as_ref()?.master.catalog())) {

@@ -292,6 +292,12 @@ impl Oracle {
         self.grant_marks.extend(Vec::from_iter(marks.map(|(&(_, copy), &mark)| ((id, copy), mark))));
     }
 
+    /// The file was emptied for another cluster, and is on the same drive.
+    pub fn moved(&mut self, former: NamespaceId, id: NamespaceId) {
+        let unreadable = self.disks.entry(former).or_default().unreadable.clone();
+        self.disks.insert(id, DiskAccount { unreadable, ..DiskAccount::default() });
+    }
+
     pub fn unreadable(&mut self, namespace: NamespaceId, bytes: std::ops::Range<u64>) {
         self.disks.entry(namespace).or_default().unreadable.push(bytes);
     }

@@ -70,7 +70,8 @@ impl World {
                 probe::reached("sim: went back to before the first node");
                 world.oracle.expect_no_witnesses();
             }
-            world.clusters.rests_on_copies = is_copied;
+            // A paused master may still lead, or be one of only two voters.
+            world.clusters.rests_on_copies = is_copied && paused.is_none();
             world.put_back_files(files);
             world.bounce_some_nodes(away);
             away.into_iter().for_each(|host| world.start(host));

@@ -75,8 +75,13 @@ impl World {
         let level = self.master_hosts().map(|host| self.release_of(host).level).fold(self.rollout.reached, Ord::max);
         if self.plan.upgrades {
             (0..=self.spare_host()).for_each(|host| self.install(host, level));
-            (self.rollout.allowed, self.rollout.reached) = (level, level);
         }
+    }
+
+    /// An operator's `init` is a word for the level that all the masters support.
+    pub fn allow_founding_level(&mut self) {
+        let level = self.master_hosts().map(|host| self.release_of(host).level).min().expect("there are masters");
+        self.rollout.allowed = self.rollout.allowed.max(level);
     }
 
     fn finish_upgrade(&mut self) {

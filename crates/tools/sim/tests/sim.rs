@@ -58,14 +58,14 @@ fn with_no_puts_neither_reads_nor_reboots_evict_from_full_disks() {
 }
 
 #[test]
-fn emptied_masters_make_a_second_cluster_only_when_told_to_and_it_takes_no_used_disk() {
+fn emptied_masters_make_a_new_cluster_only_when_told_to_and_it_serves_no_old_value() {
     let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(Plan::from_seed(seed).emptied(), &[])).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --emptied --replay {seed}");
     }
     let runs_with = |path| reports.iter().filter(|report| report.reached.contains_key(path)).count();
-    let (left, made) = (runs_with("sim: only emptied masters were left"), runs_with("sim: a second cluster was made"));
-    assert!(made > 15 && left > made + 15, "{made} of {left}");
+    let (made, moved) = (runs_with("sim: made a new cluster"), runs_with("node: moved to a successor"));
+    assert!(made > 30 && moved > 15, "{made} runs made a cluster, and {moved} moved a disk");
 }
 
 #[test]

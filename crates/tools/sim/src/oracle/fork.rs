@@ -244,6 +244,9 @@ impl Oracle {
     pub fn check_cause_to_give_up(&mut self, files: &BTreeSet<NamespaceId>) {
         let is_sound = |disk| files.contains(&disk) && !is_spoiled(&self.disks, disk);
         let doubts = self.catalog.doubts();
+        if doubts.seats.is_none() {
+            probe::reached("sim: a restart came before any witness sat");
+        }
         let has_cause = self.is_blind() || doubts.unwitnessed_doubt.is_some() && !doubts.can_witness(is_sound);
         self.require(has_cause, Promise::NoLoss, || "an operator was told to give up a sound cluster".into());
     }
