@@ -12,7 +12,7 @@ groups:
         expr: kvkeep_cluster_problems{kind="history_lost"} > 0
         labels: {severity: critical}
         annotations:
-          summary: "A disk has seen history that the masters have lost. See `kvkeep recover`."
+          summary: "A disk has seen history that the masters have lost. See `kvkeep status`."
       - alert: KvkeepCorruptMetadata
         expr: increase(kvkeep_cluster_copies_dropped_total{cause="corrupt"}[15m]) > 0
         labels: {severity: critical}

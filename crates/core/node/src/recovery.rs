@@ -1,4 +1,4 @@
-//! A disk's part in `kvkeep recover`. It stores the latest recovery, and names that to every master that leads before it
+//! A disk's part in a recovery, which only a master of 0.5.0 can make. It stores the latest recovery, and names that to every master that leads before it
 //! mounts there. A master whose log lacks it stands down, so it never has this disk as a witness again.
 
 use kvkeep_protocol::{

@@ -1,7 +1,7 @@
 //! Tells a master's folder from a copy of it, such as a backup that was put back.
 //!
 //! A small file holds its own inode number and birth time, which no copy has. It is made anew when the master has caught up,
-//! and when its log comes to name witnesses, so a backup's differs even if that is written over it in place. A snapshot of
+//! and when its log comes to name witnesses, so an earlier backup's differs even if that is written over it in place. A snapshot of
 //! the block device or of the whole file system passes for the original.
 
 use std::{

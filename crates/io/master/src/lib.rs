@@ -91,8 +91,6 @@ const MOST_LOADERS: usize = 16;
 const CLOSING_TIME: Duration = Duration::from_millis(100);
 /// Several rounds of the other masters' dials. Every start of a sole master waits this long.
 const DIALLED_WITHIN: Duration = Duration::from_millis(300);
-/// A copied folder is rare and likely to be old, so it allows for a lost packet or a busy machine.
-const COPY_IS_DIALLED_WITHIN: Duration = Duration::from_millis(1500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until SIGTERM or SIGINT, or a failure. The process must exit afterwards: some threads are left running.
@@ -152,7 +150,7 @@ async fn serve(
     thread::Builder::new().spawn(move || drop(done.send(folder::open(&dir))))?;
     let (opened, is_copied) = opening.await??;
     config.consensus.is_copied = is_copied;
-    config.consensus.dialled_within = if is_copied { COPY_IS_DIALLED_WITHIN } else { DIALLED_WITHIN };
+    config.consensus.dialled_within = DIALLED_WITHIN;
     tracing::info!(listen = %args.listen, name = %config.consensus.me, max_connections = places, "master started");
 
     memory::start(&threads)?;
