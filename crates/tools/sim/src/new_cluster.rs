@@ -13,6 +13,7 @@ use rand::Rng;
 
 use crate::{
     Promise,
+    recovery::AFTERMATH,
     world::{HostId, World},
 };
 
@@ -33,7 +34,7 @@ pub struct Clusters {
     pub in_settings: Option<ClusterId>,
     /// The last that was given up.
     given_up: Option<ClusterId>,
-    /// Most masters' folders are copies, so no master may lead.
+    /// Every master's folder is a copy or empty, so no master may lead.
     pub rests_on_copies: bool,
     /// The masters run without their volumes, and the operator knows that those will return.
     pub lacks_volumes: bool,
@@ -61,6 +62,7 @@ impl World {
     pub fn init_if_wanted(&mut self) {
         if self.clusters.current.is_none() {
             self.later(INIT_AGAIN, World::init_if_wanted);
+            self.allow_founding_level();
             let succeeds = self.clusters.given_up;
             self.master_hosts().for_each(|host| _ = self.ask(host, AdminRequest::Init { succeeds }));
         }
@@ -77,6 +79,11 @@ impl World {
             return;
         }
         self.replace_old_disks();
+        let alarms = self.primary().map(|(_, primary)| primary.status().namespaces).unwrap_or_default();
+        for tenant in alarms.iter().filter(|disk| disk.ahead).filter_map(|disk| disk.owner) {
+            probe::reached("sim: purged a lender that had seen lost history");
+            self.ask_primary(AdminRequest::Purge(tenant));
+        }
         let lost = Vec::from_iter(self.master_hosts().filter(|&host| self.hosts[host].lost));
         for &host in &lost {
             probe::reached("sim: started an empty master in a lost one's place");
@@ -84,7 +91,8 @@ impl World {
             self.start(host);
         }
         if lost.is_empty() && self.is_told_to_give_up() {
-            self.oracle.check_cause_to_give_up();
+            let files = self.nodes.values().filter_map(|it| Some(kvkeep_node::inspect(&*it.disk).ok()??.namespace));
+            self.oracle.check_cause_to_give_up(&files.collect());
             self.give_up_cluster();
         }
     }
@@ -92,7 +100,9 @@ impl World {
     fn is_told_to_give_up(&self) -> bool {
         let is_final = |problem: &Problem| match problem.kind.as_str() {
             // A disk that is named may yet return.
-            "witnesses_missing" | "history_unconfirmed" => !self.stormy && !self.can_live_disks_witness(),
+            "witnesses_missing" | "history_unconfirmed" => {
+                self.now > self.plan.faults_for + AFTERMATH && !self.can_live_disks_witness()
+            }
             _ => true,
         };
         let says = |problem: &Problem| problem.message.contains(MAKE_A_NEW_CLUSTER) && is_final(problem);
