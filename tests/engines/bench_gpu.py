@@ -48,7 +48,8 @@ def source(name, parent):
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=parent)))
         masters = [f"127.0.0.1:{free_port()}" for _ in range(3)]
-        options, flags = {"masters": masters, "tenant": "acme"}, ["--masters", ",".join(masters), "--log", "error"]
+        options = {"masters": str(folder / "cluster"), "tenant": "acme"}
+        flags = ["--masters", ",".join(masters), "--log", "error"]
         if name == "the local cache":
             # A new prompt must fit the quarter that earlier ones have not earned.
             options |= {"local_cache": str(folder / "local"), "local_cache_size": "20GiB"}
@@ -63,7 +64,8 @@ def source(name, parent):
             roles.append(["node", *disk, "--listen", f"127.0.0.1:{free_port()}"])
         for role in roles:
             stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *role, *flags])).kill)
-        subprocess.run([KVKEEP, "init", "--timeout=1m", *flags], check=True, capture_output=True)
+        init = [KVKEEP, "init", "--timeout=1m", "--cluster-file", options["masters"]]
+        subprocess.run([*init, *flags], check=True, capture_output=True)
         status = [KVKEEP, "status", "--json", *flags]
         wait_for(lambda: subprocess.run(status, capture_output=True).stdout.count(b'"open"') >= 4, "the nodes")
         yield options

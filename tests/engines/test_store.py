@@ -124,12 +124,16 @@ def test_a_refused_credential_stops_the_start(connect, tmp_path, caplog):
     for name in "ours", "theirs":
         subprocess.run([KVKEEP, "credentials", "create", "--dir", tmp_path / name, "--tenant", "acme"], check=True)
     address = f"127.0.0.1:{free_port()}"
-    flags = ["--dir", tmp_path / "master", "--listen", address, "--masters", address]
-    options = {"masters": address, "tenant": "acme"}
-    with subprocess.Popen([KVKEEP, "master", *flags, "--credentials", tmp_path / "ours"]) as master:
+    flags = ["--dir", tmp_path / "master", "--listen", address]
+    options = {"masters": str(tmp_path / "cluster"), "tenant": "acme"}
+    ours = ["--masters", address, "--credentials", tmp_path / "ours"]
+    witness = ["--witness", "--disk", tmp_path / "disk", "--listen", f"127.0.0.1:{free_port()}"]
+    with (
+        subprocess.Popen([KVKEEP, "master", *flags, *ours]) as master,
+        subprocess.Popen([KVKEEP, "node", *witness, *ours]) as node,
+    ):
         try:
-            init = [KVKEEP, "init", "--masters", address, "--credentials", tmp_path / "ours", "--timeout=1m"]
-            subprocess.run(init, check=True)
+            subprocess.run([KVKEEP, "init", *ours, "--cluster-file", options["masters"], "--timeout=1m"], check=True)
             good = connect(options | {"credentials": str(tmp_path / "ours")})
             wait_for(lambda: good.client.exists(["any"]) and last_cause() is None, "the master")
             store = connect(options | {"credentials": str(tmp_path / "theirs")})
@@ -140,6 +144,7 @@ def test_a_refused_credential_stops_the_start(connect, tmp_path, caplog):
             assert caplog.text.count("nothing is cached") == 1
         finally:
             master.kill()
+            node.kill()
 
 
 def test_a_trace_is_read_by_bench_policy_and_gives_no_key_away(connect, dead_options, tmp_path, monkeypatch):

@@ -200,7 +200,7 @@ def test_credentials(stack, folder):
         ["node", "--disk", f"{folder}/disk", "--disk-size", "64MiB", "--listen", node],
     ):
         stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, *command, *common])).kill)
-    subprocess.run([KVKEEP, "init", "--timeout=1m", *common], check=True)
+    subprocess.run([KVKEEP, "init", "--timeout=1m", "--cluster-file", f"{folder}/cluster", *common], check=True)
 
     def disks():
         status = subprocess.run([KVKEEP, "status", "--json", *common], check=False, capture_output=True)
@@ -209,13 +209,18 @@ def test_credentials(stack, folder):
     # A cluster that has only a lender takes no put.
     wait_for(disks, "the node's disk")
     lender = {"disk": f"{folder}/lent", "disk_size": 64 << 20}
-    with Client([master], "acme", PATIENCE, credentials=f"{folder}/ours", **lender) as cache:
+    with Client(f"{folder}/cluster", "acme", PATIENCE, credentials=f"{folder}/ours", **lender) as cache:
         assert cache.put("key", bytes(3 << 20)) is Status.SAVED
         assert cache.get("key") == bytes(3 << 20)
     for tenant, credentials in ("acme", None), ("acme", "theirs"), ("acme", "missing"), ("other", "ours"):
         path = credentials and f"{folder}/{credentials}"
-        with pytest.raises(kvkeep.CredentialError), Client([master], tenant, PATIENCE, credentials=path) as cache:
+        with (
+            pytest.raises(kvkeep.CredentialError),
+            Client(f"{folder}/cluster", tenant, PATIENCE, credentials=path) as cache,
+        ):
             cache.get("key")
+    with pytest.raises(kvkeep.ConfigError, match="--cluster-file"):
+        Client([master], "acme", credentials=f"{folder}/ours")
 
 
 def test_the_package_imports_no_dependency():
