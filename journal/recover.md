@@ -1,5 +1,7 @@
 # `recover`: fence the witnesses, or start a new cluster
 
+0.6.0 removed this command: see [one id, one history](one-history.md).
+
 ## The problem
 
 A lone master can't tell whether the others are dead or cut off. Until 6b3d1a5 `recover` let two histories share a cluster id, and judged them

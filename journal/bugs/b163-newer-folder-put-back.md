@@ -50,3 +50,5 @@ The first rule alone would cover named masters, but a script that ran `init` bef
 which only a change to that entry would close. So a fix exists, and was left out. The systemd guide starts the nodes before `init`, which leaves only that moment.
 
 What follows a `resume` is [B2010](b2010-folders-put-back-after-resume.md).
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): restarted masters seat no first panel. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

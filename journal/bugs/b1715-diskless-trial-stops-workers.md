@@ -20,3 +20,5 @@ So does a running process that knew none of them.
 And a new process whose list is at least half the trial's addresses hears just what it would after a real restore there, so it follows the trial. That has no script.
 
 A review (model-written) named a fix for each: masters could announce their ancestors' ids, and a `restore --trial` could announce itself. Both are new mechanisms, and neither was tried.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): there are no trials. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -23,3 +23,5 @@ Every byte that they can read is the same, so if the first confirms a remove, th
 **Tried and undone.** Nameless masters were made to wait for `init` too, which is one line. The script's remove was then `UNAVAILABLE`, and `kvkeep up` needed no new step.
 But a script that starts masters on loopback, as the docs of 0.4.0 allow, then never got a primary. Nearly all of this project's own scripts start them so.
 A fix therefore exists, and the bug stays open by choice. Masters off loopback need credentials, and new ones carry a name.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): only `init` makes a cluster. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -16,3 +16,5 @@ has been served by 0.4.0 since, and counts as the original.
 **What is open.** An older backup, on which 0.4.0 has not yet passed that mount, still counts as a copy, and the advice in `status` brings the objects back (`tests/known_bugs/stamps`).
 Ignoring the attribute in every file with no stamp would end that, since [copied folders](b1756-backup-from-before-the-upgrade.md) now refuse such a witness. But masters on a drive's snapshot would then
 believe a backup that is caught today, and a wrong answer is worse than one command.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): a cluster rolls only from 0.5.0, so 0.4.0 never serves its disks again. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

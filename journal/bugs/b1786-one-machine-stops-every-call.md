@@ -37,3 +37,5 @@ or has gone back to 0.4.0 and been recovered with those witnesses alone. They mu
 | Serve if the absent masters and witnesses share a machine | The log does not know a master's machine or rack, and pods on one machine have different addresses |
 | A recovery needs every disk outside | Among many lenders one is always gone |
 | Prefer nodes as deputies | The witness that an operator starts during the outage would displace the only ones that count |
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): from level 3 a primary needs no lease on its witnesses. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

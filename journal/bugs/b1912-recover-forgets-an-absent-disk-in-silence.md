@@ -14,3 +14,5 @@
 
 **Still open.** A later purge can't name that disk, as after `kvkeep forget`. The log would have to keep forgotten disks, which changes a stored format, and that was not tried.
 `tests/known_bugs/operator/purge_after_a_disk_was_forgotten.py` shows it.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): only `forget` and `init --succeeds` leave a disk's bytes behind, and each says so. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -12,3 +12,5 @@ But a node that starts after the masters names no cluster, so the bug still show
 **A likely fix.** A node tells a predecessor's masters of its disk, and of whether its own cluster has ever led.
 
 **Script.** `tests/known_bugs/operator/restore_of_a_replaced_cluster.py`.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `restore`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

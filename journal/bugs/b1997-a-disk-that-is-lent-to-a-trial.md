@@ -18,3 +18,5 @@ The script passed, with 60 hits of 60, and so did the masters' 75 stories with "
 That is a new flag in the steps of `docs/backup.md`, and a new field in the masters' folders. It was not tried, and that page warns of the bug.
 
 **Script.** `tests/known_bugs/operator/trial_worker_stops_its_real_tenant.py`.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): there are no trials. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -14,3 +14,5 @@ That was not traced, but by reading nothing gives the witness a new mark when a 
 A standby that is merely behind would then be refused too, and `--nodes-lost` would make it a second cluster, beside which the first still serves.
 
 **Script.** `tests/known_bugs/limits/master_recovered_from_a_snapshot.py`.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

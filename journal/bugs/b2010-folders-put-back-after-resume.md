@@ -21,3 +21,5 @@ The last row is a new step after a correct `resume`, so the change stayed out. B
 A fix needs a successor that accepts its predecessor's disks, and that would still protect only running clients.
 
 **Script.** `tests/known_bugs/limits/folder_put_back_after_resume.py`.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): `resume` works only on folders of 0.3.0 and earlier, and restarted masters change no seat. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

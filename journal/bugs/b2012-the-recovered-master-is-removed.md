@@ -11,3 +11,5 @@ The recovered side hears the same as if the others were destroyed, and `--nodes-
 A review (model-written) could not refute that, but noted that it could be narrowed. `masters remove` says nothing about nodes, so it could ask for a flag while most witnesses are silent.
 
 **Script.** `tests/known_bugs/limits/recovered_master_is_removed.py`.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -10,3 +10,5 @@
 **A likely fix.** Refuse `recover` there, as named masters do. It was found too late to be tried.
 
 **Script.** `tests/known_bugs/operator/recover_makes_a_second_cluster.py`.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): only `init` makes a cluster. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -9,3 +9,5 @@
 **A likely fix.** `backs_an_empty_log` could refuse that vote without an order. It was found too late to be tried.
 
 **Script.** `tests/known_bugs/operator/late_master_founds_a_second_cluster.py`.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): only `init` makes a cluster. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -14,3 +14,5 @@
 
 **What no rule can close.** With just one witness, the backup alone confirmed the removes of its time. Masters that restart beside the original see the same whether their log has lost such a remove or there was none.
 So they must hide the objects. The only other way is to confirm nothing on a backup, which is a longer outage.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): restarted masters change no seat, so the backup never takes it. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -39,3 +39,5 @@ Each of those ran once. The simulator's `--turn-back` failed too, at seed 2, on 
 Closing that would take a leap of the epoch at each seam, which would let a backup's trial outrank the real cluster, and a record of the seats at the seam.
 
 **The notes** stayed, for B1013. Each is an empty epoch with a fixed nonce (`history_notes.rs`). A new command would have needed a level, and a restore can lower that.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`. A new cluster gives up the earlier objects openly, and a late disk costs nothing more. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

@@ -17,3 +17,5 @@ Even then it is not heard in the roll call.
 There `recover` must keep the cache, so it does here (`tests/known_bugs/limits/k49_clone_beside_recover.py`). The other side sees just what it would if the lone master had died, and must go on confirming removes.
 
 By reading, once the two sides meet, the real node raises `history_lost`. If it has gone by then, a returning master could raise that in its place, from the last mark that it knows to be witnessed. That is not built.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.

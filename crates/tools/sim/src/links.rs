@@ -242,7 +242,9 @@ impl World {
                 None => client.closed(now, id),
             });
         }
-        if let Some(FromMaster::Node(_, NodeOrder::Refused(MountRefusal::HistoryLost))) = message {
+        if let Some(FromMaster::Node(disk, NodeOrder::Refused(MountRefusal::HistoryLost))) = message
+            && !self.was_given_up(disk)
+        {
             let owner = if let Principal::Tenant(tenant) = self.principal(host) { Some(tenant) } else { None };
             self.oracle.told_of_lost_history(owner);
         }

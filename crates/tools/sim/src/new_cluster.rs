@@ -150,6 +150,12 @@ impl World {
         });
     }
 
+    /// Whether the disk joined a cluster that has been given up, whose last messages may still reach it.
+    pub fn was_given_up(&self, disk: NamespaceId) -> bool {
+        let joined = self.clusters.offered.get(&disk).copied();
+        self.clusters.given_up.is_some() && joined.is_some() && joined != self.clusters.current
+    }
+
     /// This master leads.
     pub fn check_founding(&mut self, host: HostId) {
         let cluster = self.cluster_of(host);
