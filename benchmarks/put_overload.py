@@ -48,7 +48,7 @@ def measure(args: argparse.Namespace, scene: str, folder: Path) -> None:
         return float(heavy["put_keys_per_s"])
 
     if quota:
-        subprocess.check_output([args.kvkeep, "quota", masters, "heavy", str(quota)])
+        subprocess.check_output([args.kvkeep, "quota", masters, "heavy", str(quota), "--force"])
     load("heavy", "--fill 20000 --in-flight 4")
     best = max(phase(f"loop of {depth}", f"--saturate --in-flight {depth}") for depth in [in_flight, 4 * in_flight])
     for factor in [2.5, 4]:

@@ -309,6 +309,7 @@ class Faults:
                         "kvkeep",
                         "drain",
                         d["id"],
+                        "--force",
                         "--masters",
                         rig.addresses,
                         "--credentials",
@@ -465,7 +466,7 @@ class Faults:
     def purge(self):
         span = [now(), math.inf, "UNAVAILABLE"]
         self.rig.facts["purges"].append(span)
-        failed = self.rig.cli("purge", "other").returncode
+        failed = self.rig.cli("purge", "other", "--force").returncode
         span[1:] = now(), "UNAVAILABLE" if failed else "REMOVED"
 
     def quota(self):
@@ -487,6 +488,7 @@ class Faults:
                 "kvkeep",
                 "drain",
                 disk["id"],
+                "--force",
                 "--masters",
                 rig.addresses,
                 "--credentials",

@@ -108,7 +108,7 @@ def play(seed):
                 and len(cluster.nodes) > 3
             ):
                 node = rng.choice(cluster.nodes)
-                if (done := cluster.cli("drain", node.address)).returncode:
+                if (done := cluster.cli("drain", node.address, "--force")).returncode:
                     found.append(f"a drain failed: {done.stderr}")
                 cluster.cli("drain", node.address, "--cancel")
             elif kind != "drain":

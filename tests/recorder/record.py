@@ -357,7 +357,7 @@ def census(rig, names):
 
 def refill(rig):
     for tenant in rig.shape["tenants"]:
-        rig.cli("purge", tenant, timeout="30s")
+        rig.cli("purge", tenant, "--force", timeout="30s")
     time.sleep(1.5)
     status = rig.status()
     rig.count("P128")

@@ -234,7 +234,7 @@ class Rig:
 
     def quota(self, tenant, size):
         self.quotas[tenant] = size
-        self.cli("quota", tenant, size)
+        self.cli("quota", tenant, size, "--force")
 
     def status(self):
         return json.loads(self.cli("status", "--json", timeout="1s").stdout or "{}")

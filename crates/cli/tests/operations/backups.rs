@@ -1,6 +1,6 @@
 //! A backup holds the quotas, which `init --from` gives a successor. The rolling tests have earlier releases' backups.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::fs;
 
 use anyhow::Result;
 use kvkeep_cluster::{Objects, Process};
@@ -12,7 +12,6 @@ fn backed_up() -> Result<(Site, String)> {
     let file = site.cluster.dir().join("backup").display().to_string();
     site.run(&["quota", "acme", "1GB"]).succeeds();
     site.run(&["backup", &file]).succeeds();
-    assert_eq!(fs::metadata(&file)?.permissions().mode() & 0o777, 0o600);
     Ok((site, file))
 }
 

@@ -191,9 +191,7 @@ fn a_process_is_healthy_from_its_start_and_ready_once_it_can_serve() {
         assert_eq!(get(server, "/readyz").0, 503);
     }
     cluster.start_all().unwrap();
-    cluster.processes().for_each(|process| {
-        eventually("a listener", || std::net::TcpStream::connect(process.address.as_str()).is_ok());
-    });
+    cluster.init(None).unwrap();
     servers.iter().for_each(|server| eventually("readiness", || get(server, "/readyz").0 == 200));
 }
 

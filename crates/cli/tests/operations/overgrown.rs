@@ -30,7 +30,7 @@ fn the_status_lists_every_tenant_at_the_limit_and_one_more_is_refused() {
     const TENANTS: usize = 65_536;
     let mut site = Site::open(spec(1, 1));
     let (endpoint, (sender, events)) = (Endpoint::new(&site.cluster.security(), Role::Operator), mpsc::channel());
-    let sink = move |_: &_, event| drop(sender.send(event));
+    let sink = move |_: &_, event| _ = matches!(event, LinkEvent::Named(_)) || sender.send(event).is_ok();
     let links = MasterLinks::start(endpoint.unwrap(), &site.cluster.addresses(), sink).unwrap();
     assert!(matches!(events.recv_timeout(PATIENCE), Ok(LinkEvent::Up(ConnectionId(1)))));
     let ask_all = |requests: Vec<AdminRequest>| {

@@ -111,7 +111,7 @@ pub struct RawTenant {
 impl RawTenant {
     pub fn new(site: &Site, name: &str) -> Self {
         let (endpoint, (sender, events)) = (site.endpoint(name), mpsc::channel());
-        let sink = move |_: &_, event| drop(sender.send(event));
+        let sink = move |_: &_, event| _ = matches!(event, LinkEvent::Named(_)) || sender.send(event).is_ok();
         let links = MasterLinks::start(endpoint.clone(), &site.cluster.addresses(), sink).unwrap();
         assert!(matches!(events.recv_timeout(PATIENCE), Ok(LinkEvent::Up(ConnectionId(1)))));
         Self { endpoint, id: TenantId::of(name), links, events }
