@@ -152,7 +152,7 @@ fn beside_used_disks_init_must_name_their_cluster_which_status_shows() -> Result
         })?;
     }
     run(&cluster, "init --timeout=60s").fails(1, &old.to_string());
-    run(&cluster, &format!("init --timeout=60s --succeeds={}", old.successor([0; 4]))).fails(1, &old.to_string());
+    run(&cluster, &format!("init --timeout=60s --succeeds={}{:016}", old.name(), 0)).fails(1, &old.to_string());
     assert_eq!(cluster.status()?.cluster, None);
     cluster.give_nodes_the_file();
     cluster.nodes[0].restart()?;

@@ -81,14 +81,13 @@ fn snapshot_beside_an_empty_witness() -> Result<()> {
 /// B2010.
 #[test]
 fn an_earlier_folder_is_not_resumed() -> Result<()> {
-    fn resume(scene: &Scene) {
+    fn resume(scene: &Scene, code: i32, saying: &str) {
         for flag in ["--drop-hidden", "--masters-are-current"] {
-            let ran = scene.run(&format!("resume {flag} --timeout=15s"));
-            assert!(matches!(ran.code, Some(1 | 4)) && ran.error.contains("init --succeeds"), "{ran:?}");
+            scene.run(&format!("resume {flag} --timeout=15s")).fails(code, saying);
         }
     }
-    fork(0, put_back, resume)?;
-    fork(0, put_back_as_snapshot, resume)
+    fork(0, put_back, |scene| resume(scene, 4, "no primary"))?;
+    fork(0, put_back_as_snapshot, |scene| resume(scene, 1, "init --succeeds"))
 }
 
 #[test]
