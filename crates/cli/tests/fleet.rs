@@ -197,11 +197,9 @@ fn memory_levels_off_with_the_allocator_as_it_is_shipped() -> Result<()> {
 }
 
 fn level_off(turned_off: &[&str], most_growth_bytes: u64) -> Result<()> {
-    let mut fleet = Fleet::start(shape(8, RECORDS / 4))?;
-    fleet.cluster.stop_all();
-    for master in &mut fleet.cluster.masters {
+    let mut fleet = Fleet::start_with(shape(8, RECORDS / 4), |master| {
         master.env = turned_off.iter().map(|&name| (name.into(), "0".into())).collect();
-    }
+    })?;
     fleet.cluster.start_all()?;
     fleet.cluster.wait_ready()?;
     let (primary, _) = fleet.primary()?;
@@ -286,13 +284,9 @@ fn descriptors_and_threads_stay_bounded_through_failovers() -> Result<()> {
 
 #[test]
 fn masters_short_of_descriptors_keep_their_group_and_recover_unaided() -> Result<()> {
-    let mut fleet = Fleet::start(shape(200, RECORDS / 32))?;
-    fleet.cluster.stop_all();
-    for master in &mut fleet.cluster.masters {
+    let mut fleet = Fleet::start_with(shape(200, RECORDS / 32), |master| {
         master.argv.splice(..0, ["sh", "-c", "ulimit -n 160 && exec \"$@\"", "sh"].map(Into::into));
-        master.start()?;
-    }
-    fleet.cluster.wait_ready()?;
+    })?;
     let primary = fleet.primary()?;
 
     fleet.start_nodes(0..200)?;

@@ -70,6 +70,8 @@ fn files_that_are_not_this_clusters_disks_are_left_untouched() -> Result<()> {
     let mut rig = Rig::with(Spec { masters: 1, ..spec(1) })?;
     let load = Load::start(&rig)?;
     let node = rig.plan_node()?;
+    let masters = rig.masters_flag();
+    rig.nodes[node].set_masters(masters);
     let node = &rig.nodes[node];
     let cases: [(&[u8], _); 4] = [
         (b"my thesis\n", "not a kvkeep disk"),

@@ -5,6 +5,7 @@ use std::{fs, process::Command};
 use anyhow::Result;
 use kvkeep::{Client, Config};
 use kvkeep_cluster::{Cluster, Objects, PATIENCE, Process, Spec};
+use kvkeep_protocol::admin::{NamespaceState, NamespaceStatus};
 
 use crate::{
     FINISH,
@@ -72,8 +73,9 @@ fn a_successor_takes_the_quotas_of_the_last_releases_backup_and_none_of_its_obje
     let init = format!("init --cluster-file {file} --succeeds {old} --from {backup} --timeout=60s");
 
     let mut flipped = whole.clone();
-    flipped[whole.len() / 2] ^= 1;
-    for bad in [&flipped[..], &whole[..whole.len() - 16], b""] {
+    // Only the first block is read, which holds the quotas.
+    flipped[200] ^= 1;
+    for bad in [&flipped[..], &whole[..200], b""] {
         fs::write(&backup, bad)?;
         fleet.run(This, &init).fails(1, &backup);
         assert_eq!(fleet.cluster.status()?.cluster, None);
@@ -111,6 +113,12 @@ fn a_backup_of_0_4_0_opens_whole_by_way_of_the_last_release() -> Result<()> {
     cluster.wait_ready()?;
     // The disk was put back with the backup, so it can't vouch for that.
     released(&["resume", "--masters-are-current", &masters])?;
+    // Its file is a copy, and has taken a new id.
+    let is_original = |disk: &&NamespaceStatus| disk.state == NamespaceState::Dormant;
+    let status =
+        cluster.wait_for("the old id to lapse", |status| status.namespaces.iter().any(|it| is_original(&it)))?;
+    let original = status.namespaces.iter().find(is_original).expect("it was just seen").id.to_string();
+    released(&["forget", &original, "--timeout=60s", &masters])?;
     cluster
         .wait_for("the witness", |status| status.problems.is_empty() && status.namespaces.iter().any(|it| it.seated))?;
 

@@ -90,6 +90,11 @@ pub fn disk_bytes(objects: u64) -> u64 {
 impl Fleet {
     /// Starts the masters and the clients, but no node.
     pub fn start(shape: Shape) -> Result<Self> {
+        Self::start_with(shape, |_| {})
+    }
+
+    /// `prepare` may change each master before its first start. Masters can't all restart until a node has joined.
+    pub fn start_with(shape: Shape, prepare: impl Fn(&mut kvkeep_cluster::Process)) -> Result<Self> {
         Worker::check_room(shape.clients, shape.masters + shape.nodes)?;
         let parent = shape.masters_dir.clone().unwrap_or_else(std::env::temp_dir);
         let masters_dir = fs::create_dir_all(&parent).and_then(|()| TempDir::with_prefix_in("kvkeep-", &parent));
@@ -112,6 +117,7 @@ impl Fleet {
         for master in &mut cluster.masters {
             let planned = std::mem::replace(&mut master.data, masters_dir.path().join(&master.name));
             master.argv.iter_mut().filter(|word| **word == planned).for_each(|word| *word = master.data.clone().into());
+            prepare(master);
             master.start()?;
         }
         cluster.wait_ready()?;
