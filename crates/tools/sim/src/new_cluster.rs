@@ -13,6 +13,7 @@ use rand::Rng;
 
 use crate::{
     Promise,
+    recovery::AFTERMATH,
     world::{HostId, World},
 };
 
@@ -33,7 +34,7 @@ pub struct Clusters {
     pub in_settings: Option<ClusterId>,
     /// The last that was given up.
     given_up: Option<ClusterId>,
-    /// Most masters' folders are copies, so no master may lead.
+    /// Every master's folder is a copy or empty, so no master may lead.
     pub rests_on_copies: bool,
     /// The masters run without their volumes, and the operator knows that those will return.
     pub lacks_volumes: bool,
@@ -61,6 +62,7 @@ impl World {
     pub fn init_if_wanted(&mut self) {
         if self.clusters.current.is_none() {
             self.later(INIT_AGAIN, World::init_if_wanted);
+            self.allow_founding_level();
             let succeeds = self.clusters.given_up;
             self.master_hosts().for_each(|host| _ = self.ask(host, AdminRequest::Init { succeeds }));
         }
@@ -77,6 +79,11 @@ impl World {
             return;
         }
         self.replace_old_disks();
+        let alarms = self.primary().map(|(_, primary)| primary.status().namespaces).unwrap_or_default();
+        for tenant in alarms.iter().filter(|disk| disk.ahead).filter_map(|disk| disk.owner) {
+            probe::reached("sim: purged a lender that had seen lost history");
+            self.ask_primary(AdminRequest::Purge(tenant));
+        }
         let lost = Vec::from_iter(self.master_hosts().filter(|&host| self.hosts[host].lost));
         for &host in &lost {
             probe::reached("sim: started an empty master in a lost one's place");
@@ -84,7 +91,8 @@ impl World {
             self.start(host);
         }
         if lost.is_empty() && self.is_told_to_give_up() {
-            self.oracle.check_cause_to_give_up();
+            let files = self.nodes.values().filter_map(|it| Some(kvkeep_node::inspect(&*it.disk).ok()??.namespace));
+            self.oracle.check_cause_to_give_up(&files.collect());
             self.give_up_cluster();
         }
     }
@@ -92,7 +100,9 @@ impl World {
     fn is_told_to_give_up(&self) -> bool {
         let is_final = |problem: &Problem| match problem.kind.as_str() {
             // A disk that is named may yet return.
-            "witnesses_missing" | "history_unconfirmed" => !self.stormy && !self.can_live_disks_witness(),
+            "witnesses_missing" | "history_unconfirmed" => {
+                self.now > self.plan.faults_for + AFTERMATH && !self.can_live_disks_witness()
+            }
             _ => true,
         };
         let says = |problem: &Problem| problem.message.contains(MAKE_A_NEW_CLUSTER) && is_final(problem);
@@ -110,14 +120,22 @@ impl World {
             || primary.catalog().doubts().can_witness(|disk| live.iter().any(|&(_, it)| it == disk))
     }
 
-    /// The clients stop too, since the code that moves a running one to another cluster is not simulated.
+    /// Whether the nodes are given the successor's id. Otherwise the operator deletes their disks.
+    fn hands_id_to_nodes(&self) -> bool {
+        self.plan.has_neighbour || !self.plan.seed.is_multiple_of(4)
+    }
+
+    /// In half of the runs the clients go on, with their local caches and the locations that they hold.
     fn give_up_cluster(&mut self) {
         probe::reached("sim: gave up a cluster");
         tracing::info!(cluster = ?self.clusters.current, "giving up");
-        for host in self.master_hosts().chain(self.client_hosts()) {
+        let is_stopped = |&host: &HostId| self.plan.seed.is_multiple_of(2) || self.hosts[host].frozen;
+        let stopped = Vec::from_iter(self.client_hosts().filter(is_stopped));
+        for host in self.master_hosts().chain(stopped) {
             self.kill(host, false);
             self.hosts[host].lost = true;
         }
+        self.client_hosts().for_each(|host| self.cancel_calls(host));
         self.masters.values_mut().for_each(|master| *master = Default::default());
         (self.clusters.given_up, self.clusters.rests_on_copies) = (self.clusters.current.take(), false);
         self.bad_master = None;
@@ -139,6 +157,9 @@ impl World {
             self.oracle.violate(Promise::OneHistory, format!("master {host} was elected on copied folders"));
         } else if self.clusters.current.is_none() {
             self.clusters.current = cluster;
+            for process in Vec::from_iter(self.diallers.keys().copied()) {
+                self.step(process, Duration::ZERO, move |world| world.reread_settings(process));
+            }
             self.clusters.given_up.into_iter().for_each(|_| self.later(Duration::ZERO, World::hand_out_id));
         } else if self.clusters.current != cluster {
             self.oracle.violate(Promise::OneHistory, format!("master {host} made a second cluster unasked"));
@@ -148,8 +169,7 @@ impl World {
     fn hand_out_id(&mut self) {
         probe::reached("sim: made a new cluster");
         self.oracle.upset(self.plan.lease);
-        self.clusters.in_settings =
-            self.clusters.current.filter(|_| !self.plan.has_neighbour && !self.plan.seed.is_multiple_of(4));
+        self.clusters.in_settings = self.clusters.current.filter(|_| self.hands_id_to_nodes());
         if let Some(cluster) = self.clusters.in_settings {
             self.nodes.values_mut().filter_map(|it| it.node.as_mut()).for_each(|node| node.settings_name(cluster));
         }
