@@ -122,7 +122,7 @@ pub fn run(args: CrowdArgs) -> Result<()> {
 }
 
 fn start(args: &CrowdArgs) -> Result<Fleet> {
-    let mut fleet = Fleet::start(Shape {
+    let shape = Shape {
         records: args.records,
         ballast: 0,
         ballast_run: 1,
@@ -136,11 +136,13 @@ fn start(args: &CrowdArgs) -> Result<Fleet> {
         masters_dir: Some(args.dir.clone()),
         disks_dir: Some(args.dir.clone()),
         master_args: Vec::new(),
+    };
+    let mut cores = args.master_cores.iter();
+    let mut fleet = Fleet::start_with(shape, |master| {
+        if let Some(cores) = cores.next() {
+            master.argv.splice(..0, ["taskset", "-c", cores].map(Into::into));
+        }
     })?;
-    for (master, cores) in fleet.cluster.masters.iter_mut().zip(&args.master_cores) {
-        master.argv.splice(..0, ["taskset", "-c", cores].map(Into::into));
-        master.restart()?;
-    }
     fleet.start_nodes(0..args.nodes)?;
     fleet.wait_open(Epoch(0))?;
     fleet.wait_caught_up()?;

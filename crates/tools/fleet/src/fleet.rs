@@ -94,7 +94,7 @@ impl Fleet {
     }
 
     /// `prepare` may change each master before its first start. Masters can't all restart until a node has joined.
-    pub fn start_with(shape: Shape, prepare: impl Fn(&mut kvkeep_cluster::Process)) -> Result<Self> {
+    pub fn start_with(shape: Shape, mut prepare: impl FnMut(&mut kvkeep_cluster::Process)) -> Result<Self> {
         Worker::check_room(shape.clients, shape.masters + shape.nodes)?;
         let parent = shape.masters_dir.clone().unwrap_or_else(std::env::temp_dir);
         let masters_dir = fs::create_dir_all(&parent).and_then(|()| TempDir::with_prefix_in("kvkeep-", &parent));
