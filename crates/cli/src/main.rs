@@ -14,7 +14,7 @@ mod objects;
 mod operator;
 mod output;
 mod racks;
-mod recover;
+mod removed;
 mod resume;
 mod settings;
 mod status;
@@ -48,7 +48,7 @@ enum Command {
     Master(kvkeep_master_server::Args),
     /// Run a storage node
     Node(kvkeep_node_server::Args),
-    /// Make a new cluster, once its masters are running for the first time
+    /// Make a new cluster of empty masters, or record a running cluster's id
     Init(init::Args),
     /// Store a file under a key
     Put(objects::PutArgs),
@@ -66,19 +66,19 @@ enum Command {
     Drain(disks::DrainArgs),
     /// Drop a disk and its records for good
     Forget(disks::ForgetArgs),
-    /// Go on when no witness can show that the masters have lost nothing
+    /// Go on from masters' folders of 0.3.0 or earlier, which name no witnesses
     Resume(resume::Args),
     /// Make another master the primary
     Handover(masters::HandoverArgs),
     /// Add or remove a master
     #[command(subcommand)]
     Masters(masters::Change),
-    /// Go on when the masters wait for one that will not return, or have lost history
-    Recover(recover::RecoverArgs),
-    /// Copy the masters' state to a file, while they serve
+    #[command(hide = true)]
+    Recover(removed::Args),
+    #[command(hide = true)]
+    Restore(removed::Args),
+    /// Write the tenants' quotas to a file, for `init --from`
     Backup(backup::BackupArgs),
-    /// Make a master's folder from a backup
-    Restore(backup::RestoreArgs),
     /// See who runs which release, or finish a rolling upgrade
     #[command(subcommand)]
     Upgrade(upgrade::Step),
@@ -147,9 +147,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Resume(args) => resume::run(args),
         Command::Handover(args) => masters::handover(args),
         Command::Masters(change) => masters::change(change),
-        Command::Recover(args) => recover::run(args),
+        Command::Recover(_) => removed::recover(),
+        Command::Restore(_) => removed::restore(),
         Command::Backup(args) => backup::back_up(args),
-        Command::Restore(args) => backup::restore(args),
         Command::Upgrade(step) => upgrade::run(step),
         Command::Quota(args) => tenants::quota(args),
         Command::Purge(args) => tenants::purge(args),

@@ -12,7 +12,7 @@ groups:
         expr: kvkeep_cluster_problems{kind="history_lost"} > 0
         labels: {severity: critical}
         annotations:
-          summary: "A disk has seen history that the masters have lost. See `kvkeep recover`."
+          summary: "A disk has seen history that the masters have lost. See `kvkeep status`."
       - alert: KvkeepCorruptMetadata
         expr: increase(kvkeep_cluster_copies_dropped_total{cause="corrupt"}[15m]) > 0
         labels: {severity: critical}
@@ -108,3 +108,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} can't load its new credential, and would not start again."
+      - alert: KvkeepClusterFileUnreadable
+        expr: increase(kvkeep_net_cluster_file_reload_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can't read its cluster file, and would not serve after a restart."

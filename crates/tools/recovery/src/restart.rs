@@ -71,11 +71,12 @@ pub fn run(args: Args) -> Result<()> {
     let mut cluster = Cluster::plan(Spec { masters, nodes: 1, disk_size, scratch, ..Spec::default() })?;
     cluster.plan_witness(Port::free()?);
     cluster.masters.iter_mut().chain(&mut cluster.witnesses).try_for_each(|process| process.start())?;
+    cluster.wait_ready()?;
     let mut filler = Filler::fill(&cluster, &args)?;
     cluster.start_all()?;
     cluster.wait_ready()?;
 
-    let client = Client::new(Config::new(cluster.addresses(), "restart"))?;
+    let client = Client::new(cluster.client_config("restart"))?;
     let real = Objects::new("real", 16, &[4000, 300_000]);
     real.put(&client)?;
     if !args.json {

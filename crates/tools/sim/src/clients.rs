@@ -61,10 +61,6 @@ struct Pending {
 }
 
 impl ClientHost {
-    pub fn calls_under_way(&self) -> impl Iterator<Item = Moment> {
-        self.calls.values().map(|pending| pending.began)
-    }
-
     /// A stored chunk enters its destination. The blocks go to the call's buffers from `first` on.
     pub fn fill(
         &mut self,
@@ -145,6 +141,14 @@ impl World {
             let call = self.any_call(host);
             let timeout = *[30, 200, 200, 1000, 3000].choose(&mut self.rng).expect("there are choices");
             self.call(host, call, Duration::from_millis(timeout));
+        }
+    }
+
+    /// The oracle is about to start over, and could not judge their answers.
+    pub fn cancel_calls(&mut self, host: HostId) {
+        while let Some(&call) = self.clients.get(&host).and_then(|client| client.calls.keys().next()) {
+            probe::reached("sim: a client outlived its cluster");
+            self.drive_client(host, |machine, now| machine.cancel(now, call));
         }
     }
 
@@ -443,7 +447,6 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         }
         (Status::Hit, Call::Read { ends_a_get: true, .. }) => {}
         (Status::Hit | Status::Exists, _) => oracle.check_hit(name, began, whole),
-        _ if oracle.has_crossed_split(began) => {}
         (Status::Miss, Call::Read { location, .. }) => oracle.check_stale_location(name, location),
         (Status::Miss, Call::Remove { .. }) => {
             oracle.check_miss(name, began);

@@ -212,10 +212,6 @@ impl World {
         }
     }
 
-    pub fn dialler_of(&mut self, id: ConnectionId) -> HostId {
-        self.link(id).dialler.host
-    }
-
     fn push_down(&mut self, id: ConnectionId, message: Segment<FromMaster>, extra: Duration) {
         let link = self.link(id);
         if link.is_guest {
@@ -246,7 +242,9 @@ impl World {
                 None => client.closed(now, id),
             });
         }
-        if let Some(FromMaster::Node(_, NodeOrder::Refused(MountRefusal::HistoryLost))) = message {
+        if let Some(FromMaster::Node(disk, NodeOrder::Refused(MountRefusal::HistoryLost))) = message
+            && !self.was_given_up(disk)
+        {
             let owner = if let Principal::Tenant(tenant) = self.principal(host) { Some(tenant) } else { None };
             self.oracle.told_of_lost_history(owner);
         }

@@ -42,8 +42,8 @@ fn when_the_masters_go_back_in_time_no_value_returns_past_a_witness() {
         assert_eq!(report.violation, None, "kvkeep-sim --turn-back --replay {seed}");
     }
     let runs_with = |path| reports.iter().filter(|report| report.reached.contains_key(path)).count();
-    assert!(runs_with("sim: recovered after an alarm") > 10);
-    assert!(runs_with("master: left a minority's recovery to the witnesses") > 0);
+    assert!(runs_with("sim: made a new cluster") > 10);
+    assert!(runs_with("node: moved to a successor") > 0 && runs_with("sim: a client outlived its cluster") > 0);
 }
 
 #[test]
@@ -58,14 +58,14 @@ fn with_no_puts_neither_reads_nor_reboots_evict_from_full_disks() {
 }
 
 #[test]
-fn emptied_masters_make_a_second_cluster_only_when_told_to_and_it_takes_no_used_disk() {
+fn emptied_masters_make_a_new_cluster_only_when_told_to_and_it_serves_no_old_value() {
     let reports: Vec<_> = (0..60).into_par_iter().map(|seed| run(Plan::from_seed(seed).emptied(), &[])).collect();
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --emptied --replay {seed}");
     }
     let runs_with = |path| reports.iter().filter(|report| report.reached.contains_key(path)).count();
-    let (left, made) = (runs_with("sim: only emptied masters were left"), runs_with("sim: a second cluster was made"));
-    assert!(made > 15 && left > made + 15, "{made} of {left}");
+    let (made, moved) = (runs_with("sim: made a new cluster"), runs_with("node: moved to a successor"));
+    assert!(made > 30 && moved > 15, "{made} runs made a cluster, and {moved} moved a disk");
 }
 
 #[test]
@@ -90,11 +90,7 @@ fn beside_a_second_cluster_no_client_or_disk_goes_over_to_it() {
     for (seed, report) in reports.iter().enumerate() {
         assert_eq!(report.violation, None, "kvkeep-sim --neighbour --replay {seed}");
     }
-    for path in [
-        "sim: two clusters answered a process that had none",
-        "sim: hung up on another cluster",
-        "sim: read while an address led to another cluster",
-    ] {
+    for path in ["sim: hung up on another cluster", "sim: read while an address led to another cluster"] {
         assert!(reports.iter().filter(|report| report.reached.contains_key(path)).count() > 30, "{path}");
     }
 }
@@ -118,7 +114,7 @@ fn listening_to_any_cluster_is_caught() {
 }
 
 #[test]
-fn ignoring_the_clusters_name_is_caught() {
+fn ignoring_the_clusters_id_is_caught() {
     going_next_door_is_caught(Guard::ClusterName);
 }
 
@@ -232,7 +228,6 @@ guards! {
     skipping_the_data_sync_is_caught: DataSync, under PowerCut, breaks NoLoss;
     expiring_by_each_wall_clock_is_caught: LoggedClock, under ClockJump Kill, breaks NoLoss RightBytes;
     believing_one_wall_clock_is_caught: ClocksAgree, under ClockJump Kill, breaks NoLoss;
-    keeping_records_after_lost_history_is_caught: RecoveryForgets, under LoseHistory, breaks RightBytes;
     acknowledging_a_removal_without_a_witness_is_caught: Witnesses, under TurnBack, breaks RightBytes;
     writing_without_the_grants_mark_is_caught: MarkWithWrite, under PowerCut, breaks OneHistory;
     serving_before_the_roll_call_is_caught: RollCall, under TurnBack, breaks RightBytes;
@@ -290,7 +285,7 @@ fn going_on_where_no_witness_can_vouch_is_caught() {
     let lender_first = |seed| alone(seed, &[Fault::TurnBack]).lender_first();
     let cases: [(_, _, &(dyn Fn(u64) -> Plan + Sync)); 3] = [
         (Guard::PutsNeedWitnesses, "while no witness sat", &lender_first),
-        (Guard::CopiedFolderWaits, "a copy that named no node", &lender_first),
+        (Guard::SeatsWait, "folders that named no node", &lender_first),
         (Guard::OperatorVouches, "was Heard without cause", &forgetting),
     ];
     for (guard, harm, plan) in cases {

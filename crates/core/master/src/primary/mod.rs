@@ -47,7 +47,7 @@ use self::{
     },
     sweeps::Sweeps,
 };
-pub(crate) use self::{history::tenure::RECOVERY_WAIT, pinning::keep_limits, room::placement::room_by_copies};
+pub(crate) use self::{pinning::keep_limits, room::placement::room_by_copies};
 use crate::{
     briefing::{Briefer, Briefing, KnownSpares},
     context::Context,
@@ -142,6 +142,11 @@ impl Primary {
     pub fn hear_members(&mut self, cx: &Context, members: Attendance, deputies: Vec<NamespaceId>) {
         self.witnesses.tenure.deputies = deputies;
         self.witnesses.hear_members(cx.now, members, &Seating { catalog: cx.catalog, namespaces: &self.namespaces });
+    }
+
+    /// Returns whether the witnesses have stored the change at this index of the log. If not, it asks them to.
+    pub fn witness_change_of_masters(&mut self, cx: &mut Context, index: u64) -> bool {
+        self.witnesses.store_on_majority(cx, &self.namespaces, index)
     }
 
     pub fn source(&mut self) -> Source {
