@@ -80,7 +80,7 @@ def run(control):
                 slowest = max(slowest, now() - began)
                 time.sleep(0.01)
         assert all(process.is_alive() for process in c.others)
-        return slowest > 1, f"gets give {tally(answers)}, and the slowest took {slowest:.1f} s"
+        return "UNAVAILABLE" in answers, f"gets give {tally(answers)}, and the slowest took {slowest:.1f} s"
 
 
 main(run)

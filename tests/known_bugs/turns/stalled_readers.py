@@ -1,4 +1,4 @@
-"""B1805: 480 readers of 16 MiB objects are frozen, and another client gets 1 MiB. --control does not freeze them, and --slow lets them run in bursts.
+"""B1805: 480 readers of 16 MiB objects are frozen, and another client gets 1 MiB. --control has only 20, and --slow lets them run in bursts.
 
 B1804, with --drive (needs root): they read from a slow second drive of the node instead. --control has only 100, too few to fill the budget.
 """
@@ -61,7 +61,9 @@ with SlowDrive(needed=by_drive) as drive, Cluster(node_flags=["--ram-cache", "0"
             stdout=subprocess.PIPE,
             text=True,
         )
-        for _ in range(int(os.environ.get("READERS", 100 if "--control" in sys.argv and by_drive else 480)) // 20)
+        for _ in range(
+            int(os.environ.get("READERS", (100 if by_drive else 20) if "--control" in sys.argv else 480)) // 20
+        )
     ]
     [p.stdout.readline() for p in crowd]
     for _ in range(0 if "--new" in sys.argv else 20):
@@ -75,7 +77,7 @@ with SlowDrive(needed=by_drive) as drive, Cluster(node_flags=["--ram-cache", "0"
         print(file=p.stdin, flush=True)
         p.stdout.readline()
         end = time.time() + 8
-        while time.time() < end and not by_drive and "--control" not in sys.argv:
+        while time.time() < end and not by_drive:
             p.send_signal(signal.SIGSTOP)
             time.sleep(0.3 if "--slow" in sys.argv else 8)
             p.send_signal(signal.SIGCONT)
