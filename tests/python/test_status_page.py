@@ -430,7 +430,8 @@ def test_the_headline_names_a_saturated_master(start, page):
 def test_an_unreachable_disk_gets_a_badge(start, stack, page):
     cluster, nowhere = start(nodes=2), stack.enter_context(dead_address())
     restart(cluster, cluster.nodes[0], "--advertise", nowhere)
-    client = cluster.client()
+    # Its last put has no disk left, and the test waits for that put to end.
+    client = cluster.client(timeout=5)
     keep_calling(stack, 1, lambda _: client.put(random.randbytes(8), b"x"))
     page.goto(f"http://{cluster.addresses[0]}/")
     expect(page.locator("#namespaces tr", has_text=nowhere).locator(".badge")).to_have_text(["unreachable"])

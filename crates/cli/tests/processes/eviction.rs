@@ -248,9 +248,11 @@ fn a_large_put_among_small_holes_moves_objects_and_evicts_none() -> Result<()> {
     (0..large.len()).try_for_each(|number| large.numbered([number]).put(&rig.client))?;
     let totals = rig.status()?.totals;
     assert!(totals.evicted == 0 && totals.copied > 0, "{totals:?}");
+    let patient = rig.client.with_timeout(kvkeep_cluster::PATIENCE);
     for (key, location) in kept.keys().iter().zip(&held) {
         let mut buffer = vec![0; location.size as usize];
-        assert!(rig.client.run(kvkeep::Operation::finish_get(location, &mut buffer))?.answers?[0].is_hit(), "{key}");
+        let answer = patient.run(kvkeep::Operation::finish_get(location, &mut buffer))?.answers?[0];
+        assert!(answer.is_hit(), "{key}: {answer:?}");
         assert!(kvkeep_cluster::Value::new(key.as_bytes(), 0).matches(&buffer));
     }
     rig.kill_all();

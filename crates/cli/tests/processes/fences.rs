@@ -20,7 +20,9 @@ fn a_location_held_across_eviction_and_reuse_is_a_miss() -> Result<()> {
     let mut round = 0;
     eventually("the range to be reused", || {
         round += 1;
-        rig.put(&format!("filler{round}"), 2, &[2 * MB])?;
+        // The policy would evict hundreds of megabytes that nobody has read before it took the first object.
+        let filler = rig.put(&format!("filler{round}"), 2, &[2 * MB])?;
+        (0..2).try_for_each(|_| filler.hits(&rig.client).map(drop))?;
         let reuses = |other: &StoredExtent| {
             other.object != range.object && !kvkeep_cluster::overlaps(&[range, *other]).is_empty()
         };

@@ -120,12 +120,12 @@ impl Race {
 
     fn read(&self, Reader { client, held, turn }: &mut Reader) -> Result<()> {
         *turn += 1;
-        if held.len() < HELD {
-            let key = key(self.recent.load(SeqCst) + *turn % BATCH);
-            if let Some(location) = client.locate(&key)? {
-                let issued = self.issued.load(SeqCst);
-                held.push_back(Held { key, location, issued, version: None, misses: 0 });
-            }
+        // It looks a key up even with no room to hold it. If the held objects were the only ones ever used, the policy
+        // could keep them for good.
+        let key = key(self.recent.load(SeqCst) + *turn % BATCH);
+        if let Some(location) = client.locate(&key)?.filter(|_| held.len() < HELD) {
+            let issued = self.issued.load(SeqCst);
+            held.push_back(Held { key, location, issued, version: None, misses: 0 });
         }
         for _ in 0..READS_PER_LOOKUP {
             let Some(mut next) = held.pop_front() else { break };

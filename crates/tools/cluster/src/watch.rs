@@ -80,7 +80,8 @@ impl Cluster {
         let (mut admin, deadline) = (self.admin()?, Instant::now() + PATIENCE);
         loop {
             match dump(&mut admin, PATIENCE / 6) {
-                Err(AdminError::Interrupted | AdminError::NoPrimary) if Instant::now() < deadline => {}
+                Err(AdminError::Interrupted | AdminError::NoPrimary | AdminError::Unreachable)
+                    if Instant::now() < deadline && !interrupted() => {}
                 extents => return Ok(extents?),
             }
         }

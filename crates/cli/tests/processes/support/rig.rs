@@ -189,7 +189,8 @@ impl Drop for Rig {
     fn drop(&mut self) {
         if !self.finished || thread::panicking() {
             for process in self.cluster.processes() {
-                eprintln!("--- {} at {}\n{}", process.name, process.address, process.log_tail(25));
+                let ended = process.exit_status().map_or(String::new(), |status| format!(", ENDED with {status}"));
+                eprintln!("--- {} at {}{ended}\n{}", process.name, process.address, process.log_tail(25));
             }
         }
     }
