@@ -75,14 +75,15 @@ def test_tensors_count_by_every_value_and_not_by_strides():
     assert digest_tensors([("w", weight), ("scale", torch.tensor(1.0))]) != before
 
 
-def test_a_release_outside_the_range_is_admitted_only_by_its_name(caplog):
-    for version in "0.32.0", "0.36.2rc1", "0.34.0+cpu":
-        assert Release("vLLM", version, "0.32", "0.36").admit({})
+def test_a_release_that_was_not_tested_is_admitted_only_by_its_name(caplog):
+    tested = "0.32.0", "0.36.0"
+    for version in "0.32.0", "0.36.0+cpu":
+        assert Release("vLLM", version, tested).admit({})
     assert not caplog.records
-    for version in "0.31.9", "0.37.0", "1.0", "dev":
-        release = Release("vLLM", version, "0.32", "0.36")
+    for version in "0.31.9", "0.34.0", "0.36.1", "0.36.0rc1", "0.36.0.post1", "0.36.0.dev3+g1f", "1.0", "dev":
+        release = Release("vLLM", version, tested)
         assert not any(map(release.admit, ({}, {"try_release": True}, {"try_release": version + "1"})))
-        assert f"WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32 to 0.36, and this is {version}" in caplog.text
+        assert f"WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32.0, 0.36.0, and this is {version}" in caplog.text
         assert release.admit({"try_release": version}) and release.admit({"try_release": ["2", version]})
 
 

@@ -529,7 +529,7 @@ def test_another_release_runs_without_the_cache_unless_it_is_tried(options, monk
         with contextlib.closing(Connector(**options, **more, model_id="m@1", **ANY)) as connector:
             assert finish(connector, connector.submit_batch_set(["a"], [memoryview(b"chunk")]))[1] == [is_cached]
             assert finish(connector, connector.submit_batch_exists(["a"]))[1] == [is_cached]
-    assert "WITHOUT THE CACHE. kvkeep is tested with LMCache 0.5.7 to 0.5, and this is 0.6.0" in caplog.text
+    assert "WITHOUT THE CACHE. kvkeep is tested with LMCache 0.5.7.post1, and this is 0.6.0" in caplog.text
 
 
 def test_each_key_has_its_own_result(options, internal_errors):

@@ -31,7 +31,7 @@ from sglang.srt.server_args import ServerArgs
 from kvkeep import Status
 from kvkeep.adapter.identity import Unsupported
 from kvkeep.sglang import untested
-from kvkeep.sglang.identity import describe_arguments, describe_rank
+from kvkeep.sglang.identity import describe_arguments, describe_rank, why_not_cached
 from kvkeep.sglang.resending import Resending
 
 KEYS = [f"{page:064x}" for page in range(4)]
@@ -278,11 +278,43 @@ def test_refuses_what_it_cannot_cache(make, options, named):
 
 
 def test_another_release_can_be_tried(make, named, monkeypatch):
-    monkeypatch.setattr(untested, "RELEASE", dataclasses.replace(untested.RELEASE, version="1.1.0"))
-    stand_in = named | {"module_path": untested.__name__}
     fill(make(named))
-    assert make(stand_in).batch_exists(KEYS) == 0
-    assert make(stand_in | {"try_release": "1.1.0"}).batch_exists(KEYS) == len(KEYS)
+    monkeypatch.setattr(untested, "RELEASE", dataclasses.replace(untested.RELEASE, version="1.0.3"))
+    assert make(named).batch_exists(KEYS) == 0
+    assert make(named | {"try_release": "1.0.3"}).batch_exists(KEYS) == len(KEYS)
+
+
+@pytest.mark.parametrize("place", ["shorten_hashes", "Residency", "Store.announce", "Pool"])
+def test_a_bug_in_the_set_up_costs_only_the_cache(make, named, internal_errors, place):
+    fill(make(named))
+    with mock.patch(f"kvkeep.sglang.storage.{place}", side_effect=KeyError("a bug")):
+        backend = make(named)
+    assert backend.batch_exists(KEYS) == 0
+    assert backend.batch_get_v1(KEYS, slots(backend.mem_pool_host, range(4))) == [False] * 4
+    assert "RUNNING WITHOUT THE CACHE" in internal_errors.pop()
+
+
+@pytest.mark.parametrize(
+    ("arguments", "quantization", "kv_type", "are_cached"),
+    [
+        ({"hicache_mamba_dtype": "auto"}, None, torch.bfloat16, [True, True]),
+        ({"hicache_mamba_dtype": "int8"}, None, torch.bfloat16, [False, False]),
+        ({}, "fp8", torch.bfloat16, [False, True]),
+        ({}, None, torch.float8_e4m3fn, [False, True]),
+    ],
+)
+def test_lossy_states_are_never_cached_and_quantised_ones_only_as_an_experiment(
+    arguments, quantization, kv_type, are_cached
+):
+    runner = mock.Mock(model_config=mock.Mock(quantization=quantization), kv_cache_dtype=kv_type)
+    with mock.patch("kvkeep.sglang.identity.get_context") as context:
+        context().resolved_server_args_dict.return_value = arguments
+        assert [why_not_cached(runner, is_experimental) is None for is_experimental in (False, True)] == are_cached
+
+
+def test_activation_monitors_need_a_name():
+    arguments = {"activation_monitors": [{"name": "probe", "factory": "probes:make"}]}
+    assert [bool(describe_arguments(arguments, has_draft=False, named=it).unknown) for it in (False, True)] == [1, 0]
 
 
 def test_the_messages_that_count_as_harmless_exist():

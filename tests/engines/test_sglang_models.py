@@ -132,7 +132,7 @@ def test_multi_token_prediction(options, tmp_path):
 
 def test_the_same_checkpoint_misses_when_it_is_quantised(options, tmp_path):
     def serve(name, *flags):
-        return Sglang(tmp_path / f"{name}.log", model, options, "--dtype", "bfloat16", *flags)
+        return Sglang(tmp_path / f"{name}.log", model, options | {"experimental": True}, "--dtype", "bfloat16", *flags)
 
     model, prompt = vllm_models.llama(tmp_path / "model"), tokens(0, 5 * PAGE + 3)
     with running(serve("plain"), serve("fp8", "--quantization", "fp8")) as servers:

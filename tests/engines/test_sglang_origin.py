@@ -179,7 +179,7 @@ def test_a_users_model_needs_a_name_and_counts_by_all_its_tensors(options, tmp_p
         expected = a.fill(prompt := tokens(0, LENGTH))
         assert not torch.allclose(other.fill(prompt), expected, atol=0.01)
         twin.assert_hit(prompt, expected)
-        assert re.search('shares no state with others, .* no "model_id"', unnamed.log())
+        assert re.search('caches nothing, .* no "model_id"', unnamed.log())
 
 
 FAST_KERNELS = """

@@ -60,14 +60,16 @@ class TestFullAttention:
         assert ours == theirs
         b.fill(prompt, cache_salt="another user")
 
-    def test_a_server_that_hooks_steer_shares_nothing(self, pair, cluster, folder):
+    def test_a_server_that_hooks_steer_caches_nothing(self, pair, cluster, folder):
         (a, _), prompt, later = pair, tokens(9, LENGTH), tokens(10, LENGTH)
         hooks = [{"target_modules": ["*.0.mlp"], "hook_factory": "steering:scale_output", "config": {"factor": 2}}]
         options, flags = fleet_options(cluster), [*FLAGS, "--forward-hooks", json.dumps(hooks)]
         with running(Sglang(folder / "steered.log", folder / "a", options, *flags)) as (steered,):
-            assert not torch.allclose(steered.fill(prompt), a.fill(prompt), atol=0.01)
+            assert not torch.allclose(steered.ask(prompt)[1], a.fill(prompt), atol=0.01)
             a.fill(later)
-            steered.fill(later)
+            assert steered.ask(later)[0] == 0
+            wait_for(lambda: steered.count("dropped_saves") >= 2 * LENGTH // PAGE, "the saves to be dropped")
+            assert steered.count("saved_objects") == 0
             assert "as it has a hook or patch on model0.model.layers.0.mlp" in steered.log()
 
     def test_adapters_loaded_at_run_time_are_known_by_their_contents(self, pair, folder):
@@ -276,15 +278,3 @@ def test_a_router_follows_the_local_cache_of_two_ranks(options, tmp_path):
         shared = {name: options[name] for name in ["masters", "tenant", "local_cache", "local_cache_size"]}
         with kvkeep.Client(**shared) as neighbour:
             wait_for(has_left, "other objects to push it out")
-
-
-def test_an_untested_release_runs_without_the_cache(cluster, options, tmp_path):
-    tiny_model().save_pretrained(tmp_path / "model")
-    before, prompt = cluster.objects(), tokens(0, LENGTH)
-    with running(Sglang(tmp_path / "log", tmp_path / "model", options, PRETEND_VERSION="1.1.0")) as [server]:
-        _, expected = server.ask(prompt)
-        server.flush()
-        server.assert_hit(prompt, expected, length=0)
-        assert "WITHOUT THE CACHE. kvkeep is tested with SGLang 1.0.1 to 1.0, and this is 1.1.0" in server.log()
-        assert "Traceback" not in server.log()
-    assert cluster.objects() <= before

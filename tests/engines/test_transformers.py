@@ -4,6 +4,7 @@ import copy
 import functools
 import json
 import pickle
+import re
 import subprocess
 import sys
 import types
@@ -547,7 +548,16 @@ def test_another_release_runs_without_the_cache_unless_it_is_tried(options):
     command = [sys.executable, "-c", ANOTHER_RELEASE, json.dumps(options)]
     ran = subprocess.run(command, cwd=Path(__file__).parent, capture_output=True, text=True)
     assert ran.returncode == 0, ran.stderr
-    assert "WITHOUT THE CACHE. kvkeep is tested with transformers 5.17 to 5.27, and this is 5.99.0" in ran.stderr
+    assert re.search("WITHOUT THE CACHE. kvkeep is tested with transformers 5.17.0, .*, and this is 5.99.0", ran.stderr)
+
+
+@pytest.mark.parametrize("place", ["prefix_cache.install_guards", "prefix_cache.Blocks", "model_state.try_model"])
+def test_a_bug_in_the_set_up_costs_only_the_cache(options, internal_errors, place):
+    expected = run_once(tiny_model(), options)[1]
+    with mock.patch(f"kvkeep.transformers.{place}", side_effect=KeyError("a bug")):
+        loaded, logits = run_once(tiny_model(), options)
+    assert (loaded, torch.equal(logits, expected)) == (0, True)
+    assert "RUNNING WITHOUT THE CACHE" in internal_errors.pop()
 
 
 def test_a_dead_cluster_is_a_miss(options, dead_options):

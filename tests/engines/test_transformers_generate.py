@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
@@ -13,10 +14,11 @@ import transformers
 from harness import tiny_model, tokens
 from peft import LoraConfig, get_peft_model
 from test_transformers import GREEDY, IDS, PROMPT, assert_same_output, changed, run, run_once
+from tqdm import TMonitor, tqdm
 from transformers.models.llama import modeling_llama
 
-from kvkeep.adapter.readings import Readings
 from kvkeep.transformers import PrefixCache, PrefixMismatch, trial
+from kvkeep.transformers.eager import eager_in_this_thread
 from kvkeep.transformers.tracked import _METHODS, TrackedCache
 
 LORA = {"target_modules": ["q_proj", "v_proj"], "lora_alpha": 64, "init_lora_weights": False}
@@ -193,7 +195,7 @@ class Meddler:
     def __call__(self):
         if threading.current_thread() is self.thread and not self.has_run:
             self.has_run = True
-            with ThreadPoolExecutor() as pool:
+            with ThreadPoolExecutor(thread_name_prefix="kvkeep-user") as pool:
                 pool.submit(self.meddle).result()
 
 
@@ -250,7 +252,7 @@ MEDDLINGS = {
 
 @pytest.mark.parametrize("when", ["within the prefill", "while decoding"])
 @pytest.mark.parametrize("name", MEDDLINGS)
-def test_another_thread_changes_the_model_and_restores_it(options, name, when):
+def test_another_thread_changes_the_model_and_restores_it(named, name, when):
     model, stack, (meddle, changes) = tuned(), contextlib.ExitStack(), MEDDLINGS[name]
     start, stop = ((0, 0), (0, 2)) if when == "within the prefill" else ((420, 0), (470, 0))
     saved = 0 if changes and when == "within the prefill" else 512
@@ -258,12 +260,12 @@ def test_another_thread_changes_the_model_and_restores_it(options, name, when):
     def begin():
         stack.enter_context(meddle(model))
 
-    with PrefixCache(model, **options) as cache:
+    with PrefixCache(model, **named) as cache:
         past = cache.load(IDS)
         with meddling((*start, begin), (*stop, stack.close)):
             output = model.generate(input_ids=IDS, past_key_values=past, **LONG)
         assert cache.save(output, past) == saved
-    assert_loads(tuned(), options, output, saved)
+    assert_loads(tuned(), named, output, saved)
 
 
 @contextlib.contextmanager
@@ -304,67 +306,55 @@ def flips(model):
         "a module": swapping(layer.mlp, "act_fn", torch.nn.Tanh()),
         "a class": swapping(layer.mlp.act_fn, "__class__", torch.nn.Tanh),
         "a hook": hook,
-        "a harmless field": swapping(model, "name_or_path", "elsewhere"),
     }
 
 
-@pytest.mark.parametrize(
-    ("first", "second", "saved"),
-    [
-        ("nothing", "nothing", 384),
-        ("a weight", None, 384),
-        ("a setting", None, 384),
-        ("a weight", "a weight", 0),
-        ("a parameter", "a parameter", 0),
-        *((edit, edit, 0) for edit in ("a setting", "a function", "a helper", "a method", "a module", "a hook")),
-        ("a class", "a class", 0),
-        ("a harmless field", "a harmless field", 384),
-        ("a setting", "nothing", 0),
-        ("nothing", "a setting", 0),
-    ],
-)
-def test_another_thread_edits_the_model_by_hand_within_a_pass(options, first, second, saved):
-    """`second` is what it does while `save` computes the prompt again. With None, no thread runs then."""
-    model, ids = tiny_model(), IDS[:, :400]
-    edits = flips(model)
+@pytest.mark.parametrize("name", flips(tiny_model()))
+def test_without_a_name_nothing_is_saved_from_a_pass_beside_another_thread(options, name):
+    model = tiny_model()
     with PrefixCache(model, **options) as cache:
-        past = cache.load(ids)
-        with flipping(edits[first]):
-            model.generate(ids, past_key_values=past, **GREEDY)
-        edit = mock.Mock(wraps=edits.get(second))
-        with contextlib.suppress(AssertionError), flipping(edit) if second else contextlib.nullcontext():
-            count = cache.save(ids, past)
-        # A pass that meets a change ends there, before the edit is undone.
-        if edit.call_count == 1:
-            edit()
-    assert_loads(tiny_model(), options, ids, saved)
-    assert count == saved
+        past = cache.load(IDS)
+        with flipping(flips(model)[name]):
+            output = model.generate(IDS, past_key_values=past, **LONG)
+        assert cache.save(output, past) == 0
+        assert run(model, cache)[0] == 0
+    assert_loads(tiny_model(), options, IDS, 384)
 
 
-@pytest.mark.parametrize(("name", "saved"), [("nothing", 384), ("a setting", 0), ("a function", 0), ("a method", 0)])
-def test_an_edit_that_is_undone_before_the_next_call_to_torch(options, name, saved):
-    model, ids = tiny_model(), IDS[:, :400]
-    edit = flips(model)[name]
+@pytest.mark.parametrize("is_in_a_thread", [True, False])
+@pytest.mark.parametrize("is_edited", [True, False])
+def test_a_class_that_is_restored_between_two_calls_to_torch(options, named, is_edited, is_in_a_thread):
+    """No look at the model can see it. A program that edits nothing has a name, and hits."""
+    model, options = tiny_model(), options if is_edited else named
+    attention, kinds = model.model.layers[1].self_attn, []
+    plain = type(attention)
+    sharper = type("Sharper", (plain,), {"scaling": property(lambda self: 0.5)})
+
+    def flip():
+        attention.__class__ = sharper if is_edited and len(kinds) % 2 == 0 else plain
+        kinds.append(type(attention))
+
+    def meddle(frame, event, _):
+        """Just before the layer reads its scale, and just after."""
+        is_layer = frame.f_back is not None and frame.f_back.f_locals.get("self") is attention
+        if event == "call" and is_layer and frame.f_code.co_name in ("get_interface", "sdpa_attention_forward"):
+            Meddler(flip)() if is_in_a_thread else flip()
+
     with PrefixCache(model, **options) as cache:
-        past = cache.load(ids)
-        with flipping(lambda: None):
-            model.generate(ids, past_key_values=past, **GREEDY)
-        with flipping(lambda: (edit(), edit())):
-            assert cache.save(ids, past) == saved
+        past = cache.load(IDS)
+        sys.setprofile(meddle)
+        try:
+            model.generate(IDS, past_key_values=past, **GREEDY)
+            cache.save(IDS, past)
+        finally:
+            sys.setprofile(None)
+    assert kinds
+    assert_loads(tiny_model(), options, IDS, 0 if is_edited else 384)
 
 
-def test_slow_looks_at_the_settings_are_not_made_at_every_call(options, monkeypatch):
-    """Under a clock by which a look takes as long as 100 calls to torch."""
-    clock, looks = itertools.count(), []
-    monkeypatch.setattr("kvkeep.transformers.second_pass.time", mock.Mock(thread_time=lambda: next(clock)))
-    monkeypatch.setattr(Readings, "have_changed", lambda _: looks.append([next(clock) for _ in range(100)]))
-    model, ids = tiny_model(), IDS[:, :400]
-    with PrefixCache(model, **options) as cache:
-        past = cache.load(ids)
-        with flipping(lambda: None):
-            model.generate(ids, past_key_values=past, **GREEDY)
-        assert cache.save(ids, past) == 384
-    assert 2 < len(looks) < 10
+def test_weights_that_another_process_can_write_to_need_a_name(options, named):
+    model = tiny_model().share_memory()
+    assert [run_once(model, each)[0] for each in (options, options, named, named)] == [0, 0, 0, 384]
 
 
 def test_a_trial_that_another_thread_disturbs_is_not_remembered(options):
@@ -390,60 +380,53 @@ def experts_model():
 
 
 @pytest.mark.parametrize("kind", ["tiny_model", "tuned", "experts_model", "vision_model"])
-def test_a_model_that_another_thread_only_runs_is_saved(options, kind):
-    model, ids = globals()[kind](), IDS[:, :400]
-
-    def beside():
-        return meddling((0, 0, lambda: model.generate(input_ids=IDS[:, :3], max_new_tokens=2)))
-
-    with PrefixCache(model, **options) as cache:
-        past = cache.load(ids)
-        with beside():
-            model.generate(input_ids=ids, past_key_values=past, **GREEDY)
-        with beside():
-            assert cache.save(ids, past) == 384
+def test_a_named_model_that_another_thread_only_runs_is_saved_with_no_second_pass(named, kind):
+    model = globals()[kind]()
+    with PrefixCache(model, **named) as cache:
+        past = cache.load(IDS)
+        with meddling((0, 0, lambda: model.generate(input_ids=IDS[:, :3], max_new_tokens=2))):
+            model.generate(input_ids=IDS, past_key_values=past, **GREEDY)
+        assert embedded(functools.partial(cache.save, IDS, past)) == (384, [])
 
 
 @pytest.mark.parametrize("is_compiled", [False, True])
-def test_only_a_pass_beside_a_running_thread_is_computed_again(options, is_compiled):
-    model, go, has_run = tiny_model(), threading.Event(), threading.Event()
+def test_a_thread_that_sleeps_and_those_of_kvkeep_and_tqdm_need_no_name(options, is_compiled):
+    model, go, update = tiny_model(), threading.Event(), TrackedCache.update
     if is_compiled:
         model.forward = torch.compile(model.forward, backend="eager")
-    (thread := threading.Thread(target=lambda: go.wait() and has_run.set(), daemon=True)).start()
+    (sleeper := threading.Thread(target=go.wait, daemon=True)).start()
+
+    @torch.compiler.disable
+    def beside_others(*args, **kwargs):
+        for other in others:
+            other()
+        return update(*args, **kwargs)
+
     with PrefixCache(model, **options) as cache:
-        for ids, passes in (IDS[:, :200], []), (IDS[:, 200:400], [128]):
-            update, past = TrackedCache.update, cache.load(ids)
-
-            @torch.compiler.disable
-            def waking(*args, update=update, passes=passes, **kwargs):
-                if passes:
-                    go.set()
-                    has_run.wait()
-                return update(*args, **kwargs)
-
-            with unseen_update(waking):
+        stock = [lambda: cache._store.start_match([b"key"]).result(), lambda: TMonitor(tqdm, 0.001).exit()]
+        for ids, others, saved in (IDS[:, :200], stock, 128), (IDS[:, 200:], [go.set, sleeper.join], 0):  # noqa: B007
+            past = cache.load(ids)
+            with unseen_update(beside_others):
                 model.generate(ids, past_key_values=past, **GREEDY)
-            thread.join(None if passes else 0)
-            assert embedded(functools.partial(cache.save, ids, past)) == (128, passes)
+            assert cache.save(ids, past) == saved
 
 
-def test_the_second_pass_leaves_other_threads_compiled(options):
-    runs = []
+def test_a_trial_leaves_other_threads_compiled(named):
+    def run(*args):
+        with eager_in_this_thread():
+            Meddler(lambda: other(IDS))()
+        return plain_run(*args)
+
+    runs, plain_run = [], trial._run
     other = torch.compile(
         lambda x: x + 1, fullgraph=True, backend=lambda graph, _: lambda *x: runs.append(1) or graph(*x)
     )
-    model, ids = tiny_model(), IDS[:, :400]
-    with PrefixCache(model, **options) as cache:
-        past = cache.load(ids)
-        with flipping(lambda: None):
-            model.generate(ids, past_key_values=past, **GREEDY)
-        other(ids)
-        with flipping(lambda: other(ids)):
-            assert cache.save(ids, past) == 384
-    assert len(runs) == 3
+    with mock.patch.object(trial, "_run", wraps=run) as trials:
+        PrefixCache(tiny_model(), **named).close()
+    assert len(runs) == trials.call_count > 0
     with torch.compiler.set_stance("force_eager"):
-        other(ids)
-    assert len(runs) == 3
+        other(IDS)
+    assert len(runs) == trials.call_count
 
 
 def test_a_kernel_that_is_registered_after_the_first_call_is_not_saved(options):

@@ -12,15 +12,14 @@ import pytest
 import torch
 import transformers
 from harness import tiny_model, tokens
-from test_transformers import GREEDY, IDS, assert_only_equals_share, assert_same_output, run, run_once
+from test_transformers import GPU, GREEDY, IDS, assert_only_equals_share, assert_same_output, run, run_once
 from test_transformers_generate import experts_model
 from transformers.models.cohere import modeling_cohere as cohere
 from transformers.models.llama import modeling_llama as llama
 
 from kvkeep.adapter.code import digest_package
 from kvkeep.adapter.identity import Keyspace
-from kvkeep.transformers import PrefixCache, trial
-from kvkeep.transformers.wide import rounding_once
+from kvkeep.transformers import PrefixCache
 
 SMALL = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 2, "num_attention_heads": 4}
 SMALL |= {"vocab_size": 1024, "initializer_range": 0.1}
@@ -102,24 +101,25 @@ def test_state_that_depends_on_later_tokens_is_not_cached(named, name, caplog):
 
 
 class Mixing(torch.nn.Module):
-    def __init__(self, inner, share, is_hidden):
+    def __init__(self, inner, share):
         super().__init__()
-        self.inner, self.share, self.is_hidden = inner, share, is_hidden
+        self.inner, self.share = inner, share
 
     def forward(self, values):
-        last = values[:, -1:].detach() if self.is_hidden else values[:, -1:]
-        return self.inner(values + self.share * last)
+        return self.inner(values + self.share * values[:, -1:].detach())
 
 
-@pytest.mark.parametrize(("share", "loaded"), [(0, 384), (0.002, 0)])
+@pytest.mark.parametrize(("share", "loaded"), [(0, 384), (0.002, 0), (1e-6, 0)])
 @pytest.mark.parametrize("make", [tiny_model, experts_model])
 def test_a_dependence_on_later_tokens_that_is_smaller_than_rounding(named, make, share, loaded, caplog):
     torch.manual_seed(0)
     layer = (model := make().bfloat16()).model.layers[1]
-    layer.input_layernorm = Mixing(layer.input_layernorm, share, is_hidden=make is tiny_model)
+    layer.input_layernorm = Mixing(
+        layer.input_layernorm,
+        share,
+    )
     with torch.inference_mode(), PrefixCache(model.eval(), **named) as cache:
         assert [run(model, cache)[0] for _ in range(2)] == [0, loaded]
-        assert trial._has_gradient_from_later(model, IDS[:, :160]) == (make is experts_model and not loaded)
     assert ("depends slightly" in caplog.text) == (not loaded)
 
 
@@ -139,7 +139,45 @@ def test_a_dependence_on_the_length_that_is_smaller_than_rounding(named, is_auto
     model.model.layers[0].mlp.act_fn = Scaling(share)
     with torch.autocast("cpu", enabled=is_autocast), PrefixCache(model.eval(), **named) as cache:
         assert [run(model, cache)[0] for _ in range(2)] == [0, loaded]
-    assert ("slightly on the length" in caplog.text) == (not loaded)
+    assert ("depends slightly" in caplog.text) == (not loaded)
+
+
+class ScalingExperts(torch.nn.Sequential):
+    def forward(self, values):
+        return super().forward(values * (1 + values.shape[1] * self.share))
+
+
+@pytest.mark.parametrize(("share", "loaded"), [(0, 384), (0.00005, 0)])
+def test_a_slight_dependence_on_the_length_in_a_model_with_experts(named, share, loaded):
+    layer = (model := experts_model().bfloat16()).model.layers[0]
+    layer.mlp = ScalingExperts(layer.mlp)
+    layer.mlp.share = share
+    assert [run_once(model.eval(), named)[0] for _ in range(2)] == [0, loaded]
+
+
+def installed_layer(folder, monkeypatch, factor):
+    """It is stock code, which needs no name."""
+    (folder / "site-packages").mkdir()
+    source = f"import torch\nclass Layer(torch.nn.SiLU):\n def forward(self, x): return super().forward(x * {factor})"
+    (folder / f"site-packages/layers_{folder.name}.py").write_text(source)
+    monkeypatch.syspath_prepend(folder / "site-packages")
+    return importlib.import_module(f"layers_{folder.name}").Layer()
+
+
+@pytest.mark.parametrize(("share", "loaded"), [(0, 384), (0.00005, 0)])
+@pytest.mark.parametrize("make", [tiny_model, experts_model])
+@pytest.mark.parametrize("device", ["cpu", GPU])
+def test_stock_layers_are_checked_too(options, tmp_path, monkeypatch, device, make, share, loaded):
+    mlp = (model := make().to(device, torch.bfloat16)).model.layers[0].mlp
+    getattr(mlp, "experts", mlp).act_fn = installed_layer(tmp_path, monkeypatch, f"(1 + x.shape[-2] * {share})")
+    assert [run_once(model.eval(), options)[0] for _ in range(2)] == [0, loaded]
+
+
+def test_a_model_that_cannot_be_checked_needs_a_name_or_32_bits(options, named, tmp_path, monkeypatch, caplog):
+    (model := tiny_model()).model.layers[0].mlp.act_fn = installed_layer(tmp_path, monkeypatch, "[1][x.itemsize // 8]")
+    assert [run_once(model.eval(), options)[0] for _ in range(2)] == [0, 384]
+    assert [run_once(model.bfloat16(), each)[0] for each in (options, options, named, named)] == [0, 0, 0, 384]
+    assert "can't be checked in 64 bits (IndexError" in caplog.text
 
 
 class OwnMpt(transformers.MptForCausalLM):
@@ -156,15 +194,13 @@ def test_a_bias_whose_shift_by_the_length_cancels_is_cached(named, kind):
         assert cache.save(IDS, past) == 384
 
 
-def test_rounding_once_hides_the_order_of_a_sum_and_keeps_types_and_writes():
-    values = torch.randn(4096, generator=torch.Generator().manual_seed(0))
-    assert values.sum() != values.sort().values.sum()
-    with rounding_once():
-        assert values.sum() == values.sort().values.sum()
-        total, count = torch.ones(2, dtype=torch.bfloat16), torch.ones(2, dtype=torch.long)
-        total.add_(total)
-        count.copy_(count + total)
-        assert (total.tolist(), count.tolist(), (total * total).dtype) == ([2, 2], [3, 3], torch.bfloat16)
+def test_the_check_leaves_a_model_that_keeps_a_table_as_it_was(options):
+    """CTRL keeps its positions in the type of its last call."""
+    config = transformers.CTRLConfig(n_embd=64, dff=64, n_layer=2, n_head=4, vocab_size=1024, n_positions=512)
+    model = transformers.CTRLLMHeadModel(config).bfloat16().eval()
+    expected = model(IDS).logits
+    assert [run_once(model, options)[0] for _ in range(2)] == [0, 384]
+    assert torch.equal(model(IDS).logits, expected)
 
 
 @pytest.mark.parametrize(("last", "saved"), [(8, 256), (7, 0)])
@@ -178,6 +214,26 @@ def test_a_prefix_that_a_later_tokens_nan_has_reached_is_not_saved(options, last
     with PrefixCache(model.half(), **options) as cache, torch.no_grad():
         model(ids := torch.tensor([[*head, last]]), past_key_values=(past := cache.load(ids)))
         assert cache.save(ids, past) == cache.load([*head, 9]).get_seq_length() == saved
+
+
+class Rounding(torch.nn.Sequential):
+    """As a layer with 8-bit inputs does, it takes a NaN for the greatest number."""
+
+    def forward(self, values):
+        return super().forward(values.nan_to_num(4).clamp(-4, 4))
+
+
+@pytest.mark.parametrize(("last", "saved"), [(8, 256), (7, 0)])
+@pytest.mark.parametrize("device", ["cpu", GPU])
+def test_a_later_tokens_nan_that_a_layer_has_rounded_away_is_not_saved(named, device, last, saved):
+    model, head = tiny_model().to(device), [token for token in IDS[0].tolist() if token != 7][:256]
+    model.model.embed_tokens.weight.data[7] = torch.nan
+    for layer in model.model.layers:
+        layer.self_attn.o_proj = Rounding(layer.self_attn.o_proj)
+    with PrefixCache(model.eval(), **named) as cache, torch.no_grad():
+        model(ids := torch.tensor([[*head, last]], device=device), past_key_values=(past := cache.load(ids)))
+        assert not any(tensor[..., :256, :].isnan().any() for tensor in past.tensors())
+        assert cache.save(ids, past) == saved
 
 
 def counting_from_its_pad_token():

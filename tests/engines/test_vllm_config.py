@@ -663,7 +663,7 @@ def test_only_position_encodings_that_ignore_later_tokens_are_cached(
     config.model_config.hf_config.rope_parameters = {"rope_type": rope, "factor": 2.0}
     config.model_config.max_model_len = 8192
     monkeypatch.setattr(type(config.model_config), "using_transformers_backend", lambda _: by_transformers)
-    assert_cached(Tracker(config, None, "finish", on_forget=None), is_cached)
+    assert_cached(Tracker(config, "chat@1", "finish", on_forget=None), is_cached)
 
 
 @pytest.mark.parametrize(
@@ -673,7 +673,9 @@ def test_only_position_encodings_that_ignore_later_tokens_are_cached(
         ("cpu", None, "bfloat16", False),
         ("cpu", None, "fp8", True),
         ("cpu", "compressed-tensors", "auto", True),
-        ("cuda", "compressed-tensors", "fp8", False),
+        ("cuda", None, "auto", False),
+        ("cuda", None, "fp8", True),
+        ("cuda", "fp8", "auto", True),
     ],
 )
 @pytest.mark.parametrize(("stages", "ranks", "has_marks"), [(1, 1, True), (2, 1, True), (1, 2, True), (1, 1, False)])
@@ -683,9 +685,13 @@ def test_a_model_that_can_hide_a_nan_is_cached_only_where_a_mark_stops_every_sav
     config.device_config.device_type, config.parallel_config.pipeline_parallel_size = device, stages
     config.parallel_config.tensor_parallel_size = ranks
     config.model_config.quantization, config.cache_config.cache_dtype = quantization, cache_dtype
-    assert_cached(
-        Tracker(config, None, "finish", None, has_marks), not can_hide or (stages == ranks == 1 and has_marks)
-    )
+    is_marked = device == "cpu" and stages == ranks == 1 and has_marks
+    assert_cached(Tracker(config, None, "finish", None, has_marks), not can_hide or is_marked)
+    for name in "experimental", "kvkeep.experimental":
+        with mock.patch.object(config, "kv_transfer_config", mock.Mock(kv_connector_extra_config={name: True})):
+            with mock.patch("kvkeep.vllm.weights.model_keyspace", return_value=Keyspace()):
+                tracker = Tracker(config, None, "finish", None, has_marks)
+            assert_cached(tracker, not can_hide or is_marked or device == "cuda")
 
 
 def assert_cached(tracker, is_cached):

@@ -24,7 +24,8 @@ def prompt_of(chunks):
 
 
 def start(cluster, name):
-    return Vllm(cluster.folder / name, {"masters": cluster.masters, **PATIENT}, *FLAGS, model=cluster.folder / "model")
+    options = {"masters": cluster.masters, "max_request_keep": 60, **PATIENT}
+    return Vllm(cluster.folder / name, options, *FLAGS, model=cluster.folder / "model")
 
 
 @pytest.fixture(scope="module")

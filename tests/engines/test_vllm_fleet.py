@@ -13,7 +13,7 @@ from vllm_pair import FLAGS, PROMPT, assert_shares, settle
 
 CACHED = 1024
 BFLOAT16 = ("--skip-tokenizer-init", "--dtype", "bfloat16")
-OWN_CODE = 'shares no state with others, as it has code of your own \\(.*\\) and no "model_id"'
+OWN_CODE = 'caches nothing, as it has code of your own \\(.*\\) and no "model_id"'
 
 
 class Trainer:
@@ -45,7 +45,7 @@ def test_a_worker_extension_ends_sharing_unless_it_is_named(tmp_path, options, n
     with serve(tmp_path, named, model, *flags, first={}, second={}) as (first, second):
         assert_shares(first, second, CACHED)
         assert_same(second.complete(PROMPT), expected)
-        assert "shares no state" not in first.log()
+        assert "caches nothing" not in first.log()
 
 
 @pytest.mark.parametrize("method", ["awq", "gptq"])
@@ -109,7 +109,7 @@ if __name__ == "__main__":
 """
 
 
-def test_a_program_that_can_reach_into_its_workers_shares_nothing_unless_it_is_named(tmp_path, cluster, options):
+def test_a_program_that_can_reach_into_its_workers_caches_nothing_unless_it_is_named(tmp_path, cluster, options):
     (program := tmp_path / "program.py").write_text(PROGRAM)
     model, before = models.llama(tmp_path / "model"), cluster.objects()
     env = os.environ | vllm_environment(threads=1) | {"VLLM_ALLOW_INSECURE_SERIALIZATION": "1"}
@@ -122,7 +122,7 @@ def test_a_program_that_can_reach_into_its_workers_shares_nothing_unless_it_is_n
         (plain,) = stack.enter_context(serve(tmp_path, options, model, *FLAGS, plain={}))
         for log, process in programs.items():
             assert process.wait(600) == 0, log.read_text()[-4000:]
-        assert cluster.objects() - before
+        assert cluster.objects() <= before
         answer, loaded = plain.ask(PROMPT)
         assert_same(answer, plain.complete(PROMPT, cache_salt="computed"))
         assert loaded == 0

@@ -18,7 +18,7 @@ from inputs_review import assert_reviewed, vllm_inputs
 os.environ |= vllm_environment(threads=1)
 if not importlib.util.find_spec("triton"):
     # As in test_vllm_memory.py, for the model runner that returns routed experts.
-    sys.path += map(str, Path(sys.base_prefix).parent.glob("sglang/lib/*/site-packages"))
+    sys.path += map(str, Path(sys.base_prefix).parent.glob("sglang-1.0.2/lib/*/site-packages"))
     with mock.patch.dict(importlib.import_module("triton.backends").backends, cpu=mock.Mock()):
         importlib.import_module("vllm.triton_utils")
 
@@ -31,6 +31,7 @@ from vllm.lora.request import LoRARequest
 
 from kvkeep.adapter.facts import unnamed_code
 from kvkeep.vllm.nans import Numbers
+from kvkeep.vllm.scheduler import Scheduler
 from kvkeep.vllm.uncached import Uncached
 
 IS_OLDEST = vllm.__version__.startswith("0.32.")
@@ -81,7 +82,7 @@ def test_a_connector_of_ones_own_needs_a_name(tmp_path, options):
     children = (transfer := before_hand_over(options))["kv_connector_extra_config"]["connectors"]
     children[0] = transfer | {"kv_connector_extra_config": {"connectors": children[:1]}}
     with (
-        mock.patch("kvkeep.adapter.facts.warn_of_no_sharing") as warn,
+        mock.patch("kvkeep.adapter.facts.warn_of_no_caching") as warn,
         started(models.llama(tmp_path / "model"), options, kv_transfer_config=transfer),
     ):
         warn.assert_any_call(unnamed_code(__name__))
@@ -214,8 +215,6 @@ def keep_marked_blocks(engine, monkeypatch):
 
 
 def test_the_mark_of_a_nan_outlasts_a_window_and_a_load(tmp_path, options, monkeypatch):
-    # A server has no checksums, which would pass the mark on too.
-    monkeypatch.setattr("kvkeep.vllm.scheduler.is_embedded", lambda: False)
     more = {"dtype": "bfloat16", "block_size": 128, "max_num_batched_tokens": 100, "max_num_seqs": 4}
     with started(models.static_int8(tmp_path / "m", models.mistral, window=3 * CHUNK), options, **more) as engine:
         keep_marked_blocks(engine, monkeypatch)
@@ -242,13 +241,30 @@ def test_a_nan_beside_a_system_prompt_stops_no_later_save(tmp_path, options, mod
 def test_a_quantised_hybrid_saves_on_top_of_blocks_that_it_loaded(tmp_path, options, monkeypatch):
     """vLLM does not clear those first, and an old recurrent state in them looks like NaNs."""
     more = {"mamba_ssm_cache_dtype": "float32", "num_gpu_blocks_override": 40, "max_num_seqs": 4, **FOR_HYBRIDS}
-    for side in "scheduler", "worker":
-        monkeypatch.setattr(f"kvkeep.vllm.{side}.may_hide_nans", lambda config: True)
+    monkeypatch.setattr("kvkeep.vllm.scheduler.may_hide_nans", lambda config: True)
     with started(models.qwen3_next(tmp_path / "m"), options, **more) as engine:
         for _ in range(3):
             talk = tokens(next(SEEDS), 1090)
             _, first, second = (engine.ask(talk[:length])[1] for length in (600, 1090, 1090))
             assert 0 < first < second
+
+
+def test_a_hybrid_whose_steps_may_end_within_a_recurrent_block_is_not_cached(tmp_path, options, cluster, caplog):
+    """vLLM's block size is its smallest group's. On a GPU, that may be of windows that skip a quantised cache."""
+
+    def bind_beside_smaller_blocks(scheduler, manager):
+        scheduler._config.cache_config.block_size //= 2
+        bind(scheduler, manager)
+
+    bind, before = Scheduler.bind, cluster.objects()
+    with (
+        mock.patch.object(Scheduler, "bind", bind_beside_smaller_blocks),
+        started(models.qwen3_next(tmp_path / "m"), options, max_num_seqs=4, **FOR_HYBRIDS) as engine,
+    ):
+        prompt = tokens(next(SEEDS), 1090)
+        assert [engine.ask(prompt)[1] for _ in range(2)] == [0, 0]
+    assert cluster.objects() <= before
+    assert "WITHOUT THE CACHE, as some layers have smaller blocks than the recurrent ones" in caplog.text
 
 
 def test_a_quantised_model_saves_no_chunk_of_a_step_that_ended_in_a_nan(tmp_path, options, monkeypatch):
@@ -381,7 +397,7 @@ def test_a_servers_keep_covers_a_loaded_head_before_the_answer_ends(tmp_path, op
 
 
 def test_a_server_whose_keys_hold_a_secret_promises_no_keep(tmp_path, options, cluster):
-    """A program that holds the engine shares nothing without a `model_id`. The test above has one."""
+    """A program that holds the engine caches nothing without a `model_id`. The test above has one."""
     with started(models.llama(tmp_path / "model"), options | {"model_id": None}) as engine:
         engine.finish(name := engine.add(prompt_of(2), **{"kvkeep.keep": 600}))
         assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == cluster.kept_bytes(options["tenant"]) == 0

@@ -20,7 +20,7 @@ from harness import PATIENT, connector, tokens, vllm_environment, wait_for
 os.environ |= vllm_environment(threads=1) | {"VLLM_USE_V2_MODEL_RUNNER": "1"}
 if not importlib.util.find_spec("triton"):
     # That runner needs Triton's interpreter, which is installed beside SGLang.
-    sys.path += map(str, Path(sys.base_prefix).parent.glob("sglang/lib/*/site-packages"))
+    sys.path += map(str, Path(sys.base_prefix).parent.glob("sglang-1.0.2/lib/*/site-packages"))
     # The CPU build takes only a Triton that has a compiler for CPUs.
     with mock.patch.dict(importlib.import_module("triton.backends").backends, cpu=mock.Mock()):
         importlib.import_module("vllm.triton_utils")

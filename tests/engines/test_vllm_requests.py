@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import os
-import threading
+from unittest import mock
 
 import pytest
 from harness import PATIENT, Cluster, connector, tokens, vllm_environment, wait_for
@@ -12,13 +12,11 @@ os.environ |= vllm_environment(threads=1)
 
 import vllm_models as models
 from vllm import LLM, SamplingParams
-from vllm.distributed.kv_transfer import get_kv_transfer_group
 from vllm.logging_utils.dump_input import prepare_object_to_dump
 from vllm.v1.engine import EngineCoreOutputs
 
 from kvkeep import Origin
 from kvkeep.adapter.costs import Costs
-from kvkeep.adapter.pages import HostMover
 from kvkeep.adapter.store import Store
 
 SEEDS = itertools.count()
@@ -31,7 +29,7 @@ class Engine:
             str(model),
             **{"skip_tokenizer_init": True, "dtype": "float32", "enforce_eager": True, "max_model_len": 1100}
             | {"kv_cache_memory_bytes": 64 << 20, "block_size": 32, "async_scheduling": False}
-            | {"kv_transfer_config": connector({"model_id": "chat@1"} | options)}
+            | {"kv_transfer_config": connector({"model_id": "chat@1", "max_request_keep": 600} | options)}
             | more,
         )
         self.scheduler = self.llm.llm_engine.engine_core.engine_core.scheduler
@@ -68,10 +66,10 @@ def prompt_of(chunks):
     return tokens(next(SEEDS), chunks * CHUNK + 8)
 
 
-def clear(engine, blocks, is_counted=False):
+def clear(engine, blocks):
     """torch counts no write that a kernel makes."""
     for layer in engine.scheduler.vllm_config.compilation_config.static_forward_context.values():
-        (layer.kv_cache if is_counted else layer.kv_cache.data)[blocks] = 0
+        layer.kv_cache.data[blocks] = 0
 
 
 def assert_saves_outlast_a_cleared_null_block(engine):
@@ -115,39 +113,30 @@ def test_the_canary_takes_no_block_that_the_longest_request_needs(tmp_path, opti
         engine.close()
 
 
-def test_nothing_is_saved_on_top_of_a_block_that_the_program_wrote_to(tmp_path, options):
-    small_steps = {"max_num_batched_tokens": 64, "max_num_seqs": 4}
+@pytest.mark.parametrize("is_written", [True, False])
+def test_a_program_that_can_write_to_the_kv_cache_caches_only_under_a_name(tmp_path, options, cluster, is_written):
+    """By giving a name, it vouches that it does not write there."""
+    before, options = cluster.objects(), options | {"model_id": None} if is_written else options
+    small_steps = {"max_num_batched_tokens": 24, "max_num_seqs": 4}
     with contextlib.closing(Engine(models.llama(tmp_path / "model"), options, **small_steps)) as engine:
-        for is_written in False, True, False:
-            score, _ = engine.ask(prompt := prompt_of(3), salt="computed")
-            name = engine.add(prompt)
-            engine.step_until(lambda: engine.scheduler.running, steps=1)
-            [blocks] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
-            if is_written:
-                clear(engine, blocks[0], is_counted=True)
-            assert (engine.finish(name)[0] != score.expected) == is_written
-            assert engine.ask(prompt) == (score.expected, 0 if is_written else 3)
+        score, _ = engine.ask(prompt := prompt_of(3), salt="computed")
+        name = engine.add(prompt)
+        engine.step_until(lambda: engine.scheduler.running, steps=1)
+        [blocks] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
+        if is_written:
+            clear(engine, blocks[0])
+        assert (engine.finish(name)[0] != score.expected) == is_written
+        assert engine.ask(prompt) == (score.expected, 0 if is_written else 3)
+        assert (cluster.objects() <= before) == is_written
 
 
 @pytest.mark.parametrize("is_async", [False, True])
-def test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted(tmp_path, options, is_async):
+def test_a_turn_that_begins_in_blocks_that_the_last_one_filled_as_it_ended(tmp_path, options, is_async):
     """The pool is small, so each block is used many times."""
     small = {"max_num_batched_tokens": 64, "max_num_seqs": 4, "num_gpu_blocks_override": 37}
     with contextlib.closing(
         Engine(models.llama(tmp_path / "m"), options, **small, async_scheduling=is_async)
     ) as engine:
-        for is_written in False, True, False:
-            score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
-            engine.add(prompt[:105], max_tokens=8)
-            engine.step_until(lambda: engine.scheduler.running, steps=1)
-            [blocks] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
-            engine.step_until(lambda: not engine.scheduler.has_requests())
-            if is_written:
-                clear(engine, (blocks[1], 1))
-            assert (engine.ask(prompt)[0] != score.expected) == is_written
-            assert engine.ask(prompt) == (score.expected, 0 if is_written else 4)
-
-        # A turn begins in blocks that the last one filled as it ended.
         for length in range(126, 131):
             name = engine.add(head := tokens(next(SEEDS), 100), max_tokens=length - 100)
             engine.step_until(lambda: not engine.scheduler.has_requests())
@@ -155,40 +144,30 @@ def test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted(tmp_path
             assert engine.ask(talk) == (score.expected, 3)
 
 
-def test_a_block_that_changes_before_its_save_has_copied_it_is_not_saved(tmp_path, options, monkeypatch):
-    may_copy, save = threading.Event(), HostMover.save
-    monkeypatch.setattr(HostMover, "save", lambda *arguments: may_copy.wait() and save(*arguments))
-    with contextlib.closing(Engine(models.llama(tmp_path / "m"), options | {"timeout": 600})) as engine:
-        for is_written in False, True:
-            score, _ = engine.ask(prompt := prompt_of(1), max_offload_tokens=0)
-            may_copy.clear()
-            try:
-                name = engine.add(prompt)
-                engine.step_until(lambda: engine.scheduler.running, steps=1)
-                [blocks] = engine.scheduler.kv_cache_manager.get_block_ids(engine.scheduler.running[0].request_id)
-                if is_written:
-                    clear(engine, blocks[1])
-            finally:
-                may_copy.set()
-            engine.finish(name)
-            assert engine.ask(prompt) == (score.expected, 0 if is_written else 1)
+@pytest.mark.parametrize(
+    "place",
+    [
+        *("worker.Inspector", "inspector.Numbers", "scheduler.Tracker", "scheduler.KeepAnswers"),
+        "tracker.release_stale_reservations",
+    ],
+)
+def test_a_bug_in_the_connector_costs_only_the_cache(tmp_path, options, internal_errors, caplog, place):
+    """The last is met in the first step, and the others at the start."""
+    with (
+        mock.patch(f"kvkeep.vllm.{place}", side_effect=KeyError("a bug")),
+        contextlib.closing(Engine(models.llama(tmp_path / "model"), options)) as engine,
+    ):
+        score, _ = engine.ask(prompt := prompt_of(2))
+        assert engine.ask(prompt) == (score.expected, 0)
+    assert "RUNNING WITHOUT THE CACHE" in caplog.text and "a bug" in internal_errors[0]
+    internal_errors.clear()
 
 
-@pytest.mark.parametrize("model", [models.mistral, models.gemma3])
-def test_nothing_is_saved_on_top_of_a_block_that_changed_and_then_left_the_window(tmp_path, options, model):
-    small_steps = {"max_num_batched_tokens": 64, "max_num_seqs": 4}
-    with contextlib.closing(Engine(model(tmp_path / "m", window=128), options, **small_steps)) as engine:
-        manager = engine.scheduler.kv_cache_manager
-        window = [bool(it.get_num_skipped_tokens(1000)) for it in manager.coordinator.single_type_managers].index(True)
-        for is_written in False, True, False:
-            score, _ = engine.ask(prompt := prompt_of(3), salt="computed")
-            name = engine.add(prompt)
-            engine.step_until(lambda: any(it.num_computed_tokens >= CHUNK for it in engine.scheduler.running), steps=1)
-            get_kv_transfer_group()._worker.finish()
-            if is_written:
-                clear(engine, manager.get_block_ids(engine.scheduler.running[0].request_id)[window][1])
-            assert (engine.finish(name)[0] != score.expected) == is_written
-            assert engine.ask(prompt) == (score.expected, 1 if is_written else 3)
+def test_a_request_gets_no_keep_unless_the_server_allows_it(tmp_path, options, cluster):
+    with contextlib.closing(Engine(models.llama(tmp_path / "model"), options | {"max_request_keep": None})) as engine:
+        score, _ = engine.finish(name := engine.add(prompt := prompt_of(2), **{"kvkeep.keep": 1}))
+        assert engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] == cluster.kept_bytes(options["tenant"]) == 0
+        assert engine.ask(prompt) == (score.expected, 2)
 
 
 def test_all_groups_of_a_conversation_lie_in_one_rack_and_the_servers_keep_covers_them(tmp_path):
@@ -261,6 +240,7 @@ def test_a_request_learns_how_much_of_it_is_kept(engine, cluster):
         return engine.ended[name].kv_transfer_params["kvkeep.kept_tokens"] / CHUNK, loaded
 
     assert kept(prompt := prompt_of(3), own_keep="a day") == (0, 0)
+    assert kept(prompt, own_keep=601) == (0, 3)
     assert not cluster.kept_bytes()
     assert kept(prompt, own_keep=600) == (3, 3)
     # Three chunks of full attention, and two of each window. An object has 256 KiB, and barely compresses.
@@ -320,7 +300,7 @@ def test_a_request_sets_its_own_time_to_live(engine, cluster, monkeypatch):
     engine.ask(prompt_of(3), **{"kvkeep.ttl": -1})
     engine.ask(prompt_of(1), **{"kvkeep.ttl": 1e-12})
     engine.ask(prompt_of(3), **{"kvkeep.ttl": 1})
-    score, _ = engine.ask(lasting := prompt_of(1), **{"kvkeep.ttl": 600})
+    score, _ = engine.ask(lasting := prompt_of(1), **{"kvkeep.ttl": 1e300})
     wait_for(lambda: sum(saved) >= 3 * 3 + 3, "the brief objects to be saved too")
     wait_for(lambda: len(cluster.objects() - before) == 3, "the brief objects to expire")
     assert engine.ask(lasting) == (score.expected, 1)

@@ -80,4 +80,4 @@ def test_the_variables_of_a_pod_are_left_out(config):
 def test_a_setting_that_cannot_be_read_is_named_and_nothing_is_shared(config, caplog):
     with mock.patch.object(config, "additional_config", {"source": (number for number in range(3))}):
         assert model_keyspace(config, "weights") != model_keyspace(config, "weights")
-    assert "shares no state with others, as it has config.additional_config['source']" in caplog.text
+    assert "caches nothing, as it has config.additional_config['source']" in caplog.text

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import sys
 
 import pytest
@@ -66,7 +67,7 @@ def test_it_runs_without_the_cache_and_says_so(model, cluster, options, caplog):
     with running(model, options | {"try_release": "0.98.0"}) as llm:
         answer, _ = ask(llm, PROMPT)
         assert (len(answer), ask(llm, PROMPT)) == (4, (answer, 0))
-    assert "RUNNING WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32 to 0.36, and this is 0.99.0" in caplog.text
+    assert re.search("WITHOUT THE CACHE. kvkeep is tested with vLLM 0.32.0, .*, and this is 0.99.0", caplog.text)
     assert not cluster.objects()
     assert "kvkeep.vllm.connector" not in sys.modules
 

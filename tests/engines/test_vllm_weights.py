@@ -423,7 +423,7 @@ def test_a_server_shares_nothing_while_a_hook_steers_it(servers, prompt):
     assert hit(second, prompt) == 0
     call(first, "steer")
     assert (hit(first, prompt), hit(first, other), hit(second, other)) == (0, 0, 0)
-    assert "shares no state with others, as it has a hook or patch on model.model.layers.0.mlp" in first.log()
+    assert "caches nothing, as it has a hook or patch on model.model.layers.0.mlp" in first.log()
     call(first, "stop_steering")
     assert hit(first, prompt) == CACHED
 

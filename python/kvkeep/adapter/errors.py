@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import ParamSpec, TypeVar
 
+from .._errors import Error
 from .counters import counters
+from .identity import Unsupported
 
 log = logging.getLogger("kvkeep")
 
@@ -25,6 +28,24 @@ def warn_once(message: str) -> None:
     log.warning("kvkeep: %s", message)
 
 
+def report_bug(outcome: str) -> None:
+    """Call it while the exception is being handled."""
+    counters.add(internal_errors=1)
+    log.exception("%s %s", INTERNAL_ERROR, outcome)
+
+
+@contextlib.contextmanager
+def or_without_cache(turn_off: Callable[[], None] = lambda: None) -> Iterator[None]:
+    """For an adapter's start. Only a refusal or a mistake in the options stops the engine, as its operator must act."""
+    try:
+        yield
+    except (Unsupported, Error):
+        raise
+    except Exception:
+        report_bug("in the set-up; RUNNING WITHOUT THE CACHE")
+        turn_off()
+
+
 def never_raises(fallback: F) -> Callable[[Callable[P, T]], Callable[P, T | F]]:
     """Returns `fallback` in place of an exception. Faults in the cluster never come this way."""
 
@@ -34,8 +55,7 @@ def never_raises(fallback: F) -> Callable[[Callable[P, T]], Callable[P, T | F]]:
             try:
                 return function(*args, **kwargs)
             except Exception:
-                counters.add(internal_errors=1)
-                log.exception("%s in %s; going on without it", INTERNAL_ERROR, function.__qualname__)
+                report_bug(f"in {function.__qualname__}; going on without it")
                 return fallback
 
         return guarded

@@ -2,7 +2,7 @@
 
 `Facts` walks configuration objects, the environment and module trees, and needs no knowledge of their fields. So a
 setting that nobody here has heard of keeps two servers apart. A value that it can't read is never passed over: it is
-named in `Facts.unknown`, and the adapter must then share nothing.
+named in `Facts.unknown`, and the adapter must then cache nothing.
 
 The engine's code is known by its name and version, and an installed package's by its source files. Any other code is
 the user's, and no inspection can say what that does. So any sign of it is unknown too, unless a `model_id` names it.
@@ -39,7 +39,6 @@ from .code import definition_of, digest_code, digest_package, is_code, name_of, 
 from .errors import log
 from .harmless import Harmless
 from .identity import Secret
-from .readings import Attributes, Matters, Readings
 from .tensors import digest_tensors, unpacked
 
 #: A folder. If it is set, each list of facts is written there, so that an operator can compare two servers.
@@ -84,8 +83,6 @@ class Facts:
         self.unknown: list[str] = []
         #: Those of them that are state, and not code which may have been added for one call.
         self.unreadable: list[str] = []
-        #: If it is set, the walk notes there what it reads.
-        self.readings: Readings | None = None
         self._harmless = harmless
         self._named = named
         self._packages = frozenset((*_LIBRARIES, *engine))
@@ -107,9 +104,9 @@ class Facts:
         return digest
 
     def digest_or_secret(self, subject: str) -> str:
-        """For a server, which must go on serving. If anything is unknown, it shares with no one."""
+        """For a server, which must go on serving. If anything is unknown, it gets a `Secret`, and caches nothing."""
         if self.unknown:
-            warn_of_no_sharing(self.unknown[0])
+            warn_of_no_caching(self.unknown[0])
             return Secret.draw()
         if self.tensors:
             self.values["tensors"] = digest_tensors(self.tensors.items())
@@ -140,7 +137,7 @@ class Facts:
                 self.add(f"${name}", value)
 
     def add_model(self, path: str, model: torch.nn.Module) -> None:
-        if self._read(torch_module._global_forward_hooks) or self._read(torch_module._global_forward_pre_hooks):
+        if torch_module._global_forward_hooks or torch_module._global_forward_pre_hooks:
             self.unknown.append("a global forward hook")
         for mode in *_get_current_function_mode_stack(), *_get_current_dispatch_mode_stack():
             if not self._is_known(mode):
@@ -149,14 +146,13 @@ class Facts:
         self._add_functions_of(torch.nn.functional)
         # torch replaces some of its own functions as its parts are imported.
         for owner in torch, torch.Tensor, torch._C._nn:
-            for name, value in sorted(self._read(vars(owner), _is_function).items()):
+            for name, value in sorted(vars(owner).items()):
                 is_plain = isinstance(value, (type, *_BUILT_IN_CODE))
                 if not is_plain and is_code(value) and not all(map(self._is_known, self._parts(value))):
                     self._add_code(f"{owner.__name__}.{name}", value)
 
     def add_kernels(self, *, compiled: bool) -> None:
         """Those that have been registered with torch for others' operators. `compiled` is as for `kernels.grafts`."""
-        self._read(torch.library._impls, lambda _, name: not str(name).endswith("/Meta"))
         for graft in kernels.grafts(compiled=compiled):
             author, owner = kernels.module_in(graft.file), kernels.module_in(graft.definition)
             is_aten, path = graft.place.startswith("aten::"), f"kernel {graft.place}"
@@ -231,21 +227,8 @@ class Facts:
         else:
             self._add_object(path, value)
 
-    def _read(self, holder: Any, matters: Matters = lambda name, value: True, is_busy: bool = False) -> Any:
-        """What a dict, list or set holds now."""
-        return holder if self.readings is None else self.readings.read(holder, matters, is_busy)
-
-    def _read_fields(self, owner: object) -> Any:
-        kind: type = type(owner)
-        fields, is_harmless = getattr(owner, "__dict__", {}), functools.partial(self._harmless.covers_field, kind)
-        # A harmless method may be swapped for the length of a call, as PEFT does.
-        is_busy = self.readings is not None and any(callable(it) and is_harmless(n) for n, it in fields.copy().items())
-        return self._read(fields, lambda name, _: not is_harmless(name), is_busy)
-
     def _inner(self) -> Facts:
-        inner = Facts(self._harmless, self._packages, named=self._named)
-        inner.readings = self.readings
-        return inner
+        return Facts(self._harmless, self._packages, named=self._named)
 
     def _cannot_read(self, what: str) -> None:
         self.unknown.append(what)
@@ -286,18 +269,18 @@ class Facts:
             self.values[path] = "a container that holds itself"
             return
         self._open_containers.add(id(container))
-        items: Any = container if isinstance(container, (tuple, frozenset)) else self._read(container)
         if isinstance(container, Mapping):
             self.values[path] = "a mapping"
-            for key, item in sorted(((self._text(path, k), v) for k, v in items.items()), key=lambda pair: pair[0]):
+            items = ((self._text(path, key), item) for key, item in container.items())
+            for key, item in sorted(items, key=lambda pair: pair[0]):
                 self.add(f"{path}[{key}]", item)
         elif isinstance(container, (set, frozenset)):
-            self.values[path] = f"a set of {sorted(self._text(path, item) for item in items)}"
-        elif all(isinstance(item, _PRINTABLE) for item in items):
-            self.values[path] = repr(list(items))
+            self.values[path] = f"a set of {sorted(self._text(path, item) for item in container)}"
+        elif all(isinstance(item, _PRINTABLE) for item in container):
+            self.values[path] = repr(list(container))
         else:
             self.values[path] = "a sequence"
-            for index, item in enumerate(items):
+            for index, item in enumerate(container):
                 self.add(f"{path}[{index}]", item)
         self.add_fields(path, type(container), getattr(container, "__dict__", {}))
         self._open_containers.remove(id(container))
@@ -313,19 +296,18 @@ class Facts:
         return json.dumps([inner.values, digest_tensors(inner.tensors.items())], sort_keys=True)
 
     def _add_module(self, path: str, module: torch.nn.Module) -> None:
-        self._read(Attributes(module, ["__class__"]))
         self._add_class(path, type(module))
         # Their order is that in which a `Sequential` runs them.
-        self.values[f"{path} holds"] = repr(list(children := self._read(module._modules)))
-        for name, child in children.items():
+        self.values[f"{path} holds"] = repr(list(module._modules))
+        for name, child in module._modules.items():
             self.add(f"{path}.{name}", child)
-        fields = {name: value for name, value in self._read_fields(module).items() if name not in _MODULE_BOOKKEEPING}
+        fields = {name: value for name, value in vars(module).items() if name not in _MODULE_BOOKKEEPING}
         if "forward" in fields:
             self._add_hook(path, "forward", module, fields.pop("forward"))
         for kind, hooks in ("before", module._forward_pre_hooks), ("after", module._forward_hooks):
-            for index, hook in enumerate(self._read(hooks).values()):
+            for index, hook in enumerate(hooks.values()):
                 self._add_hook(path, f"{kind}[{index}]", module, hook)
-        self._add_attributes(path, type(module), fields | self._read(module._parameters) | self._read(module._buffers))
+        self._add_attributes(path, type(module), fields | module._parameters | module._buffers)
 
     def _add_attributes(self, path: str, owner: type, attributes: Mapping[str, object]) -> None:
         self.add_fields(path, owner, attributes)
@@ -358,7 +340,7 @@ class Facts:
         if is_users and not kind.__module__.startswith(_BINDINGS):
             self.note_users_code(name)
         settings: dict[str, object] = {}
-        for member, value in sorted(self._read(vars(kind), _is_member).items()):
+        for member, value in sorted(vars(kind).items()):
             if is_code(value) and not isinstance(value, (type, torch.nn.Module)):
                 if not (member in _CONSTRUCTORS and (is_module or not is_users)):
                     self._add_code(f"class {name}.{member}", value)
@@ -375,7 +357,7 @@ class Facts:
         if source is None or id(source) in self._seen:
             return
         self._seen[id(source)] = source.__name__, source
-        for name, value in sorted(self._read(vars(source), _is_function).items()):
+        for name, value in sorted(vars(source).items()):
             if _is_function(name, value) and not isinstance(value, type):
                 self._add_code(f"{source.__name__}.{name}", value)
 
@@ -433,9 +415,6 @@ class Facts:
 
     def _add_function(self, path: str, function: types.FunctionType) -> None:
         self._seen[id(function)] = path, function
-        self._read(Attributes(function, ["__code__", "__defaults__"]))
-        for cell in function.__closure__ or ():
-            self._read(Attributes(cell, ["cell_contents"]))
         self.values[path] = f"{name_of(function)} {self._release(function)}"
         if self.check_origin(function):
             self._add_named(path, function)
@@ -457,8 +436,8 @@ class Facts:
             self._add_users_value(f"{path}.{name}", value)
         files = [(path, function.__globals__, codes.loaded_by(code, "GLOBAL"))]
         for place, fields, names in files:
-            for name in sorted(names & (held := self._read(fields, _is_among(names))).keys()):
-                if isinstance(value := held[name], types.ModuleType):
+            for name in sorted(names & fields.keys()):
+                if isinstance(value := fields[name], types.ModuleType):
                     self.values[f"{place} global {name}"] = f"{name_of(value)} {self._release(value)}"
                     if self._is_users(value) and not any(vars(value) is seen for _, seen, _ in files[1:]):
                         files.append((f"{place} global {name}", vars(value), codes.loaded_by(code, "ATTR")))
@@ -470,8 +449,7 @@ class Facts:
     def _add_state(self, path: str, value: Any) -> None:
         if _is_written_in_python(type(value)):
             slots = state[1] if isinstance(state := object.__getstate__(value), tuple) else {}
-            self._read(Attributes(value, ["__class__", *slots]))
-            self.add_fields(path, type(value), {**self._read_fields(value), **slots})
+            self.add_fields(path, type(value), {**getattr(value, "__dict__", {}), **slots})
         else:
             self.add(f"{path} state", _pickled_state(value))
 
@@ -526,16 +504,8 @@ class BuiltModelFacts(Facts):
         return value is not None and all(isinstance(item, _PRINTABLE) for item in items)
 
 
-def _is_among(names: Collection[str]) -> Matters:
-    return lambda name, _: name in names
-
-
 def _is_names(value: Any) -> bool:
     return type(value) in (list, tuple) and all(isinstance(item, str) for item in value)
-
-
-def _is_member(name: str, value: object) -> bool:
-    return is_code(value) or not name.startswith("__")
 
 
 def _is_function(name: str, value: object) -> bool:
@@ -548,8 +518,8 @@ def unnamed_code(what: str) -> str:
 
 
 @functools.cache
-def warn_of_no_sharing(cause: str) -> None:
-    log.warning("kvkeep: this server shares no state with others, as it has %s", cause)
+def warn_of_no_caching(cause: str) -> None:
+    log.warning("kvkeep: this server caches nothing, as it has %s", cause)
 
 
 @functools.cache

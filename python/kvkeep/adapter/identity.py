@@ -27,7 +27,7 @@ class Unsupported(ValueError):
 
 
 class Secret(str):
-    """Stands in the keys for what can't be identified. Nobody can make such keys again."""
+    """Stands in the keys for what can't be identified. Servers neither load nor save under such keys."""
 
     @classmethod
     def draw(cls) -> Secret:

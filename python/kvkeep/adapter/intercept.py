@@ -6,6 +6,8 @@ import inspect
 from collections.abc import Callable
 from typing import Any
 
+from .errors import report_bug
+
 
 def find_caller(class_name: str, variable: str = "self") -> Any:
     """The nearest object of that class whose method is running, or that a caller holds as `variable`, or None."""
@@ -22,3 +24,30 @@ def intercept(owner: Any, method: str, wrapper: Callable[..., Any]) -> Callable[
     original = getattr(owner, method)
     setattr(owner, method, lambda *args, **kwargs: wrapper(original, *args, **kwargs))
     return lambda: setattr(owner, method, original)
+
+
+def surviving(wrapper: Callable[..., Any], turn_off: Callable[[], None]) -> Callable[..., Any]:
+    """For `intercept`. After a bug in `wrapper` the original still runs once, and from then on runs alone."""
+    has_failed = False
+
+    def guarded(original: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        nonlocal has_failed
+        calls, results = [], []
+
+        def call(*args: Any, **kwargs: Any) -> Any:
+            calls.append(original)
+            results.append(original(*args, **kwargs))
+            return results[-1]
+
+        try:
+            return call(*args, **kwargs) if has_failed else wrapper(call, *args, **kwargs)
+        except Exception:
+            if len(results) < len(calls):
+                # The error is the engine's own.
+                raise
+            has_failed = True
+            report_bug(f"in {wrapper.__qualname__}; RUNNING WITHOUT THE CACHE")
+            turn_off()
+        return results[-1] if results else original(*args, **kwargs)
+
+    return guarded

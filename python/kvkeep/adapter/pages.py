@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import torch
 
@@ -29,22 +29,15 @@ class Pages:
     """Tensors on one device, whose first dimension is the page number.
 
     If other code may empty them at any moment, `is_intact` tells that it has not. A save asks once it has its own copy.
-    On the CPU it then also asks `are_unchanged` about the pages that it has just copied.
     """
 
-    def __init__(
-        self,
-        tensors: Sequence[torch.Tensor],
-        is_intact: Callable[[], bool] | None = None,
-        are_unchanged: Callable[[Iterable[int]], bool] = lambda _: True,
-    ) -> None:
+    def __init__(self, tensors: Sequence[torch.Tensor], is_intact: Callable[[], bool] | None = None) -> None:
         devices = {tensor.device for tensor in tensors}
         if len(devices) != 1 or tensors[0].device.type not in ("cpu", "cuda"):
             names = ", ".join(sorted(map(str, devices)))
             raise Unsupported(f"the KV cache must be on the CPU or on one GPU, not on {names}")
         self.device = tensors[0].device
         self.is_intact = is_intact
-        self.are_unchanged = are_unchanged
         self.count = min(len(tensor) for tensor in tensors)
         self.tensors = _widest_views(tensors)
         self.page_bytes = sum(tensor[0].nbytes for tensor in self.tensors)
@@ -168,9 +161,6 @@ class HostMover:
             # Memory that has been released can't be read.
             copies = [_copy(pages, list(run)) for run in runs] if pages.is_intact() else []
             if not pages.may_save(len(objects) - saved) or not copies:
-                break
-            if not pages.are_unchanged(itertools.chain(*runs)):
-                counters.add(dropped_saves=len(objects) - saved)
                 break
             end = saved + len(runs)
             if (saved := saved + self._store.save(chain[: earlier + end], copies, deadline, options)) < end:

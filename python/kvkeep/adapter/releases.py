@@ -1,12 +1,11 @@
 """The engines' releases that the adapters are tested with.
 
-An adapter reaches into its engine, so under another release it could fail to import, or save wrong state. Neither may
-hurt the engine. There it is replaced by a stand-in that caches nothing, unless the user asks to try that very release.
+An adapter reaches into its engine, so under any other release, even a patch, it could fail to import, or save wrong
+state. There it is replaced by a stand-in that caches nothing, unless the user asks to try that very release.
 """
 
 from __future__ import annotations
 
-import re
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -18,17 +17,17 @@ OPTION = "try_release"
 
 @dataclass(frozen=True)
 class Release:
-    """The one that is installed. Each bound is compared on as many numbers as it has."""
+    """The one that is installed."""
 
     engine: str
     version: str
-    oldest: str
-    newest: str
+    #: A release joins these once `scripts/test-engines` has passed under it.
+    tested: tuple[str, ...]
 
     @property
     def is_tested(self) -> bool:
-        have, low, high = map(_numbers, (self.version, self.oldest, self.newest))
-        return have[: len(low)] >= low and have[: len(high)] <= high
+        # A local label, such as "+cpu", names a build of the same source.
+        return self.version.partition("+")[0] in self.tested
 
     def is_allowed(self, options: Mapping[str, Any], option: str = OPTION) -> bool:
         """The option names a version, so that it does not carry over to the next upgrade."""
@@ -39,14 +38,10 @@ class Release:
         """`is_allowed`, which it also tells the operator unless the release is tested."""
         if self.is_tested:
             return True
-        facts = f"kvkeep is tested with {self.engine} {self.oldest} to {self.newest}, and this is {self.version}"
+        facts = f"kvkeep is tested with {self.engine} {', '.join(self.tested)}, and this is {self.version}"
         if is_allowed := self.is_allowed(options, option):
             log.warning("kvkeep: TRYING AN UNTESTED RELEASE, as asked. %s", facts)
         else:
             advice = f'Upgrade kvkeep, or set "{option}": "{self.version}" to try it anyway'
             log.error("kvkeep: RUNNING WITHOUT THE CACHE. %s. %s", facts, advice)
         return is_allowed
-
-
-def _numbers(version: str) -> list[int]:
-    return [int(number) for number in re.findall(r"\d+", version)]

@@ -11,8 +11,9 @@ from .. import Client
 from .harmless import parse_harmless
 from .identity import Unsupported
 
+_WEEK_S = 7 * 24 * 3600
 #: The most seconds of each option that is a time.
-_LONGEST = {"timeout": 3600, "lookup_timeout": 3600, "ttl": math.inf, "keep": 7 * 24 * 3600}
+_LONGEST = {"timeout": 3600, "lookup_timeout": 3600, "ttl": math.inf, "keep": _WEEK_S, "max_request_keep": _WEEK_S}
 #: The masters refuse a put of more.
 _MOST_COPIES = 8
 
@@ -29,6 +30,8 @@ class Settings:
     copies: int = 1
     ttl: float | None = None
     keep: float | None = None
+    #: The longest keep that a caller of a vLLM server may ask for, if that is more than `keep`.
+    max_request_keep: float | None = None
     encrypt: bool = True
     disk: str | None = None
     disk_size: int | str | None = None
@@ -41,8 +44,9 @@ class Settings:
     trace: str | None = None
     #: Read by `Release`, before the adapter is imported.
     try_release: str | Sequence[str] | None = None
-    #: Caches what an engine can run only on GPUs: vLLM's context parallelism and ring buffers, and DeepSeek V4 in
-    #: SGLang. It is off until a GPU has run them. Set it once `kvkeep.qualify` passes. See journal/current-models.md.
+    #: Caches what only a GPU can test: quantised models, vLLM's context parallelism and ring buffers, and DeepSeek V4
+    #: in SGLang. It is off until a GPU has run them, and since a quantised layer can hide a NaN that has spoilt state.
+    #: Set it once `kvkeep.qualify` passes, if no NaN can arise. See journal/current-models.md and engines-contract.md.
     experimental: bool = False
     #: The options that the user set. A timeout among them is kept to, whatever recomputing would cost.
     given: frozenset[str] = frozenset()

@@ -110,7 +110,7 @@ class Store:
         self._closed = threading.Event()
         self._keep_retries = Retries(self._closed)
         self._lock = threading.Lock()
-        self._has_tried = False
+        self._has_tried = self._is_off = False
         self._start_cause: str | None = None
         self._outage_began: float | None = None
         self._next_warning = 0.0
@@ -134,8 +134,8 @@ class Store:
             self._begin_outage(since=time.monotonic() - self.timeout)
 
     def turn_off(self) -> None:
-        """In place of `announce`: an outage that never ends."""
-        self._outage_began = -math.inf
+        """An outage that never ends."""
+        self._is_off, self._outage_began = True, -math.inf
 
     def announce(self, engine: str, keyspace: Keyspace, model: str | None = None, is_proxy: bool = False) -> None:
         """Logs the start-up line, after `reach` if that has not been called. `model` is its served name."""
@@ -484,7 +484,7 @@ class Store:
     def _await_masters(self) -> None:
         while not self._closed.is_set():
             with suppress(ClosedError, *_REFUSALS):
-                if self._probe(self.settings.lookup_timeout) is None:
+                if self._probe(self.settings.lookup_timeout) is None and not self._is_off:
                     self._outage_began = None
                     log.info("kvkeep: the masters answer again")
                     return

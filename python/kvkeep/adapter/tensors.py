@@ -36,12 +36,6 @@ def checksum_tensors(tensors: Iterable[tuple[str, torch.Tensor]]) -> str:
     return checksum.hexdigest()
 
 
-def checksum_each(tensors: Iterable[torch.Tensor]) -> list[str]:
-    """The same for each by itself. All the sums are queued before the first is waited for."""
-    sums = [torch.cat([_sum_runs(piece) for piece in _pieces(tensor.detach())]) for tensor in tensors]
-    return [hashlib.sha256(row.cpu().numpy().data).hexdigest() for row in sums]
-
-
 def peak(values: torch.Tensor) -> torch.Tensor:
     """One of them, which is a NaN if any is."""
     if values.element_size() == 1:

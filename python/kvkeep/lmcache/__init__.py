@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from .. import Completion, Origin, Result, Status
 from ..adapter.costs import Sizes
 from ..adapter.counters import SERIES, counters
-from ..adapter.errors import log, never_raises
+from ..adapter.errors import log, never_raises, or_without_cache
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.releases import Release
@@ -86,19 +86,12 @@ class Connector:
         except BaseException:
             self._store.close()
             raise
-        if self._hosted and is_in_server:
-            from .labels import shorten_salts
-            from .server_copies import guard_copies
-
-            guard_copies()
-            shorten_salts()
-        self._hints = PrefillHints(self._store.costs, self._hosted)
-        self._salts = PrefetchSalts(self._store, self._keyspace, self._hosted)
+        self._queue = self._store.client.queue()
+        with or_without_cache(self._turn_off):
+            self._wrap_lmcache(is_in_server)
         self._loading: dict[object, Sizes] = {}
         #: Where lookups found the keys that have not been loaded since.
         self._origins: dict[str, Origin] = {}
-        self._queue = self._store.client.queue()
-        self._borrowed = BorrowedChunks(self._queue.cancel, self._hosted)
         self._lock = threading.Lock()
         self._pending: dict[int, _Pending] = {}
 
@@ -207,6 +200,22 @@ class Connector:
         self._borrowed.close()
         self._store.close()
 
+    def _wrap_lmcache(self, is_in_server: bool) -> None:
+        if self._hosted and is_in_server:
+            from .labels import shorten_salts
+            from .server_copies import guard_copies
+
+            guard_copies()
+            shorten_salts()
+        self._hints = PrefillHints(self._store.costs, self._hosted)
+        self._salts = PrefetchSalts(self._store, self._keyspace, self._hosted)
+        self._borrowed = BorrowedChunks(self._queue.cancel, self._hosted)
+
+    def _turn_off(self) -> None:
+        self._hosted = False
+        self._store.turn_off()
+        self._wrap_lmcache(is_in_server=False)
+
     def _key(self, key: str) -> bytes:
         return self._keyspace.key(without_path(key))
 
@@ -241,7 +250,7 @@ class Connector:
 
 
 def installed_release() -> Release:
-    return Release("LMCache", importlib.metadata.version("lmcache"), oldest="0.5.7", newest="0.5")
+    return Release("LMCache", importlib.metadata.version("lmcache"), tested=("0.5.7.post1",))
 
 
 def _encoding() -> object:

@@ -6,10 +6,11 @@ loaded and saved is decided as in kvkeep's own connector, by `Tracker` and `Insp
 
 from __future__ import annotations
 
+import contextlib
 import math
 import os
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 from weakref import WeakSet
@@ -28,6 +29,7 @@ from ..adapter.intercept import find_caller, intercept
 from ..adapter.tensors import digest_tensors
 from ..vllm.calls import OWN_PREFIX
 from ..vllm.engine import fewest_computed_tokens, has_draft, layer_specs, recompute_failed_loads, wants_every_token
+from ..vllm.fallback import makes_connector, starts_connector
 from ..vllm.groups import describe_groups
 from ..vllm.identity import hashes_parts_of_blocks, require_causal, require_sound_scheduler
 from ..vllm.inspector import Inspector
@@ -58,6 +60,15 @@ def require_one_server(options: dict[str, Any]) -> None:
         raise Unsupported("with several lmcache.mp.server_urls, LMCache gives different ranks' state the same keys")
 
 
+@contextlib.contextmanager
+def _lmcaches_own_errors() -> Iterator[None]:
+    """They stop the start as they would without kvkeep, for instance if LMCache's server is not up yet."""
+    try:
+        yield
+    except Exception as error:
+        raise Unsupported(f"LMCache's connector could not start: {error}") from error
+
+
 def _drops_blocks(cache: Any) -> bool:
     """Whether vLLM may give a running request's blocks to another in the next step, though a store is reading them."""
     specs = (spec for group in cache.kv_cache_groups for spec in layer_specs(group).values())
@@ -82,6 +93,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         log.error("kvkeep: RUNNING WITHOUT THE CACHE, as the model has recurrent layers, which LMCache stores wrongly")
         return Uncached(vllm_config, role, kv_cache_config)
 
+    @makes_connector
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         options = vllm_config.kv_transfer_config.kv_connector_extra_config
         require_causal(vllm_config, kv_cache_config)
@@ -91,7 +103,8 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             log.warning(
                 "kvkeep: %s is off, as a block may hold other weights' state by the time it is stored", _LAZY_OFFLOAD
             )
-        super().__init__(vllm_config, role, kv_cache_config)
+        with _lmcaches_own_errors():
+            super().__init__(vllm_config, role, kv_cache_config)
         # LMCache's list of a failed load's blocks has some that other requests share, and vLLM would rewind those too.
         self._report_request_errors = True
         model_id = options.get("kvkeep.model_id")
@@ -124,6 +137,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     # Scheduler side.
 
+    @starts_connector
     def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
         super().bind_kv_cache_manager(kv_cache_manager)
         self._tracker.bind(kv_cache_manager, self.scheduler_adapter.lmcache_tokens_per_chunk)
@@ -326,9 +340,11 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
         # One block is null, and one has the canary.
         return WorkerAdapter(cache.num_blocks - longest - 2, model_name=name, **options)
 
+    @starts_connector
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:
         self._inspector.register(self._kv_cache_config, kv_caches)
-        super().register_kv_caches(kv_caches)
+        with _lmcaches_own_errors():
+            super().register_kv_caches(kv_caches)
 
     def bind_connector_metadata(self, connector_metadata: Any) -> None:
         if self._drops_blocks and self._has_just_stored:

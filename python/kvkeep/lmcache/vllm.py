@@ -8,8 +8,7 @@ from . import installed_release
 
 
 class LMCacheConnector(StandIn):
-    # LMCache 0.5.7 imports a name that vLLM 0.36 has dropped.
-    releases = (replace(RELEASE, engine="LMCache under vLLM", newest="0.35"), installed_release())
+    releases = (replace(RELEASE, engine="LMCache under vLLM", tested=("0.32.0",)), installed_release())
     real_module = "kvkeep.lmcache.salted"
     option = "kvkeep.try_release"
 

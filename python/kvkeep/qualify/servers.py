@@ -15,6 +15,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
+_KEEP_S = 60
 _NEW_TOKENS = 8
 _CANDIDATES = 5
 #: The server is on loopback, whatever proxy the environment names.
@@ -96,7 +97,7 @@ class Server:
 class Vllm(Server):
     def _flags(self, options: Mapping[str, Any]) -> list[str]:
         connector = {"kv_connector": "KvkeepConnector", "kv_connector_module_path": "kvkeep.vllm", "kv_role": "kv_both"}
-        transfer = {**connector, "kv_connector_extra_config": options}
+        transfer = {**connector, "kv_connector_extra_config": {**options, "max_request_keep": _KEEP_S}}
         return ["--enable-prompt-tokens-details", "--kv-transfer-config", json.dumps(transfer)]
 
     def ask(self, prompt: Sequence[int], salt: str | None = None) -> Answer:
@@ -104,7 +105,7 @@ class Vllm(Server):
 
     def ask_to_keep(self, prompts: Sequence[Sequence[int]]) -> list[Answer]:
         """They run in one batch, from which the connector takes their last outputs until their keeps are decided."""
-        return self._complete(prompt=prompts, kv_transfer_params={"kvkeep.keep": 60})
+        return self._complete(prompt=prompts, kv_transfer_params={"kvkeep.keep": _KEEP_S})
 
     def _complete(self, **fields: object) -> list[Answer]:
         body = {"max_tokens": _NEW_TOKENS, "temperature": 0, "ignore_eos": True} | fields

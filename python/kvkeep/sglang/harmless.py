@@ -32,7 +32,9 @@ _ARGUMENTS = (
     load_snapshot_publish_interval load_publish_endpoint enable_trace trace_modules otlp_* stat_loggers""",
     # Memory, caches and batches. `pools` covers the layout of a page.
     """mem_fraction_static max_total_tokens *max_running_requests* max_queued_requests max_mamba_cache_size
-    *swa_full_tokens_ratio* mamba_full_memory_ratio enable_hierarchical_cache hicache_* *radix_eviction_policy*
+    *swa_full_tokens_ratio* mamba_full_memory_ratio enable_hierarchical_cache *radix_eviction_policy*
+    hicache_host_memory_* hicache_io_backend hicache_mem_layout hicache_ratio hicache_size hicache_mamba_size
+    hicache_storage_* hicache_write_policy
     enable_memory_saver *_cpu_backup chunked_prefill_size max_prefill_tokens prefill_max_requests enable_mixed_chunk
     schedule_* *priority* *prefill_delayer* prefill_decode_interval* retraction_policy disable_overlap_schedule
     num_continuous_decode_steps scheduler_recv_interval pp_max_micro_batch_size pp_async_batch_depth""",

@@ -15,7 +15,7 @@ from ..adapter.causal import scales_with_length
 from ..adapter.code import package_of
 from ..adapter.facts import BuiltModelFacts, Facts
 from ..adapter.harmless import Harmless
-from ..adapter.identity import Unsupported
+from ..adapter.identity import Secret, Unsupported
 from ..adapter.tensors import digest_tensors
 from .harmless import HARMLESS, SCRATCH
 
@@ -31,6 +31,15 @@ _HIDING = ("paged_experts_enable_disk", "kt_weight_path", "enable_hi_engram")
 def flag_that_hides_weights() -> str | None:
     arguments = get_context().resolved_server_args_dict()
     return next((f"--{name.replace('_', '-')}" for name in _HIDING if arguments[name]), None)
+
+
+def why_not_cached(runner: Any, is_experimental: bool) -> str | None:
+    """A NaN in a page that is not saved may have spread to those that are, and rounding can hide it there."""
+    if get_context().resolved_server_args_dict().get("hicache_mamba_dtype", "auto") != "auto":
+        return "--hicache-mamba-dtype rounds the states that it stores"
+    if (runner.model_config.quantization or runner.kv_cache_dtype.itemsize == 1) and not is_experimental:
+        return 'quantised layers or a quantised KV cache can hide a NaN. See the option "experimental"'
+    return None
 
 
 def require_sound_attention(backend: Any) -> None:
@@ -54,6 +63,8 @@ def describe_arguments(
     facts.add_fields("arguments", ServerArgs, kept)
     if loaders := arguments.get("custom_weight_loader"):
         facts.note_users_code(f"the weight loaders {loaders}")
+    if arguments.get("activation_monitors"):
+        facts.note_users_code("activation monitors, which are given the model's hidden states")
     declared = [name for name, field in vars(Envs).items() if isinstance(field, EnvField)]
     facts.add_environment(_VARIABLES, declared)
     for name in _DUMPERS_EDITS:
@@ -76,7 +87,8 @@ def describe_rank(runners: list[Any], *, named: bool, harmless: Harmless = HARML
         modules.add_model(name, runner.model)
         modules.add_runner(f"{name} runner", runner, _ENGINE)
     modules.add_patches(_ENGINE)
-    return settings.digest_or_secret("settings") + modules.digest_or_secret("modules")
+    digests = settings.digest_or_secret("settings"), modules.digest_or_secret("modules")
+    return Secret.draw() if any(isinstance(digest, Secret) for digest in digests) else "".join(digests)
 
 
 def _held_tensors(model: torch.nn.Module) -> dict[str, torch.Tensor]:

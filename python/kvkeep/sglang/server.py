@@ -7,6 +7,7 @@ happens from then on. The wrappers run on the scheduler's thread, and `for_loads
 
 from __future__ import annotations
 
+import functools
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -20,8 +21,8 @@ from sglang.srt.runtime_context import get_disagg, get_memory, get_mm, get_servi
 
 from ..adapter.costs import Costs
 from ..adapter.errors import log, never_raises
-from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.intercept import intercept
+from ..adapter.identity import Keyspace, Secret, Unsupported
+from ..adapter.intercept import intercept, surviving
 from ..adapter.settings import Settings
 from .backups import abandon_lookups, finish_backups
 from .causality import require_causal
@@ -54,7 +55,7 @@ _NEED_IDLE = {
 class NamedModel:
     """Outside a server there are no weights to look at, so the user names them."""
 
-    is_starting = is_decoding = False
+    is_starting = never_saves = False
     served_name = ""
     resending = None
 
@@ -106,7 +107,7 @@ class Server:
         self._flushing = False
         self._shares = True
         #: Attached to a running server, the backend has not seen what filled the cache.
-        self._running = hasattr(scheduler, "weight_updater")
+        self._running = _is_running(scheduler)
         #: Whether anything has been computed or loaded since SGLang last emptied its cache.
         self._used = self._running
         #: Whether SGLang's cache may hold state from other weights, on which anything new could be built.
@@ -124,6 +125,11 @@ class Server:
         """The prefill server may have other weights, or another adapter of the same name. Roles can change."""
         mode = getattr(self._scheduler, "disaggregation_mode", None) or get_disagg().disaggregation_mode
         return bool(DisaggregationMode(mode) == DisaggregationMode.DECODE)
+
+    @property
+    def never_saves(self) -> bool:
+        """Until its role, its code or its weights change."""
+        return self.is_decoding or self._keyspace.is_private
 
     def start(self, costs: Costs) -> Keyspace:
         self._costs = costs
@@ -146,7 +152,7 @@ class Server:
     def for_loads(self) -> Keyspace | None:
         # First, so that an update which begins now can't take the cache for empty.
         self._used = True
-        return self._keyspace if self._shares and not self._changing else None
+        return self._keyspace if self._shares and not (self._changing or self._keyspace.is_private) else None
 
     def for_saves(self) -> Keyspace | None:
         keyspace = self.for_loads()
@@ -162,7 +168,8 @@ class Server:
         self._wrappers.close()
 
     def _wrap(self, owner: Any, method: str, wrapper: Callable[..., Any]) -> None:
-        self._wrappers.callback(intercept(owner, method, wrapper))
+        turn_off = functools.partial(self.stop_sharing, "kvkeep has lost track of SGLang's state")
+        self._wrappers.callback(intercept(owner, method, surviving(wrapper, turn_off)))
 
     def _on_message(self, handle: Callable[[Any], Any], message: Any) -> Any:
         self._running = True
@@ -267,24 +274,39 @@ class Server:
 
     def _identify(self) -> Keyspace | None:
         """A rank's state depends on every rank's weights. None if they can't all be asked."""
-        from sglang.srt.distributed.communication_op import control_request_all_gather_object
-        from sglang.srt.distributed.parallel_state import get_world_group
-
-        ours = self._describe_rank()
-        ranks: list[str | None] = [None] * torch.distributed.get_world_size()
-        if not self._running:
-            torch.distributed.all_gather_object(ranks, ours, group=get_world_group().cpu_group)
-        elif len(gathered := control_request_all_gather_object(ours)) == len(ranks):
-            ranks = gathered
-        else:
+        if (ranks := _ask_ranks(self._describe_rank(), self._running)) is None:
             return None
         if None in ranks:
-            raise Unsupported("can't read the model's weights")
-        return self._base.narrow(ranks=ranks)
+            raise RuntimeError("a rank could not describe its model")
+        keyspace = self._base.narrow(ranks=ranks)
+        return keyspace.private() if any(isinstance(rank, Secret) for rank in ranks) else keyspace
 
     # Even a rank that fails must take part in the gather, or the others would wait for it for ever.
     @never_raises(None)
     def _describe_rank(self) -> str:
-        workers = filter(None, (self._scheduler.tp_worker, self._scheduler.draft_worker))
+        # SGLang 1.0.2 has renamed it.
+        draft = "spec_worker" if hasattr(self._scheduler, "spec_worker") else "draft_worker"
+        workers = filter(None, (self._scheduler.tp_worker, getattr(self._scheduler, draft)))
         runners = [runner for worker in workers for _, runner in worker.weight_update_runners()]
         return describe_rank(runners, named=self._named, harmless=self._harmless)
+
+
+@never_raises(None)
+def excuse_rank(scheduler: Any) -> None:
+    """In place of `Server.start`, for which the other ranks wait."""
+    _ask_ranks(None, _is_running(scheduler))
+
+
+def _is_running(scheduler: Any) -> bool:
+    return hasattr(scheduler, "weight_updater")
+
+
+def _ask_ranks(ours: str | None, is_running: bool) -> list[str | None] | None:
+    from sglang.srt.distributed.communication_op import control_request_all_gather_object
+    from sglang.srt.distributed.parallel_state import get_world_group
+
+    ranks: list[str | None] = [None] * torch.distributed.get_world_size()
+    if is_running:
+        return gathered if len(gathered := control_request_all_gather_object(ours)) == len(ranks) else None
+    torch.distributed.all_gather_object(ranks, ours, group=get_world_group().cpu_group)
+    return ranks

@@ -9,6 +9,7 @@ from __future__ import annotations
 import functools
 import time
 from collections.abc import Sequence
+from contextlib import ExitStack
 from dataclasses import replace
 from typing import Any
 
@@ -18,7 +19,7 @@ from sglang.srt.mem_cache import hicache_storage as hicache
 from sglang.srt.mem_cache.memory_pool_host import LogicalHostPool
 
 from ..adapter.counters import SERIES, counters
-from ..adapter.errors import never_raises
+from ..adapter.errors import log, never_raises, or_without_cache
 from ..adapter.identity import Unsupported
 from ..adapter.intercept import find_caller
 from ..adapter.residency import Residency
@@ -26,9 +27,11 @@ from ..adapter.settings import Settings
 from ..adapter.store import SaveOptions, Store
 from .backups import LONGEST_CALL_S
 from .events import can_publish, describe_pages, shard_of
+from .identity import why_not_cached
 from .logs import shorten_hashes
 from .pools import Pool
-from .server import NamedModel, Server
+from .server import NamedModel, Server, excuse_rank
+from .uncached import Uncached
 
 #: The entries of the extra configuration that SGLang itself reads.
 _SGLANG_OPTIONS = ("backend_name", "module_path", "class_name", "interface_v1")
@@ -49,37 +52,57 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             raise Unsupported("a KV cache that is sharded by page is not supported")
         # SGLang reads this after making the backend, and without it copies every page once more.
         options["interface_v1"] = 1
-        shorten_hashes()
         self._config = storage_config
         self._pools: dict[str, Pool] = {}
         self._first_pool: Pool | None = None
-        scheduler = find_caller("Scheduler")
-        self._kv_type = scheduler.tp_worker.model_runner.kv_cache_dtype if scheduler else None
-        self._model = Server(scheduler, settings, self._withdraw) if scheduler else NamedModel(settings.model_id)
-        self._store = Store(settings, scheduler.tp_worker.model_runner.gpu_id if scheduler else storage_config.tp_rank)
-        self._residency = Residency(self._store)
         self._events: list[object] = []
-        if settings.local_cache and self._model.is_starting and can_publish(storage_config):
+        self._parts = ExitStack()
+        #: SGLang's scheduler, until this rank has compared its model with the others'.
+        self._unannounced = scheduler = find_caller("Scheduler")
+        with or_without_cache(self._turn_off), ExitStack() as on_failure:
+            on_failure.callback(self.close)
+            self._start(scheduler, settings)
+            on_failure.pop_all()
+
+    def _start(self, scheduler: Any, settings: Settings) -> None:
+        runner = scheduler and scheduler.tp_worker.model_runner
+        if reason := runner and why_not_cached(runner, settings.experimental):
+            log.error("kvkeep: RUNNING WITHOUT THE CACHE, as %s", reason)
+            self._turn_off()
+            return
+        shorten_hashes()
+        self._kv_type = runner and runner.kv_cache_dtype
+        self._model = Server(scheduler, settings, self._withdraw) if scheduler else NamedModel(settings.model_id)
+        self._store = Store(settings, runner.gpu_id if runner else self._config.tp_rank)
+        self._parts.callback(self._store.close)
+        self._residency = Residency(self._store)
+        self._parts.callback(self._residency.close)
+        self._parts.callback(self._model.close)
+        if settings.local_cache and self._model.is_starting and can_publish(self._config):
             self.publishes_kv_events = True
-            self.kv_event_shard, self.kv_event_shard_count = shard_of(storage_config)
-        try:
-            keyspace = self._model.start(self._store.costs)
-            self._store.announce(f"SGLang {sglang.__version__}", keyspace, self._model.served_name)
-        except BaseException:
-            self.close()
-            raise
+            self.kv_event_shard, self.kv_event_shard_count = shard_of(self._config)
+        self._unannounced = None
+        keyspace = self._model.start(self._store.costs)
+        self._store.announce(f"SGLang {sglang.__version__}", keyspace, self._model.served_name)
+
+    def _turn_off(self) -> None:
+        if self._unannounced:
+            excuse_rank(self._unannounced)
+        self.close()
+        self.__class__ = Uncached
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
         self.register_mem_host_pool_v2(mem_pool_host, _KV)
 
     def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
-        if host_pool_name == _KV and isinstance(host_pool, LogicalHostPool):
-            # It only numbers the pages, whose bytes are all in other pools.
-            self._store.settings.require_experimental("DeepSeek V4's compressed pools")
-        else:
-            name, model = str(host_pool_name), self._model.served_name
-            self._pools[host_pool_name] = Pool(name, host_pool, self._config, model, self._kv_type)
+        with or_without_cache(self._turn_off):
+            if host_pool_name == _KV and isinstance(host_pool, LogicalHostPool):
+                # It only numbers the pages, whose bytes are all in other pools.
+                self._store.settings.require_experimental("DeepSeek V4's compressed pools")
+            else:
+                name, model = str(host_pool_name), self._model.served_name
+                self._pools[host_pool_name] = Pool(name, host_pool, self._config, model, self._kv_type)
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         return self._match([_KV], keys, extra_info)
@@ -129,9 +152,7 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
         return events
 
     def close(self) -> None:
-        self._model.close()
-        self._residency.close()
-        self._store.close()
+        self._parts.close()
 
     def _copying_call(self, *args: object, **kwargs: object) -> None:
         raise NotImplementedError("kvkeep offers only the zero-copy calls")
@@ -191,8 +212,8 @@ class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
             return len(names)
         if (keyspace := self._model.for_saves()) is None:
             counters.add(dropped_saves=len(names))
-            # SGLang warns of each save that fails, which on a decode server would be all of them.
-            return len(names) if self._model.is_decoding else 0
+            # SGLang warns of each save that fails, which here would be all of them.
+            return len(names) if self._model.never_saves else 0
         pool, deadline = self._pools[transfer.name], time.monotonic() + min(self._store.timeout, LONGEST_CALL_S)
         # A window or a state is of use without the earlier ones, so it must not be evicted as their tail.
         earlier = _earlier(extra_info) if _is_prefix(transfer) else []

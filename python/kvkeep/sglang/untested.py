@@ -1,51 +1,25 @@
-"""Stands in for the backend under a release that it is not tested with. It uses only SGLang's storage interface."""
+"""Chooses the backend by SGLang's release."""
 
 from __future__ import annotations
 
-from collections.abc import Sequence
 from typing import Any
 
 import sglang
-from sglang.srt.mem_cache import hicache_storage as hicache
 
+from ..adapter.errors import or_without_cache
 from ..adapter.releases import Release
+from .uncached import Uncached
 
-RELEASE = Release("SGLang", sglang.__version__, oldest="1.0.1", newest="1.0")
+RELEASE = Release("SGLang", sglang.__version__, tested=("1.0.1", "1.0.2"))
 
 
-class KvkeepStorage(hicache.HiCacheStorage):  # type: ignore[misc]
-    """It finds nothing, and discards what it is given. A save that failed would make SGLang warn of every page."""
+class KvkeepStorage(Uncached):
+    """SGLang gets the real backend instead if its release is tested, or if the user asks to try it."""
 
     def __new__(cls, storage_config: Any, *args: Any, **kwargs: Any) -> Any:
-        if not RELEASE.admit(storage_config.extra_config):
-            return super().__new__(cls)
-        from . import storage
+        if RELEASE.admit(storage_config.extra_config):
+            with or_without_cache():
+                from . import storage
 
-        return storage.KvkeepStorage(storage_config, *args, **kwargs)
-
-    def __init__(self, storage_config: Any, *args: Any, **kwargs: Any) -> None:
-        # Otherwise SGLang would copy every page for it.
-        storage_config.extra_config["interface_v1"] = 1
-
-    def batch_exists(self, *args: Any, **kwargs: Any) -> int:
-        return 0
-
-    def batch_exists_v2(self, *args: Any, **kwargs: Any) -> Any:
-        return hicache.PoolTransferResult.empty()
-
-    def batch_get_v1(self, keys: Sequence[str], *args: Any, **kwargs: Any) -> list[bool]:
-        return [False] * len(keys)
-
-    def batch_set_v1(self, keys: Sequence[str], *args: Any, **kwargs: Any) -> list[bool]:
-        return [True] * len(keys)
-
-    def batch_get_v2(self, transfers: Sequence[Any], *args: Any, **kwargs: Any) -> dict[str, list[bool]]:
-        return {transfer.name: self.batch_get_v1(transfer.keys or ()) for transfer in transfers}
-
-    def batch_set_v2(self, transfers: Sequence[Any], *args: Any, **kwargs: Any) -> dict[str, list[bool]]:
-        return {transfer.name: self.batch_set_v1(transfer.keys or ()) for transfer in transfers}
-
-    def _do_nothing(self, *args: Any, **kwargs: Any) -> None:
-        pass
-
-    get = set = batch_get = batch_set = exists = clear = close = _do_nothing
+                return storage.KvkeepStorage(storage_config, *args, **kwargs)
+        return super().__new__(cls)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import torch
 
-from ..adapter.errors import log, warn_once
+from ..adapter.errors import log
 from ..adapter.identity import Keyspace
 from ..adapter.pages import Pages
 from ..adapter.staging import Mover, mover_for
@@ -94,8 +94,6 @@ class Blocks:
         if list(map(_form, tensors)) != list(map(_form, trial.states)):
             return cached
         states = [_by_block(tensor.to(trial.stored_dtype).contiguous()) for tensor in tensors]
-        if len(keys := keys[: _count_sound(states)]) <= cached:
-            return cached
         pages = Pages([*states, trial.stamp.values.repeat(len(keys), 1, 1)])
         blocks = [[block] for block in range(cached, len(keys))]
         deadline = time.monotonic() + self._store.timeout
@@ -120,14 +118,6 @@ class Blocks:
         if not self._has_warned:
             self._has_warned = True
             log.warning("kvkeep: another worker of this key space computes other state, so its blocks are not used")
-
-
-def _count_sound(states: list[torch.Tensor]) -> int:
-    """The blocks before the first NaN. It may come from a later token, as a mask's zero does not cancel one."""
-    peaks = torch.stack([state.amax(dim=tuple(range(1, state.dim()))) for state in states])
-    if any(has_nan := peaks.isnan().any(dim=0).tolist()):
-        warn_once("state that holds a NaN is not saved")
-    return int([*has_nan, True].index(True))
 
 
 def _form(state: torch.Tensor) -> object:

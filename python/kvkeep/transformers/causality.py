@@ -2,14 +2,12 @@
 
 from __future__ import annotations
 
-import re
 from collections.abc import Sequence
 from typing import Any
 
 import torch
 
 from ..adapter.causal import why_not_causal
-from ..adapter.code import package_of
 from ..adapter.identity import Unsupported
 from ..adapter.probe import distance
 
@@ -40,15 +38,6 @@ def known_obstacle(model: Any) -> str | None:
         if type(module).__module__.startswith(_WHOLE_CALL_MODULES) and not is_exact:
             return f"a module whose output for one token depends on the others ({name})"
     return why_not_causal(model.config.get_text_config(decoder=True))
-
-
-def has_experts(model: Any) -> bool:
-    return any(re.search("expert|moe", f"{name} {type(part).__name__}", re.I) for name, part in model.named_modules())
-
-
-def has_own_layers(model: Any) -> bool:
-    layers = model.get_decoder().modules()
-    return any(package_of(type(layer)) not in ("torch", "transformers", "peft") for layer in layers)
 
 
 def observed_obstacle(alone: Sequence[torch.Tensor], pair: Sequence[torch.Tensor], tolerance: float) -> str | None:

@@ -18,6 +18,7 @@ from typing import Any, TypeVar, cast
 
 import torch
 
+from ..adapter.errors import warn_once
 from ..adapter.identity import Unsupported
 from . import threads
 from .eager import eager_in_this_thread, is_one_graph
@@ -166,7 +167,7 @@ def _begin_forward(
         past.model_state.warn(obstacle)
     is_plain = not obstacle and past.plain_length == start
     tokens = _shared_tokens(inputs["input_ids"]) if fits and is_plain else []
-    solitude = Solitude() if tokens else None
+    solitude = Solitude() if tokens and not past.model_state.is_named else None
     past.in_forward, began = True, time.monotonic()
 
     def finish() -> None:
@@ -180,9 +181,7 @@ def _begin_forward(
                 torch.cuda.synchronize(module.device)
             past.costs.computed(inputs["input_ids"].numel(), time.monotonic() - began)
         is_confirmed = bool(used_prefix or tokens) and _confirm_model(past)
-        past.seal(tokens if grown and is_confirmed else ())
-        if solitude and past.sure_length == start and solitude.has_lasted() and not past.model_state.is_shared:
-            past.sure_length = len(past.known_tokens())
+        past.seal(tokens if tokens and grown and is_confirmed and _is_sound(past, start, solitude) else ())
         if grown and not is_checked:
             past.plain_length = past.get_seq_length()
         if used_prefix and not is_confirmed:
@@ -332,6 +331,21 @@ def _confirm_model(past: TrackedCache) -> bool:
     if past.trial is None or past.seen_by_others - {past.trial.keyspace}:
         return False
     return past.model_state.look(thorough=True) == past.trial.keyspace
+
+
+def _is_sound(past: TrackedCache, start: int, solitude: Solitude | None) -> bool:
+    """Whether what a pass has added from `start` on may be saved. With a `model_id` there is no `solitude`."""
+    if solitude and (past.model_state.is_shared or not solitude.has_lasted()):
+        warn_once(
+            "state is not saved if it was computed beside another running thread, under a tracer or profiler, or from "
+            'weights in shared memory, since the model may have been edited meanwhile. Set "model_id" if it never is'
+        )
+        return False
+    # A mask's zero does not cancel a later token's NaN, and a quantised layer may then round it to a number.
+    if not torch.stack([tensor[..., start:, :].isfinite().all() for tensor in past.tensors()]).all():
+        warn_once("state that holds a NaN is not saved")
+        return False
+    return True
 
 
 def _is_ours(past: TrackedCache, module: Any) -> bool:

@@ -4,20 +4,18 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Iterable, Mapping
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 import transformers
 
 from ..adapter.code import digest_sources
-from ..adapter.errors import log
+from ..adapter.errors import log, or_without_cache
 from ..adapter.facts import Facts
 from ..adapter.harmless import HARMLESS_VARIABLES, HUB_CONFIG, Harmless, fields_of
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.readings import Readings
-from ..adapter.tensors import checksum_each, digest_tensors, write_count
+from ..adapter.tensors import checksum_tensors, digest_tensors, write_count
 from . import shared_code
-from .interface import PrefixMismatch
 from .solitude import Solitude
 from .trial import Trial, matmul_precision, try_model
 from .wrappers import Guarded, unguarded
@@ -51,22 +49,16 @@ HARMLESS = Harmless(
 )
 
 
-class Snapshot(NamedTuple):
-    #: By its id, each tensor and its checksum.
-    checksums: dict[int, tuple[torch.Tensor, str]]
-    readings: Readings
-
-
 class ModelState:
     def __init__(self, model: Any, base: Keyspace, *, named: bool = False, harmless: Iterable[str] = ()) -> None:
         self.model = model
         self._harmless = HARMLESS.adding(harmless)
-        self._named = named
+        self.is_named = named
         self._trials: dict[Keyspace, Trial | str] = {}
         self._base = base
         self._lock = threading.Lock()
         self._marks: object = None
-        self._checksums: list[str] = []
+        self._checksum = ""
         #: Whether another process can write to one of the tensors.
         self.is_shared = False
         self._weights = ""
@@ -93,10 +85,10 @@ class ModelState:
         marks = [(name, t.data_ptr(), t.shape, t.stride(), write_count(t)) for name, t in tensors.items()]
         with self._lock:
             if thorough or marks != self._marks:
-                checksums = checksum_each(tensors.values())
-                if (marks, checksums) != (self._marks, self._checksums):
+                checksum = checksum_tensors(tensors.items())
+                if (marks, checksum) != (self._marks, self._checksum):
                     self._weights = digest_tensors(tensors.items())
-                    self._marks, self._checksums = marks, checksums
+                    self._marks, self._checksum = marks, checksum
                     self.is_shared = any(tensor.is_cpu and tensor.is_shared() for tensor in tensors.values())
             if (self._weights, facts.values) != self._settings:
                 self._keyspace = self._base.narrow(weights=self._weights, settings=facts.digest("model"))
@@ -109,16 +101,6 @@ class ModelState:
             return self.keyspace(thorough=thorough)
         except Unsupported:
             return None
-
-    def snapshot(self, keyspace: Keyspace) -> Snapshot:
-        """Of the model as `keyspace` names it."""
-        facts = self._survey(readings := Readings())
-        tensors = facts.tensors.values()
-        with self._lock:
-            is_same = not facts.unknown and (self._weights, facts.values) == self._settings
-            if not is_same or keyspace != self._keyspace or len(tensors) != len(self._checksums):
-                raise PrefixMismatch("a model that has changed")
-            return Snapshot({id(t): (t, total) for t, total in zip(tensors, self._checksums, strict=True)}, readings)
 
     def trial(self, *, thorough: bool = False) -> Trial | None:
         """That of the model as it is now. None if its state can't be shared."""
@@ -145,13 +127,15 @@ class ModelState:
 
     def _try(self, keyspace: Keyspace) -> Trial | str:
         """A refusal is kept, and may have come of another thread's edit. So it must then repeat."""
-        solitude = Solitude()
-        trial = try_model(self.model, keyspace)
-        return try_model(self.model, keyspace) if isinstance(trial, str) and not solitude.has_lasted() else trial
+        with or_without_cache():
+            solitude = Solitude()
+            trial = try_model(self.model, keyspace, self.is_named)
+            is_in_doubt = isinstance(trial, str) and not solitude.has_lasted()
+            return try_model(self.model, keyspace, self.is_named) if is_in_doubt else trial
+        return "a model whose trial failed"
 
-    def _survey(self, readings: Readings | None = None) -> ModelFacts:
-        facts = ModelFacts(self.entries[0], self._packed, self._harmless, named=self._named)
-        facts.readings = readings
+    def _survey(self) -> ModelFacts:
+        facts = ModelFacts(self.entries[0], self._packed, self._harmless, named=self.is_named)
         facts.add_model("model", self.model)
         facts.add_kernels(compiled=False)
         self._packed = facts.packed
@@ -189,7 +173,7 @@ class ModelFacts(Facts):
             self.add(kind.__name__, kind)
 
     def add_entry(self, path: str, table: Mapping[str, object], key: str) -> None:
-        self.add(path, self._read(table, lambda name, _: name == key).get(key))
+        self.add(path, table.get(key))
 
     def add_fields(self, path: str, owner: type, fields: Mapping[str, object]) -> None:
         # `save_pretrained` writes the weights' type here, as text.

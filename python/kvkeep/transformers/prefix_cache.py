@@ -10,17 +10,17 @@ import torch
 import transformers
 from transformers import DynamicCache
 
+from ..adapter.errors import or_without_cache
 from ..adapter.identity import Keyspace, Unsupported
-from ..adapter.probe import tolerance
 from ..adapter.settings import Settings, mistaken_seconds
 from ..adapter.store import SaveOptions, Store
 from .blocks import Blocks, Chains, shared_keyspace
 from .guards import install_guards, restore_guards, spare_whole_graphs
 from .interface import BLOCK_TOKENS, PrefixMismatch
 from .model_state import ModelState
-from .second_pass import agreed_length, on_copies
 from .tracked import TrackedCache, common_length
 from .trial import Trial, feed, require_supported
+from .uncached import Uncached
 
 
 class PrefixCache:
@@ -29,25 +29,8 @@ class PrefixCache:
     def __init__(self, model: Any, masters: str | Sequence[str], **options: Any) -> None:
         settings = Settings.parse({"masters": masters, **options})
         self._model, self._first_form = model, (model.dtype, model.device)
-        require_supported(model)
-        engine = "transformers", transformers.__version__
-        base = Keyspace().narrow(engine=engine, model_id=settings.model_id, block=BLOCK_TOKENS)
-        self._state = ModelState(model, base, named=bool(settings.model_id), harmless=settings.harmless)
-        install_guards(self._state.entries)
-        spare_whole_graphs(model, self._state.entries)
-        self._check_model()
-        trial = self._state.trial(thorough=True)
-        self._store = Store(settings)
-        self._blocks = Blocks(self._store)
-        try:
-            self._store.reach()
-            keyspace = shared_keyspace(trial) if trial else Keyspace()
-            self._store.announce(f"transformers {transformers.__version__}", keyspace, model.name_or_path)
-            if trial:
-                self._blocks.mover(trial)
-        except BaseException:
-            self._store.close()
-            raise
+        with or_without_cache(lambda: setattr(self, "__class__", Uncached)):
+            self._start(model, settings)
 
     def load(self, input_ids: torch.Tensor | Sequence[int], *, salt: str = "") -> DynamicCache:
         """The longest cached prefix, which is empty on a miss. It never holds the last token."""
@@ -99,9 +82,6 @@ class PrefixCache:
         if cached < len(keys) and agreed < end:
             past = self._recompute(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt) or past
             keys = keys[: max(cached, common_length(past.verify(), tokens) // BLOCK_TOKENS)]
-        if cached < len(keys) and past.sure_length < (end := len(keys) * BLOCK_TOKENS):
-            past, end = self._make_sure(past, trial, tokens[:end], cached * BLOCK_TOKENS, salt)
-            keys = keys[: max(cached, end // BLOCK_TOKENS)]
         life = self._store.life(ttl) if cached < len(keys) else None
         if cached < len(keys):
             # The known tokens are those that every beam shares.
@@ -114,31 +94,43 @@ class PrefixCache:
                 return 0
         return cached * BLOCK_TOKENS
 
-    def _make_sure(
-        self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str
-    ) -> tuple[TrackedCache, int]:
-        """For state that was computed beside another thread. A cache, and how many of its positions may be saved."""
-        if (second := self._recompute(past, trial, tokens, cached, salt, is_second=True)) is None:
-            return past, past.sure_length
-        if second.sure_length == len(tokens):
-            return second, len(tokens)
-        return second, agreed_length(past, second, cached, len(tokens), tolerance(trial.rounding))
+    def _start(self, model: Any, settings: Settings) -> None:
+        require_supported(model)
+        engine = "transformers", transformers.__version__
+        base = Keyspace().narrow(engine=engine, model_id=settings.model_id, block=BLOCK_TOKENS)
+        if not settings.model_id:
+            base = base.narrow(revision=1)
+        self._state = ModelState(model, base, named=bool(settings.model_id), harmless=settings.harmless)
+        install_guards(self._state.entries)
+        spare_whole_graphs(model, self._state.entries)
+        self._check_model()
+        trial = self._state.trial(thorough=True)
+        self._store = Store(settings)
+        self._blocks = Blocks(self._store)
+        try:
+            self._store.reach()
+            keyspace = shared_keyspace(trial) if trial else Keyspace()
+            self._store.announce(f"transformers {transformers.__version__}", keyspace, model.name_or_path)
+            if trial:
+                self._blocks.mover(trial)
+        except BaseException:
+            self._store.close()
+            raise
 
     def _recompute(
-        self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str, is_second: bool = False
+        self, past: TrackedCache, trial: Trial, tokens: Sequence[int], cached: int, salt: str
     ) -> TrackedCache | None:
-        """Runs the tokens that `generate` decoded unchecked, or all that are not sure, through one checked pass."""
+        """Runs the tokens that `generate` decoded unchecked through one checked pass."""
         with past.autocast(), self._surviving_failure():
             if self._state.look() != trial.keyspace:
                 return None
-            sources = [past.known_part(is_sure=is_second)]
+            sources = [past.known_part()]
             if cached > sources[0].get_seq_length():
                 # Or each turn of a long talk on one cache would compute all the turns before it.
                 sources.append(self.load(tokens, salt=salt))
             source = max(sources, key=TrackedCache.get_seq_length)
             ids = torch.tensor([tokens[source.get_seq_length() :]], device="cpu")
-            with on_copies(source, self._state.snapshot(trial.keyspace)) if is_second else contextlib.nullcontext():
-                feed(self._state.entries[0], ids, source)
+            feed(self._state.entries[0], ids, source)
             if source.trial is trial and source.known_tokens() == tokens:
                 return source
         return None

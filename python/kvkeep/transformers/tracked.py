@@ -29,7 +29,7 @@ def _keeping_track(name: str) -> Callable[..., None]:
         tokens = before.verify()[: self.get_seq_length()]
         end, pairs = len(tokens), zip(self.tensors(), before.tensors(), strict=False)
         if all((new[:, :, :end] == old[:, :, :end]).all() for new, old in pairs if end):
-            self._start_over(tokens, self.sure_length, min(self.plain_length, self.get_seq_length()))
+            self._start_over(tokens, min(self.plain_length, self.get_seq_length()))
         else:
             self._start_over(())
         self.prompt = self.prompt if self._tokens else None
@@ -53,8 +53,6 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         self.reserve: TrackedCache | None = None
         #: How many positions plain calls have filled. Those after `known_tokens` were not checked.
         self.plain_length = 0
-        #: How many of `known_tokens` were loaded, or computed while no other thread or process could touch the model.
-        self.sure_length = 0
         #: While `generate` runs, the position at which it begins to decode.
         self.prompt_end: int | None = None
         self.in_forward = False
@@ -73,19 +71,18 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         parts = [part[None].to(dtype) for part, dtype in zip(state.flatten(0, 1), trial.dtypes, strict=True)]
         self._hold(parts)
         self.trial, self.prompt = trial, prompt
-        self._start_over(prompt[: state.shape[-2]], state.shape[-2])
+        self._start_over(prompt[: state.shape[-2]])
 
     def take(self, source: TrackedCache, length: int, rows: int = 1) -> None:
         """Holds views of the first `length` known positions of `source`, which has been verified, and nothing else."""
         tokens, parts = source._tokens[:length], [t[:1, :, :length].expand(rows, -1, -1, -1) for t in source.tensors()]
         self._hold(parts)
         self.trial = source.trial
-        self._start_over(tokens, source.sure_length)
+        self._start_over(tokens)
 
-    def known_part(self, *, is_sure: bool = False) -> TrackedCache:
+    def known_part(self) -> TrackedCache:
         part = TrackedCache(self.model_state, self.costs)
-        known = len(self.verify())
-        if length := self.sure_length if is_sure else known:
+        if length := len(self.verify()):
             part.take(self, length)
         return part
 
@@ -132,7 +129,7 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
         return self._tokens
 
     def forget(self) -> None:
-        self._tokens, self.plain_length, self.sure_length = [], 0, 0
+        self._tokens, self.plain_length = [], 0
 
     def seal(self, new_tokens: Sequence[int] = ()) -> None:
         """Vouches for the tensors as they are now. The sum covers only known positions, so it outlasts their growth."""
@@ -141,10 +138,9 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
             self._tokens += new_tokens
             self._checksum, self.plain_length = self._sum(), len(self._tokens)
 
-    def _start_over(self, tokens: Sequence[int], sure_length: int = 0, plain_length: int = 0) -> None:
+    def _start_over(self, tokens: Sequence[int], plain_length: int = 0) -> None:
         self.forget()
         self.seal(tokens)
-        self.sure_length = min(sure_length, len(tokens))
         self.plain_length = max(self.plain_length, plain_length)
 
     def _hold(self, parts: Sequence[torch.Tensor]) -> None:
@@ -174,7 +170,7 @@ class TrackedCache(DynamicCache):  # type: ignore[misc]
     def __deepcopy__(self, memo: dict[int, Any]) -> TrackedCache:
         twin = TrackedCache(self.model_state, self.costs)
         twin.layers, twin.trial, twin.prompt = copy.deepcopy(self.layers, memo), self.trial, self.prompt
-        twin._start_over(self.verify(), self.sure_length, self.plain_length)
+        twin._start_over(self.verify(), self.plain_length)
         twin.autocast, twin.verdicts = self.autocast, dict(self.verdicts)
         return twin
 

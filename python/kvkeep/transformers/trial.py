@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import inspect
 from collections.abc import Sequence
@@ -14,10 +13,10 @@ from transformers import DynamicCache, DynamicLayer, PreTrainedModel
 
 from ..adapter.identity import Keyspace, Unsupported
 from ..adapter.probe import Stamp, distance, tolerance
-from .causality import has_experts, has_own_layers, known_obstacle, observed_obstacle, require_causal
+from . import exact
+from .causality import known_obstacle, observed_obstacle, require_causal
 from .eager import eager_in_this_thread
 from .interface import BLOCK_TOKENS
-from .wide import rounding_once
 
 _SUFFIX_TOKENS = 32
 #: The epsilon of the shorter types in which torch may be told to multiply 32-bit matrices.
@@ -69,7 +68,7 @@ def require_supported(model: Any) -> None:
     _run(model, torch.zeros((1, 1), dtype=torch.long, device="cpu"))
 
 
-def try_model(model: Any, keyspace: Keyspace) -> Trial | str:
+def try_model(model: Any, keyspace: Keyspace, is_named: bool) -> Trial | str:
     """Or what keeps its state from being shared."""
     require_causal(model)
     if obstacle := known_obstacle(model):
@@ -87,58 +86,20 @@ def try_model(model: Any, keyspace: Keyspace) -> Trial | str:
     rounding = _rounding(alone)
     pair, limit = _run(model, ids), tolerance(rounding)
     obstacle = observed_obstacle(alone, pair.states, limit) or _obstacle_to_resuming(model, ids[:1], pair, limit)
-    obstacle = obstacle or _slight_obstacle(model, ids) or _obstacle_in_length(model, ids[:1], limit)
+    # A trial in 32 bits is close enough, and a `model_id` vouches for what can't be checked.
+    must_run = not is_named and rounding > torch.finfo(torch.float32).eps
+    obstacle = obstacle or _slight_obstacle(model, ids[:1], must_run)
     return obstacle or Trial(keyspace, [state[..., ::16, :].clone() for state in alone], rounding)
 
 
-def _slight_obstacle(model: Any, ids: torch.Tensor) -> str | None:
-    """A dependence on later tokens that is within the tolerance. Two calls of one shape round a prefix alike."""
-
-    def prefix(row: int) -> torch.Tensor:
-        return torch.stack([state[..., :BLOCK_TOKENS, :] for state in _run(model, ids[row : row + 1]).states])
-
-    if torch.equal(first := prefix(0), prefix(1)):
-        return None
-    # But each expert's tokens make a call of their own, and some kernels never round alike.
-    may_be_rounding = has_experts(model) or not torch.equal(first, prefix(0))
-    if may_be_rounding and not _has_gradient_from_later(model, ids[:1]):
-        return None
+def _slight_obstacle(model: Any, ids: torch.Tensor, must_run: bool) -> str | None:
+    """A dependence on later tokens that is within the tolerance."""
+    try:
+        if exact.is_causal(model, ids, BLOCK_TOKENS):
+            return None
+    except Exception as error:
+        return f"no `model_id`, and a model that can't be checked in 64 bits ({error!r:.200})" if must_run else None
     return "a model that is not causal: a prefix's state depends slightly on what follows it"
-
-
-def _obstacle_in_length(model: Any, ids: torch.Tensor, limit: float) -> str | None:
-    """Calls of two lengths round differently, which in 16 bits hides a slight dependence on the length."""
-    strict = tolerance(torch.finfo(torch.float32).eps)
-    # The kernel for experts has no form in 64 bits. Many of a GPU's bypass torch, and would round as before.
-    if limit <= strict or model.device.type != "cpu" or has_experts(model):
-        return None
-    # transformers' own MPT would fail by rounding alone, since it shifts its bias by the length.
-    if not has_own_layers(model):
-        return None
-    with contextlib.suppress(Exception):
-        pairs = zip(_exact_prefix(model, ids[:, :BLOCK_TOKENS]), _exact_prefix(model, ids), strict=True)
-        if any(distance(*pair).median() > strict for pair in pairs):
-            return "a model that is not causal: a prefix's state depends slightly on the length of the call"
-    return None
-
-
-def _exact_prefix(model: Any, ids: torch.Tensor) -> list[torch.Tensor]:
-    """Leaves out the logits, whose weights would take much memory in 64 bits."""
-    past = DynamicCache(config=model.config)
-    with eager_in_this_thread(), torch.no_grad(), rounding_once():
-        model.get_decoder()(input_ids=ids, past_key_values=past, use_cache=True)
-    states = (state for layer in past.layers for state in (layer.keys, layer.values))
-    return [state[0, :, :BLOCK_TOKENS].transpose(0, 1).flatten(1) for state in states]
-
-
-def _has_gradient_from_later(model: Any, ids: torch.Tensor) -> bool:
-    """Rounding has no gradient. False for a model that can't compute one."""
-    with contextlib.suppress(Exception), eager_in_this_thread(), torch.inference_mode(False), torch.enable_grad():
-        inputs = model.get_input_embeddings()(ids.to(model.device, copy=True)).detach().requires_grad_()
-        model(inputs_embeds=inputs.clone(), past_key_values=(past := DynamicCache(config=model.config)), use_cache=True)
-        size = past.layers[-1].values[..., :BLOCK_TOKENS, :].float().square().sum()
-        return bool((torch.autograd.grad(size, inputs)[0][:, BLOCK_TOKENS:].abs() > 0).any())
-    return False
 
 
 def _obstacle_to_resuming(model: Any, ids: torch.Tensor, whole: _Result, limit: float) -> str | None:

@@ -3,19 +3,17 @@
 vLLM makes one in its scheduler and one in each worker.
 """
 
-from typing import TYPE_CHECKING
-
 from .engine import RELEASE
+from .untested import StandIn
+
+
+class KvkeepConnector(StandIn):
+    releases = (RELEASE,)
+    real_module = "kvkeep.vllm.connector"
+
 
 # Under another release, the real connector's imports could fail.
-if TYPE_CHECKING or RELEASE.is_tested:
-    from .connector import KvkeepConnector
-else:
-    from .untested import StandIn
-
-    class KvkeepConnector(StandIn):
-        releases = (RELEASE,)
-        real_module = "kvkeep.vllm.connector"
-
+if RELEASE.is_tested:
+    KvkeepConnector = KvkeepConnector.real()  # type: ignore[misc]
 
 __all__ = ["KvkeepConnector"]

@@ -10,10 +10,9 @@ CANARY_METHOD = f"{OWN_PREFIX}place_canary"
 
 #: They run the model on no request's tokens.
 DUMMY_STEPS = ("execute_dummy_batch", "probe_forward")
-STEPS = ("execute_model", "sample_tokens", "take_draft_token_ids", *DUMMY_STEPS)
 
 _HARMLESS = {
-    *STEPS,
+    *("execute_model", "sample_tokens", "take_draft_token_ids", *DUMMY_STEPS),
     *("check_health", "list_loras"),
     *("synchronize_device", "reset_mm_cache", "reset_encoder_cache", "set_kv_cache_reclaimable", "flush_aux_output"),
 }

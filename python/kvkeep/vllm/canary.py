@@ -10,16 +10,13 @@ from collections.abc import Iterable
 import torch
 
 from ..adapter.errors import never_raises
-from .writes import Writes
 
 #: Too many for computed values all to be zero, even in 8 bits.
 _MARK_BYTES = 16
 
 
 class Canary:
-    def __init__(self, tensors: Iterable[torch.Tensor], writes: Writes | None = None) -> None:
-        """It also dies of any of `writes`."""
-        self._writes = writes
+    def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
         self._tensors = list(tensors)
         self._addresses: list[int] | None = None
 
@@ -31,16 +28,12 @@ class Canary:
             rows = [tensor.data[(block, *[-1] * (tensor.dim() - 2))].view(torch.uint8) for tensor in self._tensors]
             size = min(_MARK_BYTES, *map(len, rows))
             self._marks = [row[-size:].fill_(1) for row in rows]
-        if self._writes:
-            self._writes.forget()
 
     @never_raises(True)
     def has_died(self) -> bool:
         """Any thread may ask. Once it has, that holds until it is planted again."""
         if self._addresses is None:
             return False
-        if self._writes and self._writes.have_happened():
-            return True
         # A storage that was resized has other memory, or none.
         is_moved = self._addresses != [tensor.data_ptr() for tensor in self._tensors]
         return is_moved or not torch.stack(self._marks).any(dim=1).all()

@@ -17,6 +17,7 @@ from ..adapter.counters import counters
 from ..adapter.intercept import find_caller
 from ..adapter.settings import Settings
 from .engine import recompute_failed_loads
+from .fallback import makes_connector, starts_connector
 from .identity import require_supported
 from .messages import Plan, Report
 from .metrics import Metrics, Stats
@@ -29,8 +30,8 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
     requires_kv_delivery = False
     supports_transfer_polling = True
 
+    @makes_connector
     def __init__(self, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
-        super().__init__(vllm_config, role, kv_cache_config)
         settings = Settings.parse(vllm_config.kv_transfer_config.kv_connector_extra_config)
         require_supported(vllm_config, kv_cache_config, settings)
         if role == KVConnectorRole.WORKER:
@@ -64,6 +65,7 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
 
     # Scheduler side.
 
+    @starts_connector
     def bind_kv_cache_manager(self, kv_cache_manager: Any) -> None:
         self._scheduler.bind(kv_cache_manager)
 
@@ -108,6 +110,7 @@ class KvkeepConnector(KVConnectorBase_V1, SupportsHMA):  # type: ignore[misc]
 
     # Worker side. Whole blocks move between steps, so the calls for each layer do nothing.
 
+    @starts_connector
     def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
         self._worker.register(kv_caches)
 

@@ -80,10 +80,12 @@ def why_not_cached(config: Any) -> str | None:
 
 
 def why_nans_go_unseen(config: Any, has_marks: bool) -> str | None:
-    """Only the marks of `Sums` keep state that a hidden NaN has spoilt from being saved. Each worker has its own."""
-    if config.device_config.device_type != "cpu" or not may_hide_nans(config):
+    """Only `Marks` keep state that a hidden NaN has spoilt from being saved. Each worker on a CPU has its own."""
+    if not may_hide_nans(config):
         return None
-    cause = "quantised layers or a quantised KV cache, which on a CPU can hide a NaN"
+    cause = "quantised layers or a quantised KV cache, which can hide a NaN"
+    if config.device_config.device_type != "cpu":
+        return None if _option(config, "experimental") is True else f'{cause} on a GPU. See the option "experimental"'
     if config.parallel_config.pipeline_parallel_size * config.parallel_config.tensor_parallel_size > 1:
         return f"{cause} from the other pipeline stages or tensor-parallel ranks. Use one worker"
     return None if has_marks else f"{cause} from this connector. Use KvkeepConnector"
@@ -106,9 +108,13 @@ def _has_reusable_prefixes(config: Any) -> bool:
 
 
 def declared_harmless(config: Any) -> list[str]:
+    return parse_harmless(_option(config, "harmless"))
+
+
+def _option(config: Any, name: str) -> object:
     """`config` is the connector's own. LMCache's has a prefix for kvkeep's options."""
     options = getattr(config.kv_transfer_config, "kv_connector_extra_config", {})
-    return parse_harmless(options.get("harmless", options.get("kvkeep.harmless")))
+    return options.get(name, options.get(f"kvkeep.{name}"))
 
 
 def model_keyspace(config: Any, weights: object, model_id: str | None = None) -> Keyspace:

@@ -17,13 +17,11 @@ from .barrier import before_cache_loss
 from .calls import CANARY_METHOD, OWN_PREFIX, accept_method, idle_method
 from .canary import Canary
 from .cpu_rope import watch_cpu_rope
-from .engine import is_embedded
 from .identity import declared_harmless, shard_keyspaces
 from .lora import WorkerAdapters
 from .messages import Adapter, Inspection, Report
 from .nans import Numbers
 from .worker_weights import WorkerWeights
-from .writes import Writes
 
 
 class Inspector:
@@ -56,7 +54,7 @@ class Inspector:
         self._weights = WorkerWeights(self._worker, self._model_id, tensors.values(), declared_harmless(self._config))
         self._tensors = tensors
         self.numbers = Numbers(self._config, cache, tensors)
-        self._canary = Canary(tensors.values(), Writes(self._worker, tensors.values()) if is_embedded() else None)
+        self._canary = Canary(tensors.values())
         self._rope = watch_cpu_rope() if next(iter(tensors.values())).is_cpu else None
 
     def inspect(self, block_bytes: dict[int, int]) -> None:

@@ -54,7 +54,7 @@ class Save:
     keyspace: Keyspace
     transfers: list[Transfer]
     adapter: Adapter | None = None
-    #: For `Sums`: all of the request's full blocks.
+    #: For `Marks`: all of the request's full blocks.
     context: list[Block] = field(default_factory=list)
 
 
@@ -68,13 +68,10 @@ class Plan(KVConnectorMetadata):  # type: ignore[misc]
     inspect: bool = False
     #: Rises with each step.
     number: int = 1
-    #: For `Sums`: the blocks that vLLM has given out since the last plan, and those that are full after this step.
+    #: For `Marks`: the blocks that vLLM has given out since the last plan.
     given_out: list[int] = field(default_factory=list)
-    filled: list[Block] = field(default_factory=list)
     #: For each request that may meet a new NaN in this step: the blocks of its last token so far, and of its new ones.
     written: list[Dependence] = field(default_factory=list)
-    #: For each window that moves on after this step: the blocks that leave it, and all from those on.
-    leaving: list[Dependence] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -21,18 +21,19 @@ from vllm.v1.core.kv_cache_utils import get_block_hash
 
 from ..adapter.costs import Sizes, ends_to_weigh
 from ..adapter.counters import counters
-from ..adapter.errors import never_raises
+from ..adapter.errors import never_raises, warn_once
 from ..adapter.intercept import intercept
 from ..adapter.settings import Settings
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import fewest_computed_tokens, is_embedded, may_hide_nans, tp_replicas, wants_every_token
+from .engine import fewest_computed_tokens, may_hide_nans, tp_replicas, wants_every_token
 from .events import Events
 from .groups import describe_groups
 from .hints import prompts_to_prefetch
 from .holds import Holds
 from .keeps import KeepAnswers
 from .lookup import Found, Lookup, Lookups
+from .marks import WrittenBlocks
 from .messages import Load, Plan, Report, Save, Transfer
 from .names import Names
 from .parking import deferred_blocks_freed, release_parked
@@ -40,7 +41,6 @@ from .prefill_clock import PrefillClock
 from .prefixes import Prefixes
 from .queue_clock import QueueClock
 from .room import Room
-from .sums import FullBlocks
 from .tracked import Tracked
 from .tracker import Tracker
 
@@ -77,9 +77,11 @@ class Scheduler:
         self._room = Room(manager, self._groups, self._config.num_speculative_tokens)
         self._lookups = Lookups(self._store, self._groups)
         self._answers = KeepAnswers(self._tracker.engines_scheduler, self._chunk_tokens)
-        has_sums, is_on_cpu = is_embedded(), self._config.device_config.device_type == "cpu"
-        is_wanted = self._saves_on and is_on_cpu and (has_sums or may_hide_nans(self._config))
-        self._full_blocks = FullBlocks(self._pool, self._groups, has_sums) if is_wanted else None
+        has_marks = self._saves_on and self._config.device_config.device_type == "cpu" and may_hide_nans(self._config)
+        self._written = WrittenBlocks(self._pool, self._groups) if has_marks else None
+        # vLLM ends a step at a multiple of its smallest block, and takes the state there for that at a block's end.
+        if any(group.is_recurrent and self._block_tokens % group.block_tokens for group in self._groups):
+            self._tracker.turn_off("some layers have smaller blocks than the recurrent ones, which vLLM gets wrong")
         folder = self._store.settings.local_cache
         if folder and self._pool.enable_kv_cache_events:
             self._events = Events(self._store, folder, manager, self._groups)
@@ -143,8 +145,8 @@ class Scheduler:
         self._room.end_step(step.num_scheduled_tokens)
         self._clock.step(step.num_scheduled_tokens)
         self._queue.step(started=len(step.scheduled_new_reqs))
-        if self._full_blocks:
-            self._full_blocks.note_step(self._plan, self._tracker.requests, step)
+        if self._written:
+            self._written.note_step(self._plan, self._tracker.requests, step)
         block_state = step.kv_connector_block_state
         for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
             if tracked := self._tracker.requests.get(request_id):
@@ -200,6 +202,10 @@ class Scheduler:
     def _look_up(self, tracked: Tracked) -> None:
         if tracked.lookup is not None or not tracked.is_named:
             return
+        settings = self._store.settings
+        if (tracked.keep or 0) > max(settings.keep or 0, settings.max_request_keep or 0):
+            warn_once('a request\'s keep is declined if it is longer than the option "max_request_keep" allows')
+            tracked.keep = 0
         request = tracked.request
         tracked.lookup = self._lookup_of(tracked.names, request.num_tokens)
         if self._loads_on and tracked.most_loaded_tokens and not wants_every_token(request):
@@ -221,8 +227,7 @@ class Scheduler:
 
     def _keep(self, tracked: Tracked) -> None:
         kept: Future[int] = Future()
-        # Keys that no later request can make are not worth a promise.
-        can_keep = self._saves_on and tracked.keyspace == self._weights.keyspace and not self._weights.are_private
+        can_keep = self._saves_on and tracked.keyspace == self._weights.keyspace
         if (tracked.keep or self._store.settings.keep) and (lookup := tracked.lookup) and can_keep:
             # After a preemption, the lookup covers a part of the answer too.
             prompt = self._lookup_of(tracked.names, tracked.request.num_prompt_tokens)
@@ -336,8 +341,8 @@ class Scheduler:
         transfers = tracked.gather(objects, most_blocks, self._groups, bool(self._store.settings.keep or tracked.keep))
         if transfers:
             save = Save(tracked.keyspace, transfers, tracked.assumed_adapter)
-            if self._full_blocks and scheduled_tokens:
-                save.context = self._full_blocks.between(tables, 0, tracked.summed_tokens)
+            if self._written and scheduled_tokens:
+                save.context = self._written.between(tables, 0, tracked.scanned_tokens)
             number, ended = self._holds.take(save)
             self._plan.saves[number] = save
             tracked.saves.append(ended)

@@ -48,8 +48,8 @@ class Tracked:
     awaited_tokens: int = 0
 
     may_save: bool = True
-    #: The workers have checksums of the full blocks up to here.
-    summed_tokens: int = 0
+    #: The workers have looked for NaNs in the blocks up to here.
+    scanned_tokens: int = 0
     saves: list[Future[None]] = field(default_factory=list)
     #: That of the first of them.
     life: Life | None = None

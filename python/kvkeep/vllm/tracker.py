@@ -59,9 +59,9 @@ class Tracker:
         self._provenance = Provenance()
         self._admitted: list[Tracked] = []
         self._is_asked = False
+        self._is_cached = True
         if reason := why_not_cached(config) or why_nans_go_unseen(config, has_marks):
-            log.error("kvkeep: RUNNING WITHOUT THE CACHE, as the model has %s", reason)
-        self._is_cached = reason is None
+            self.turn_off(f"the model has {reason}")
         self._leaks_adapters = leaks_adapters(config)
         #: Whether the workers have computed since their last inspection began, and done nothing else.
         self._has_only_stepped = False
@@ -83,6 +83,12 @@ class Tracker:
         intercept(manager, "allocate_slots", self._allocate)
         intercept(self.engines_scheduler, "_handle_invalid_blocks", self._handle_failed_blocks)
 
+    def turn_off(self, reason: str) -> None:
+        """Until vLLM restarts, no new request loads, and none saves."""
+        if self._is_cached:
+            self._is_cached = False
+            log.error("kvkeep: RUNNING WITHOUT THE CACHE, as %s", reason)
+
     def arrive(self, request: Any) -> None:
         clean_transfer_params(request)
         if self._is_embedded and not self.requests:
@@ -99,7 +105,7 @@ class Tracker:
                 return earlier
             self.forget(earlier)
         names = Names(self._config, request, self._chunk_tokens, adapter)
-        is_known = is_settled and self.weights.are_stable and not (lora and adapter is None)
+        is_known = is_settled and not self.weights.are_private and not (lora and adapter is None)
         if unnamed := unnamed_input(request):
             warn_once(f"requests with {unnamed} are not cached, nor is what others compute on their state")
         # A streaming session takes back tokens that it has shown.
@@ -129,26 +135,11 @@ class Tracker:
 
     def note_step(self, scheduled: Mapping[str, int]) -> None:
         """Call it once vLLM has chosen a step's tokens, and before `may_save`."""
-        release_stale_reservations(self.engines_scheduler)
-        requests = self.engines_scheduler.requests
-        is_leaking = self._leaks_adapters and any(requests[name].lora_request for name in scheduled)
-        for request_id, tokens in scheduled.items():
-            if tracked := self.requests.get(request_id):
-                self._provenance.computes(tracked, tokens, self._config.model_config.is_mm_prefix_lm)
-                if is_leaking and not tracked.request.lora_request:
-                    warn_once(
-                        "vLLM's CPU kernels compute the base model wrongly beside a LoRA request, so that is not saved"
-                    )
-                    self._provenance.computes_wrongly(tracked)
-        # These come last, as their hits in vLLM's own cache may be on blocks that this very step fills.
-        admitted, self._admitted = self._admitted, []
-        for new in admitted:
-            if not self._note_admission(new):
-                new.may_save = False
-                self._provenance.admit_unknown(new.request)
+        if not self._note_step(scheduled):
+            self.turn_off("the origin of a step's state is not known")
 
     def may_save(self, tracked: Tracked) -> bool:
-        return self.weights.settled and self._provenance.may_save(tracked)
+        return self._is_cached and self.weights.settled and self._provenance.may_save(tracked)
 
     def start_inspection(self, scheduled: Mapping[str, int]) -> bool:
         """Weights that are in the middle of an update, or asleep, are left alone until something needs them."""
@@ -216,6 +207,27 @@ class Tracker:
     def _running(self) -> list[Tracked]:
         """A preempted request keeps its record until vLLM asks about it again."""
         return [t for t in self.requests.values() if t.is_admitted and t.preemptions == t.request.num_preemptions]
+
+    @never_raises(False)
+    def _note_step(self, scheduled: Mapping[str, int]) -> bool:
+        release_stale_reservations(self.engines_scheduler)
+        requests = self.engines_scheduler.requests
+        is_leaking = self._leaks_adapters and any(requests[name].lora_request for name in scheduled)
+        for request_id, tokens in scheduled.items():
+            if tracked := self.requests.get(request_id):
+                self._provenance.computes(tracked, tokens, self._config.model_config.is_mm_prefix_lm)
+                if is_leaking and not tracked.request.lora_request:
+                    warn_once(
+                        "vLLM's CPU kernels compute the base model wrongly beside a LoRA request, so that is not saved"
+                    )
+                    self._provenance.computes_wrongly(tracked)
+        # These come last, as their hits in vLLM's own cache may be on blocks that this very step fills.
+        admitted, self._admitted = self._admitted, []
+        for new in admitted:
+            if not self._note_admission(new):
+                new.may_save = False
+                self._provenance.admit_unknown(new.request)
+        return True
 
     @never_raises(False)
     def _note_admission(self, tracked: Tracked) -> bool:

@@ -8,7 +8,7 @@ from typing import Any, ClassVar
 
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorBase_V1
 
-from ..adapter.errors import log
+from ..adapter.errors import log, or_without_cache
 from ..adapter.releases import OPTION, Release
 from .uncached import Uncached
 
@@ -29,11 +29,12 @@ class StandIn(Uncached):
     @classmethod
     @functools.cache
     def real(cls) -> Any:
-        try:
-            return getattr(importlib.import_module(cls.real_module), cls.__name__)
-        except ImportError as error:
-            log.error("kvkeep: RUNNING WITHOUT THE CACHE, as these releases don't fit together: %s", error)
-            return Uncached
+        with or_without_cache():
+            try:
+                return getattr(importlib.import_module(cls.real_module), cls.__name__)
+            except ImportError as error:
+                log.error("kvkeep: RUNNING WITHOUT THE CACHE, as these releases don't fit together: %s", error)
+        return Uncached
 
     @classmethod
     def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> Any:

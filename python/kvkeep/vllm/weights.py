@@ -13,7 +13,7 @@ from typing import Any
 
 from ..adapter.code import package_of
 from ..adapter.errors import log
-from ..adapter.facts import unnamed_code, warn_of_no_sharing
+from ..adapter.facts import unnamed_code, warn_of_no_caching
 from ..adapter.identity import Keyspace, Secret
 from ..adapter.intercept import intercept
 from ..adapter.places import noted_places, vllm_places
@@ -33,7 +33,7 @@ def identify_weights(config: Any, model_id: str | None, executor: Any) -> Sequen
     except TouchedWeights as reason:
         digests = executor.collective_rpc(digest_weights) if executor is not None else [None]
         if None in digests:
-            log.warning("kvkeep: %s, so this server shares no state with others until it restarts", reason)
+            log.warning("kvkeep: %s, so this server caches nothing until it restarts", reason)
             return [Secret.draw()]
         log.warning("kvkeep: %s, so this server shares only with others that know the weights by their tensors", reason)
         return [digests, model_id]
@@ -63,7 +63,7 @@ class ServerWeights:
 
     @property
     def are_private(self) -> bool:
-        """Whether `keyspace` holds a secret, and so ends at the next inspection or restart."""
+        """Whether `keyspace` holds a secret, which stands for weights or code that can't be identified."""
         facts = (fact for worker in self.workers.values() for fact in self._describe(worker.weights))
         return self.keyspace.is_private or any(isinstance(fact, Secret) for fact in (*self._first_weights, *facts))
 
@@ -95,7 +95,7 @@ class ServerWeights:
     def _call_workers(self, call: Callable[..., Any], method: Any, *args: Any, **kwargs: Any) -> Any:
         """No inspection could show all that a caller's own function has done in a worker."""
         if method == "apply_model" or not (isinstance(method, str) or package_of(method) in ("vllm", "kvkeep")):
-            warn_of_no_sharing(unnamed_code("a function that its workers were given to run"))
+            warn_of_no_caching(unnamed_code("a function that its workers were given to run"))
             self._first_keyspace = self._first_keyspace.private()
         return call(method, *args, **kwargs)
 

@@ -6,10 +6,8 @@ scheduler bounds the queues: a transfer holds blocks, and there are only so many
 
 from __future__ import annotations
 
-import functools
 import math
 import time
-from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from typing import Any
@@ -24,11 +22,11 @@ from ..adapter.settings import Settings
 from ..adapter.staging import Mover, mover_for
 from ..adapter.store import Store
 from .barrier import finish_method
-from .engine import context_shards, layer_specs, may_hide_nans, tp_replicas
+from .engine import context_shards, layer_specs, tp_replicas
 from .groups import CHUNK_TOKENS
 from .inspector import Inspector
+from .marks import Marks
 from .messages import Load, Plan, Report, Save, Transfer, object_keys
-from .sums import Sums
 
 _LOAD_THREADS = 16
 _SAVE_THREADS = 4
@@ -47,7 +45,7 @@ class Worker:
         self._store = Store(settings, parallel.data_parallel_index * parallel.world_size + self._rank)
         self._mover: Mover = HostMover(self._store)
         self._pages: dict[int, Pages] = {}
-        self._sums = Sums(self._pages, self._is_clean)
+        self._marks = Marks(lambda group, block: self._inspector.numbers.is_clean(group, block))
         self._load_threads = ThreadPoolExecutor(_LOAD_THREADS, "kvkeep-load")
         self._save_threads = ThreadPoolExecutor(_SAVE_THREADS, "kvkeep-save")
         self._loads: dict[str, tuple[Load, _Moves]] = {}
@@ -65,8 +63,7 @@ class Worker:
                 continue
             block_tokens[number] = next(iter(specs.values())).block_size * context_shards(self._config, group)
             layers = stack_layers([tensors[name] for name in specs], self._cache.num_blocks)
-            are_unchanged = functools.partial(self._are_unchanged, number)
-            pages = self._pages[number] = Pages(layers, self._inspector.is_cache_intact, are_unchanged)
+            pages = self._pages[number] = Pages(layers, self._inspector.is_cache_intact)
             if pages.page_bytes > sum(spec.page_size_bytes for spec in specs.values()):
                 raise Unsupported("the KV tensors hold more blocks than vLLM's configuration says")
         sizes = (spec.block_size for group in self._cache.kv_cache_groups for spec in layer_specs(group).values())
@@ -86,7 +83,7 @@ class Worker:
         """Call it before the step is queued: loads follow all the GPU work that is queued by then."""
         # vLLM skips `wait_for_save` in some steps, and a save that never started would hold its blocks for ever.
         self.start_saves()
-        self._sums.begin_step(plan)
+        self._marks.begin_step(plan)
         if plan.inspect:
             self._inspector.inspect({number: pages.page_bytes for number, pages in self._pages.items()})
         # Under Ray, steps and other calls take different routes, so a plan can arrive after its `finish`.
@@ -101,12 +98,12 @@ class Worker:
 
     def start_saves(self) -> None:
         """Call it once the step that fills their blocks has been queued, the draft model's part too."""
-        self._sums.end_step()
+        self._marks.end_step()
         saves, self._planned_saves = self._planned_saves, {}
         for number, save in saves.items():
             # Ranks that hold the same bytes take turns.
             transfers = [part for part in save.transfers if (number - self._rank) % self._replicas[part.group] == 0]
-            if not (self._inspector.may_save(save.adapter) and self._sums.match(save.context)):
+            if not (self._inspector.may_save(save.adapter) and self._marks.are_sound(save.context)):
                 counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in transfers))
                 transfers = []
             self._saves[number] = self._start(save.keyspace, transfers, self._store.timeout, saving=True)
@@ -140,7 +137,7 @@ class Worker:
         return failed - {DISCARD}
 
     def take_report(self) -> Report | None:
-        self._report.spoilt_blocks |= self._sums.take_spoilt()
+        self._report.spoilt_blocks |= self._marks.take_spoilt()
         report, self._report = self._report.aggregate(self._inspector.take_report()), Report()
         return None if report == self._report else report
 
@@ -151,7 +148,7 @@ class Worker:
         self._store.close()
 
     def _drop_planned_saves(self) -> None:
-        self._sums.abandon_step()
+        self._marks.abandon_step()
         saves, self._planned_saves = self._planned_saves, {}
         for number, save in saves.items():
             counters.add(dropped_saves=sum(len(transfer.blocks) for transfer in save.transfers))
@@ -175,13 +172,6 @@ class Worker:
             for transfer in transfers
             if (pages := self._pages.get(transfer.group))
         ]
-
-    def _are_unchanged(self, group: int, blocks: Iterable[int]) -> bool:
-        """The program runs on while a save waits for its turn, and may write to the blocks before they are copied."""
-        return self._sums.match((group, block) for block in blocks)
-
-    def _is_clean(self, group: int, block: int) -> bool:
-        return not may_hide_nans(self._config) or self._inspector.numbers.is_clean(group, block)
 
     @never_raises(False)
     def _is_sound(self, transfer: Transfer, after: torch.cuda.Event | None) -> bool:
