@@ -13,7 +13,7 @@ Independent tests of vLLM, SGLang, transformers and the manual (model-run) each 
 | Late keeps hold replies for minutes | Fixed: a keep whose turn comes after the timeout is declined |
 | Later requests may save state that B1205 had spoilt | By reading, B1205's fix leaves none to build on |
 | Context parallelism, DeepSeek V4, Mamba states with a draft, a hit within an image that attends both ways, audio | Not tried, beyond the suites in tests/engines |
-| Asynchronous scheduling | Tried with a chunked prefill, reused blocks and turns that end around a block's edge, in `test_nothing_is_saved_on_top_of_a_full_block_that_changed_uncounted`. Every hit was right |
+| Asynchronous scheduling | Tried with a chunked prefill, reused blocks and turns that end around a block's edge, in `test_a_turn_that_begins_in_blocks_that_the_last_one_filled_as_it_ended`. Every hit was right |
 
 ## SGLang and transformers
 

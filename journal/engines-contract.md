@@ -16,8 +16,8 @@ Without a `model_id`, kvkeep caches only stock code that runs alone. With one, t
 | B19 | Every model is checked in 64 bits. One that fails is not cached | The trial's comparison of bits, its gradient, and its pass that rounded once |
 | B24 | It is the limit, and a named K9 is a case of it | Nothing. The comparison of code under one name stays, as it [catches seven cases](inspect-only-to-refuse.md) |
 
-**Guessed wrongly: that the checksums guarded only named programs.** An unnamed program had secret keys, but still saved under them and loaded its own state. So a write into the KV cache gave it a wrong hit with no name at all,
-and the script of K9 shows that under 0.5.0 once its name is taken away. The checksums could go only after secret keys had come to mean no cache. Such servers also stop filling the cluster with objects that nobody else can read.
+**Guessed wrongly: that the checksums guarded only named programs.** An unnamed program had secret keys, but still saved under them and loaded its own state. K9's script without its name passed under 0.5.0, but only because an idle engine draws a new secret.
+With a long request beside it, and vLLM's own cache off, the program loaded 384 tokens of spoilt state. The checksums could go only after secret keys had come to mean no cache. Such servers also stop filling the cluster with objects that nobody else can read.
 
 **Which threads count.** `from_pretrained` leaves tqdm's monitor behind, which wakes every 10 s, and kvkeep has threads of its own. Counting those would make the manual's example miss by chance, so they are left out.
 A first form left out every name that begins with `kvkeep-`, which repeated [B1772](bugs/b1772-threads-that-are-named-like-ours.md): a `BackgroundSaver` runs the user's callbacks.

@@ -11,8 +11,7 @@ Independent tests of 0.5.0 (model-run) saw each of these once, or found it by re
 | | Two kept prompts were once `UNAVAILABLE` just after a node thawed. By reading, a node's spare may be dropped just behind a keep that counted on it |
 | Copied disks | A sound duplicate can be dropped in favour of a damaged one |
 | vLLM | One hit of Qwen3-Next with an FP8 cache gave other tokens, which may be rounding or [B2110](bugs/b2110-a-state-under-a-later-position.md). Two hits of an AWQ model differed just after a NaN |
-| vLLM's NaNs | The marks of [B1988](bugs/b1988-int8-hides-a-nan.md) are made only on a CPU, and nobody has tried whether a GPU's kernels spread and hide a NaN |
-| vLLM's hybrids | By reading, on a GPU a window that skips an FP8 cache can have smaller blocks than the recurrent layers. Steps could then end within a recurrent block, and save a wrong state as in B2110. No CPU set-up showed it |
+| vLLM on a GPU | Two leads, on a hidden NaN and on a hybrid's smaller blocks, were [closed by refusal](engines-contract.md#hidden-nans). Neither has been seen on a GPU |
 | Kubernetes | By reading, `helm upgrade` may roll a master, a node and a witness at once |
 | Commands | `forget` of a moved disk's old id counts objects that are not lost. Under `history_lost`, `purge` blames the witnesses, `forget` takes a disk whose node is running, and `status` names a lender's tenant by its hash |
 | transformers | `device_map="cpu"`, and turning gradient checkpointing on and off, change the keys. That costs only misses |

@@ -1,5 +1,7 @@
 # B19: a dependence on later tokens that was smaller than rounding was cached (transformers)
 
+**Closed by [a check of every model in 64 bits](../engines-contract.md#checking-an-architecture),** which replaced the trials that are described below. The script became `test_a_slight_dependence_on_the_length_in_a_model_with_experts`.
+
 **Found by** the project's own records. A script showed it (model-run): in bfloat16, a layer mixed 1% of the last token into each, and a hit changed a token.
 
 **Cause.** The trial allowed eight roundings, which is 6% in bfloat16. We had thought that nothing smaller could be told from rounding.

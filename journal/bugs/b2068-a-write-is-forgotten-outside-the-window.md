@@ -1,5 +1,7 @@
 # B2068: a program's write was forgotten once its block left the window (vLLM)
 
+The checksums that this mended have since gone, under [the engines' contract](../engines-contract.md).
+
 **Found by** an independent test of [K9](k9-writes-into-vllms-kv-cache.md)'s checksums (model-run).
 
 **How it showed.** A program cleared a full block of a Mistral between two steps. The later chunks were saved, and their hit was wrong.

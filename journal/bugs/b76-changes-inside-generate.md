@@ -1,5 +1,7 @@
 # B76: a change inside `generate` was saved, or gave wrong tokens on a hit (transformers)
 
+**Closed by [the engines' contract](../engines-contract.md),** which replaced the second pass that is described below. The script became `test_a_class_that_is_restored_between_two_calls_to_torch`.
+
 - **Found by** an independent test of the fixes to the clients and adapters (model-run).
 - **How it showed.** A wrapper of `generate` turned an adapter on for the call: its state was saved as the base model's, and it loaded the base model's.
   So it went with a subclass, a wrapper that replaced tokens, another thread's `disable_adapter`, and a patched `prepare_inputs_for_generation`

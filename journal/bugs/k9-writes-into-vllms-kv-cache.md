@@ -1,5 +1,7 @@
 # K9: state that the user's code had overwritten was saved, and `any_connector` shared wrong state
 
+**Now a case of B24, under [the engines' contract](../engines-contract.md).** Such a program caches nothing without a `model_id`. The counts and checksums that are described below are gone.
+
 **Found by** the project's own records, as stated limits. A script showed the first on a real engine (model-run).
 
 **How it showed.** A program cleared one block between two steps of a prefill. The prompt was saved, and its hit gave another answer.

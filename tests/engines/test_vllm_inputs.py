@@ -160,15 +160,18 @@ def test_a_nan_that_later_layers_have_clipped_to_8_bits_is_not_saved(tmp_path, o
 
 
 @pytest.mark.parametrize("stale", [torch.nan, -torch.inf])
-def test_a_quantised_model_saves_nothing_on_top_of_a_block_that_held_a_nan(tmp_path, options, stale):
+def test_a_quantised_model_saves_nothing_on_top_of_a_block_that_held_a_nan(tmp_path, options, monkeypatch, stale):
+    # Whether the int8 kernels hide the NaN depends on the processor, so the marks alone must stop the save.
+    monkeypatch.setattr(Numbers, "are_sound", lambda *args: True)
     more = {"dtype": "bfloat16", "block_size": 128, "max_num_batched_tokens": 100, "max_num_seqs": 4}
     with started(models.static_int8(tmp_path / "m"), options, **more) as engine:
         score, _ = engine.ask(prompt := prompt_of(4), salt="computed")
-        layer = next(iter(engine.scheduler.vllm_config.compilation_config.static_forward_context.values()))
-        (used := layer.kv_cache.data[1:-1]).fill_(stale)
+        layers = list(engine.scheduler.vllm_config.compilation_config.static_forward_context.values())
+        layers[0].kv_cache.data[1:-1].fill_(stale)
         name = engine.add(prompt, logprobs=None)
         engine.step_until(lambda: name in engine.ended and not engine.scheduler.has_requests())
-        used.zero_()
+        for layer in layers:
+            layer.kv_cache.data[1:-1].zero_()
         assert engine.llm.reset_prefix_cache()
         assert engine.ask(prompt) == (score.expected, 0)
         assert engine.ask(prompt)[1] == 4
