@@ -1,7 +1,7 @@
-//! Pins, and news of what is being read.
+//! Pins, and the standbys' news of what is being read and placed.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kvkeep_protocol::{KeyDigest, ObjectId, TenantId};
+use kvkeep_protocol::{KeyDigest, NamespaceId, ObjectId, TenantId};
 
 use crate::{Catalog, Change, Name};
 
@@ -24,10 +24,13 @@ pub enum PinCommand {
     EndKeep(Name) = 133,
     /// The primary has seen a second pass, which moves the keeps' clock on.
     KeepSecond = 134,
+    /// Tells the standbys where the saves go that name this [`Lead`](kvkeep_protocol::objects::Lead). Since
+    /// [`Level::ONE_HISTORY`](kvkeep_protocol::Level::ONE_HISTORY).
+    Led { lead: Name, disk: NamespaceId } = 135,
 }
 
 impl PinCommand {
-    pub(crate) const TAGS: &[u8] = &[128, 129, 130, 131, 132, 133, 134];
+    pub(crate) const TAGS: &[u8] = &[128, 129, 130, 131, 132, 133, 134, 135];
 }
 
 impl Catalog {
@@ -57,6 +60,7 @@ impl Catalog {
             PinCommand::EndKeep(name) => {
                 changes.extend(self.end_keep(name).then_some(Change::Pin(name)));
             }
+            PinCommand::Led { .. } => {}
             PinCommand::KeepSecond => self.pins.count_second(),
             PinCommand::ClearOldPins => self.old_pins = Default::default(),
         }

@@ -451,6 +451,25 @@ fn a_rack_that_returns_empty_takes_every_conversation_only_while_the_cluster_is_
     assert!((9 * busy.len()..=12 * busy.len()).contains(&busy.iter().sum()), "{busy:?}");
 }
 
+/// K32. As under SGLang, the ranks name a common key that is never stored.
+#[test]
+fn the_chains_of_one_prompt_share_a_rack_though_a_failover_comes_between_them() {
+    let mut stage = fleet(&even(4, 16), ROOMY);
+    let rank = |prompt: u128, rank: u128| Prompt { chain: 2 * prompt + rank, system_prompts: 0 };
+    let lead = |prompt: u128| Some(Lead { key: (1 << 100 | prompt).into(), parent: None });
+    (0..30).for_each(|prompt| rank(prompt, 0).save_beside(&mut stage, 0..3, 1, lead(prompt)));
+    stage.restart();
+    stage.pass_ms(1000);
+    (0..30).map(|at| at * 7 % 30).for_each(|prompt| rank(prompt, 1).save_beside(&mut stage, 0..3, 1, lead(prompt)));
+    let mut all = Vec::new();
+    for prompt in 0..30 {
+        let disks = [0, 1].map(|it| rank(prompt, it).disks(&mut stage, 3).concat()).concat();
+        assert_eq!((disks.len(), count_racks(&stage, &disks)), (6, 1), "prompt {prompt}");
+        all.extend(disks);
+    }
+    assert_eq!(count_racks(&stage, &all), 4);
+}
+
 #[test]
 fn the_chains_of_one_prompt_share_a_rack_in_whatever_order_they_come() {
     let mut stage = fleet(&even(4, 16), ROOMY);
