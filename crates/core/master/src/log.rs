@@ -111,11 +111,13 @@ impl Master {
     }
 
     fn apply(&mut self, now: Time, catalog: &mut Catalog, position: u64, command: &Command) {
-        // The primary noted each use when it happened.
-        if let (&Command::Pin(PinCommand::Used { tenant, ref chain }), Role::Standby | Role::Promoting { .. }) =
-            (command, &self.role)
-        {
-            self.ranking.told(catalog, tenant, chain);
+        // The primary noted each of these when it happened.
+        if let (Command::Pin(news), Role::Standby | Role::Promoting { .. }) = (command, &self.role) {
+            match *news {
+                PinCommand::Used { tenant, ref chain } => self.ranking.told(catalog, tenant, chain),
+                PinCommand::Led { lead, disk } => self.ranking.leads.note(now, lead, disk),
+                _ => {}
+            }
         }
         let (mut changes, last_nonce) = (mem::take(&mut self.changes), catalog.nonce());
         self.aftermath.observe(catalog, command);
@@ -143,6 +145,7 @@ impl Master {
                     catalog.upgrade().into_iter().for_each(|it| self.out.propose(&Command::Witness(it)));
                     self.take_over_clock(now, catalog);
                     self.record_limit.start_from_what_is_there(&mut self.config, catalog);
+                    self.ranking.leads.renew(now);
                     self.succession.promoted(self.time.latest_unix_s);
                     let spares = self.briefed.as_ref().and_then(|it| it.take_spares(last_nonce)).unwrap_or_default();
                     let Self { time, config, ranking, out, .. } = self;
