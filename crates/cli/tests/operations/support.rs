@@ -61,8 +61,7 @@ impl Site {
     }
 
     pub fn config(&self, tenant: &str) -> Config {
-        let credentials = self.credentials();
-        Config { credentials, timeout: PATIENCE, ..Config::new(self.cluster.addresses(), tenant) }
+        Config { timeout: PATIENCE, ..self.cluster.client_config(tenant) }
     }
 
     pub fn client(&self, tenant: &str) -> Client {
@@ -112,7 +111,7 @@ pub struct RawTenant {
 impl RawTenant {
     pub fn new(site: &Site, name: &str) -> Self {
         let (endpoint, (sender, events)) = (site.endpoint(name), mpsc::channel());
-        let sink = move |_: &_, event| drop(sender.send(event));
+        let sink = move |_: &_, event| _ = matches!(event, LinkEvent::Named(_)) || sender.send(event).is_ok();
         let links = MasterLinks::start(endpoint.clone(), &site.cluster.addresses(), sink).unwrap();
         assert!(matches!(events.recv_timeout(PATIENCE), Ok(LinkEvent::Up(ConnectionId(1)))));
         Self { endpoint, id: TenantId::of(name), links, events }

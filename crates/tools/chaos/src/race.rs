@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use kvkeep::{Cause, Client, Config, Location, Operation, Status};
+use kvkeep::{Cause, Client, Location, Operation, Status};
 use kvkeep_cluster::{Cluster, Driver, MARKER, Spec, catch_interrupts, interrupted, overlaps, side_by_side};
 use kvkeep_protocol::{admin::ClusterStatus, footprint};
 use kvkeep_units::parse_duration;
@@ -120,12 +120,12 @@ impl Race {
 
     fn read(&self, Reader { client, held, turn }: &mut Reader) -> Result<()> {
         *turn += 1;
-        if held.len() < HELD {
-            let key = key(self.recent.load(SeqCst) + *turn % BATCH);
-            if let Some(location) = client.locate(&key)? {
-                let issued = self.issued.load(SeqCst);
-                held.push_back(Held { key, location, issued, version: None, misses: 0 });
-            }
+        // It looks a key up even with no room to hold it. If the held objects were the only ones ever used, the policy
+        // could keep them for good.
+        let key = key(self.recent.load(SeqCst) + *turn % BATCH);
+        if let Some(location) = client.locate(&key)?.filter(|_| held.len() < HELD) {
+            let issued = self.issued.load(SeqCst);
+            held.push_back(Held { key, location, issued, version: None, misses: 0 });
         }
         for _ in 0..READS_PER_LOOKUP {
             let Some(mut next) = held.pop_front() else { break };
@@ -188,7 +188,7 @@ pub fn run(args: &Args) -> Result<Report> {
     ensure!(seconds >= 2, "--duration must be at least 2s");
     catch_interrupts()?;
     let mut cluster = Cluster::start(Spec { disk_size: DISK_BYTES, scratch: args.dir.clone(), ..Spec::default() })?;
-    let connect = |_| Client::new(Config::new(cluster.addresses(), "race"));
+    let connect = |_| Client::new(cluster.client_config("race"));
     let clients: Vec<_> =
         (0..u16::from(args.writers) + u16::from(args.readers)).map(connect).collect::<Result<_, _>>()?;
     let ((writers, readers), race) = (clients.split_at(args.writers.into()), Race::default());

@@ -4,7 +4,6 @@
 //! A run injects faults under load, checks the promises at every step, then stops the faults and checks that service
 //! returns with every object that should have survived.
 
-mod anew;
 mod bodies;
 mod bursts;
 mod clients;
@@ -20,6 +19,7 @@ mod lookups;
 mod lost_host;
 mod masters;
 mod neighbour;
+mod new_cluster;
 mod nodes;
 mod operator;
 mod oracle;
