@@ -20,13 +20,13 @@ struct Period {
     hashes: FxHashSet<u64>,
 }
 
-pub(crate) struct EvictedLately {
+pub(crate) struct RecentEvictions {
     /// The present one, and the one before it.
     periods: [Period; 2],
     hash: KeyedHash,
 }
 
-impl EvictedLately {
+impl RecentEvictions {
     pub fn new(hash_seed: u64) -> Self {
         Self { periods: Default::default(), hash: KeyedHash::new(hash_seed) }
     }

@@ -48,6 +48,10 @@ pub struct Judge {
     kept_until: BTreeMap<Name, Time>,
     /// When each key last lost a value, other than by eviction.
     ended_at: BTreeMap<Name, Time>,
+    /// The keys whose last value was evicted.
+    evicted: BTreeSet<Name>,
+    /// The objects that the present entry has evicted for no cause of their own, each with its parent, which must go too.
+    followers: Vec<(Name, Name)>,
 }
 
 /// How often each thing happened, to show that a run gets somewhere.
@@ -74,6 +78,8 @@ impl Judge {
             keeps: BTreeMap::new(),
             kept_until: BTreeMap::new(),
             ended_at: BTreeMap::new(),
+            evicted: BTreeSet::new(),
+            followers: Vec::new(),
         }
     }
 
@@ -158,6 +164,9 @@ impl Judge {
             }
             self.kept_until.retain(|&name, until| self.now < *until && self.catalog.live_holder(name).is_some());
         }
+        for (name, parent) in self.followers.drain(..) {
+            assert!(self.evicted.contains(&parent), "{name:?} was evicted without cause, and {parent:?} was not");
+        }
         for &name in self.kept_until.keys() {
             assert!(self.catalog.holder(name).is_some_and(|it| it.is_pinned()), "{name:?} is kept, and has no pin");
         }
@@ -168,6 +177,7 @@ impl Judge {
         self.saved.insert((save.tenant, save.identity.object), save.keys().to_vec());
         for name in save.keys().iter().map(|&key| Name { tenant: save.tenant, key }) {
             assert_eq!(self.values.insert(name, save.identity.object), None, "{name:?} has two values");
+            self.evicted.remove(&name);
         }
         save.run_keys.first().into_iter().for_each(|_| self.count("a run of several blocks"));
     }
@@ -283,10 +293,13 @@ impl Judge {
             Cause::Surplus | Cause::SurplusV1 | Cause::SurplusV3 | Cause::MovedTo(_) => heir.is_some(),
             Cause::Forgotten => true,
         };
-        assert!(is_justified, "{name:?} lost a copy without cause: {command:?}");
+        let parent = record.parent().filter(|_| cause == Cause::Evicted && !is_justified);
+        self.followers.extend(parent.map(|key| (name, Name { key, ..name })));
+        assert!(is_justified || parent.is_some(), "{name:?} lost a copy without cause: {command:?}");
         for &key in removal.blocks() {
             let block = Name { key, ..name };
             self.values.remove(&block);
+            self.evicted.extend((cause == Cause::Evicted).then_some(block));
             if cause == Cause::Evicted && !self.catalog.doubts().is_lost_for(name.tenant) {
                 assert!(
                     self.kept_until.get(&block).is_none_or(|&it| it <= self.now),

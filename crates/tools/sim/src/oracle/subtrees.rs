@@ -74,7 +74,7 @@ impl Oracle {
                     let should_know = epoch == self.catalog.epoch() && self.now < at + REMEMBERED;
                     let began_after = self.written.get(&(home, record.copy_id())).is_some_and(|&it| moment < it);
                     let is_wrong = should_know && began_after && !self.may_return(parent, at);
-                    self.require(!is_wrong || self.has_lost_history(), Promise::Chains, || {
+                    self.require(!is_wrong, Promise::Chains, || {
                         format!("{} was stored behind {parent:?}, which was evicted at {at:?}", record.object)
                     });
                 }
@@ -100,7 +100,7 @@ impl Oracle {
     pub(super) fn check_subtrees(&mut self, index: u64) {
         let epoch = self.catalog.epoch();
         let known = self.subtrees.known.range((epoch, 0)..(epoch, index)).next_back().map_or(0, |(_, &it)| it);
-        let is_unsure = self.has_lost_history() || self.subtrees.may_lack_parents;
+        let is_unsure = self.subtrees.may_lack_parents;
         for parent in mem::take(&mut self.subtrees.evicted_by_entry).into_iter().filter(|_| !is_unsure) {
             let Some(children) = self.subtrees.children.get_mut(&parent) else { continue };
             probe::reached("oracle: a block with followers was evicted");
