@@ -24,7 +24,7 @@ HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SHOWS, ABSENT = 1, 0
 TRIES = 5
-LONGEST_S = 300
+LONGEST_S = 600
 AT_ONCE = max(1, os.cpu_count() // 4)
 OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
 # The engines name files in /dev/shm after process ids, which repeat from one script to the next.
@@ -63,7 +63,7 @@ def verdict(case, log):
 
 def tries(case, log):
     """Runs a script until it shows its bug, or a control until it does not."""
-    wanted, deadline, verdicts = ABSENT if "--control" in case else SHOWS, time.monotonic() + 2 * LONGEST_S, []
+    wanted, deadline, verdicts = ABSENT if "--control" in case else SHOWS, time.monotonic() + LONGEST_S, []
     while len(verdicts) < TRIES and time.monotonic() < deadline and wanted not in (code for code, _ in verdicts):
         verdicts.append(verdict(case, log))
     return verdicts
