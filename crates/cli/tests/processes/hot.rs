@@ -86,6 +86,8 @@ fn an_empty_node_among_full_ones_is_not_flooded_with_puts() -> Result<()> {
     };
     beside(clients.len(), put, || rig.wait_for("full disks", |status| status.totals.evicted > 50))?;
     rig.spec.disk_size = 128 << 20;
+    // Its link is slower than the others', so that even writers on a slow machine offer several times what it carries.
+    rig.spec.node_args = vec!["--bandwidth=2MB".into()];
     let new = rig.plan_node()?;
     rig.nodes[new].start()?;
     rig.wait_ready()?;
