@@ -13,13 +13,15 @@ mount --bind hosts /etc/hosts
 $1 credentials create --tenant acme >&2
 export KVKEEP_CREDENTIALS=credentials
 $1 master --dir master --listen 192.0.2.1:7100 --advertise master.invalid:7100 >&2 &
-$1 init --masters 192.0.2.1:7100 --timeout 1m >&2
-$1 chaos load --masters master.invalid:7100 --tenants acme --threads 0 --out history --disk lent --disk-size 1MiB >&2 &
+$1 node --witness --disk witness --listen 192.0.2.1:7109 --masters 192.0.2.1:7100 >&2 &
+$1 init --masters 192.0.2.1:7100 --cluster-file cluster --timeout 1m >&2
+sed -i s/192.0.2.1/master.invalid/ cluster
+$1 chaos load --masters "$PWD/cluster" --tenants acme --threads 0 --out history --disk lent --disk-size 1MiB >&2 &
 until [ -s lent ]; do sleep 0.05; done
 sleep 0.5
 echo 192.0.2.1 master.invalid >>hosts
 for _ in $(seq 600); do
-    $1 status --json --masters master.invalid:7100 >status && grep -q '"open"' status && break
+    $1 status --json --masters master.invalid:7100 >status && grep -q '"namespaces":\[{' status && break
     sleep 0.1
 done
 cat status

@@ -11,7 +11,7 @@ use crate::{
     FINISH,
     common::Ran,
     fleet::{
-        Build::{Released, This},
+        Build::{self, Released, This},
         Fleet,
     },
 };
@@ -137,5 +137,36 @@ fn a_backup_of_0_4_0_opens_whole_by_way_of_the_last_release() -> Result<()> {
             }
         }
     }
+    Ok(())
+}
+
+/// B1764. An upgrade is undone by putting back a backup from several starts earlier, and is later made again.
+#[test]
+#[ignore = "needs the last release's build"]
+fn what_is_saved_after_a_backup_was_put_back_under_the_last_release_survives_the_upgrade() -> Result<()> {
+    let mut fleet = Fleet::released(Spec { nodes: 3, ..Spec::default() })?;
+    let restart = |fleet: &mut Fleet, build: Build| {
+        fleet.cluster.stop_all();
+        fleet.cluster.processes().for_each(|process| process.argv[0] = build.program().into());
+        fleet.cluster.start_all()?;
+        fleet.cluster.wait_ready()
+    };
+    fleet.cluster.stop_all();
+    fleet.cluster.processes().try_for_each(|it| it.save_copy(&it.data.with_extension("backup")))?;
+    [Released, Released, Released, This].into_iter().try_for_each(|build| restart(&mut fleet, build))?;
+    let (other, client) = (Objects::new("other", 100, &[100]), fleet.client()?);
+    other.put(&client)?;
+    other.remove(&client)?;
+
+    fleet.cluster.stop_all();
+    fleet.cluster.masters.iter().try_for_each(|it| it.restore_copy(&it.data.with_extension("backup")))?;
+    // In place, so each file keeps its birth time.
+    fleet.cluster.nodes.iter().try_for_each(|it| fs::copy(it.data.with_extension("backup"), &it.data).map(drop))?;
+    restart(&mut fleet, Released)?;
+    let (objects, client) = (Objects::new("key", 30, &[20_000]), fleet.client()?);
+    objects.put(&client)?;
+    assert_eq!(objects.hits(&client)?, objects);
+    restart(&mut fleet, This)?;
+    assert_eq!(objects.hits(&fleet.client()?)?, objects);
     Ok(())
 }

@@ -240,7 +240,7 @@ fn a_master_that_is_cut_off_with_a_clone_of_the_only_witness_serves_nothing() ->
     Ok(())
 }
 
-/// B1764, and the control of K7. Copies are put in place of every folder and file.
+/// The control of K7. Copies are put in place of every folder and file.
 #[test]
 fn a_copy_of_the_whole_cluster_serves_nothing() -> Result<()> {
     for masters in [1, 3] {
