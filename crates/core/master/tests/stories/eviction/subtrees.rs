@@ -108,13 +108,17 @@ fn a_follower_whose_pin_is_on_its_way_to_the_log_stays() {
         let (mut stage, rng) = (Stage::new(0, |it| it.least_policy_turn = 0), &mut SmallRng::seed_from_u64(0));
         stage.add_disk(0.into(), 1 << 30, 1 << 16);
         stage.lend();
-        // The heads fill a lent disk, whose eviction waits for the policy.
-        stage.slow_policy = Some(Vec::new());
-        let prompts = Vec::from_iter((0..BLOCKS - 1).map(|_| chain(2, rng)));
+        let prompts = Vec::from_iter((0..BLOCKS - 8).map(|_| chain(2, rng)));
         for keys in &prompts {
             let [head, tail] = Saving::of(&mut stage, keys).blocks.try_into().unwrap();
             stage.save(CLIENT, &Reserve { own_disk: Some(LENT.into()), ..head });
             stage.save(CLIENT, &Reserve { avoid: vec![LENT.into()], ..tail });
+        }
+        // The heads' disk fills, and its eviction waits for the policy.
+        stage.slow_policy = Some(Vec::new());
+        for key in 0..8 {
+            let own = Reserve { own_disk: Some(LENT.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &own);
         }
         stage.end_policy_turn();
         stage.hold_log = true;
