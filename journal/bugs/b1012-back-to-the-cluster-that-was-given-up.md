@@ -37,4 +37,8 @@ The script still showed the bug, with 20 removed values of 30, since its two clu
 So again no gain was shown. The greeting is forgotten at a restart, unless the folders get a new field. And by reading, a greeting after one mistaken `recover` would turn new clients away from the healthy cluster.
 
 **What no rule closes.** The two may never meet. The old masters may return while the new cluster is down. Their folders and disks are then just as after a power cut with no recovery,
-in which one master is still away. They must serve in that case, and a new client hears the same in both. `tests/known_bugs/limits/b28_old_cluster_returns.py` shows that.
+in which one master is still away. They must serve in that case, and a new client hears the same in both. `tests/known_bugs/limits/b28_old_cluster_returns.py` of 0.5.0 shows that.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): a worker uses only the cluster whose id is in its settings. One that is left with the old id, or none, is the second limit: it hears just what it would in a partition, where it must go on.
+
+**Now tested by** `given_up_cluster_returns` and `only_a_worker_with_the_old_id_or_none_uses_an_old_cluster_that_runs`. Its script stops at the refused `recover`, and has been deleted.

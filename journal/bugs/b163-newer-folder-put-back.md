@@ -52,3 +52,5 @@ which only a change to that entry would close. So a fix exists, and was left out
 What follows a `resume` is [B2010](b2010-folders-put-back-after-resume.md).
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): restarted masters seat no first panel. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `snapshot_before_the_first_node`. Its script restarts the master before the first node, so its first put is now refused. It has been deleted.

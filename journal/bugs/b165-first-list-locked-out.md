@@ -1,6 +1,6 @@
 # B165: removing two masters locks new clients out
 
-Open. [The cluster's name](../cluster-name.md) closed it for a while, by making any one master enough. That gave [wrong bytes](namesake-takes-a-client.md), and was undone.
+[The cluster's name](../cluster-name.md) closed it for a while, by making any one master enough. That gave [wrong bytes](namesake-takes-a-client.md), and was undone.
 The partial fix below now needs the name.
 
 **Found by** an independent test of the masters' fixes (model-run).
@@ -27,3 +27,7 @@ requires `UNAVAILABLE` there. A review (model-run) judged that weaker. It was ke
 A new client holds only the name, so it hears the same in both cases above, and the argument stands.
 
 **After masters came to announce their history.** That [tells a trial from its cluster](b1715-diskless-trial-stops-workers.md), but not a cluster from a namesake, so it changes nothing here.
+
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): a worker holds no vote among addresses, so one master is enough.
+
+**Now tested by** `list_of_removed_masters` and `list_of_old_and_new_masters`. Both scripts and their controls pass. They have been deleted.

@@ -16,9 +16,11 @@ The same rule ends [B1785](b1785-starter-shuns-the-real-masters.md), [B1787](b17
 **Cost.** `Announce` has one more field. A node that starts after a restore, or missed a recovery, joins only if those masters have at least half of its addresses.
 So does a running process that knew none of them.
 
-**Still open.** A cluster that is two or more steps from the real id passes for a namesake, so clients refuse both while it runs. `tests/known_bugs/operator/trial_recovered_twice.py` shows that.
+**Left open in 0.5.0.** A cluster that is two or more steps from the real id passes for a namesake, so clients refuse both while it runs. `tests/known_bugs/operator/trial_recovered_twice.py` of 0.5.0 shows that.
 And a new process whose list is at least half the trial's addresses hears just what it would after a real restore there, so it follows the trial. That has no script.
 
 A review (model-written) named a fix for each: masters could announce their ancestors' ids, and a `restore --trial` could announce itself. Both are new mechanisms, and neither was tried.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there are no trials. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_spare_cluster_disturbs_no_lender_that_visits_it_and_no_worker_that_lists_it`. Its script stops at the refused `restore`, and has been deleted.

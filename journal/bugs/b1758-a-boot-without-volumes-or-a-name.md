@@ -1,7 +1,5 @@
 # B1758: masters with no name still made a cluster after a boot without their volumes
 
-Fixed in part.
-
 **Found by** an independent test of the fix for [B1003](b1003-a-boot-without-the-volumes.md) (model-run).
 
 **How it showed.** On loopback, with no credentials and no name, a worker that started during such a boot had a remove confirmed. With the volumes back, the value was a hit. The nodes had run throughout.
@@ -15,7 +13,7 @@ Fixed in part.
 **Cost.** A first start by hand takes 0.6 s longer, and waits if some node has an earlier cluster's disk.
 
 **Left.** If no node with a used disk is up in that time, the masters see just what they would at a first start, which needs no command without a name.
-`tests/known_bugs/operator/nameless_masters_boot_without_volumes.py` shows that.
+`tests/known_bugs/operator/nameless_masters_boot_without_volumes.py` of 0.5.0 shows that.
 
 **Only a command closes that.** In one history, nameless masters, a witness and a client start for the first time. In the other, they start with their volumes missing and every used node down.
 Every byte that they can read is the same, so if the first confirms a remove, the second does.
@@ -25,3 +23,5 @@ But a script that starts masters on loopback, as the docs of 0.4.0 allow, then n
 A fix therefore exists, and the bug stays open by choice. Masters off loopback need credentials, and new ones carry a name.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): only `init` makes a cluster. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `boot_without_volumes`. Its script and control pass. The script has been deleted.

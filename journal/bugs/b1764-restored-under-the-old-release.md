@@ -13,8 +13,10 @@ has been served by 0.4.0 since, and counts as the original.
 
 **Cost.** One more attribute, written once.
 
-**What is open.** An older backup, on which 0.4.0 has not yet passed that mount, still counts as a copy, and the advice in `status` brings the objects back (`tests/known_bugs/stamps`).
+**Left open in 0.5.0.** An older backup, on which 0.4.0 has not yet passed that mount, still counts as a copy, and the advice in `status` brings the objects back (`tests/known_bugs/stamps` of 0.5.0).
 Ignoring the attribute in every file with no stamp would end that, since [copied folders](b1756-backup-from-before-the-upgrade.md) now refuse such a witness. But masters on a drive's snapshot would then
 believe a backup that is caught today, and a wrong answer is worse than one command.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): a cluster rolls only from 0.5.0, so 0.4.0 never serves its disks again. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `what_is_saved_after_a_backup_was_put_back_under_the_last_release_survives_the_upgrade`. Its script and control pass from 0.5.0. The script has been deleted.

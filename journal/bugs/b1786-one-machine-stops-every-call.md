@@ -39,3 +39,5 @@ or has gone back to 0.4.0 and been recovered with those witnesses alone. They mu
 | Prefer nodes as deputies | The witness that an operator starts during the outage would displace the only ones that count |
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): from level 3 a primary needs no lease on its witnesses. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `master_and_most_witnesses_die` and `the_loss_of_a_rack_stops_no_get_or_new_put_before_or_after_the_upgrade_is_finished`. Its script and control pass from 0.5.0. The script has been deleted.

@@ -12,7 +12,9 @@
 
 **Cost.** None.
 
-**Still open.** A later purge can't name that disk, as after `kvkeep forget`. The log would have to keep forgotten disks, which changes a stored format, and that was not tried.
-`tests/known_bugs/operator/purge_after_a_disk_was_forgotten.py` shows it.
+**Left open in 0.5.0.** A later purge can't name that disk, as after `kvkeep forget`. The log would have to keep forgotten disks, which changes a stored format, and that was not tried.
+`tests/known_bugs/operator/purge_after_a_disk_was_forgotten.py` of 0.5.0 shows it.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): only `forget` and `init --succeeds` leave a disk's bytes behind, and each says so. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_node_that_misses_the_succession_costs_nothing_and_is_erased_when_it_returns`. Its script stops at the refused `restore`, and has been deleted.

@@ -1,4 +1,4 @@
-# B1913: restoring a replaced cluster's backup exits 0, and no node joins (open)
+# B1913: restoring a replaced cluster's backup exits 0, and no node joins
 
 **Found by** an independent test of the operator's tools (model-run).
 
@@ -11,6 +11,6 @@ But a node that starts after the masters names no cluster, so the bug still show
 
 **A likely fix.** A node tells a predecessor's masters of its disk, and of whether its own cluster has ever led.
 
-**Script.** `tests/known_bugs/operator/restore_of_a_replaced_cluster.py`.
-
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `restore`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_predecessors_folders_take_no_disk_and_serve_no_worker_of_either_id`. Its script stops at the refused `restore`, and has been deleted.

@@ -1,4 +1,4 @@
-# B1997: a disk that is lent to a backup's trial stops its tenant on the real cluster (open)
+# B1997: a disk that is lent to a backup's trial stops its tenant on the real cluster
 
 **Found by** an independent test of the operator's tools (model-run).
 
@@ -17,6 +17,6 @@ The script passed, with 60 hits of 60, and so did the masters' 75 stories with "
 **A likely fix.** So the trial must say that it is one, as [B1715](b1715-diskless-trial-stops-workers.md) also needs, and lenders would refuse it.
 That is a new flag in the steps of `docs/backup.md`, and a new field in the masters' folders. It was not tried, and that page warns of the bug.
 
-**Script.** `tests/known_bugs/operator/trial_worker_stops_its_real_tenant.py`.
-
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there are no trials. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_spare_cluster_disturbs_no_lender_that_visits_it_and_no_worker_that_lists_it`. Its script stops at the refused `restore`, and has been deleted.

@@ -1,4 +1,4 @@
-# B2009: a second `init` makes a second cluster (open)
+# B2009: a second `init` makes a second cluster
 
 **Found by** reading [B1003's fix](b1003-a-boot-without-the-volumes.md), and then shown on real processes (model-run).
 
@@ -20,4 +20,6 @@ The script's second `init` was refused, so no remove was confirmed. It stayed ou
 
 A release that may demand `--succeeds` can fix it in this way.
 
-**Script.** `tests/known_bugs/limits/second_init.py`.
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): a worker uses only the cluster whose id is in its settings.
+
+**Now tested by** `second_init`. Its script and control pass, with the id given to the workers. The script has been deleted.

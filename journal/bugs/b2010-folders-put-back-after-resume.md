@@ -1,4 +1,4 @@
-# B2010: newer folders that are put back after `resume` undo its puts (open)
+# B2010: newer folders that are put back after `resume` undo its puts
 
 **Found by** reading [the rule of one panel](../one-panel.md), and then shown on real processes (model-run).
 
@@ -20,6 +20,6 @@ That argument does not cover a running client, such as the script's.
 The last row is a new step after a correct `resume`, so the change stayed out. By reading, `--masters-are-current` could not take a new id at all, since a new cluster keeps no object.
 A fix needs a successor that accepts its predecessor's disks, and that would still protect only running clients.
 
-**Script.** `tests/known_bugs/limits/folder_put_back_after_resume.py`.
-
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): `resume` works only on folders of 0.3.0 and earlier, and restarted masters change no seat. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `an_earlier_folder_is_not_resumed`. Its script restarts the master before the first node, so its first put is now refused. It has been deleted.

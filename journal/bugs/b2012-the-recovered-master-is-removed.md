@@ -1,4 +1,4 @@
-# B2012: both sides serve if the far side removes the recovered master (open)
+# B2012: both sides serve if the far side removes the recovered master
 
 **Found by** reading the fix of [B2005](b2005-a-wiped-witness-renews-the-far-side.md), and then shown on real processes (model-run).
 
@@ -10,6 +10,6 @@ The recovered side hears the same as if the others were destroyed, and `--nodes-
 
 A review (model-written) could not refute that, but noted that it could be narrowed. `masters remove` says nothing about nodes, so it could ask for a flag while most witnesses are silent.
 
-**Script.** `tests/known_bugs/limits/recovered_master_is_removed.py`.
-
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_master_that_is_cut_off_with_most_witnesses_and_removed_serves_nothing`. Its script stops at the refused `recover`, and has been deleted.

@@ -1,4 +1,4 @@
-# B2057: `recover` on empty masters with no name makes a second cluster (open)
+# B2057: `recover` on empty masters with no name makes a second cluster
 
 **Found by** an independent test of the fixes to `recover` (model-run).
 
@@ -9,6 +9,6 @@
 
 **A likely fix.** Refuse `recover` there, as named masters do. It was found too late to be tried.
 
-**Script.** `tests/known_bugs/operator/recover_makes_a_second_cluster.py`.
-
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): only `init` makes a cluster. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `empty_masters_beside_used_disks_take_no_order_but_a_succession`. Its script and control pass. The script has been deleted.

@@ -1,4 +1,4 @@
-# B2060: a master that boots late makes a second cluster with no name (open)
+# B2060: a master that boots late makes a second cluster with no name
 
 **Found by** an independent test of the fix for B2037 (model-run).
 
@@ -8,6 +8,6 @@
 
 **A likely fix.** `backs_an_empty_log` could refuse that vote without an order. It was found too late to be tried.
 
-**Script.** `tests/known_bugs/operator/late_master_founds_a_second_cluster.py`.
-
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): only `init` makes a cluster. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `an_empty_master_that_starts_late_and_sees_no_disk_makes_no_cluster`. Its script and control pass. The script has been deleted.

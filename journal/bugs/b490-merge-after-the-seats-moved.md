@@ -46,6 +46,8 @@ An independent test of the documented limits (model-run) needed no `forget`. A s
 
 **What no rule closes.** A backup, or a removed master's folder, is recovered beside the old files alone. Neither was running when the seats moved, so both hold the same bytes
 as if everything had been lost just then, when the values must be served. Only a `recover` that never keeps a minority's or a backup's cache would be safe in both.
-`tests/known_bugs/limits/b490_stale_master_and_old_disk.py` shows it. Only a [client that has run throughout](k07-everything-put-back.md) could know better.
+`tests/known_bugs/limits/b490_stale_master_and_old_disk.py` of 0.5.0 shows it. Only a [client that has run throughout](k07-everything-put-back.md) could know better.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`, and a copied folder counts as a damaged one. With drive snapshots it is the limit in [K7](k07-everything-put-back.md). Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_removed_master_beside_a_replaced_witness` and `copy_beside_a_replaced_witness`. Its script stops at the refused `recover`, and has been deleted.

@@ -25,7 +25,11 @@ A tool that removes attributes as it writes in place, such as `rsync -X --inplac
 
 **What no rule can close.** Let every drive be put back by a snapshot beneath the file system, and let the client be new. Each process then reads exactly what it would after a power cut at the time of the snapshot.
 After that power cut the values must be served, so they are served here too.
-`tests/known_bugs/limits/k7_snapshot_of_every_drive.py` shows it with real snapshots.
+`tests/known_bugs/limits/k7_snapshot_of_every_drive.py` of 0.5.0 shows it with real snapshots.
 
 **What could still be closed.** A client that has run throughout knows of its own removes, and could refuse masters that lack them. That is not built. It needs a mark in each such answer, and a rule for
 when `recover`, `resume` or a purge forgives a client's mark. A drive's serial number would tell a clone on other hardware, though no snapshot. It is not used, since a false alarm at a reboot would unseat every witness.
+
+**A limit since 0.6.0,** and no longer a bug. The proof is above. It takes most masters and most of their witnesses on old drives or snapshots, since [copied folders](../one-history.md) elect no primary.
+
+**Now tested by** `removed_values_return_only_if_most_masters_and_most_witnesses_go_back_to_snapshots` and `a_copy_of_the_whole_cluster_serves_nothing`. Its script still shows it, and has been deleted.

@@ -16,3 +16,5 @@
 So they must hide the objects. The only other way is to confirm nothing on a backup, which is a longer outage.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): restarted masters change no seat, so the backup never takes it. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `the_only_witness_is_restored_and_then_its_original_is_put_back`. Its script and control pass. The script has been deleted.

@@ -1,4 +1,4 @@
-# K2: a disk that returned after `recover` cost the whole cache (narrowed)
+# K2: a disk that returned after `recover` cost the whole cache
 
 **Found by** reading, and shown by an independent test of the documented limits (model-run).
 
@@ -41,3 +41,5 @@ Closing that would take a leap of the epoch at each seam, which would let a back
 **The notes** stayed, for B1013. Each is an empty epoch with a fixed nonce (`history_notes.rs`). A new command would have needed a level, and a restore can lower that.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`. A new cluster gives up the earlier objects openly, and a late disk costs nothing more. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_node_that_misses_the_succession_costs_nothing_and_is_erased_when_it_returns`. Its script stops at the refused `restore`, and has been deleted.

@@ -14,8 +14,10 @@ Even then it is not heard in the roll call.
 **Cost.** If most witnesses' files were moved to other drives while most masters were lost, the only way on is a new cluster.
 
 **What no rule closes.** A clone of the whole drive does not know that it is one. The lone master then sees just what it would if the node had moved and the other masters had died.
-There `recover` must keep the cache, so it does here (`tests/known_bugs/limits/k49_clone_beside_recover.py`). The other side sees just what it would if the lone master had died, and must go on confirming removes.
+There `recover` must keep the cache, so it does here (`tests/known_bugs/limits/k49_clone_beside_recover.py` of 0.5.0). The other side sees just what it would if the lone master had died, and must go on confirming removes.
 
 By reading, once the two sides meet, the real node raises `history_lost`. If it has gone by then, a returning master could raise that in its place, from the last mark that it knows to be witnessed. That is not built.
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `recover`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
+
+**Now tested by** `a_master_that_is_cut_off_with_a_clone_of_the_only_witness_serves_nothing`. Its script stops at the refused `recover`, and has been deleted.
