@@ -80,20 +80,21 @@ fn an_empty_node_among_full_ones_is_not_flooded_with_puts() -> Result<()> {
     let mut rig = Rig::with(Spec { disk_size: 32 << 20, ..capped(6) })?;
     let (series, clients) = (Objects::new("block", 0, &[MB / 4]), clients(&rig, 8)?);
     let next = AtomicUsize::new(0);
+    // The calls are short, since all that are under way as the node joins may go to it before its load is known.
     let put = |writer: usize, _| {
-        let first = next.fetch_add(16, Relaxed);
-        series.numbered(first..first + 16).try_put(&clients[writer]).map(drop)
+        let first = next.fetch_add(4, Relaxed);
+        series.numbered(first..first + 4).try_put(&clients[writer]).map(drop)
     };
     beside(clients.len(), put, || rig.wait_for("full disks", |status| status.totals.evicted > 50))?;
     rig.spec.disk_size = 128 << 20;
     // Its link is slower than the others', so that even writers on a slow machine offer several times what it carries.
-    rig.spec.node_args = vec!["--bandwidth=2MB".into()];
+    rig.spec.node_args = vec!["--bandwidth=4MB".into()];
     let new = rig.plan_node()?;
     rig.nodes[new].start()?;
     rig.wait_ready()?;
     // It has room for every one of these.
     let shares = beside(clients.len(), put, || shares(&rig, "kvkeep_node_written_bytes_total", 120 * MB))?;
-    assert!(shares[new] < 0.6, "{shares:?}");
+    assert!(shares[new] < 0.45, "{shares:?}");
     rig.finish()
 }
 
