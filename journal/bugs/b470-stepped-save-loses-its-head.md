@@ -1,6 +1,6 @@
 # B470: a prompt that is saved in steps loses its head
 
-Fixed while less than a 16th of the cache is saved between two steps, and open past that. **Found by** a test of pinned prompts (model-run), as a lead. 6b3d1a5 has it too.
+Fixed in two parts. The second is the hold and the decline of [whole subtrees](../whole-subtrees.md), in 0.6.0. **Found by** a test of pinned prompts (model-run), as a lead. 6b3d1a5 has it too.
 
 **How it showed.** A quota of 6,000 blocks is full of lone keys that were never read. Three prompts of 1,000 blocks are saved side by side, 64 blocks to a call. Each ended with 936 blocks stored, and its first 64 gone.
 
@@ -21,7 +21,7 @@ It costs up to 0.8 points of hit rate. These are from `bench policy`, one run ea
 
 The first version kept a few unread blocks for ever if all others had been read, which two stories of pins showed. So a new block must also be younger than half of the sample.
 
-**What is left.** After a longer pause the prompt looks like any that has ended, and the policy may prefer older blocks to it. A larger share only moves that line, and costs more hits.
+**What that left.** After a longer pause the prompt looks like any that has ended, and the policy may prefer older blocks to it. A larger share only moves that line, and costs more hits.
 
 | Way | Why not |
 |---|---|
@@ -30,4 +30,5 @@ The first version kept a few unread blocks for ever if all others had been read,
 | Decline it unless the save has `skipped` or `beside` | Weighed by reading, and not built. Neither says whether the head is needed: one only spares hashing, and the other picks a rack. vLLM's sliding windows leave gaps on purpose. The head may also go after the last answer |
 | Let a caller say that more of the chain will follow | It would close the rest, but needs a new argument in each client and adapter |
 
-**Tests.** `prompts_that_are_saved_in_steps_load_whole`, and for what is left, `tests/known_bugs/disks/stepped_save_loses_its_head.py`.
+**Tests.** `prompts_that_are_saved_in_steps_load_whole`, `a_save_that_goes_on_from_an_evicted_block_is_declined_and_so_are_its_later_steps`, and in the simulator
+`a_prompt_that_is_saved_in_steps_is_whole_or_declined`.

@@ -32,5 +32,9 @@ Placing kept objects at one end of the disk was weighed and not built. A keep or
 **After a review** (model-run), a disk rests whenever it gives up on moving its pins, since each large put could otherwise evict there in vain. That held up smaller puts too,
 which [B822](b821-large-puts-evicted-in-vain.md) ended. The process test that expected `DECLINED` among scattered pins now expects `SAVED`.
 
-**On real processes** a healthy node saved the put. With the node frozen just before it, the put evicted 112 objects and was `UNAVAILABLE`, as `tests/known_bugs/room/large_put_evicts_in_vain.py` shows.
+**On real processes** a healthy node saved the put. With the node frozen just before it, the put evicted 112 objects and was `UNAVAILABLE`.
 Moving the keeps into the headroom first could spare that case, and was not built. But a node can fail after any eviction, so no order prevents all such cases.
+
+**In 0.6.0** a put evicts windows only once the disk's node has sent a pong or a heartbeat since the put began to wait. The test is `a_large_put_evicts_nothing_on_a_node_that_has_just_frozen`.
+A first version went by the time in the disk's lease, and still evicted 113 objects in one run of two on a loaded machine. That time is put forward whenever the primary stalls, which is the likely cause.
+A node that fails after its pong still costs one put's room, which the next puts then use.

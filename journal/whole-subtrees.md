@@ -1,0 +1,68 @@
+# Whole subtrees, a short hold, and no save behind a gap
+
+Model-written. It builds on the one tree of objects, in which each record names its parent.
+
+## The problem
+
+A disk evicted only its own part of a chain. The rest was marked, and stayed until its own disks needed room. On eight full nodes with no fault, 142 of 1,521 stored
+blocks lay behind a gap. Nothing protected a chain between two calls either, so a step could be `SAVED` behind a head that had just gone
+([B470](bugs/b470-stepped-save-loses-its-head.md), [B2021](bugs/b2021-a-loaded-prompt-goes-before-its-save.md)).
+
+## The rules
+
+| Rule | Where | The simulator's check | Its guard |
+|---|---|---|---|
+| An eviction takes every copy, and all that follows, up to a pin | `eviction/subtrees.rs` | No entry evicts a block and leaves a child that the primary's policy knew | `WholeSubtrees` |
+| A chain used in the last 2 s goes last, within the younger half of a sample | `policy/hold.rs` | A first step outlasts a flood of a quarter of the cache | `RecentGoLast` |
+| A save after a block evicted in the last 30 to 60 s is declined | `eviction/gaps.rs`, `evicted.rs` | No write that begins after an eviction is stored behind it | `NoSaveBehindGap` |
+
+The first and third checks run in every seed. The second runs in one scene, since the oracle does not follow reads.
+
+## What each gains and costs
+
+A prototype's study measured the first two with `kvkeep bench policy` on the public trace, in percent of hits:
+
+| Disks, blocks | 0.5.0 | Subtrees and hold | The same, if the cache turns over within the hold | Blocks behind a gap |
+|---|---|---|---|---|
+| 1, 3,655 | 15.28 | 15.24 | 12.47 | 0, then 0 |
+| 16, 3,655 | 13.77 | 13.78 | 11.32 | 4.6%, then 0 |
+| 16, 9,139 | 22.42 | 22.49 | 21.58 | 3.1%, then 0 |
+
+So subtrees end the gaps, and the hold costs hits only in a replay that runs far faster than real time. A hold of 5 s cost up to 0.3 points, and a cap of a third failed B470's script.
+With no cap, a cache that turns over within the hold is LRU, which hits 7.93% in the first row. The decline gains no hits. It tells the caller the truth, and spares the writes.
+
+A large put's windows now take whole objects. With three copies on nine disks, one such put evicts 2,256 copies of 752 objects. 0.5.0 evicted at most 1,350, and left their objects short of copies.
+
+OVERLOAD
+
+## Holding a parent or declining its child
+
+The prototype declined any save whose parent went in the last 5 s, and four stories met `DECLINED`.
+
+**Three were a real livelock.** A client asks again for a declined run if later runs of its save have committed, since only that run can bring them within reach. 0.5.0 granted the
+second try, behind the gap. The prototype declined every try, so the call would spin until its deadline. Now the request says that it `fills_gap`, and the answer `ParentEvicted` is final.
+A client of 0.5.0 never gets that answer, and asks again until its deadline. **The fourth** filled its cache with ten conversations at once, twice what fits, and had counted on saves behind gaps.
+
+| Option | Outcome |
+|---|---|
+| Never evict a chain that a save is adding to | Not built. Saves that together pass a quota would wait for each other, and a frozen writer would hold its chain for up to an hour. The `all_finish` stories and `frozen_saves_that_hold_every_record_stop_no_put` are those scenes |
+| Hold a loaded chain as firmly as a growing one | Tried for B2021, and failed 18 stories |
+| **Hold while anything else can go, and then decline** | Chosen. A search always finds a victim, and each save ends |
+| Grant a run that was passed, and evict it afterwards | Needs no new message, but says `SAVED` of a block that is known to be out of reach |
+| Decline every save whose parent is missing | Breaks sliding windows |
+| Remember evictions for good | A sliding window that returns after its eviction would be declined for good, since the block before it was once stored |
+
+So a missing parent counts as a surprise for 30 to 60 s, and after that as the caller's choice. A save that comes later is still stored behind the gap. Only a new argument could tell the two apart.
+The prototype's table forgot entries on collisions, and at a failover. The sets that replace it are exact and on every master, though not in snapshots.
+
+## Races
+
+- The policy runs on another thread, so it may not know of a child that was just stored. Each new chain's first run is checked again a turn later, and evicted if its parent was.
+- It may not know of a pin either. Without a check of its own, the walk evicted 3 such followers in a story. The ranking now lists the pins that are ahead of the log.
+- The prototype stopped a walk at 16,384 followers and evicted the root anyway. Now leaves go first, and such a root stays.
+
+## Wrong guesses
+
+- The story of a rack that returns empty counted 13 where it allowed 12, and eviction was blamed. Over 20 fills it counts 10 to 13 with these rules, and 10 to 13 with their guards broken. It had relied on one draw.
+- `displaced.rs` seemed to be still needed, for lent disks that evict their copy alone. Such a disk now takes the whole object too.
+- `built_on.rs` and `twins.rs` were expected to go. The first still keeps a victim from being called `EXISTS`, and the second is about copied disk files. Only the tracking of which save counted on which parent went.
