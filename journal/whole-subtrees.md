@@ -33,7 +33,18 @@ With no cap, a cache that turns over within the hold is LRU, which hits 7.93% in
 
 A large put's windows now take whole objects. With three copies on nine disks, one such put evicts 2,256 copies of 752 objects. 0.5.0 evicted at most 1,350, and left their objects short of copies.
 
-OVERLOAD
+## Puts under overload
+
+These are thousands of puts a second from `benchmarks/put_overload.py disks quota --seconds 3`, at four times the best rate. The builds took turns on an otherwise idle machine of 32 cores.
+The candidates hold the release's other changes too.
+
+| Build | Full disks | 0.5.0 beside it | At a quota | 0.5.0 beside it |
+|---|---|---|---|---|
+| 7b265349 | 36.3, 47.5, 44.1 | 42.3, 52.6, 54.4 | 26.3, 27.8, 26.3 | 26.6, 29.9, 30.0 |
+| 66774ac6 | 49.0, 52.9, 53.8 | 45.3, 56.5, 57.3 | 31.5, 29.8, 29.4 | 29.1, 29.3, 32.0 |
+
+Nothing collapsed, and no put of the light tenant failed. But the first build's median on full disks was 16% lower. A profile showed the lookups among the evicted blocks near the top of the core
+threads' work, since each try of a waiting save made one for every block. Only a request's last run can be another request's parent, so the second build looks up only that. Its median is 6% lower.
 
 ## Holding a parent or declining its child
 
