@@ -33,6 +33,7 @@ class WatchedCluster(contextlib.ExitStack):
         node = ["node", "--disk", folder / "disk", "--disk-size", "64MiB", "--listen", f"127.0.0.1:{free_port()}"]
         for role in [*master, "--advertise", self.masters], node:
             self.callback(self.enter_context(subprocess.Popen([KVKEEP, *role, "--masters", self.masters])).kill)
+        subprocess.run([KVKEEP, "init", "--masters", self.masters, "--timeout=1m"], check=True)
         with Client(self.masters, timeout=PATIENT["timeout"]) as client:
             wait_for(lambda: client.put("ready", b"1") in (Status.SAVED, Status.EXISTS), "the node")
 

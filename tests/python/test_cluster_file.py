@@ -19,7 +19,7 @@ def test_the_file_and_its_line_lead_to_the_cluster_and_another_id_does_not(tmp_p
         for masters in str(file), line, line.strip() + ";", line.strip().split(","):
             with Client(masters, timeout=60) as client:
                 assert client.get("key") == b"value"
-            with Settings.parse({"masters": masters, "timeout": 60}).connect() as client:
+            with Settings.parse({"masters": masters, "timeout": 60, "encrypt": False}).connect() as client:
                 assert client.get("key") == b"value"
         with Client(line[:16] + "0" * 16 + line[32:], timeout=1) as client:
             assert client.get_into("key", bytearray(5)).status is Status.UNAVAILABLE

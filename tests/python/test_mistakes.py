@@ -165,9 +165,9 @@ def test_a_bad_name_of_a_cluster(masters):
         Client(masters)
 
 
-def test_only_the_cluster_of_the_given_name_is_believed(cluster):
-    name, listed = cluster.status()["cluster"][:16], ",".join(cluster.addresses)
-    with Client(f"{name}@{listed}", timeout=20) as ours, Client(f"other@{listed}", timeout=1) as stranger:
+def test_only_the_cluster_of_the_given_id_is_believed(cluster):
+    own, listed = cluster.status()["cluster"], ",".join(cluster.addresses)
+    with Client(f"{own}@{listed}", timeout=20) as ours, Client(f"{0:032}@{listed}", timeout=1) as stranger:
         assert ours.put("named", b"ours") is kvkeep.Status.SAVED
         assert ours.get("named") == b"ours"
         assert stranger.get_into("named", bytearray(4)).status is kvkeep.Status.UNAVAILABLE

@@ -356,9 +356,12 @@ def test_a_broken_credential_is_logged_once(stack, folder):
     with log.open("w") as file:
         master = stack.enter_context(subprocess.Popen([KVKEEP, *words], stderr=file))
     stack.callback(master.kill)
-    subprocess.run([KVKEEP, "init", "--masters", address, "--credentials", folder, "--timeout=1m"], check=True)
+    common, own = ["--masters", address, "--credentials", folder], stack.enter_context(dead_address())
+    witness = [KVKEEP, "node", "--witness", "--disk", f"{folder}/disk", "--listen", own, *common]
+    stack.callback(stack.enter_context(subprocess.Popen(witness)).kill)
+    subprocess.run([KVKEEP, "init", *common, "--cluster-file", f"{folder}/cluster", "--timeout=1m"], check=True)
     for number in range(10):
-        with Client(address, "acme", PATIENCE, credentials=folder) as client:
+        with Client(f"{folder}/cluster", "acme", PATIENCE, credentials=folder) as client:
             assert client.get_into("key", marked(1)).status is Status.MISS
         if number == 0:
             os.chmod(f"{folder}/master.pem", 0o644)
