@@ -14,7 +14,7 @@ addresses, a memory of successors, and 170 lines that told a backup's trial from
 | [B165](bugs/b165-first-list-locked-out.md) | The vote locked workers out once half of their addresses had been retired |
 
 Each of those entries proves that a worker with only a name hears the same in a safe history and an unsafe one. So only its settings can differ, and they now hold the whole id.
-The binding went from 542 lines to about 270. The cost is one step at the upgrade, and handing out a new id after a loss. The file makes that step need no restart.
+The binding went from 542 lines to 247. The cost is one step at the upgrade, and handing out a new id after a loss. The file makes that step need no restart.
 
 ## Options
 

@@ -1,6 +1,8 @@
 # B165: removing two masters locks new clients out
 
-Open. [The cluster's name](../cluster-name.md) closed it for a while, by making any one master enough. That gave [wrong bytes](namesake-takes-a-client.md), and was undone.
+**Fixed** by [the cluster file](../cluster-file.md). One master with the right id is enough. The test is `the_first_list_still_leads_to_the_one_master_that_is_left`. The rest describes 0.5.0.
+
+[The cluster's name](../cluster-name.md) closed it for a while, by making any one master enough. That gave [wrong bytes](namesake-takes-a-client.md), and was undone.
 The partial fix below now needs the name.
 
 **Found by** an independent test of the masters' fixes (model-run).

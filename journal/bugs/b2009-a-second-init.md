@@ -1,4 +1,6 @@
-# B2009: a second `init` makes a second cluster (open)
+# B2009: a second `init` makes a second cluster
+
+**Fixed** by [the cluster file](../cluster-file.md). A worker uses only the id in its settings, and `init` replaces a finished line only with `--succeeds`. The tests are `second_init` and `a_second_cluster_of_the_same_name_is_never_heard`. The rest describes 0.5.0.
 
 **Found by** reading [B1003's fix](b1003-a-boot-without-the-volumes.md), and then shown on real processes (model-run).
 

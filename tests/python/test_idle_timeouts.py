@@ -38,6 +38,12 @@ def test_no_connection_between_masters_is_ever_idle(stack, folder):
     for listen, proxy in zip(listens, proxies, strict=True):
         flags = [f"--dir={folder}/{listen}", f"--listen={listen}", f"--advertise={proxy.address}"]
         stack.callback(stack.enter_context(subprocess.Popen([KVKEEP, "master", *flags, "--masters", masters])).kill)
+    witness = ["--witness", f"--disk={folder}/disk", f"--listen={stack.enter_context(dead_address())}"]
+    with subprocess.Popen([KVKEEP, "node", *witness, "--masters", masters]) as node:
+        try:
+            subprocess.run([KVKEEP, "init", "--masters", masters, "--timeout=1m"], check=True)
+        finally:
+            node.kill()
     wait_for(lambda: standbys() == 2, "a primary")
     time.sleep(1.5 * IDLE_S)
     assert [(proxy.carried > 0, proxy.idled) for proxy in proxies] == [(True, 0)] * 3
