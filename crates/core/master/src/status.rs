@@ -9,7 +9,12 @@ use kvkeep_protocol::{
     outcomes::Period,
 };
 
-use crate::{Master, departures::departed, primary::keep_limits, role::Role};
+use crate::{
+    Master,
+    departures::departed,
+    primary::{keep_limits, room_by_copies},
+    role::Role,
+};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
@@ -113,6 +118,7 @@ impl Master {
         let (mut namespaces, mut witnesses) = (Vec::new(), Vec::new());
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
+            status.objects -= catalog.damaged_blocks(Some(status.id));
             status.departed = departed.contains(&status.id);
             status.ahead = catalog.doubts().lost.get(&status.owner) == Some(&status.id);
             if let Some(primary) = primary {
@@ -141,7 +147,7 @@ impl Master {
             epoch: catalog.epoch(),
             primary: group.primary.filter(serving),
             position: group.applied,
-            objects: catalog.blocks(),
+            objects: catalog.blocks().saturating_sub(catalog.damaged_blocks(None)),
             used: catalog.tenants().iter().map(|tenant| tenant.used).sum(),
             uncompressed: catalog.tenants().iter().map(|tenant| tenant.uncompressed).sum(),
             takeover: primary.and_then(|_| self.succession.takeover(self.time.unix_s, &masters, &problems)),
@@ -176,6 +182,8 @@ impl Master {
             last_minute: self.last_minute(None),
             settled_seats: primary.map_or(0, |primary| primary.settled_seats(catalog)),
             saturated: Vec::new(),
+            short_of_copies: primary.map_or(0, |primary| primary.count_short_of_copies()),
+            room_by_copies: room_by_copies(catalog, self.time.unix_s),
             #[cfg(feature = "next-release")]
             note: catalog.note(),
             totals: self.lookups.add_totals(Totals { evicted: catalog.evicted(), ..self.out.totals }),

@@ -21,12 +21,28 @@ pub enum Guard {
     ExtentFence,
     /// Broken: an overtaken writer may go on writing.
     StopOldWriters,
+    /// Broken: the record of an object's last copy is dropped when that is found damaged.
+    DamageHides,
     /// Broken: a range is granted again before the entry that frees it commits.
     FreeAfterCommit,
     /// Broken: a put keeps its victims though it has no plan for some copy.
     PlanBeforeEvicting,
     /// Broken: eviction goes on with a chain that a save has begun to build on.
     BuiltOnStays,
+    /// Broken: an eviction leaves the objects that follow its victim.
+    WholeSubtrees,
+    /// Broken: a lent disk evicts its copy alone, as 0.5.0 did.
+    WholeObjects,
+    /// Broken: a chain that was just loaded or saved is evicted as soon as any other.
+    RecentGoLast,
+    /// Broken: a save is stored though the block before it has just been evicted.
+    NoSaveBehindGap,
+    /// Broken: a further copy stands outside its object's chain.
+    CopiesShareLinks,
+    /// Broken: the records of a snapshot are not linked to their parents.
+    SnapshotsHoldLinks,
+    /// Broken: an object whose parent has gone is not linked to one that is saved again.
+    OrphansAreLinkedAgain,
     /// Broken: the record limit seeks victims only in a tenant that is over its share, though it has pinned them all.
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.
@@ -35,6 +51,14 @@ pub enum Guard {
     TwinsGoFirst,
     /// Broken: once a node is forgotten, the tenants that lend disks bear all of its loss.
     ForgottenNodesCountFirst,
+    /// Broken: a put of several copies writes one to a lent disk, though the nodes have the hosts for all.
+    AskedCopiesOnNodes,
+    /// Broken: no room is set aside for the stand-ins of kept and pinned copies.
+    ReserveForKeeps,
+    /// Broken: shares are only of the nodes that are up.
+    FaultsKeepShares,
+    /// Broken: repairs wait behind drains.
+    RepairsBeforeDrains,
     /// Broken: an object's copies go to different hosts, in any racks.
     CopiesInOtherRacks,
     /// Broken: a save that names another chain goes to any rack.

@@ -12,11 +12,14 @@
 mod fork;
 mod generations;
 mod heirs;
+mod hosts;
 mod keeps;
 mod pins;
 mod privacy;
 mod racks;
+mod subtrees;
 mod surplus;
+mod tree;
 mod upkeep;
 
 use std::{
@@ -32,7 +35,7 @@ use kvkeep_catalog::{
 };
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
-    Blocks, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
+    Blocks, Extent, ExtentGeneration, Generations, Level, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
     mount::CopyId,
     probe,
@@ -63,6 +66,8 @@ pub enum Promise {
     Pinned,
     /// No block that a client was told is kept, nor any before it, is evicted or released before its time.
     Kept,
+    /// Eviction knows each chain, and takes it from its tail.
+    Chains,
     /// Copies go to different racks, and the others go on while one is away.
     Racks,
     /// The level rises only on an operator's word, and no server is in service above its own.
@@ -167,9 +172,12 @@ pub struct Oracle {
     pins: pins::Pins,
     keeps: keeps::Keeps,
     heirs: heirs::Heirs,
+    hosts: hosts::Hosts,
     sealed: privacy::Sealed,
+    subtrees: subtrees::Subtrees,
     fences: generations::Fences,
     surplus: surplus::Surplus,
+    tree: tree::Tree,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -195,9 +203,12 @@ impl Oracle {
             pins: Default::default(),
             keeps: Default::default(),
             heirs: Default::default(),
+            hosts: Default::default(),
             sealed: Default::default(),
+            subtrees: Default::default(),
             fences: Default::default(),
             surplus: Default::default(),
+            tree: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
@@ -422,13 +433,16 @@ impl Oracle {
             self.note_heirs(index, &command);
             self.note_spares(&command);
             self.catalog.apply(index, &command, &mut changes);
+            changes.iter().for_each(|change| self.follow_chains(index, change));
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
             self.check_pins(&command);
+            self.check_hosts(index, &command);
             self.end_keeps();
         }
         self.check_keeps();
         self.check_heirs();
+        self.check_subtrees(index);
     }
 
     fn observe(&mut self, command: &Command, change: Change) {
@@ -490,6 +504,13 @@ impl Oracle {
                     let has_cause = absence == Absence::Unreadable && self.may_be_unreadable((namespace, named.copy));
                     self.require(has_cause, Promise::NoLoss, || {
                         format!("{named:?} on {namespace} was called {absence:?} without cause")
+                    });
+                }
+            }
+            (Change::AbsenceSet(name), &Command::Object(ObjectCommand::Drop { namespace, ref copies, .. })) => {
+                for named in copies.iter().filter(|named| named.name == name) {
+                    self.require(self.may_be_gone((namespace, named.copy)), Promise::NoLoss, || {
+                        format!("{named:?} on {namespace} was called damaged without cause")
                     });
                 }
             }
@@ -591,10 +612,13 @@ impl Oracle {
         let justified = match gone.cause {
             Cause::Evicted => was_dead || !last || self.may_need_room() && !self.has_room_to_spare(gone.record.tenant),
             Cause::Forgotten => true,
+            Cause::Damaged => self.may_be_gone((namespace, copy)),
             Cause::Removed => live.iter().all(|&name| self.may_end(command, name)),
             // A copy that lacks only expired or purged objects keeps its id.
             Cause::Lost(_) => {
-                self.may_be_gone((namespace, copy))
+                // Damage may be a clone's alone, so it takes no object's last record.
+                let may_go = was_dead || !last || self.catalog.level() < Level::ONE_HISTORY;
+                self.may_be_gone((namespace, copy)) && may_go
                     || was_dead && self.written[&(namespace, copy)] < self.disks[&namespace].swapped
             }
             Cause::Surplus | Cause::MovedTo(_) => !last && self.was_surplus(gone, namespace),

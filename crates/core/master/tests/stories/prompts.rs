@@ -2,7 +2,12 @@
 
 use std::ops::Range;
 
-use kvkeep_protocol::{Blocks, NamespaceId, data::Grant, objects::*};
+use kvkeep_protocol::{
+    Blocks, NamespaceId,
+    data::Grant,
+    objects::*,
+    probe::{self, Guard},
+};
 
 use crate::stage::*;
 
@@ -13,6 +18,30 @@ impl Stage {
     pub fn lend(&mut self) {
         self.lent.push(LENT.into());
         self.add_node(LENT.into());
+    }
+
+    /// Meanwhile all the nodes' disks are on one host, so that a put of several copies needs a lent disk.
+    pub fn on_one_host(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        let nodes = Vec::from_iter(self.nodes.keys().copied().filter(|disk| !self.lent.contains(disk)));
+        let stand_on = |stage: &mut Self, host: fn(NamespaceId) -> String| {
+            for &disk in &nodes {
+                let mount = &mut stage.nodes.get_mut(&disk).unwrap().mount;
+                (mount.disk.host, mount.path) = (host(disk), disk.to_string());
+                stage.restart_node(disk);
+            }
+        };
+        stand_on(self, |_| "shared".into());
+        meanwhile(self);
+        stand_on(self, |disk| disk.to_string());
+    }
+
+    /// Meanwhile a lender writes one of two copies to its own disk and evicts that alone, as under release 0.5.0. None is made again.
+    pub fn leave_copies_short(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        probe::set_broken(&[Guard::AskedCopiesOnNodes, Guard::WholeObjects]);
+        self.nodes.values_mut().for_each(|node| node.refuses_copies = true);
+        meanwhile(self);
+        self.nodes.values_mut().for_each(|node| node.refuses_copies = false);
+        probe::set_broken(&[]);
     }
 
     /// These blocks in runs of `blocks`. A prompt's keys count up from a multiple of 1,000,000.

@@ -335,6 +335,11 @@ impl Mounts {
         self.ahead.values()
     }
 
+    /// What the node on this link says is wrong with its disks.
+    pub fn problems_on(&self, link: Option<ConnectionId>) -> impl Iterator<Item = &Problem> {
+        link.and_then(|it| self.node_problems.get(&it)).into_iter().flatten()
+    }
+
     pub fn problems(&self, problems: &mut Vec<Problem>) {
         problems.extend(self.node_problems.values().flatten().cloned());
     }
@@ -371,7 +376,8 @@ pub(super) fn is_behind_by_report(
 }
 
 fn must_be_held(catalog: &Catalog, slot: Slot) -> bool {
-    !catalog.is_dead(catalog.record(slot)) && catalog.absence(slot) != Some(Absence::Lacking)
+    !catalog.is_dead(catalog.record(slot))
+        && !matches!(catalog.absence(slot), Some(Absence::Lacking | Absence::Damaged))
 }
 
 fn check_sender(catalog: &Catalog, request: &MountRequest) -> Result<(), MountRefusal> {

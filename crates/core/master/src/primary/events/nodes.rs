@@ -120,6 +120,7 @@ impl Primary {
             }
             (NodeMessage::Pong(ping), Some(number)) => {
                 namespaces.ponged(number, ping);
+                self.placement.parked.is_due |= self.placement.pings.ponged(cx.now, number);
                 self.mounts.ponged(cx, link, ping);
                 self.openings.ponged(cx, namespaces, &mut self.sweeps, number, ping);
             }
@@ -138,7 +139,9 @@ impl Primary {
                 openings.rebuilt(cx, namespaces, sweeps, rebuilt);
                 self.copies.trim_soon();
             }
-            Outcome::Scanned(found) => sweeps.scanned(id, found, |name| self.copies.check(name)),
+            Outcome::Scanned(found) => {
+                sweeps.scanned(id, found, |disk, found| self.copies.audited(cx.catalog, disk, found))
+            }
         }
     }
 }

@@ -13,6 +13,7 @@ use kvkeep_space::exceeds_allowance;
 use super::{
     joining::Joining,
     need::Unplaced,
+    pings::Pings,
     search::{DISKS_TRIED, Search},
 };
 use crate::{
@@ -31,6 +32,7 @@ pub(super) struct DiskRoom<'a> {
     pub stalls: &'a mut Stalls,
     pub search: &'a Search<'a>,
     pub joining: &'a Joining,
+    pub pings: &'a mut Pings,
     pub waiter: &'a Waiter,
     pub has_policy: bool,
     pub may_scan: bool,
@@ -141,10 +143,8 @@ impl DiskRoom<'_> {
         }
         let is_changing = being_written > 0 || effort == Effort::LastResort && (freeing != Amount::NONE || held > 0);
         let lack = if is_changing { Lack::NotYet } else { Lack::Victims };
-        let wanted = Amount {
-            bytes: (bytes + held).saturating_sub(free + freeing.bytes),
-            extents: (extents + planned_extents).saturating_sub(serving.index_room(logged) + freeing.extents),
-        };
+        let needed = Amount { bytes: bytes + held, extents: extents + planned_extents }.plus(search.reserved(home));
+        let wanted = needed.less(Amount { bytes: free, extents: serving.index_room(logged) }.plus(freeing));
         if wanted.bytes > logged.usage.bytes - freeing.bytes {
             return Ok(Err(lack));
         }
@@ -165,6 +165,9 @@ impl DiskRoom<'_> {
             }
             if bytes + logged.usage.pinned.bytes > geometry.data.length {
                 return Ok(Err(Lack::BesidePins));
+            }
+            if !self.pings.has_answered(cx, home, &search.namespaces[home], self.waiter.since) {
+                return Err(Wait::Pong(home).into());
             }
             return Ok(match self.evict_windows(cx, home)? {
                 Some(has_pins_to_move) => Ok(Step { has_evicted: true, has_windows: true, has_pins_to_move, ..step }),
