@@ -9,7 +9,7 @@ from pathlib import Path
 from lab import GATEWAY, run, spawn, wait_for
 
 MACHINES = ["machine1", "machine2", "machine3"]
-SERVER = "https://127.0.0.1:6443"
+SERVER = f"https://{GATEWAY}:6443"
 
 
 class ControlPlane:
@@ -20,7 +20,8 @@ class ControlPlane:
         run("openssl", "genrsa", "-out", "accounts.key", "2048")
         spawn(stack, "etcd.log", "etcd", "--data-dir=/run/etcd-" + self.token)
         flags = f"""--etcd-servers=http://127.0.0.1:2379 --cert-dir=. --token-auth-file=tokens.csv
-            --authorization-mode=RBAC --advertise-address={GATEWAY} --service-cluster-ip-range=10.96.0.0/16
+            --authorization-mode=RBAC --bind-address={GATEWAY} --advertise-address={GATEWAY}
+            --service-cluster-ip-range=10.96.0.0/16
             --service-account-key-file=accounts.key --service-account-signing-key-file=accounts.key
             --service-account-issuer=test --disable-admission-plugins=TaintNodesByCondition
             --feature-gates=PodTopologyLabelsAdmission=true"""

@@ -20,7 +20,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from lab import GATEWAY, NEXT_RELEASE, new_host, publish_names, run
+from lab import GATEWAY, LAST_RELEASE, NEXT_RELEASE, new_host, publish_names, run
 
 IMAGE = "registry.example/kvkeep:"
 #: Seconds until a changed secret or ConfigMap reaches a machine's pods. A real kubelet takes a minute or two.
@@ -42,8 +42,9 @@ def read_secret(api, namespace, secret):
 
 
 def read_config_map(api, namespace, source):
-    """As a secret's data is, in base64."""
-    data = api.call(f"/api/v1/namespaces/{namespace}/configmaps/{source['name']}").get("data", {})
+    """As a secret's data is, in base64. One that has been deleted leaves a pod's files as they are."""
+    found = api.call(f"/api/v1/namespaces/{namespace}/configmaps?fieldSelector=metadata.name={source['name']}")["items"]
+    data = found[0].get("data", {}) if found else {}
     return {name: base64.b64encode(text.encode()).decode() for name, text in data.items()}
 
 
@@ -88,9 +89,9 @@ class Pod:
         run("mount", "--bind", "--options", "nodev", self.root, self.root)
         run("mount", "--mkdir", "--types", "tmpfs", "none", self.root / "dev")
         self._mount("/etc/hosts", "/etc/hosts")
-        if self.container["image"] == f"{IMAGE}next":
-            self._mount(NEXT_RELEASE, "/usr/local/bin/kvkeep")
-            for library in re.findall(r"/\S+", run("ldd", NEXT_RELEASE)):
+        if program := {f"{IMAGE}next": NEXT_RELEASE, f"{IMAGE}0.5.0": LAST_RELEASE}.get(self.container["image"]):
+            self._mount(program, "/usr/local/bin/kvkeep")
+            for library in re.findall(r"/\S+", run("ldd", program)):
                 self._mount(library, library)
         for use in self.container.get("volumeMounts", []) + self.container.get("volumeDevices", []):
             self._attach(use, next(volume for volume in self.spec["volumes"] if volume["name"] == use["name"]))

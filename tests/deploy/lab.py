@@ -10,6 +10,10 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 #: What `scripts/test-upgrade --build` makes.
 NEXT_RELEASE = Path(ROOT, os.environ.get("CARGO_TARGET_DIR", "target"), "next/debug/kvkeep")
+LAST_COMMIT = "4de68609"
+LAST_RELEASE = Path(
+    os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"), "kvkeep-releases", LAST_COMMIT, "bin/kvkeep"
+)
 GATEWAY = "10.88.0.1"
 PATIENCE = 300.0
 _addresses = itertools.count(2)

@@ -16,7 +16,7 @@ import pytest
 import yaml
 from control_plane import MACHINES, ControlPlane
 from kubelet import Kubelet, write_secret
-from lab import bash, guide, run, wait_for
+from lab import LAST_COMMIT, ROOT, bash, guide, run, wait_for
 
 from kvkeep import Client, CredentialError, Status
 from kvkeep.adapter.settings import Settings
@@ -234,6 +234,28 @@ def test_an_upgrade_under_load_is_rolled_back_and_then_finished(stack, checkout)
         assert "finished" in bash(EXEC + "\n".join([*roll, finish])).splitlines()[-1]
     assert len(saved) > 60 and all(client.get(key) == value(key) for key in saved)
     assert [pod.name for pod in kubelet.started if pod.exits and "console" not in pod.name] == []
+
+
+def test_an_install_of_the_last_release_is_upgraded_and_rolled_back_with_no_new_step(stack, checkout):
+    api = start_kubernetes(stack, checkout)
+    stack.enter_context(Kubelet(api))
+    api.add_prometheus_kinds()
+    follow("Make the secrets")
+    write_values("Install", min_ready_seconds=0)
+    bash(f"mkdir last; git -C {ROOT} archive {LAST_COMMIT} deploy/chart | tar -x -C last")
+    bash(EXEC + guide(PAGE, "Install").replace(" deploy/chart", " last/deploy/chart"))
+    line = "{}@{}".format(wait_healthy(disks=6)["cluster"], get("configmap/kvkeep-master")["data"]["masters"])
+    client, saved = stack.enter_context(Client(line, tenant="acme", credentials="credentials", timeout=60)), ["first"]
+    assert client.put("first", value("first")) is Status.SAVED
+
+    *roll, finish = guide("upgrades.md", "On Kubernetes").splitlines()
+    with load(client, saved):
+        assert "Every server supports" in bash(EXEC + "\n".join(roll))
+        assert cluster_line() == line
+        bash(EXEC + "\n".join(["helm rollback kvkeep", *roll[1:]]))
+        assert {master["version"] for master in wait_healthy(disks=6)["masters"]} == {"0.5.0"}
+        assert "finished" in bash(EXEC + "\n".join([*roll, finish])).splitlines()[-1]
+    assert cluster_line() == line and len(saved) > 60 and all(client.get(key) == value(key) for key in saved)
 
 
 def test_a_rotation_waits_for_secrets_that_arrive_late(stack, checkout):

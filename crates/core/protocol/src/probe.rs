@@ -145,8 +145,8 @@ pub enum Guard {
     HeirStaysOnNodes,
     /// Broken: a process listens to whichever cluster has spoken last.
     OneCluster,
-    /// Broken: a process ignores the cluster's name that it was given, and goes by most of its addresses.
-    ClusterName,
+    /// Broken: a process ignores the cluster's id that it was given, and takes the cluster that answers.
+    ClusterId,
     /// Broken: a mark that the log lacks is believed whatever its signature.
     SignedMarks,
     /// Broken: a run is granted if its first block is not stored, whatever its others are.

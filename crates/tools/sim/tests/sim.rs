@@ -115,7 +115,7 @@ fn listening_to_any_cluster_is_caught() {
 
 #[test]
 fn ignoring_the_clusters_id_is_caught() {
-    going_next_door_is_caught(Guard::ClusterName);
+    going_next_door_is_caught(Guard::ClusterId);
 }
 
 fn going_next_door_is_caught(guard: Guard) {
