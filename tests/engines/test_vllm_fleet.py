@@ -9,7 +9,7 @@ import sys
 import pytest
 import vllm_models as models
 from harness import Vllm, assert_same, connector, end, launch, together, vllm_environment, wait_for
-from vllm_pair import FLAGS, PROMPT, assert_shares, settle
+from vllm_pair import FLAGS, PROMPT, assert_shares
 
 CACHED = 1024
 BFLOAT16 = ("--skip-tokenizer-init", "--dtype", "bfloat16")
@@ -33,14 +33,15 @@ def serve(folder, options, model, *flags, **environments):
     )
 
 
-def test_a_worker_extension_ends_sharing_unless_it_is_named(tmp_path, options, named):
+def test_a_worker_extension_ends_caching_unless_it_is_named(tmp_path, cluster, options, named):
     model, flags = models.llama(tmp_path / "model"), (*FLAGS, "--worker-extension-cls", f"{__name__}.Trainer")
     with serve(tmp_path, options, model, *flags, capped={"CAP_POSITIONS": "1"}, plain={}) as (capped, plain):
+        before = cluster.objects()
         capped.post("/collective_rpc", method="cap_positions")
         capped.complete(PROMPT)
-        settle(capped)
+        capped.settle()
         expected, loaded = plain.ask(PROMPT)
-        assert loaded == 0
+        assert (loaded, cluster.objects() - before) == (0, set())
         assert len(re.findall(OWN_CODE, plain.log())) == 1
     with serve(tmp_path, named, model, *flags, first={}, second={}) as (first, second):
         assert_shares(first, second, CACHED)
