@@ -58,6 +58,10 @@ Only vLLM's direct connector looked for that, and only on a CPU.
 
 SGLang had the same hole on any device (B2261), and gets the same rule. So had transformers (B2260), which needs no refusal: it sees the whole of a pass, and now saves none that leaves a NaN or an infinity anywhere.
 
+**No GPU ran any of this.** We asked for an H200 four times over 40 minutes, and none could be started. So `scripts/test-gpu` has still not run since 0.1.0. It now includes the check in 64 bits and the rounded NaN.
+
+**A test that depended on the processor.** With AMX, vLLM's int8 layers keep a NaN, and the test of B1988 failed under 0.5.0 too, since it cleared only the first layer. It now clears all, and leaves the marks as the only guard.
+
 ## A hybrid with smaller blocks
 
 vLLM sets its block size to that of its smallest group, and ends a prefill's steps at multiples of that. If the recurrent layers' blocks are larger, it takes a state within a block for that at its end, as in
