@@ -22,11 +22,9 @@ import pytest
 
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
-#: What `scripts/test-upgrade --build` makes.
-RELEASED = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache", "kvkeep-releases/cce27b73/bin/kvkeep")
 SHOWS, ABSENT = 1, 0
 TRIES = 5
-LONGEST_S = 300
+LONGEST_S = 600
 AT_ONCE = max(1, os.cpu_count() // 4)
 OWN_NETWORK = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc"]
 # The engines name files in /dev/shm after process ids, which repeat from one script to the next.
@@ -42,7 +40,7 @@ def run(case, log):
     """Gives the script's exit code, or None if it took too long."""
     _, kind, script, *flags = case.split()
     python = [ROOT / "scripts/test-engines", "--run"] if "engines" in kind else [sys.executable]
-    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1", "KVKEEP_RELEASED": str(RELEASED)}
+    env = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
     with log.open("w") as out:
         command = [*OWN_NETWORK, *python, HERE / script, *flags]
         child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=out, stderr=out, env=env, process_group=0)
@@ -65,7 +63,7 @@ def verdict(case, log):
 
 def tries(case, log):
     """Runs a script until it shows its bug, or a control until it does not."""
-    wanted, deadline, verdicts = ABSENT if "--control" in case else SHOWS, time.monotonic() + 2 * LONGEST_S, []
+    wanted, deadline, verdicts = ABSENT if "--control" in case else SHOWS, time.monotonic() + LONGEST_S, []
     while len(verdicts) < TRIES and time.monotonic() < deadline and wanted not in (code for code, _ in verdicts):
         verdicts.append(verdict(case, log))
     return verdicts
@@ -111,9 +109,9 @@ def test_a_missing_or_broken_script_shows_no_bug(source, tmp_path):
         judge_bug(tries(f"B0 plain {script}", tmp_path / "log"))
 
 
-@pytest.mark.parametrize("folder", ["cluster", "disks"])
-def test_a_rig_claims_its_ports_as_local_clusters_do(folder):
-    free_address = runpy.run_path(str(HERE / folder / "rig.py"))["free_address"]
+@pytest.mark.parametrize("rig", ["any_shape.py", "three_masters.py"])
+def test_a_rig_claims_its_ports_as_local_clusters_do(rig):
+    free_address = runpy.run_path(str(HERE / "rigs" / rig))["free_address"]
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as rival, pytest.raises(OSError, match="in use"):
         rival.bind(f"\0kvkeep-port-{free_address().split(':')[1]}")
 

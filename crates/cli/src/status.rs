@@ -11,7 +11,10 @@ use anyhow::bail;
 use kvkeep_net::{AdminError, ConnectArgs};
 use kvkeep_protocol::{
     Address,
-    admin::{AdminReply, AdminRequest, ClusterStatus, MasterStatus, NamespaceState, NamespaceStatus, Role},
+    admin::{
+        AdminReply, AdminRequest, ClusterStatus, MAKE_A_NEW_CLUSTER, MasterStatus, NamespaceState, NamespaceStatus,
+        Role,
+    },
     key_spaces::{KeySpace, KeySpaceStatus},
     mount::Gauge,
     outcomes::Period,
@@ -74,7 +77,10 @@ fn why_no_primary(waiting_for: &[Address]) -> String {
         return AdminError::NoPrimary.to_string();
     }
     let masters = waiting_for.iter().map(Address::as_str).collect::<Vec<_>>().join(", ");
-    format!("there is no primary: the group is waiting for {masters}. If they are gone for good, see `kvkeep recover`")
+    format!(
+        "there is no primary: the group is waiting for {masters}. Start them. If one is gone for good, start an empty master \
+         at its address. If most are, {MAKE_A_NEW_CLUSTER}"
+    )
 }
 
 fn unreachable(masters: &[Address]) -> ClusterStatus {
@@ -121,7 +127,13 @@ fn contents(status: &ClusterStatus) -> String {
     let sum = |disks: &[&NamespaceStatus], of: fn(&NamespaceStatus) -> u64| disks.iter().copied().map(of).sum();
     let (used, capacity) = (sum(&serving, |disk| disk.used), sum(&serving, |disk| disk.capacity));
     let (full, ratio) = (percent(used, capacity), compression(status.uncompressed, status.used));
-    let line = format!("\n{} of {} used ({full}), compression {ratio}", size(used), size(capacity));
+    let mut line = format!("\n{} of {} used ({full}), compression {ratio}", size(used), size(capacity));
+    if let [one, more @ ..] = &status.room_by_copies[..]
+        && !more.is_empty()
+    {
+        line += &format!("\nthe nodes can hold {} of objects with one copy", size(*one));
+        line.extend(more.iter().zip(2..).map(|(&bytes, copies)| format!(", {} with {copies}", size(bytes))));
+    }
     match sum(&hidden, |disk| disk.objects) {
         0 => line,
         copies => format!(
@@ -301,7 +313,7 @@ fn state(disk: &NamespaceStatus) -> String {
         (disk.departed, ", departed"),
         (!disk.silent && !disk.writable, ", takes no puts"),
         (disk.draining, ", draining"),
-        (disk.ahead, ", needs `kvkeep recover`"),
+        (disk.ahead, ", has seen lost history"),
     ];
     let notes: String = notes.into_iter().filter_map(|(applies, note)| applies.then_some(note)).collect();
     format!("{:?}{notes}", disk.state).to_lowercase()

@@ -143,9 +143,10 @@ impl Image {
         const PARTS_AT_ONCE: usize = 16;
         self.write_preamble(out)?;
         self.pins.write(out)?;
+        let version = self.version();
         let encode = |part| match part {
             Part::Start(mounted) => borsh::to_vec(&mounted).expect("writing to memory cannot fail"),
-            Part::Section(pages) => section::encode_pages(&pages, &rank),
+            Part::Section(pages) => section::encode_pages(version, &pages, &rank),
             Part::End => 0u32.to_le_bytes().to_vec(),
         };
         let mut parts = self.namespaces.into_iter().flat_map(Part::all_of);
@@ -163,6 +164,10 @@ impl Image {
         }
     }
 
+    pub(crate) fn version(&self) -> u8 {
+        self.levels.snapshot_version()
+    }
+
     /// All that comes before the pins and the first namespace.
     pub(crate) fn write_preamble(&self, out: &mut impl Write) -> io::Result<()> {
         (self.levels.snapshot_version(), &self.header, &self.additions, &self.doubts, self.evicted, self.clock_leads)
@@ -174,10 +179,12 @@ impl Image {
         self.levels.write(out)?;
         self.keep_time_s.serialize(out)?;
         if self.levels.snapshot_version() >= Spares::VERSION {
-            (&self.spares, &self.shortfall).serialize(out)
-        } else {
-            Ok(())
+            (&self.spares, &self.shortfall).serialize(out)?;
         }
+        if self.levels.snapshot_version() >= Absences::DAMAGE_VERSION {
+            self.absences.write_damaged(out)?;
+        }
+        Ok(())
     }
 
     /// Every extent, in lists of at most 32,768 (a page's 512 records of 64 extents).

@@ -5,11 +5,16 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use kvkeep_catalog::{Catalog, Namespace};
 use kvkeep_protocol::{
     NamespaceId, TenantId, Time,
-    admin::{self, ClusterStatus, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
+    admin::{self, ClusterStatus, MAKE_A_NEW_CLUSTER, NamespaceState, NamespaceStatus, Problem, TenantStatus, Totals},
     outcomes::Period,
 };
 
-use crate::{Master, departures::departed, primary::keep_limits, role::Role};
+use crate::{
+    Master,
+    departures::departed,
+    primary::{keep_limits, room_by_copies},
+    role::Role,
+};
 
 /// Slices of occupancy over all namespaces, which keeps a status of 6,000 disks to a few milliseconds.
 const TOTAL_SLICES: u64 = 16_384;
@@ -28,7 +33,7 @@ impl Master {
     /// Worked out from the present state each time, so a problem that is over needs no clearing.
     fn problems(&self, catalog: &Catalog) -> Vec<Problem> {
         let mut problems = self.consensus.status().problems;
-        problems.extend(self.word_of_used_disks().map(|word| Problem::new("masters_stuck", "disks", word)));
+        problems.extend(self.advice_on_used_disks().map(|advice| Problem::new("masters_stuck", "disks", advice)));
         if let Role::Primary(primary) = &self.role {
             primary.problems(catalog, &mut problems);
             problems.extend(self.slow_disks.problems(catalog));
@@ -40,19 +45,13 @@ impl Master {
         for (disk, owner) in self.witnesses_of_lost_history(catalog) {
             let message = match owner {
                 None => format!(
-                    "Disk {disk} has seen history that the masters have lost. Restore their current files, or run `kvkeep recover`."
+                    "Disk {disk} has seen history that the masters have lost. Put back their current folders. If those are lost, {MAKE_A_NEW_CLUSTER}."
                 ),
                 Some(tenant) => format!(
-                    "Disk {disk}, lent by tenant {tenant}, says that the masters have lost history, so that tenant is not served. Run `kvkeep recover`, or if you doubt its word, purge the tenant."
+                    "Disk {disk}, lent by tenant {tenant}, says that the masters have lost history, so that tenant is not served. Put back the masters' current folders, or `kvkeep purge` the tenant."
                 ),
             };
             problems.push(Problem::new("history_lost", disk, message));
-        }
-        let is_alarmed = problems.iter().any(|it| ["history_lost", "master_diverged"].contains(&&*it.kind));
-        let was_overtaken = |begun| matches!(self.role, Role::Primary(_)) || self.consensus.superseded_by() == begun;
-        if self.unfinished_recovery().is_some_and(was_overtaken) && !is_alarmed {
-            let message = "A recovery was interrupted, and no other master can lead until it ends. To keep the cache, run `kvkeep recover` before you restart this one.";
-            problems.push(Problem::new("recovery_unfinished", &self.config.consensus.me, message));
         }
         problems
     }
@@ -119,6 +118,7 @@ impl Master {
         let (mut namespaces, mut witnesses) = (Vec::new(), Vec::new());
         for (number, namespace) in catalog.namespaces() {
             let mut status = logged_status(namespace, slices);
+            status.objects -= catalog.damaged_blocks(Some(status.id));
             status.departed = departed.contains(&status.id);
             status.ahead = catalog.doubts().lost.get(&status.owner) == Some(&status.id);
             if let Some(primary) = primary {
@@ -147,7 +147,7 @@ impl Master {
             epoch: catalog.epoch(),
             primary: group.primary.filter(serving),
             position: group.applied,
-            objects: catalog.blocks(),
+            objects: catalog.blocks().saturating_sub(catalog.damaged_blocks(None)),
             used: catalog.tenants().iter().map(|tenant| tenant.used).sum(),
             uncompressed: catalog.tenants().iter().map(|tenant| tenant.uncompressed).sum(),
             takeover: primary.and_then(|_| self.succession.takeover(self.time.unix_s, &masters, &problems)),
@@ -180,7 +180,10 @@ impl Master {
             misses: self.ranking.misses.counts.since_start(None),
             recent_ms: self.reports.recent_time().as_millis() as u64,
             last_minute: self.last_minute(None),
+            settled_seats: primary.map_or(0, |primary| primary.settled_seats(catalog)),
             saturated: Vec::new(),
+            short_of_copies: primary.map_or(0, |primary| primary.count_short_of_copies()),
+            room_by_copies: room_by_copies(catalog, self.time.unix_s),
             #[cfg(feature = "next-release")]
             note: catalog.note(),
             totals: self.lookups.add_totals(Totals { evicted: catalog.evicted(), ..self.out.totals }),

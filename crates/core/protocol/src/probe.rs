@@ -21,12 +21,28 @@ pub enum Guard {
     ExtentFence,
     /// Broken: an overtaken writer may go on writing.
     StopOldWriters,
+    /// Broken: the record of an object's last copy is dropped when that is found damaged.
+    DamageHides,
     /// Broken: a range is granted again before the entry that frees it commits.
     FreeAfterCommit,
     /// Broken: a put keeps its victims though it has no plan for some copy.
     PlanBeforeEvicting,
     /// Broken: eviction goes on with a chain that a save has begun to build on.
     BuiltOnStays,
+    /// Broken: an eviction leaves the objects that follow its victim.
+    WholeSubtrees,
+    /// Broken: a lent disk evicts its copy alone, as 0.5.0 did.
+    WholeObjects,
+    /// Broken: a chain that was just loaded or saved is evicted as soon as any other.
+    RecentGoLast,
+    /// Broken: a save is stored though the block before it has just been evicted.
+    NoSaveBehindGap,
+    /// Broken: a further copy stands outside its object's chain.
+    CopiesShareLinks,
+    /// Broken: the records of a snapshot are not linked to their parents.
+    SnapshotsHoldLinks,
+    /// Broken: an object whose parent has gone is not linked to one that is saved again.
+    OrphansAreLinkedAgain,
     /// Broken: the record limit seeks victims only in a tenant that is over its share, though it has pinned them all.
     SearchWidens,
     /// Broken: a copy is dropped as surplus for one whose disk is silent.
@@ -35,6 +51,14 @@ pub enum Guard {
     TwinsGoFirst,
     /// Broken: once a node is forgotten, the tenants that lend disks bear all of its loss.
     ForgottenNodesCountFirst,
+    /// Broken: a put of several copies writes one to a lent disk, though the nodes have the hosts for all.
+    AskedCopiesOnNodes,
+    /// Broken: no room is set aside for the stand-ins of kept and pinned copies.
+    ReserveForKeeps,
+    /// Broken: shares are only of the nodes that are up.
+    FaultsKeepShares,
+    /// Broken: repairs wait behind drains.
+    RepairsBeforeDrains,
     /// Broken: an object's copies go to different hosts, in any racks.
     CopiesInOtherRacks,
     /// Broken: a save that names another chain goes to any rack.
@@ -49,8 +73,14 @@ pub enum Guard {
     StandbyQuarantine,
     /// Broken: a recovering master's votes and acknowledgements count.
     Recovering,
-    /// Broken: empty masters that have a name make a cluster with no order.
+    /// Broken: empty masters make a cluster with no order.
     FoundingNeedsOrder,
+    /// Broken: a copied folder counts in an election as its original would.
+    CopyIsDamaged,
+    /// Broken: the voters may outgrow earlier ones before any witness knows.
+    GrowthWitnessed,
+    /// Broken: masters that have all restarted change the seats before half of the witnesses know.
+    SeatsWait,
     /// Broken: a master acknowledges entries without syncing its log.
     LogSync,
     /// Broken: a node acknowledges a write without syncing.
@@ -69,14 +99,6 @@ pub enum Guard {
     ClocksAgree,
     /// Broken: a load whose known copies are all gone is a miss at its deadline, with no master's word.
     MissNeedsLookup,
-    /// Broken: a forced recovery keeps the records.
-    RecoveryForgets,
-    /// Broken: a recovery goes on in the same cluster with no majority of the witnesses.
-    RecoveryFences,
-    /// Broken: a master that finds a later recovery on a disk goes on leading.
-    StandDown,
-    /// Broken: a primary serves on, though a member and most witnesses have long been out of its reach.
-    Tenure,
     /// Broken: a mount takes over from an instance that still answers.
     HolderAnswers,
     /// Broken: a file that is behind keeps its id.
@@ -97,8 +119,6 @@ pub enum Guard {
     OperatorVouches,
     /// Broken: puts are granted while no witness sits.
     PutsNeedWitnesses,
-    /// Broken: a copied folder that names no witnesses seats some without an operator.
-    CopiedFolderWaits,
     /// Broken: lost history does not go into the log.
     LostHistoryLogged,
     /// Broken: a held location is read from a peer, with no lookup to show that its key still holds the object.

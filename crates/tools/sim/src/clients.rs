@@ -61,10 +61,6 @@ struct Pending {
 }
 
 impl ClientHost {
-    pub fn calls_under_way(&self) -> impl Iterator<Item = Moment> {
-        self.calls.values().map(|pending| pending.began)
-    }
-
     /// A stored chunk enters its destination. The blocks go to the call's buffers from `first` on.
     pub fn fill(
         &mut self,
@@ -148,6 +144,14 @@ impl World {
         }
     }
 
+    /// The oracle is about to start over, and could not judge their answers.
+    pub fn cancel_calls(&mut self, host: HostId) {
+        while let Some(&call) = self.clients.get(&host).and_then(|client| client.calls.keys().next()) {
+            probe::reached("sim: a client outlived its cluster");
+            self.drive_client(host, |machine, now| machine.cancel(now, call));
+        }
+    }
+
     fn any_keys(&mut self) -> Vec<KeyDigest> {
         // Low keys are the popular ones. Both tenants use the same digests, so only the tenant keeps them apart.
         let popular = self.rng.random_range(1..=self.plan.keys);
@@ -224,12 +228,15 @@ impl World {
         let names: Vec<_> = keys.into_iter().map(|key| Name { tenant: self.tenant_of(host), key }).collect();
         let mut values = Vec::new();
         match &call {
-            Call::Put { sizes, options, .. } => {
+            Call::Put { keys, sizes, options, keep, .. } => {
                 self.oracle.putting_for(timeout);
                 let is_brief = options.ttl == Some(BRIEF_LIFE);
                 values.extend(
                     names.iter().zip(sizes).map(|(&name, &size)| Value::new(name, size, is_brief, &mut self.rng)),
                 );
+                self.oracle.offering(&values, timeout);
+                let (tenant, protects) = (self.tenant_of(host), options.pin || keep.is_some());
+                self.oracle.protecting(keys.iter().filter(|_| protects).map(|&key| Name { tenant, key }));
             }
             Call::Remove { .. } => names.iter().for_each(|&name| self.oracle.removing(name)),
             _ => {}
@@ -440,7 +447,6 @@ fn judge(oracle: &mut Oracle, pending: &Pending, index: usize, answer: Answer) {
         }
         (Status::Hit, Call::Read { ends_a_get: true, .. }) => {}
         (Status::Hit | Status::Exists, _) => oracle.check_hit(name, began, whole),
-        _ if oracle.has_crossed_split(began) => {}
         (Status::Miss, Call::Read { location, .. }) => oracle.check_stale_location(name, location),
         (Status::Miss, Call::Remove { .. }) => {
             oracle.check_miss(name, began);

@@ -4,7 +4,6 @@
 //! A run injects faults under load, checks the promises at every step, then stops the faults and checks that service
 //! returns with every object that should have survived.
 
-mod anew;
 mod bodies;
 mod bursts;
 mod clients;
@@ -17,8 +16,10 @@ mod hot_spares;
 mod links;
 mod local_cache;
 mod lookups;
+mod lost_host;
 mod masters;
 mod neighbour;
+mod new_cluster;
 mod nodes;
 mod operator;
 mod oracle;
@@ -45,9 +46,10 @@ use std::{
 use kvkeep_protocol::probe::{self, Guard};
 
 pub use bursts::{Calls, Goodput, Loss, Spell, run_spells};
-pub use conversations::{Shortage, run_conversations};
+pub use conversations::{Shortage, run_conversations, run_steps};
 pub use faults::Fault;
 pub use hot_spares::run_hot_spares;
+pub use lost_host::{LostHost, run_lost_host};
 pub use oracle::{Promise, Violation};
 pub use plan::Plan;
 pub use saved_again::run_saved_again;

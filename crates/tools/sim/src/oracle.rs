@@ -10,13 +10,16 @@
 //! each of those has gone back in time too.
 
 mod fork;
+mod generations;
 mod heirs;
+mod hosts;
 mod keeps;
 mod pins;
 mod privacy;
 mod racks;
-mod split;
+mod subtrees;
 mod surplus;
+mod tree;
 mod upkeep;
 
 use std::{
@@ -32,13 +35,12 @@ use kvkeep_catalog::{
 };
 use kvkeep_client_core::Location;
 use kvkeep_protocol::{
-    Blocks, Extent, ExtentGeneration, Generations, MountGeneration, NamespaceId, ObjectId,
+    Blocks, Extent, ExtentGeneration, Generations, Level, MountGeneration, NamespaceId, ObjectId,
     data::{Grant, Write},
     mount::CopyId,
     probe,
 };
 use rand::RngCore;
-pub use split::FileId;
 use twox_hash::XxHash3_64;
 
 /// The first seven are the product's promises, in order.
@@ -64,6 +66,8 @@ pub enum Promise {
     Pinned,
     /// No block that a client was told is kept, nor any before it, is evicted or released before its time.
     Kept,
+    /// Eviction knows each chain, and takes it from its tail.
+    Chains,
     /// Copies go to different racks, and the others go on while one is away.
     Racks,
     /// The level rises only on an operator's word, and no server is in service above its own.
@@ -150,8 +154,6 @@ pub struct Oracle {
     now: Duration,
     moment: Moment,
     log: BTreeMap<u64, u64>,
-    /// The entries of every history, lost or not.
-    ever_applied: BTreeSet<(u64, u64)>,
     /// Each object's blocks.
     runs: BTreeMap<ObjectId, Rc<[Rc<Value>]>>,
     written: BTreeMap<(NamespaceId, CopyId), Moment>,
@@ -170,9 +172,12 @@ pub struct Oracle {
     pins: pins::Pins,
     keeps: keeps::Keeps,
     heirs: heirs::Heirs,
+    hosts: hosts::Hosts,
     sealed: privacy::Sealed,
-    split: split::Split,
+    subtrees: subtrees::Subtrees,
+    fences: generations::Fences,
     surplus: surplus::Surplus,
+    tree: tree::Tree,
     upkeep: upkeep::Upkeep,
     witnesses: fork::Witnesses,
 }
@@ -185,7 +190,6 @@ impl Oracle {
             now: Duration::ZERO,
             moment: Moment(0),
             log: BTreeMap::new(),
-            ever_applied: BTreeSet::new(),
             runs: BTreeMap::new(),
             written: BTreeMap::new(),
             tenures: BTreeMap::new(),
@@ -199,12 +203,26 @@ impl Oracle {
             pins: Default::default(),
             keeps: Default::default(),
             heirs: Default::default(),
+            hosts: Default::default(),
             sealed: Default::default(),
-            split: Default::default(),
+            subtrees: Default::default(),
+            fences: Default::default(),
             surplus: Default::default(),
+            tree: Default::default(),
             upkeep: Default::default(),
             witnesses: Default::default(),
         }
+    }
+
+    /// An operator has stopped every master and client, to make a new cluster. That one is judged as the first was, and
+    /// holds none of its values. The nodes run on, so what they hold and are copying is remembered.
+    pub fn start_over(&mut self) {
+        self.lose_history();
+        let old = std::mem::replace(self, Self::new());
+        (self.violation, self.now, self.moment) = (old.violation, old.now, old.moment);
+        (self.runs, self.written, self.disks, self.sealed) = (old.runs, old.written, old.disks, old.sealed);
+        (self.copies, self.grant_marks) = (old.copies, old.grant_marks);
+        self.upkeep = old.upkeep.start_over();
     }
 
     pub fn tick(&mut self, now: Duration) {
@@ -236,11 +254,10 @@ impl Oracle {
         self.written.insert((grant.namespace, CopyId { generation: grant.generation, object: blocks.object }), moment);
     }
 
-    /// `nonce` is that of the promotion which made the grant.
-    pub fn granted(&mut self, grant: &Grant, nonce: u64) {
+    pub fn granted(&mut self, grant: &Grant) {
         self.note_racks(grant);
         self.grant_marks.insert((grant.namespace, grant.generation), grant.committed);
-        self.check_generation(grant, nonce);
+        self.check_generation(grant);
     }
 
     pub fn removing(&mut self, name: Name) {
@@ -276,7 +293,7 @@ impl Oracle {
         let was_released = unproven.iter().any(|copy| self.disks[&former].dropped.contains(copy));
         let has_lost_its_proof = self.disks[&former].has_lost_a_superblock && !unproven.is_empty();
         self.require(
-            cloned || may_be_behind || has_lost_its_proof || was_released && self.has_lost_history(),
+            cloned || may_be_behind || has_lost_its_proof || was_released && self.is_blind(),
             Promise::ReportReplaces,
             || format!("{former} was no copy, and took a new id"),
         );
@@ -284,6 +301,12 @@ impl Oracle {
         self.written.extend(Vec::from_iter(written.map(|(&(_, copy), &moment)| ((id, copy), moment))));
         let marks = self.grant_marks.iter().filter(|((disk, _), _)| *disk == former);
         self.grant_marks.extend(Vec::from_iter(marks.map(|(&(_, copy), &mark)| ((id, copy), mark))));
+    }
+
+    /// The file was emptied for another cluster, and is on the same drive.
+    pub fn moved(&mut self, former: NamespaceId, id: NamespaceId) {
+        let unreadable = self.disks.entry(former).or_default().unreadable.clone();
+        self.disks.insert(id, DiskAccount { unreadable, ..DiskAccount::default() });
     }
 
     pub fn unreadable(&mut self, namespace: NamespaceId, bytes: std::ops::Range<u64>) {
@@ -391,17 +414,10 @@ impl Oracle {
         true
     }
 
-    /// A master that [was left behind](Self::is_left_behind) has applied this entry. It may commit nothing new.
-    pub fn replayed(&mut self, index: u64, entry: &[u8]) {
-        let is_known = self.ever_applied.contains(&(index, XxHash3_64::oneshot(entry)));
-        self.require(is_known, Promise::OneHistory, || format!("a history that was given up grew at index {index}"));
-    }
-
     /// A master has applied this entry.
     pub fn applied(&mut self, index: u64, entry: &[u8]) {
         let digest = XxHash3_64::oneshot(entry);
-        self.ever_applied.insert((index, digest));
-        if !self.follows(index) {
+        if self.is_blind() {
             return;
         }
         if self.log.last_key_value().is_some_and(|(&last, _)| index <= last) {
@@ -417,13 +433,16 @@ impl Oracle {
             self.note_heirs(index, &command);
             self.note_spares(&command);
             self.catalog.apply(index, &command, &mut changes);
+            changes.iter().for_each(|change| self.follow_chains(index, change));
             changes.into_iter().for_each(|change| self.observe(&command, change));
             self.after(&command);
             self.check_pins(&command);
+            self.check_hosts(index, &command);
             self.end_keeps();
         }
         self.check_keeps();
         self.check_heirs();
+        self.check_subtrees(index);
     }
 
     fn observe(&mut self, command: &Command, change: Change) {
@@ -485,6 +504,13 @@ impl Oracle {
                     let has_cause = absence == Absence::Unreadable && self.may_be_unreadable((namespace, named.copy));
                     self.require(has_cause, Promise::NoLoss, || {
                         format!("{named:?} on {namespace} was called {absence:?} without cause")
+                    });
+                }
+            }
+            (Change::AbsenceSet(name), &Command::Object(ObjectCommand::Drop { namespace, ref copies, .. })) => {
+                for named in copies.iter().filter(|named| named.name == name) {
+                    self.require(self.may_be_gone((namespace, named.copy)), Promise::NoLoss, || {
+                        format!("{named:?} on {namespace} was called damaged without cause")
                     });
                 }
             }
@@ -586,10 +612,13 @@ impl Oracle {
         let justified = match gone.cause {
             Cause::Evicted => was_dead || !last || self.may_need_room() && !self.has_room_to_spare(gone.record.tenant),
             Cause::Forgotten => true,
+            Cause::Damaged => self.may_be_gone((namespace, copy)),
             Cause::Removed => live.iter().all(|&name| self.may_end(command, name)),
             // A copy that lacks only expired or purged objects keeps its id.
             Cause::Lost(_) => {
-                self.may_be_gone((namespace, copy))
+                // Damage may be a clone's alone, so it takes no object's last record.
+                let may_go = was_dead || !last || self.catalog.level() < Level::ONE_HISTORY;
+                self.may_be_gone((namespace, copy)) && may_go
                     || was_dead && self.written[&(namespace, copy)] < self.disks[&namespace].swapped
             }
             Cause::Surplus | Cause::MovedTo(_) => !last && self.was_surplus(gone, namespace),
@@ -623,7 +652,7 @@ impl Oracle {
     }
 
     pub fn check_hit(&mut self, name: Name, began: Moment, object: Option<ObjectId>) {
-        if self.overlaps_fork(began) {
+        if self.is_forked() {
             return self.check_hit_after_fork(name, began, object);
         }
         let held = self.since(name, began).any(|tenure| object.is_none_or(|object| object == tenure.object));
@@ -637,9 +666,6 @@ impl Oracle {
 
     /// Only damage excuses a miss of an object that was there throughout. That its copy moved does not.
     pub fn check_miss(&mut self, name: Name, began: Moment) {
-        if self.is_alarmed_by_late_disk() {
-            return probe::reached("oracle: a miss after a late disk's alarm");
-        }
         let missed = self.throughout(name, began).filter(|&object| self.is_undamaged(object));
         self.require(missed.is_none(), Promise::NoLoss, || format!("{name:?} missed while it held {missed:?}"));
         let is_unbroken =
@@ -652,7 +678,7 @@ impl Oracle {
     pub fn check_stale_location(&mut self, name: Name, location: &Location) {
         let object = location.object;
         // It was saved while the log could not be followed.
-        if !self.copies.contains_key(&object) && self.has_lost_history() || self.is_alarmed_by_late_disk() {
+        if !self.copies.contains_key(&object) && self.is_blind() {
             return;
         }
         let missed = self.holder(name) == Some(object) && self.is_undamaged(object);
@@ -664,7 +690,7 @@ impl Oracle {
     }
 
     pub fn check_saved(&mut self, value: &Value, began: Moment) {
-        let is_recorded = value.stored.get() || self.overlaps_fork(began);
+        let is_recorded = value.stored.get() || self.is_forked();
         self.require(is_recorded, Promise::RightBytes, || format!("{:?} was saved with no record", value.name));
         value.confirmed.set(true);
         self.retire(|name| name == value.name, began);

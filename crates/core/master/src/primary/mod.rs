@@ -47,7 +47,7 @@ use self::{
     },
     sweeps::Sweeps,
 };
-pub(crate) use self::{history::tenure::RECOVERY_WAIT, pinning::keep_limits};
+pub(crate) use self::{pinning::keep_limits, room::placement::room_by_copies};
 use crate::{
     briefing::{Briefer, Briefing, KnownSpares},
     context::Context,
@@ -82,7 +82,7 @@ pub(crate) struct Primary {
     witnesses: Witnesses,
     roll_call: RollCall,
     /// The version of `namespaces` that copies last heard of.
-    seen_version: u64,
+    seen_version: Option<u64>,
     /// And the one that was last searched for namesakes.
     namesakes_version: u64,
     /// Connections that closed since the last flush.
@@ -119,7 +119,7 @@ impl Primary {
             removals: Removals::default(),
             witnesses: Witnesses::default(),
             roll_call: RollCall::new(catalog),
-            seen_version: 0,
+            seen_version: None,
             namesakes_version: 0,
             closed: BTreeSet::new(),
             last_round: now,
@@ -142,6 +142,11 @@ impl Primary {
     pub fn hear_members(&mut self, cx: &Context, members: Attendance, deputies: Vec<NamespaceId>) {
         self.witnesses.tenure.deputies = deputies;
         self.witnesses.hear_members(cx.now, members, &Seating { catalog: cx.catalog, namespaces: &self.namespaces });
+    }
+
+    /// Returns whether the witnesses have stored the change at this index of the log. If not, it asks them to.
+    pub fn witness_change_of_masters(&mut self, cx: &mut Context, index: u64) -> bool {
+        self.witnesses.store_on_majority(cx, &self.namespaces, index)
     }
 
     pub fn source(&mut self) -> Source {

@@ -2,6 +2,7 @@
 
 mod copies;
 mod limits;
+mod reserve;
 
 use std::{ops::Range, time::Duration};
 
@@ -426,12 +427,14 @@ fn a_keep_brings_back_a_copy_that_a_lent_disk_had_evicted_though_the_nodes_are_f
     flood(&mut stage);
     stage.lent.push(9.into());
     stage.add_node(9.into());
-    let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
-    stage.save(CLIENT, &twice);
-    for key in 1000..2000 {
-        let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
-        stage.save(CLIENT, &own);
-    }
+    stage.leave_copies_short(|stage| {
+        let twice = Reserve { copies: 2, own_disk: Some(9.into()), ..stage.wanted(0, SMALL) };
+        stage.save(CLIENT, &twice);
+        for key in 1000..2000 {
+            let own = Reserve { own_disk: Some(9.into()), ..stage.wanted(key, SMALL) };
+            stage.save(CLIENT, &own);
+        }
+    });
     let copies = |stage: &mut Stage| {
         stage.pass_ms(2000);
         let Found::Hit(stored) = stage.find(0) else { panic!() };
@@ -487,6 +490,21 @@ fn a_put_of_any_size_among_scattered_keeps_is_saved_or_evicts_nothing() {
             assert!(is_saved || percent > 70 && stage.namespace(0).used == used, "{percent}% among {kept} and {plain}");
         }
     }
+}
+
+/// B763.
+#[test]
+fn a_large_put_evicts_nothing_on_a_node_that_has_just_frozen() {
+    let (mut stage, _) = among_scattered_keeps(32 << 20, 1, 12);
+    let (used, large) = (stage.namespace(0).used, stage.wanted(2_000_000, 8 << 20));
+    (stage.node(0).beating, stage.node(0).is_deaf, stage.node(0).slow_copies) = (false, true, Some(Vec::new()));
+    for _ in 0..30 {
+        stage.pass_ms(100);
+        assert_eq!((stage.reserve(CLIENT, &large), stage.namespace(0).used), (Reserved::Later, used));
+    }
+    (stage.node(0).beating, stage.node(0).is_deaf, stage.node(0).slow_copies) = (true, false, None);
+    stage.pass_ms(500);
+    assert!(is_saved(&mut stage, 2_000_000, 8 << 20));
 }
 
 #[test]

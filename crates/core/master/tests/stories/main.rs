@@ -1,13 +1,13 @@
 //! Known failures, each told as a story against the real master.
 
 mod absent_copies;
-mod after_recovery;
 mod chain_sizes;
 mod clocks;
 mod copies;
 mod crowd;
 mod eviction;
 mod fair_turns;
+mod group;
 mod keeps;
 mod lagging_policy;
 mod lasting_pins;
@@ -22,7 +22,6 @@ mod prompts;
 mod puts;
 mod queue;
 mod racks;
-mod recoveries;
 mod relief;
 mod restored_disks;
 mod runs;
