@@ -17,7 +17,8 @@ Without a `model_id`, kvkeep caches only stock code that runs alone. With one, t
 | B24 | It is the limit, and a named K9 is a case of it | Nothing. The comparison of code under one name stays, as it [catches seven cases](inspect-only-to-refuse.md) |
 
 **Guessed wrongly: that the checksums guarded only named programs.** An unnamed program had secret keys, but still saved under them and loaded its own state. K9's script without its name passed under 0.5.0, but only because an idle engine draws a new secret.
-With a long request beside it, and vLLM's own cache off, the program loaded 384 tokens of spoilt state. The checksums could go only after secret keys had come to mean no cache. Such servers also stop filling the cluster with objects that nobody else can read.
+With a long request beside it, and vLLM's own cache off, the program loaded 384 tokens of spoilt state. The checksums could go only after unknown code had come to mean no cache.
+A first form turned the cache off under any secret, and a test showed that too wide: a stock server whose checkpoint was touched as it started can safely reuse its own state.
 
 **Which threads count.** `from_pretrained` leaves tqdm's monitor behind, which wakes every 10 s, and kvkeep has threads of its own. Counting those would make the manual's example miss by chance, so they are left out.
 A first form left out every name that begins with `kvkeep-`, which repeated [B1772](bugs/b1772-threads-that-are-named-like-ours.md): a `BackgroundSaver` runs the user's callbacks.
@@ -39,6 +40,8 @@ Unnamed transformers workers start cold, since their old keys may hold B76's sta
 
 The earlier trial in 64 bits had three faults. It rounded each result back, so MPT failed by rounding and stock models were left out (B2065). The kernel for experts refused it. And keeping the results wide changed CTRL's table of positions.
 A twin that shares the weights ends all three: its results stay wide, it runs the experts one by one, and its tables are its own. The pass stops before the output layer, and widens one weight at a time.
+
+For SmolLM2-135M in bfloat16, the two lengths came out equal to the bit. The check took 1.9 to 2.2 s of CPU, within a whole trial of 3.0 to 3.3 s (three runs on one thread of a loaded machine).
 
 A model that can't run in 64 bits is cached if its ordinary trial ran in 32 bits, or if it has a name.
 

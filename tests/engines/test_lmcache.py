@@ -277,6 +277,8 @@ def test_servers_that_cut_a_hybrids_chunks_differently_share_nothing(options, tm
 
 def in_mode(mode, folder, port, model, *more):
     (transfer := connector_to(port))["kv_connector_extra_config"]["lmcache.mp.mp_transfer_mode"] = mode
+    if "--worker-extension-cls" in more:
+        transfer["kv_connector_extra_config"]["kvkeep.model_id"] = "chat@1"
     flags = "--skip-tokenizer-init", "--dtype", "float32", "--block-size", "32", *more
     return Vllm(folder / "vllm.log", {}, *flags, "--kv-transfer-config", json.dumps(transfer), model=model, threads=1)
 

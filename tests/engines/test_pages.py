@@ -491,9 +491,8 @@ def test_a_pool_past_32_bit_offsets(site):
     assert torch.equal(target.raw, expected)
 
 
-def test_a_save_in_batches_asks_about_each_page_once_and_ends_at_one_that_changed(monkeypatch):
+def test_a_save_in_batches_ends_once_the_memory_is_lost(monkeypatch):
     monkeypatch.setattr("kvkeep.adapter.pages._COPY_BYTES", 2 * 64)
-    asked, store = [], SimpleNamespace(save=lambda chain, copies, *_: len(copies))
-    pages = Pages([torch.zeros(8, 16)], lambda: True, lambda numbers: asked.extend(numbers) or 5 not in asked)
-    assert HostMover(store).save([b"key"] * 8, pages, [[page] for page in range(8)], None, 0) == 4
-    assert asked == list(range(6))
+    saved, store = [], SimpleNamespace(save=lambda chain, copies, *_: saved.extend(copies) or len(copies))
+    pages = Pages([torch.zeros(8, 16)], lambda: len(saved) < 4)
+    assert HostMover(store).save([b"key"] * 8, pages, [[page] for page in range(8)], None, 0) == len(saved) == 4

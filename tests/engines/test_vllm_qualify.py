@@ -11,8 +11,7 @@ from qualifying import qualify
 
 #: Each of the trial's processes runs this at its start.
 NEW_RELEASE = """
-import gc, sys, types
-gc.set_threshold(100_000)
+import engine_process, sys, types
 version = sys.modules["vllm._version"] = types.ModuleType("vllm._version")
 version.__version__, version.__version_tuple__ = "0.99.0", (0, 99, 0)
 """

@@ -27,7 +27,7 @@ class Unsupported(ValueError):
 
 
 class Secret(str):
-    """Stands in the keys for what can't be identified. Servers neither load nor save under such keys."""
+    """Stands in the keys for what can't be identified. Nobody can make such keys again."""
 
     @classmethod
     def draw(cls) -> Secret:

@@ -34,7 +34,9 @@ _PROMPTS = 3
 _TAIL = 4
 #: A hit may be this far from the computed answer, as a share of how far another prompt's state would put it.
 _TOLERANCE = 0.15
-_COMPLAINTS = re.compile(f"(?:{INTERNAL_ERROR}|kvkeep: RUNNING WITHOUT|kvkeep: this server caches no|kvkeep refuses).*")
+_COMPLAINTS = re.compile(
+    f"(?:{INTERNAL_ERROR}|kvkeep: RUNNING WITHOUT|kvkeep: this server (?:caches|shares) no|kvkeep refuses).*"
+)
 
 Check = tuple[bool, str]
 

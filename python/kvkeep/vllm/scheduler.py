@@ -227,7 +227,8 @@ class Scheduler:
 
     def _keep(self, tracked: Tracked) -> None:
         kept: Future[int] = Future()
-        can_keep = self._saves_on and tracked.keyspace == self._weights.keyspace
+        # Keys that no later request can make are not worth a promise.
+        can_keep = self._saves_on and tracked.keyspace == self._weights.keyspace and not self._weights.are_private
         if (tracked.keep or self._store.settings.keep) and (lookup := tracked.lookup) and can_keep:
             # After a preemption, the lookup covers a part of the answer too.
             prompt = self._lookup_of(tracked.names, tracked.request.num_prompt_tokens)

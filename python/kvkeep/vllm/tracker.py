@@ -105,7 +105,7 @@ class Tracker:
                 return earlier
             self.forget(earlier)
         names = Names(self._config, request, self._chunk_tokens, adapter)
-        is_known = is_settled and not self.weights.are_private and not (lora and adapter is None)
+        is_known = is_settled and self.weights.may_be_cached and not (lora and adapter is None)
         if unnamed := unnamed_input(request):
             warn_once(f"requests with {unnamed} are not cached, nor is what others compute on their state")
         # A streaming session takes back tokens that it has shown.

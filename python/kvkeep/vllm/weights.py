@@ -33,7 +33,7 @@ def identify_weights(config: Any, model_id: str | None, executor: Any) -> Sequen
     except TouchedWeights as reason:
         digests = executor.collective_rpc(digest_weights) if executor is not None else [None]
         if None in digests:
-            log.warning("kvkeep: %s, so this server caches nothing until it restarts", reason)
+            log.warning("kvkeep: %s, so this server shares no state with others until it restarts", reason)
             return [Secret.draw()]
         log.warning("kvkeep: %s, so this server shares only with others that know the weights by their tensors", reason)
         return [digests, model_id]
@@ -62,8 +62,14 @@ class ServerWeights:
         return not any(worker.weights.is_unstable for worker in self.workers.values())
 
     @property
+    def may_be_cached(self) -> bool:
+        """Code that can't be identified may write to the KV cache, so its state is not even this server's to reuse."""
+        has_unknown_code = any(isinstance(worker.weights.modules, Secret) for worker in self.workers.values())
+        return self.are_stable and not (has_unknown_code or self._first_keyspace.is_private)
+
+    @property
     def are_private(self) -> bool:
-        """Whether `keyspace` holds a secret, which stands for weights or code that can't be identified."""
+        """Whether `keyspace` holds a secret, and so ends at the next inspection or restart."""
         facts = (fact for worker in self.workers.values() for fact in self._describe(worker.weights))
         return self.keyspace.is_private or any(isinstance(fact, Secret) for fact in (*self._first_weights, *facts))
 
