@@ -65,6 +65,25 @@ impl Catalog {
         if self.packed_blocks() == 0 { lone } else { self.add_packed(lone, &keys, &hashes) }
     }
 
+    /// For each key, the records that are kept under it, in order of slot, and now and then another whose key shares 42 bits of its
+    /// hash. It reads no record, which halves the cache misses.
+    pub fn find_likely(&self, keys: impl Iterator<Item = (TenantNumber, KeyDigest)>) -> Held {
+        let mut hashes = SmallVec::<[_; 64]>::new();
+        keys.for_each(|(tenant, key)| hashes.push(self.hash(tenant, key)));
+        self.index.prefetch(&hashes);
+        self.candidates(&hashes)
+    }
+
+    #[inline(always)]
+    fn candidates(&self, hashes: &[u64]) -> Held {
+        let (mut slots, mut bounds) = (SmallVec::new(), SmallVec::from_elem(0, hashes.len() + 1));
+        for (&hash, end) in hashes.iter().zip(&mut bounds[1..]) {
+            self.index.candidates(hash).for_each(|slot| slots.push(slot));
+            *end = slots.len();
+        }
+        Held { slots, bounds }
+    }
+
     /// [`Self::find_all`] for the keys of these runs, which are probably all new.
     pub fn find_new<'a>(&self, tenant: TenantId, runs: impl Iterator<Item = &'a [KeyDigest]> + Clone) -> Held {
         if self.tenant_number(tenant).is_some_and(|tenant| runs.clone().any(|keys| self.holds_any(tenant, keys))) {
@@ -91,11 +110,7 @@ impl Catalog {
 
     /// The records that are kept under these very keys.
     fn find_records(&self, keys: &[(Option<TenantNumber>, KeyDigest)], hashes: &[u64]) -> Held {
-        let (mut slots, mut bounds) = (SmallVec::new(), SmallVec::from_elem(0, keys.len() + 1));
-        for (&hash, end) in hashes.iter().zip(&mut bounds[1..]) {
-            self.index.candidates(hash).for_each(|slot| slots.push(slot));
-            *end = slots.len();
-        }
+        let Held { mut slots, mut bounds } = self.candidates(hashes);
         if slots.is_empty() {
             return Held { slots, bounds };
         }
