@@ -1,7 +1,5 @@
 # B2009: a second `init` makes a second cluster
 
-**Fixed** by [the cluster file](../cluster-file.md). A worker uses only the id in its settings, and `init` replaces a finished line only with `--succeeds`. The tests are `second_init` and `a_second_cluster_of_the_same_name_is_never_heard`. The rest describes 0.5.0.
-
 **Found by** reading [B1003's fix](b1003-a-boot-without-the-volumes.md), and then shown on real processes (model-run).
 
 **How it shows.** The masters boot without their volumes while every node with a used disk is down, and `init` is run again. A new client has its removes confirmed.
@@ -22,4 +20,6 @@ The script's second `init` was refused, so no remove was confirmed. It stayed ou
 
 A release that may demand `--succeeds` can fix it in this way.
 
-**Script.** `tests/known_bugs/limits/second_init.py`.
+**Closed in 0.6.0,** by [one id, one history](../one-history.md): a worker uses only the cluster whose id is in its settings.
+
+**Now tested by** `second_init`. Its script and control pass, with the id given to the workers. The script has been deleted.

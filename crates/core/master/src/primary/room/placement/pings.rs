@@ -14,6 +14,7 @@ const PING: u64 = 1 << 62;
 #[derive(Default)]
 pub(in crate::primary) struct Pings {
     sent: BTreeMap<NamespaceNumber, Time>,
+    /// The time in a disk's lease would not do, since that is put forward when the primary stalls.
     answered: BTreeMap<NamespaceNumber, Time>,
 }
 
@@ -26,7 +27,7 @@ impl Pings {
         disk: &Namespace,
         since: Time,
     ) -> bool {
-        let has_answered = disk.heard >= since || self.answered.get(&number).is_some_and(|&at| at >= since);
+        let has_answered = self.answered.get(&number).is_some_and(|&at| at >= since);
         if let Some(link) = disk.link.filter(|_| !has_answered)
             && self.sent.get(&number).is_none_or(|&at| cx.now >= at + ROUND)
         {
@@ -36,8 +37,8 @@ impl Pings {
         has_answered
     }
 
-    /// Says whether a put may have been waiting for this.
-    pub fn ponged(&mut self, now: Time, disk: NamespaceNumber) -> bool {
+    /// For a pong or a heartbeat. Says whether a put may have been waiting for it.
+    pub fn heard(&mut self, now: Time, disk: NamespaceNumber) -> bool {
         self.answered.insert(disk, now);
         self.sent.remove(&disk).is_some()
     }
