@@ -1,7 +1,5 @@
 # B1012: clients got removed values from the cluster that had been given up
 
-**Fixed** by [the cluster file](../cluster-file.md), but for a worker that is left with the old id or none. The tests are `given_up_cluster_returns` and `nothing_moves_back_when_the_old_masters_and_the_old_file_return`. The rest describes 0.5.0.
-
 **Found by** an independent test of the documented limits (model-run).
 
 **How it showed.** `recover --nodes-lost` made a new cluster on one master, and the old rack then got its power back. Of 30 new clients, 15 to 20 got removed values.
