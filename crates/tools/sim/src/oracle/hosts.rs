@@ -15,7 +15,7 @@ impl Oracle {
     /// Call after each command.
     pub(super) fn check_hosts(&mut self, index: u64, command: &Command) {
         if let Command::Object(ObjectCommand::Save(save)) = command {
-            let since = self.hosts.0[save.places.len()].filter(|_| save.places.len() > 1 && !self.has_lost_history());
+            let since = self.hosts.0[save.places.len()].filter(|_| save.places.len() > 1);
             let Some(since) = since else { return };
             for place in &save.places {
                 let is_granted_since = self.grant_marks.get(&(place.namespace, place.generation)) > Some(&since);
