@@ -52,6 +52,9 @@ The old choice, the copy on the fullest disk, would have moved objects into othe
 Refilling whenever the reserve is short was weighed, and not built. After a start from a snapshot the masters only guess which copy is the stand-in, so a reboot could then evict.
 It is refilled by puts, by keeps, and when a disk is drained, forgotten or has been away for an hour. So a cluster that comes from 0.5.0 with full disks has none until its next puts or keeps.
 
+The fuzzer then found a refill that evicted from a small, full node beside two empty ones of 8 TB. So a refill now first asks the same question of the room that is free, wherever it lies, and evicts only if that would not do.
+With just two large hosts it still evicts, since the one that is left already has the other copy. Never refilling while the pool has room was weighed, and would have left such keeps with no reserve.
+
 The reserve replaced the scan that listed pinned objects first. Two older rules stay for the loss of several hosts: a kept object's repair may evict when its client asks again, or after an hour.
 
 ## A lender with too few hosts

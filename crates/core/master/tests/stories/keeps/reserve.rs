@@ -128,3 +128,20 @@ fn nothing_is_reserved_for_copies_that_would_have_no_host_to_go_to() {
         assert!(stage.master.status().used >= hosts as u64 * 256 * 4096 * 95 / 100, "{hosts} {copies}");
     }
 }
+
+#[test]
+fn a_keep_evicts_from_full_disks_only_if_the_empty_ones_could_not_take_every_stand_in() {
+    for (empty, must_evict) in [(1, true), (3, false)] {
+        let mut stage = cluster(&[128; 3], 1000, 0);
+        save(&mut stage, OTHERS, 2);
+        save(&mut stage, KEPT, 2);
+        (3..3 + empty).for_each(|disk: u128| stage.add_disk(disk.into(), 128 * 4096, 1000));
+        // It asks before copies have moved to the new disks.
+        let before = evicted(&stage);
+        assert_eq!(stage.keep(KEPT), 40);
+        assert_eq!(evicted(&stage) > before, must_evict, "{empty}");
+        let before = evicted(&stage);
+        lose(&mut stage, 0);
+        assert_eq!((count_whole(&mut stage, 2), evicted(&stage)), (40, before), "{empty}");
+    }
+}

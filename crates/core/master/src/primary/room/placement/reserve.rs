@@ -16,7 +16,7 @@ use kvkeep_protocol::{
     limits::MAX_COPIES,
     probe::{self, Guard},
 };
-use kvkeep_space::room_for_copies;
+use kvkeep_space::{allowance, room_for_copies};
 
 use crate::{
     context::Context,
@@ -30,12 +30,18 @@ const COPIES_SHOWN: usize = 3;
 
 /// What each disk must leave free, as of one position in the log.
 #[derive(Default)]
-pub(in crate::primary) struct Reserve(BTreeMap<NamespaceNumber, Amount>);
+pub(in crate::primary) struct Reserve {
+    by_disk: BTreeMap<NamespaceNumber, Amount>,
+    /// Whether the room that is free now would do, though it may lie on other disks.
+    is_room_enough: bool,
+}
 
 #[derive(Default)]
 struct Host<'a> {
     /// Of its disks that could take a stand-in.
     size: Amount,
+    /// The part of that which is free beyond the headroom, or holds stand-ins.
+    free: Amount,
     place: Option<FailureDomain<'a>>,
     /// Its kept and pinned copies, by how many other copies their objects asked for.
     held: [Amount; MAX_COPIES],
@@ -43,6 +49,10 @@ struct Host<'a> {
 
 fn size_of(disk: &Mounted) -> Amount {
     Amount { bytes: disk.disk.geometry.data.length, extents: disk.disk.geometry.max_extents }
+}
+
+fn used_of(disk: &Namespace) -> Amount {
+    Amount { bytes: disk.usage.bytes, extents: disk.usage.extents }
 }
 
 /// A node that may return counts, so that its reboot changes no reserve.
@@ -54,17 +64,31 @@ fn sum(amounts: impl IntoIterator<Item = Amount>) -> Amount {
     amounts.into_iter().fold(Amount::NONE, Amount::plus)
 }
 
-/// The room that is left in these places, from the largest down, if a host in one of them is lost and other copies are in the `taken` largest.
-fn left_in(
-    places: &[(FailureDomain, Amount)],
+/// Some measure of the hosts' room, from the largest place down.
+struct Places<'a> {
+    by_rack: Vec<(FailureDomain<'a>, Amount)>,
+    by_host: Vec<(FailureDomain<'a>, Amount)>,
     all: Amount,
-    lost: (Option<FailureDomain>, Amount),
-    taken: usize,
-) -> Amount {
-    let without_lost = |&(place, size): &(_, Amount)| if Some(place) == lost.0 { size.less(lost.1) } else { size };
-    let mut largest = Vec::from_iter(places.iter().take(taken + 1).map(without_lost));
-    largest.sort_by_key(|it| Reverse(it.bytes));
-    all.less(lost.1).less(sum(largest.into_iter().take(taken)))
+    room: fn(&Host) -> Amount,
+}
+
+impl<'a> Places<'a> {
+    fn of(hosts: &BTreeMap<&'a str, Host<'a>>, room: fn(&Host) -> Amount) -> Self {
+        let by_rack = largest_first(hosts.values().filter_map(|it| Some((it.place?, room(it)))));
+        let by_host = largest_first(hosts.iter().map(|(name, it)| (FailureDomain::Host(name), room(it))));
+        Self { by_rack, by_host, all: sum(hosts.values().map(room)), room }
+    }
+
+    /// What is left without this host and the largest racks that so many `others` could be in, and the same without the largest hosts.
+    fn left_without(&self, name: &str, host: &Host, others: usize) -> [Amount; 2] {
+        let lost = (self.room)(host);
+        [(&self.by_rack, host.place), (&self.by_host, Some(FailureDomain::Host(name)))].map(|(places, own)| {
+            let without_lost = |&(place, room): &(_, Amount)| if Some(place) == own { room.less(lost) } else { room };
+            let mut largest = Vec::from_iter(places.iter().take(others + 1).map(without_lost));
+            largest.sort_by_key(|it| Reverse(it.bytes));
+            self.all.less(lost).less(sum(largest.into_iter().take(others)))
+        })
+    }
 }
 
 fn largest_first<'a>(sizes: impl Iterator<Item = (FailureDomain<'a>, Amount)>) -> Vec<(FailureDomain<'a>, Amount)> {
@@ -95,27 +119,29 @@ impl Reserve {
         for (number, it) in catalog.namespaces().filter(|(_, it)| matters(it) && !is_long_gone(&it.mounted, unix_s)) {
             let (host, mut stand_ins) = (hosts.entry(&it.mounted.disk.host).or_default(), stand_ins_on(number));
             if can_hold_reserve(&it.mounted, unix_s) {
-                (host.size, host.place) = (host.size.plus(size_of(&it.mounted)), Some(it.mounted.failure_domain()));
+                let size = size_of(&it.mounted);
+                let headroom = Amount { bytes: allowance(size.bytes), extents: allowance(size.extents) };
+                (host.size, host.place) = (host.size.plus(size), Some(it.mounted.failure_domain()));
+                host.free = host.free.plus(size.plus(stand_ins).less(used_of(it).plus(headroom)));
             }
             for (held, more) in host.held.iter_mut().zip(it.usage.pinned_by_copies).skip(1) {
                 (*held, stand_ins) = (held.plus(more.less(stand_ins)), stand_ins.less(more));
             }
         }
-        let by_rack = largest_first(hosts.values().filter_map(|it| Some((it.place?, it.size))));
-        let by_host = largest_first(hosts.iter().map(|(name, it)| (FailureDomain::Host(name), it.size)));
-        let all = sum(hosts.values().map(|it| it.size));
+        let (sizes, free) = (Places::of(&hosts, |it| it.size), Places::of(&hosts, |it| it.free));
 
-        let (mut part, mut most) = ([0.0f64; 2], Amount::NONE);
+        let (mut part, mut most, mut is_room_enough) = ([0.0f64; 2], Amount::NONE, true);
         for (name, host) in &hosts {
-            let (mut held, mut room) = (Amount::NONE, all);
+            let (mut held, mut room, mut free_room) = (Amount::NONE, sizes.all, free.all);
             for others in (1..MAX_COPIES).filter(|&it| host.held[it] != Amount::NONE) {
                 // Copies share a rack only if there is no other. With no host left either, there is nothing to reserve.
-                let in_racks = left_in(&by_rack, all, (host.place, host.size), others);
-                let on_hosts = left_in(&by_host, all, (Some(FailureDomain::Host(name)), host.size), others);
-                if let Some(left) = [in_racks, on_hosts].into_iter().find(|it| it.bytes > 0) {
-                    (held, room) = (held.plus(host.held[others]), least(room, left));
+                let mut left =
+                    sizes.left_without(name, host, others).into_iter().zip(free.left_without(name, host, others));
+                if let Some((size, free)) = left.find(|it| it.0.bytes > 0) {
+                    (held, room, free_room) = (held.plus(host.held[others]), least(room, size), least(free_room, free));
                 }
             }
+            is_room_enough &= held.less(free_room) == Amount::NONE;
             part[0] = part[0].max(held.bytes as f64 / room.bytes.max(1) as f64);
             part[1] = part[1].max(held.extents as f64 / room.extents.max(1) as f64);
             most = most.plus(held.less(most));
@@ -129,22 +155,21 @@ impl Reserve {
             let unpinned = size.less(Amount::from(it.usage.pinned).less(stand_ins_on(number)));
             (number, least(scale(size, part), scale(unpinned, [0.5; 2])).less(stand_ins_on(number)))
         };
-        Self(holders().map(of_disk).filter(|it| it.1 != Amount::NONE).collect())
+        Self { by_disk: holders().map(of_disk).filter(|it| it.1 != Amount::NONE).collect(), is_room_enough }
     }
 
     pub fn on(&self, disk: NamespaceNumber) -> Amount {
-        self.0.get(&disk).copied().unwrap_or_default()
+        self.by_disk.get(&disk).copied().unwrap_or_default()
     }
 
-    /// The disks that can be written, and hold objects in their reserve. Each comes with how much.
+    /// The disks that can be written, and hold objects in their reserve. Each comes with how much. None counts while others have the room.
     fn shortfalls(&self, catalog: &Catalog, namespaces: &Namespaces) -> Vec<(NamespaceNumber, Amount)> {
         let of_disk = |(&disk, &reserve): (&_, &Amount)| {
             let logged = catalog.namespace(disk);
-            let used = Amount { bytes: logged.usage.bytes, extents: logged.usage.extents };
-            let short = used.plus(reserve).less(size_of(&logged.mounted));
+            let short = used_of(logged).plus(reserve).less(size_of(&logged.mounted));
             (short != Amount::NONE && namespaces[disk].writable(&logged.mounted).is_some()).then_some((disk, short))
         };
-        self.0.iter().filter_map(of_disk).collect()
+        self.by_disk.iter().filter(|_| !self.is_room_enough).filter_map(of_disk).collect()
     }
 
     pub fn is_free(&self, catalog: &Catalog, namespaces: &Namespaces) -> bool {
