@@ -269,6 +269,15 @@ impl Judge {
             })
     }
 
+    /// Only two disks are large, so a small one must have room for what either keeps beside the other.
+    fn was_short_of_reserve(&self, removal: &Removal) -> bool {
+        let disks = self.catalog.namespaces().map(|(_, disk)| disk.usage.pinned_by_copies);
+        let held: u64 = disks.flat_map(|by_copies| by_copies.into_iter().skip(1)).map(|it| it.bytes).sum();
+        self.catalog.get_namespace(removal.namespace).is_some_and(|disk| {
+            disk.usage.bytes + removal.record.footprint() + held > disk.mounted.disk.geometry.data.length
+        })
+    }
+
     fn removed(&mut self, removal: &Removal, command: &Command) {
         let &Removal { ref record, cause, heir, .. } = removal;
         let name = Name { tenant: self.catalog.tenant(record.tenant).id, key: record.key };
@@ -285,6 +294,7 @@ impl Judge {
                 !self.has_room
                     || heir.is_some()
                     || may_be_lent
+                    || self.was_short_of_reserve(removal)
                     || self.with_quota.contains(&name.tenant)
                     || self.catalog.doubts().is_lost_for(name.tenant)
             }
