@@ -49,9 +49,10 @@ The first three were added to the study's model, and each gave an old value. Non
 
 **Rule 6 waits only where it must.** The plain form has every change of masters wait for the witnesses. It deadlocks after a lost rack: seats are not given up while a master
 is away, and that master could not be removed without the witnesses. It also leaves a gap, since two learners can become voters with no command.
-So the test is whether the new voters could commit without some earlier set whose end is unwitnessed. That covers promotions too, and three masters that fail in turn never wait.
-The earlier sets are kept in memory and found again in the log. A master that restarts after a snapshot has taken an unwitnessed change out of its log forgets that change.
-That needs most witnesses to store nothing from the change until a snapshot, a restart and the next change. It is a case of the first limit, and is not closed.
+So the test is whether the new voters could commit without some earlier set whose end is unwitnessed. That covers promotions too, and three masters that fail in turn don't wait.
+The earlier sets are found in the log. At first a snapshot and a restart made a master forget them, and the change went ahead unwitnessed.
+A snapshot's voters are now assumed to have grown from any half of themselves, until the witnesses answer. That has a cost: a primary that knows a demotion
+only from a snapshot promotes the third master again only once most witnesses are up.
 
 **A second election at the founding logs no doubt,** if every voter has run since the first. Under rule 4, a doubt before the first panel ends the cluster, and a slow drive is enough for a second election.
 The earlier exception was for any log with no proposal. That let a snapshot from just after the founding seat its own panel, so it went.

@@ -33,7 +33,7 @@ fn prompts_that_branch_race_and_return_keep_every_promise() {
 
 #[test]
 fn no_packed_value_returns_when_the_masters_go_back_in_time() {
-    keep_every_promise("--turn-back", 60, Plan::turning_back, &["sim: recovered after an alarm"]);
+    keep_every_promise("--turn-back", 60, Plan::turning_back, &["sim: made a new cluster"]);
 }
 
 #[test]

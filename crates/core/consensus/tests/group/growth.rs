@@ -22,20 +22,21 @@ fn witness(world: &mut World) {
 }
 
 #[test]
-fn a_sole_master_is_not_removed_until_its_successor_is_witnessed_even_after_a_failover() {
-    for fails_over in [false, true] {
+fn a_sole_master_is_not_removed_until_its_successor_is_witnessed_even_after_a_snapshot_and_a_restart() {
+    for restarts in [false, true] {
         let mut world = with_witnesses(1);
         let spare = world.spare();
         world.consensus(0).add_master(&address(spare)).unwrap();
         world.wait_until_healthy();
-        if fails_over {
+        if restarts {
             // The snapshots take the change out of the log.
             for _ in 0..3 {
                 (0..2).for_each(|master| world.consensus(master).snapshot_now());
                 world.run(500);
             }
-            world.consensus(0).hand_over(None).unwrap();
-            world.wait_until("the handover", |world| world.primary() == Some(spare));
+            (0..2).for_each(|master| world.cut_power(master));
+            (0..2).for_each(|master| world.start(master));
+            world.wait_until_healthy();
         }
         world.run(1000);
         let primary = world.primary().unwrap();
@@ -67,16 +68,24 @@ fn two_learners_that_catch_up_together_get_their_votes_one_at_a_time() {
 
 #[test]
 fn three_masters_that_fail_in_turn_wait_for_no_witness() {
-    let mut world = with_witnesses(3);
-    for master in [0, 1, 2, 0] {
-        world.kill(master);
-        world.run(3000);
-        assert_eq!(voters(&mut world), 2);
-        world.start(master);
+    for has_snapshots in [false, true] {
+        let mut world = World::new(3, 1);
+        world.has_witnesses = true;
+        world.snapshot_after_bytes = if has_snapshots { world.snapshot_after_bytes } else { u64::MAX };
+        (0..3).for_each(|master| world.start(master));
         world.wait_until_healthy();
+        // With snapshots, the primary must have seen each demotion for itself.
+        let spared = world.primary().filter(|_| has_snapshots);
+        for master in [0, 1, 2, 0, 1].into_iter().filter(|&master| Some(master) != spared) {
+            world.kill(master);
+            world.run(3000);
+            assert_eq!(voters(&mut world), 2);
+            world.start(master);
+            world.wait_until_healthy();
+        }
+        let (primary, dead) = (world.primary().unwrap(), world.standby());
+        world.kill(dead);
+        world.run(3000);
+        world.consensus(primary).remove_master(&address(dead)).unwrap();
     }
-    let (primary, dead) = (world.primary().unwrap(), world.standby());
-    world.kill(dead);
-    world.run(3000);
-    world.consensus(primary).remove_master(&address(dead)).unwrap();
 }
