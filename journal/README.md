@@ -16,6 +16,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Master rejoin](master-rejoin.md) | When may a restarted master vote? |
 | | [Slow voters](slow-voters.md) | What if a standby's link is slower than the log? |
 | | [Witnesses](witnesses.md) | What keeps a removed value from returning when history is lost? |
+| | [One id, one history](one-history.md) | When may a cluster go on, and what replaces `recover`? |
+| | [The cluster file](cluster-file.md) | Why does a worker need the whole id, and how does a disk move to a successor? |
 | | [One panel](one-panel.md) | Who may be a witness, and what happens where none can vouch? |
 | | [`recover`](recover.md) | How can masters go on alone, and the others not? |
 | | [Seeds after the five rules](seeds-after-the-five-rules.md) | Which of the simulator's failures were the product's, and which its own? |
@@ -26,6 +28,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Naming the commit](naming-the-commit.md) | How does `--version` know it, without needless rebuilds? |
 | | [The last checks of 0.5.0](final-record.md) | What did the record and the earlier testers' scripts show? |
 | | [Signed marks](signed-marks.md) | Why can't one disk stop the cluster by claiming lost history? |
+| | [Overwriting purged bytes](purge-overwrites.md) | How does a purge reach the drive, and which commands ask first? |
 | | [Security](security.md) | What do certificates name, and how are they rotated? |
 | Masters | [Consensus library](consensus-library.md) | Which Raft? |
 | | [Master state](master-state.md) | How are 60 million records held, and snapshots taken without a pause? |
@@ -57,6 +60,10 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Keeps](keeps.md) | How is a save promised a lifetime, and by which clock? |
 | | [Key spaces](key-spaces.md) | How does an operator see that a fleet is split? |
 | | [Room](room.md) | What does a put do when it finds no room, and who goes first? |
+| | [One tree](one-tree.md) | How does every master know each block's parent? |
+| | [Whole subtrees](whole-subtrees.md) | What does an eviction take, and what keeps a prompt between two calls? |
+| | [Room that is set aside](reserve.md) | How are kept copies made again with no eviction, and whose share does a reboot change? |
+| | [Repairs before drains](repairs-before-drains.md) | Which copies go first, and what is checked when one disk changes? |
 | | [Policy speed](policy-speed.md) | How are 400,000 victims a second chosen, with no pause? |
 | | [Prefix spread](prefix-spread.md) | Over how many nodes does a prefix go? |
 | | [Using every link](using-every-link.md) | How do stripes, spare copies and the readers' choice keep all links busy? |
@@ -95,6 +102,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Overloaded small disks](overloaded-small-disks.md) | Why did puts collapse there? |
 | | [Wire encoding](wire-encoding.md) | How can messages gain fields and kinds? |
 | Engines | [Engine keys](engine-keys.md) | How does an adapter know whose weights it serves? |
+| | [The engines' contract](engines-contract.md) | What is cached with and without a `model_id`? |
 | | [Inspect only to refuse](inspect-only-to-refuse.md) | What is done about the user's own code, and what splits a fleet's keys? |
 | | [Keeping a prompt](keeping-a-prompt.md) | How does an engine ask for a keep, and tell the request? |
 | | [Current models](current-models.md) | What do DeepSeek V4 and context parallelism need? |
@@ -109,6 +117,8 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Sizing](sizing.md) | How many nodes does a trace need, and what must be assumed? |
 | | [Explaining misses](explaining-misses.md) | Why did a block miss, and what would twice the disks buy? |
 | Testing | [Simulator](simulator.md) | How is the real logic run deterministically? |
+| | [Testing one history](testing-one-history.md) | How do the scenes follow an operator past a refused command? |
+| | [Steady tests](steady-tests.md) | Why did tests fail by chance? |
 | | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |
 | | [Yardstick](yardstick.md) | How is a deployment measured on one machine? |
 | | [Mooncake](mooncake.md) | Which of its settings make a fair comparison? |

@@ -25,7 +25,7 @@ Seven could not set their scene, since the behaviour has changed by design. One 
 | Drains onto a disk with a small write budget | The drain [waits for the budget](../docs/operations.md) | The disk takes 0.2 MB in 40 s, the command says why it waits, and every object hits |
 | Shrinks the masters to one, and starts a node late | Its client lists two removed masters of three, which is the open [B165](../README.md#known-issues) | With a current list, every object hits |
 | Reads a new value, and then the old one after a restore | A value is [withheld until it is witnessed](../docs/recovery.md#lost-history), so the new one never shows | The put is `UNAVAILABLE`, and only the old value is ever read |
-| Restores one backup twice, with `recover` after each | It waits for `history_lost`. The masters now elect no one, and [say that the cluster was recovered without them](../docs/recover.md#when-an-absent-master-returns) | `recover` succeeds, and puts are saved |
+| Restores one backup twice, with `recover` after each | It waits for `history_lost`. The masters now elect no one, and say that the cluster was recovered without them | `recover` succeeds, and puts are saved |
 | Runs `recover` across a partition | `recover` refuses | With a false `--nodes-lost`, each side serves its own value. That is [a stated limit](../docs/limits.md#what-no-rule-prevents) |
 | Asks the cost model about a local head with a slow tail | `best_load` has replaced `pays_to_load` | It chooses the local head |
 

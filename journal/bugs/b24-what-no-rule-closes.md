@@ -1,6 +1,6 @@
 # B24: servers that run different code or data under one `model_id` share state
 
-**Found by** the project's own records. `other_data_under_one_model_id.py` shows it: a layer reads a file, which changes while the name does not.
+**Found by** the project's own records. `other_data_under_one_model_id.py`, last in 4de68609, shows it: a layer reads a file, which changes while the name does not.
 
 **This attempt** narrowed it. [A connector of the user's](b1730-a-connector-of-ones-own.md) now needs a name, [`any_connector`](k9-writes-into-vllms-kv-cache.md) no longer lets a name stand
 for the weights, and [each transformers block](b1630-a-worker-forgets-its-note.md) carries its model's state for a fixed prompt. The script still shows the bug.

@@ -24,7 +24,7 @@ To look for false alarms, the sums and the check of [B1988](b1988-int8-hides-a-n
 A first try summed all of the running requests' blocks before and after every step, which would also cover blocks that are not full. It made a decoding step 3.4 times as long, 515 ms against 151
 (SmolLM2-135M, 8 requests of 900 tokens, one run each). With the kept form the median step took 154 ms, in a stretch with no save.
 
-**What is left, and why.** An uncounted write is still saved in these cases. `write_into_vllms_kv_cache.py` shows the first.
+**What is left, and why.** An uncounted write is still saved in these cases. `write_into_vllms_kv_cache.py`, last in 4de68609, shows the first.
 
 | Case | Why |
 |---|---|
