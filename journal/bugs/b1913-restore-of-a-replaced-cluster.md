@@ -13,4 +13,4 @@ But a node that starts after the masters names no cluster, so the bug still show
 
 **Closed in 0.6.0,** by [one id, one history](../one-history.md): there is no `restore`. Its scene is in `crates/cli/tests/processes/one_history`, where that can still be set.
 
-**Now tested by** `a_predecessors_folders_take_no_disk_and_serve_no_worker_of_either_id`. Its script stops at the refused `restore`, and has been deleted.
+**Now tested by** `a_predecessors_folders_take_no_disk_and_serve_no_worker_of_either_id`. Its script needs `restore`, and has been deleted.
