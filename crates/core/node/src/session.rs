@@ -88,10 +88,10 @@ impl Node {
             FromMaster::Announce(announce) => self.on_announce(now, connection, announce),
             FromMaster::Node(namespace, _) if namespace != self.namespace() => {}
             // Only masters of 0.5.0 are recovered.
-            FromMaster::Node(_, NodeOrder::Recover(recovery)) => {
-                if self.heeds(connection) && self.level() < Level::ONE_HISTORY {
-                    self.store_recovery(connection, recovery);
-                }
+            FromMaster::Node(_, NodeOrder::Recover(recovery))
+                if self.heeds(connection) && self.level() < Level::ONE_HISTORY =>
+            {
+                self.store_recovery(connection, recovery);
             }
             FromMaster::Node(_, order) if obeyed => self.on_order(now, connection, order),
             _ => {}

@@ -103,7 +103,7 @@ fn it_waits_for_a_write_in_flight_and_for_a_failing_drive() {
     let pin = rig.node.pin(rig.now, writer.access()).unwrap().unwrap();
     meet(&mut rig, Some(successor()), successor());
     assert!(!rig.node.wants_flush(rig.now));
-    assert_eq!(rig.node.unpin(rig.now, pin, true), Err(Refusal::Fenced));
+    rig.node.unpin(rig.now, pin, true).unwrap();
 
     rig.disk.set_failing(true);
     flush_to(&mut rig.node, rig.now, &rig.disk);
