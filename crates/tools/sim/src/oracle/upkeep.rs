@@ -229,10 +229,6 @@ impl Oracle {
         self.upkeep.is_history_lost
     }
 
-    pub fn has_lost_history(&self) -> bool {
-        self.upkeep.is_history_lost
-    }
-
     /// From now on every earlier object may miss, and none may hit.
     pub fn lose_history(&mut self) {
         self.upkeep.is_history_lost = true;
