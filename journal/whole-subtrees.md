@@ -28,7 +28,8 @@ A prototype's study measured the first two with `kvkeep bench policy` on the pub
 | 16, 3,655 | 13.77 | 13.78 | 11.32 | 4.6%, then 0 |
 | 16, 9,139 | 22.42 | 22.49 | 21.58 | 3.1%, then 0 |
 
-So subtrees end the gaps, and the hold costs hits only in a replay that runs far faster than real time. A hold of 5 s cost up to 0.3 points, and a cap of a third failed B470's script.
+So subtrees end the gaps, and the hold costs hits only in a cache of seconds of traffic. At 20 s of it, eight later seeds gave 10.06 against 10.66 on one disk, and 8.87 against 9.84 on sixteen.
+A hold of 5 s cost up to 0.3 points, and a cap of a third failed B470's script.
 With no cap, a cache that turns over within the hold is LRU, which hits 7.93% in the first row. The decline gains no hits. It tells the caller the truth, and spares the writes.
 
 A large put's windows now take whole objects. With three copies on nine disks, one such put evicts 2,256 copies of 752 objects. 0.5.0 evicted at most 1,350, and left their objects short of copies.
