@@ -146,7 +146,10 @@ impl Driver {
     /// A send fails only if its thread has ended, and that thread has already asked the process to stop.
     fn flush(&mut self, now: Time) -> anyhow::Result<()> {
         let (peers, background) = (&self.peers, &self.background);
-        let effects = self.master.flush(now).context("cannot apply the log, so this master stops")?;
+        let effects = Vec::from_iter(self.master.flush(now).context("cannot apply the log, so this master stops")?);
+        if !self.master.consensus().is_copied() {
+            self.identity.adopt_copy().context("cannot renew the data directory's identity, so this master stops")?;
+        }
         let mut replies = Vec::with_capacity(effects.len());
         for effect in effects {
             match effect {

@@ -43,11 +43,13 @@ pub fn renew(folder: &Path) -> io::Result<()> {
 pub struct Renewer {
     requests: Sender<()>,
     names_witnesses: Option<bool>,
+    /// The folder, while it is a copy.
+    copy: Option<PathBuf>,
 }
 
 impl Renewer {
-    pub fn start(threads: &Threads, folder: PathBuf) -> io::Result<Self> {
-        let (requests, requested) = channel();
+    pub fn start(threads: &Threads, folder: PathBuf, is_copied: bool) -> io::Result<Self> {
+        let ((requests, requested), copy) = (channel(), is_copied.then(|| folder.clone()));
         threads.spawn("identity", move || {
             // The file that stays is whole, so the master need not stop for a full disk.
             for error in requested.iter().filter_map(|()| renew(&folder).err()) {
@@ -55,7 +57,13 @@ impl Renewer {
             }
             Ok(())
         })?;
-        Ok(Self { requests, names_witnesses: None })
+        Ok(Self { requests, names_witnesses: None, copy })
+    }
+
+    /// Makes a copy that has caught up the original, on the caller's thread. An operator moves the next folder as soon
+    /// as this master says that it has caught up, and two copies at once would end the cluster.
+    pub fn adopt_copy(&mut self) -> io::Result<()> {
+        self.copy.take().map_or(Ok(()), |folder| renew(&folder))
     }
 
     pub fn caught_up(&mut self, names_witnesses: bool) {

@@ -178,7 +178,7 @@ async fn serve(
         batch,
         background: Background::start(&threads, &events, opened.log, opened.snapshots)?,
         peer_connections: Default::default(),
-        identity: identity::Renewer::start(&threads, args.dir)?,
+        identity: identity::Renewer::start(&threads, args.dir, is_copied)?,
     };
     if let Some(cluster) = driver.master.announced().cluster {
         if let Some(given) = endpoint.given_name().filter(|&given| given != cluster.name()) {

@@ -60,6 +60,7 @@ fn folders_moved_one_at_a_time() -> Result<()> {
             copy_aside(&mut scene.masters[master], "moved")?;
             put_back(&scene.masters[master], "moved")?;
             scene.revive()?;
+            assert!(kvkeep_master_server::identity::is_original(&scene.masters[master].data), "B2220");
         }
         scene.masters.iter_mut().for_each(Process::freeze);
         scene.masters.iter_mut().for_each(Process::kill);

@@ -170,6 +170,11 @@ impl Consensus {
         self.peers.get(who).filter(|_| self.is_reachable(who))?.version.clone()
     }
 
+    /// Whether this master's folder is a copy that has yet to catch up.
+    pub fn is_copied(&self) -> bool {
+        self.me.is_copied
+    }
+
     fn role(&self, who: &Address) -> Role {
         match self.standing(who) {
             None => Role::Unreachable,
