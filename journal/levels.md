@@ -56,3 +56,13 @@ They don't: it also counts as evicted a block whose node is away.
 The limit is the node's restart. With one copy and eight nodes, one absent node cuts most prefixes, and each restart cost about 85 ms of the whole cluster's hits. By that figure, 99% needs
 over 8 s between two nodes of this size. A node with millions of objects is [away for longer](node-restart.md). With two copies the upgrade's cost is within the noise, but the cache holds half as much.
 The next thing to try is to have the new process read the index while the old one still serves.
+
+## Level 3
+
+Snapshots and increments of version 12 end each row with its [parent](one-tree.md). The prototype marked such sections with a bit in their count of rows, whatever the level. Now the version says so, and follows the level.
+At level 2, a test compares a snapshot and an increment, byte for byte, with what 4de68609 wrote after the same commands. The log gains `Led`, which is proposed only from level 3 on.
+
+An increment of version 12 may follow a snapshot of version 11, so one copy of an object can know its parent while another does not. The copy that knows it becomes the anchor.
+A master takes a snapshot when the level rises. Otherwise a restart would lose the parents of all that was saved during the upgrade.
+
+The fixture of version 11 had no chain, run, keep or spare. `version-11-chains.tar.gz` has them, and was written by 4de68609. Raising the level broke no story: the same 21 failed that failed in the prototype.

@@ -91,5 +91,5 @@ vLLM's adapter saves a chain for each shard and each group of layers. Each picke
 | A hint, and a short-lived map from it to the rack | Not enough. A later turn's window follows no block, so if it comes first it picks a new rack |
 | **Name the first chain's first new block and its parent, and keep that map too** | Chosen. A chain that begins or branches goes where that block is, or would go. Order does not matter |
 
-A real vLLM with three groups, on four racks, kept each of 6 conversations of two turns in one rack, against three or four without the hint. The map is lost in a failover, which can split the prompts that are being saved then.
+A real vLLM with three groups, on four racks, kept each of 6 conversations of two turns in one rack, against three or four without the hint. The map was lost in a failover, until [it was logged](bugs/k32-a-failover-splits-a-prompt.md).
 SGLang's ranks can't name each other's keys, so they name only a common one. Its prefix pools share a rack, but a later turn's window may not.

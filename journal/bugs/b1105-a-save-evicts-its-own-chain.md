@@ -20,7 +20,7 @@ Replacing a hidden block also made all that followed it expendable.
 **What failed.** The first walk stopped at the first live ancestor. That lost the head of a prompt whose last block alone had been read.
 One of 60 simulated seeds then lost a head too. That walk and a stale standby were blamed, both wrongly: the parent's eviction was in the log before the save arrived. The scene now waits 500 ms between saves, and not 100.
 
-**What is left.** A save names only its parent. So it can't learn that an earlier block was [evicted before it arrived](b2021-a-loaded-prompt-goes-before-its-save.md). After masters have started from a snapshot, the blocks before that parent are [unknown until the prompt is next loaded](b1979-snapshots-hold-no-chains.md).
+**What is left.** A save names only its parent. So it can't learn that an earlier block was [evicted before it arrived](b2021-a-loaded-prompt-goes-before-its-save.md). After masters have started from a snapshot of 0.5.0, the blocks before that parent are [unknown until the prompt is next loaded](b1979-snapshots-hold-no-chains.md).
 
 The tester's script for the restart still finds a conversation one block short in 6 of 16 runs. Dumps showed why in one of them. That last block was a run of its own, which the policy ranks low
 since the next turn may replace it. It was evicted six saves later, by another conversation's save, when it was no longer among the newest sixteenth. No block that a save built on was lost.

@@ -1,6 +1,6 @@
 # B1980 and B1981: a copy that is outside its chain takes its object with it
 
-B1981 is fixed for drains and for reboots that have ended, and the rest is open. **Found by** an independent test of the core (model-run).
+**Found by** an independent test of the core (model-run).
 
 **How they showed.**
 
@@ -10,10 +10,12 @@ B1981 is fixed for drains and for reboots that have ended, and the rest is open.
 **Cause.** The policy links first copies to each other, and second copies likewise. A copy with no counterpart after it looks like the end of a chain, and so does one that a repair or a drain has made.
 Its eviction takes the whole object.
 
-**Fix of B1981.** A dropped copy handed its links to the first other copy, which had its own, so they were lost. It now hands them to a copy that has none, if there is one.
+**Fix.** The policy links objects, and an object's copies form a ring: see [one tree](../one-tree.md). Both scripts and their controls then passed.
+
+**An earlier fix of B1981.** A dropped copy handed its links to the first other copy, which had its own, so they were lost. It now hands them to a copy that has none, if there is one.
 After a drain or a reboot, no block then lay behind a gap, in two runs of each. Before, up to 65 and 41 did.
 
-**What is left.** A stand-in has no links while its original is away, and up to 72 blocks then lay behind a gap. Nor does a copy that is made only after the other was lost. These ways were weighed by reading:
+**What that left.** A stand-in has no links while its original is away, and up to 72 blocks then lay behind a gap. Nor does a copy that is made only after the other was lost. These ways were weighed by reading:
 
 | Way | Why not |
 |---|---|
@@ -27,4 +29,4 @@ B1980's script passed once with it, which says little: it also passed in four of
 
 With a node away, the counts vary tenfold between runs. A probe showed that B1981's fix never acts in that scene.
 
-**Tests.** `prompts_of_two_copies_are_evicted_from_their_tails_after_a_drain_or_a_reboot`. For what is left, `save_loses_a_head_of_two_copies.py` and `copies_lose_their_chain.py` in `tests/known_bugs/room`. The latter now keeps its node away.
+**Tests.** The stories in `eviction/one_tree.rs`, which all fail on 0.5.0. B1980's script hardly ever showed it, and its two stories do at their first seed.

@@ -15,10 +15,12 @@
 **Fix.** The first primary covers each old pin as a read would, along the links that the policy has from the log, and ends no pin until then.
 A snapshot has no links, so old pins' ends follow the order of their saves, and the latest end first.
 
-**What is left.** An unpinned head whose links are in no log is pinned only by its prompt's next load or save. A restart of 6b3d1a5 lost those heads
-too (0 of 8 prompts loaded), which was [B450](b450-pinned-prompts-lose-their-heads.md).
+**Heads that only a snapshot holds.** A snapshot of that version is the same whether or not an unpinned block led to a pinned one, so no rule can find the head. After a flood, 9 of such a prompt's 15 blocks loaded.
+So the first primary also pins the objects that the tenant saved before such a pin, nearest first, and all 15 load. They take at most half of the room that is left for pins, so that new pins and keeps still fit.
+Like any pin, each ends after 30 minutes without a read.
 
-**Test.** `stored_pinned_prompts_keep_their_heads`, on files that 6b3d1a5 wrote.
+A pin that only the primary's policy knew would have kept these out of `status`, but would not have outlasted a failover.
 
-A snapshot of that version is the same whether or not an unpinned block led to a pinned one, so no rule can find the head. The changelog's steps for that upgrade say to load such prompts once.
-`tests/known_bugs/room/upgrade_loses_a_pinned_prompts_head.py` shows it on files that 6b3d1a5 wrote: 9 of 15 blocks load after a flood.
+**What is left.** At most 32,768 objects are pinned so, since they are logged at once. A head that is further from its pin than that, or that does not fit, is pinned only by its prompt's next load or save.
+
+**Tests.** `stored_pinned_prompts_keep_their_heads` and `a_prompt_whose_last_block_is_pinned_in_an_old_snapshot_outlasts_a_flood`, on files that 6b3d1a5 wrote.

@@ -12,7 +12,12 @@
 
 **Cost.** With racks, a chain with no stored parent costs a lookup for each run.
 
-**What is left.** Masters that start from a snapshot do not know those blocks. Under SGLang, a later turn's window may still lie in another rack.
+Masters that start from a snapshot now find those blocks too, since [it holds their parents](../one-tree.md).
 
-A failover also loses the note by which ranks that name a common key follow each other. With one between two ranks' saves, a lost rack cut 12 of 30 prompts, and none without it:
-`tests/known_bugs/room/failover_splits_a_prompts_ranks.py`. Logging the note would cost an entry for each prompt, and has not been tried.
+**Ranks.** A failover also lost the note by which ranks that name a common key follow each other. With one between two ranks' saves, a lost rack cut 12 of 30 prompts.
+From level 3 on the primary logs that note, in 49 bytes for each prompt, and only if there are racks. The script then showed no cut prompt in seven runs, and
+`the_chains_of_one_prompt_share_a_rack_though_a_failover_comes_between_them` replaces it. Hashing the key to a rack was not built, since the first save would have to ignore room and load too.
+
+**What is left.** No snapshot holds the notes, so a master that starts from one taken between two ranks' saves lacks theirs.
+Under SGLang, a later turn's window may still lie in another rack: `tests/known_bugs/room/a_later_window_lies_in_another_rack.py`. SGLang saves the window before the turn's other pages, and does not say where the turn began.
+The adapter could name the last page that it has saved or loaded as the lead's parent, which has not been tried.
