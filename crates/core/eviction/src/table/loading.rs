@@ -77,6 +77,7 @@ mod tests {
     use super::*;
     use crate::{Queue, history::History, size::Size};
 
+    #[expect(clippy::disallowed_methods, reason = "the test is of what real threads do")]
     fn on_threads(tasks: &mut [Task]) {
         std::thread::scope(|scope| tasks.iter_mut().for_each(|task| _ = scope.spawn(task)));
     }

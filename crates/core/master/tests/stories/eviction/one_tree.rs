@@ -8,11 +8,13 @@ type Prompt = Vec<u128>;
 
 fn roomy_nodes(configure: fn(&mut kvkeep_master::Config)) -> Stage {
     let mut stage = Stage::new(0, configure);
+    (0..4u128).for_each(|disk| stage.add_disk(disk.into(), 512 * 4096, 1000));
+    stage.pass_ms(500);
     if stage.master.catalog().level() < Level::SUPPORTED {
         stage.configure = |_| {};
         stage.restart();
+        stage.pass_ms(500);
     }
-    (0..4u128).for_each(|disk| stage.add_disk(disk.into(), 512 * 4096, 1000));
     stage
 }
 
