@@ -64,6 +64,7 @@ SGLang had the same hole on any device (B2261), and gets the same rule. So had t
 **No GPU ran any of this.** We asked for an H200 four times over 40 minutes, and none could be started. So `scripts/test-gpu` has still not run since 0.1.0. It now includes the check in 64 bits and the rounded NaN.
 
 **A test that depended on the processor.** With AMX, vLLM's int8 layers keep a NaN, and the test of B1988 failed under 0.5.0 too, since it cleared only the first layer. It now clears all, and leaves the marks as the only guard.
+On the same processor, vLLM 0.36 died of an illegal instruction in its attention kernel when its first step was a short one after a hit. It had not asked Linux for AMX, which a larger product does in passing. The tests' processes now ask at their start.
 
 ## A hybrid with smaller blocks
 
@@ -74,6 +75,7 @@ No CPU set-up has such blocks, so the test halves the size by hand.
 ## Releases
 
 The adapter trusted every SGLang 1.0.x, and 1.0.2 had renamed an attribute. Each adapter now lists exact releases, and `scripts/test-engines SUITE-VERSION` installs any other to test it.
+vLLM 0.33.0, 0.34.0 and 0.35.0 are listed on the suites `vllm_requests` and `vllm_settings` alone. The other releases of transformers between 5.17.0 and 5.27.1, but for 5.19.0, were never run and so have left the list.
 
 An exception in an adapter's set-up now turns it into the stand-in that caches nothing. The hard part is that nobody may be left waiting. A failed SGLang rank still takes part in the ranks' comparison, and vLLM's scheduler and workers tell each other.
 A bug in one of the wrappers around SGLang's scheduler, or in the record of a vLLM step, also ends only the caching. Refusals and bad options still stop the start, since an operator has to act on them.

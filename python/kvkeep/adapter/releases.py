@@ -21,7 +21,7 @@ class Release:
 
     engine: str
     version: str
-    #: A release joins these once `scripts/test-engines` has passed under it.
+    #: A release joins these once its suites have passed, as in `scripts/test-engines vllm_requests-0.34`.
     tested: tuple[str, ...]
 
     @property
