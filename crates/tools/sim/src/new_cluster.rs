@@ -1,11 +1,15 @@
 //! An operator who follows the manual. A master that is gone for good is replaced by an empty one. If the status says that only a
 //! new cluster helps, the operator makes one, and no value of the old one may be served again.
 
-use std::{collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use kvkeep_node::{Node, Stopped};
 use kvkeep_protocol::{
-    ClusterId, NamespaceId,
+    ClusterId, NamespaceId, TenantId,
     admin::{AdminRequest, MAKE_A_NEW_CLUSTER, Problem},
     probe,
 };
@@ -79,8 +83,7 @@ impl World {
             return;
         }
         self.replace_old_disks();
-        let alarms = self.primary().map(|(_, primary)| primary.status().namespaces).unwrap_or_default();
-        for tenant in alarms.iter().filter(|disk| disk.ahead).filter_map(|disk| disk.owner) {
+        for tenant in self.tenants_to_purge() {
             probe::reached("sim: purged a lender that had seen lost history");
             self.ask_primary(AdminRequest::Purge(tenant));
         }
@@ -95,6 +98,13 @@ impl World {
             self.oracle.check_cause_to_give_up(&files.collect());
             self.give_up_cluster();
         }
+    }
+
+    /// The status names them. The log keeps a lent disk's alarm even if that disk never returns.
+    fn tenants_to_purge(&self) -> BTreeSet<TenantId> {
+        let Some((_, primary)) = self.primary() else { return BTreeSet::new() };
+        let refused = primary.status().namespaces.into_iter().filter(|disk| disk.ahead).map(|disk| disk.owner);
+        primary.catalog().doubts().lost.keys().copied().chain(refused).flatten().collect()
     }
 
     fn is_told_to_give_up(&self) -> bool {

@@ -160,6 +160,7 @@ impl World {
             && self.primary().is_some_and(|(_, master)| {
                 master.catalog().doubts().calls.is_empty()
                     && master.catalog().doubts().unwitnessed_doubt.is_none()
+                    && master.catalog().doubts().lost.is_empty()
                     && self.live_disks().iter().all(|&(host, id)| is_open(master, id) && self.is_serving(host))
             })
     }
