@@ -47,7 +47,7 @@ fn assert_stuck(site: &Site, key: &str) {
     let is_stuck = |status: ClusterStatus| status.problems.iter().any(|it| it.kind == "masters_stuck");
     eventually("the masters to wait", || site.cluster.status().is_ok_and(is_stuck));
     let client = impatient(site, "acme");
-    assert_eq!(client.get_into(key, &mut vec![0; SIZE]).unwrap().status, Status::Unavailable);
+    assert_eq!(client.get_into(key, vec![0; SIZE]).unwrap().status, Status::Unavailable);
     assert_eq!(client.put(key, vec![2; 2]).unwrap().status, Status::Unavailable);
 }
 

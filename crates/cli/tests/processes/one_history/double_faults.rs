@@ -19,13 +19,7 @@ fn demote(scene: &mut Scene, master: usize) -> Result<()> {
 /// An empty master is started at the lost one's address.
 #[test]
 fn power_cut_and_a_lost_master() -> Result<()> {
-    keeps_all_through(|scene| {
-        scene.reboot(|it| {
-            Ok(if it.name == "master-0" {
-                it.wipe()?
-            })
-        })
-    })
+    keeps_all_through(|scene| scene.reboot(|it| if it.name == "master-0" { Ok(it.wipe()?) } else { Ok(()) }))
 }
 
 #[test]
@@ -72,11 +66,7 @@ fn folders_moved_one_at_a_time() -> Result<()> {
 fn power_cut_and_a_lost_witness() -> Result<()> {
     let mut scene = Scene::new(named(3, 3))?;
     assert_eq!(scene.put_with("saved", " --copies=2", PATIENCE), DONE);
-    scene.reboot(|it| {
-        Ok(if it.name == "node-0" {
-            it.wipe()?
-        })
-    })?;
+    scene.reboot(|it| if it.name == "node-0" { Ok(it.wipe()?) } else { Ok(()) })?;
     scene.keeps_all("saved");
     Ok(())
 }
