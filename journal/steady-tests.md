@@ -12,7 +12,7 @@ In the other direction, 40 of the 58 cases of open bugs passed even with their s
 
 | Option | Outcome |
 |---|---|
-| nextest, with two cores for a cluster, four for a busy one, and all for a storm of joins | Chosen. All 676 tests on real clocks passed at the first try, in 385 s with 24 slots, at load averages of 30 to 120 |
+| nextest, with two cores for a cluster, four for a busy one, and all for a storm of joins | Chosen. All 676 tests on real clocks passed at the first try, in 385 s with 24 slots, at load averages of 30 to 120. After the redesigns all 690 did, at load averages of up to 200 |
 | Retries | Not tried. Three of the causes below were faults of the tests, which a retry would have hidden |
 | Two clusters at once on a machine of two cores | Chosen. The tests last 3,400 s in all and use 1,500 s of CPU, so one at a time would take an hour |
 
