@@ -402,6 +402,11 @@ impl Pins {
         self.promise(name, promise);
     }
 
+    /// Whether this key was promised room for a pin, which a renewal is not.
+    pub fn is_new(&self, name: Name) -> bool {
+        self.logged.get(&name).or(self.promises.get(&name).map(|it| &it.charges)).is_some_and(|it| !it.0.is_empty())
+    }
+
     /// The log has changed this key's pin.
     pub fn changed(&mut self, cx: &mut Context, name: Name) {
         match (cx.catalog.pins().get(name), self.promises.get(&name).map(|it| it.awaited_until)) {

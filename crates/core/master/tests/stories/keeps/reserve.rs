@@ -102,6 +102,25 @@ fn pins_have_the_reserve_too() {
     assert_eq!((count_whole(&mut stage, 2), evicted(&stage)), (40, before));
 }
 
+/// B2300. No put follows that could make the room.
+#[test]
+fn pins_make_their_own_reserve_on_full_and_idle_disks() {
+    let mut stage = cluster(&[128; 4], 1000, 0);
+    save(&mut stage, OTHERS, 2);
+    save(&mut stage, KEPT, 2);
+    for key in KEPT {
+        let put = Reserve { copies: 2, pin: true, ..stage.wanted(key, SMALL) };
+        assert!((0..10).any(|_| stage.reserve(CLIENT, &put) == Reserved::Exists), "{key}");
+    }
+    stage.pass_ms(2000);
+    let before = evicted(&stage);
+    for disk in 0..4 {
+        lose(&mut stage, disk);
+        assert_eq!((count_whole(&mut stage, 2), evicted(&stage)), (40, before), "{disk}");
+        bring_back(&mut stage, disk);
+    }
+}
+
 #[test]
 fn the_reserve_is_won_back_on_idle_disks_once_a_host_is_gone_for_good() {
     for is_forgotten in [true, false] {

@@ -202,12 +202,14 @@ fn least(a: Amount, b: Amount) -> Amount {
     a.less(a.less(b))
 }
 
-/// Evicts for a reserve that has grown, when no put may come to do that: for a keep, or once the cluster has lost disks for good.
+/// Evicts for a reserve that has grown, when no put may come to do that: for a keep or a pin, or once the cluster has lost disks for good.
 #[derive(Default)]
 pub(in crate::primary) struct Refill {
     is_due: bool,
     /// The tenant whose keep waits. It pays as it would for a put.
     keeper: Option<TenantId>,
+    /// The last tenant to gain a pin since the census. Nobody waits for it, so it costs no look at the disks until the next.
+    pinner: Option<TenantId>,
     /// The bytes of the disks that could hold a reserve at the last census.
     node_bytes: Option<u64>,
 }
@@ -217,7 +219,14 @@ impl Refill {
         (self.is_due, self.keeper) = (true, Some(tenant));
     }
 
+    pub fn for_pin_of(&mut self, tenant: TenantId) {
+        self.pinner = Some(tenant);
+    }
+
     pub fn take_census(&mut self, cx: &Context) {
+        if let Some(tenant) = self.pinner.take() {
+            self.for_keep_of(self.keeper.unwrap_or(tenant));
+        }
         let bytes = |unix_s| {
             let disks = cx.catalog.namespaces().filter(|(_, it)| can_hold_reserve(&it.mounted, unix_s));
             sum(disks.map(|(_, it)| size_of(&it.mounted))).bytes
