@@ -271,6 +271,8 @@ impl Copies {
             if removal.bereaves() && catalog.copies(name).count() < record.copies_asked() {
                 self.charge_stand_in(evictions, name, Charge::of(catalog, name.tenant, record.footprint(), 1));
             }
+        } else if heir.is_none() && !self.lacking.is_empty() {
+            self.lacking.remove(&Name { tenant: catalog.tenant(record.tenant).id, key: record.key });
         }
     }
 
@@ -500,7 +502,8 @@ impl Copies {
             Some(&slot) => Reason::Drain(catalog.namespace_of(slot)),
             None => Reason::Rack,
         };
-        if !is_short {
+        // An object whose every copy is damaged misses already.
+        if !is_short || catalog.copies(name).all(|slot| catalog.absence(slot) == Some(Absence::Damaged)) {
             self.lacking.remove(&name);
         } else if self.lacking.len() < MAX_QUEUED {
             self.lacking.insert(name);

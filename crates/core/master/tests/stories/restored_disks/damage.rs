@@ -71,3 +71,15 @@ fn a_damaged_copy_that_has_another_is_dropped_and_made_again() {
     stage.pass_ms(3000);
     assert_eq!((readable_copies(&mut stage, 0), stage.master.catalog().records()), (2, 2));
 }
+
+/// B2301. Such an object misses already, and no repair could bring it back.
+#[test]
+fn an_object_whose_last_copy_is_damaged_is_not_listed_as_a_copy_short() {
+    let mut stage = Stage::with_nodes(1);
+    (0..3).for_each(|key| save(&mut stage, key, 1000, 1));
+    rot(&mut stage, 0, 0..3);
+    let is_listed = |stage: &Stage| stage.master.status().problems.iter().any(|it| it.kind == "copies_short");
+    assert!(stage.find(0) == Found::Miss && !is_listed(&stage));
+    (0..3).for_each(|key| remove(&mut stage, key));
+    assert!(!is_listed(&stage));
+}
