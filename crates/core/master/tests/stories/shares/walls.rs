@@ -536,3 +536,29 @@ fn a_reboot_under_another_tenants_flood_costs_a_tenant_nothing_within_its_quota(
         assert_eq!(stage.hits(0..128), 128, "{away_ms}");
     }
 }
+
+/// B2302. The lost copies are made again in free room, which once shrank every share.
+#[test]
+fn stand_ins_cost_an_idle_tenant_nothing_within_its_quota() {
+    let mut stage = one_disk(100, 1000, |_| {});
+    (1..6u128).for_each(|disk| stage.add_disk(disk.into(), 100 * 4096, 1000));
+    set_quota(&mut stage, 240);
+    give_busy_a_quota(&mut stage, 340);
+    let put_twice = |stage: &mut Stage, client, keys: std::ops::Range<u128>| {
+        for key in keys {
+            let put = Reserve { copies: 2, ..stage.wanted(key, SMALL) };
+            save_patiently(stage, client, &put);
+        }
+    };
+    put_twice(&mut stage, CLIENT, 0..114);
+    put_twice(&mut stage, BUSY, 1000..1095);
+    stage.pass_ms(70_000);
+    stage.node(0).beating = false;
+    stage.pass_ms(15_000);
+    assert!(stage.master.status().totals.copied > 50);
+    for first in (2000..2300).step_by(10) {
+        put_twice(&mut stage, BUSY, first..first + 10);
+        stage.pass_ms(100);
+    }
+    assert_eq!(stage.hits(0..114), 114);
+}
