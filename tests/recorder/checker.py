@@ -661,7 +661,7 @@ def check_calls(record, world, checked):
             if single["role"] == "master" and facts["shape"].get("masters") == 1:
                 continue
             checked["unavailable in one fault"] += 1
-            if failed and failed.note != "the primary changed during the commit":
+            if failed and not (failed.note or "").startswith("the answer to the commit was lost"):
                 yield (
                     "unavailable in one fault",
                     name,
