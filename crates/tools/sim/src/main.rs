@@ -36,6 +36,9 @@ struct Args {
     /// Boots every master once without its volume.
     #[arg(long, conflicts_with_all = ["turn_back", "emptied", "neighbour", "upgrades"])]
     without_volumes: bool,
+    /// Fills the disks, and then only reads and reboots.
+    #[arg(long)]
+    resting: bool,
     /// Pins half of the puts.
     #[arg(long)]
     pins: bool,
@@ -97,6 +100,7 @@ fn main() -> anyhow::Result<ExitCode> {
         let plan = Plan { encrypts: args.encrypt, copies_files: args.copy_files, ..plan };
         let plan = if args.packed { plan.packed() } else { plan };
         let plan = if args.racks { plan.in_racks() } else { plan };
+        let plan = if args.resting { plan.resting() } else { plan };
         let plan = if args.emptied { plan.emptied() } else { plan };
         let plan = if args.neighbour { plan.with_neighbour() } else { plan };
         let plan = if args.without_volumes { plan.without_volumes() } else { plan };
