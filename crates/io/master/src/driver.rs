@@ -1,6 +1,6 @@
 //! The core thread. It owns the [`Master`], feeds it events a batch at a time, and hands its effects to other threads.
 //!
-//! Invariant: it touches no socket and no file, and decides nothing.
+//! Invariant: it decides nothing, and touches no socket. It writes a file only once, to adopt a copied folder.
 
 use std::{
     collections::BTreeMap,
