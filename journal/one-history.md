@@ -28,6 +28,7 @@ The model in `crates/core/consensus/tests/history_model` takes out one rule at a
 | 6. A new master is witnessed | A sole master is replaced, and its old drive elects itself beside the witness | `replica/growth.rs`, and its stories |
 
 The model has no `recover`, so it shows rule 3 only by vouching. The study's version had it, and found B2008, B2012, B490, K49 and K2 in 4 to 9 steps.
+The searches with three masters and every command have a budget of two faults here. With three, the study's version held in 11 million states. This one had not finished after 10 minutes of a busy core, which is too long for CI.
 `crates/core/master/src` lost about 700 lines.
 
 ## What was rejected

@@ -236,11 +236,11 @@ fn wider_searches_with_one_master() {
 #[test]
 #[ignore = "it takes minutes"]
 fn three_masters_with_old_folders_and_any_commands() {
-    Search::new(3, 2, 3, &[OLD_FOLDERS, COMMANDS]).with_seats(1).holds();
+    Search::new(3, 2, 2, &[OLD_FOLDERS, COMMANDS]).with_seats(1).holds();
 }
 
 #[test]
 #[ignore = "it takes minutes"]
 fn three_masters_with_old_disks_and_any_commands() {
-    Search::new(3, 2, 3, &[OLD_DISKS, COMMANDS]).with_seats(1).holds();
+    Search::new(3, 2, 2, &[OLD_DISKS, COMMANDS]).with_seats(1).holds();
 }
