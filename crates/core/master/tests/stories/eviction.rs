@@ -419,7 +419,8 @@ fn saves_that_together_pass_the_record_limit_all_finish() {
         let saves = chains.iter().map(|keys| Saving::of(&mut stage, keys)).collect();
         finish(&mut stage, rivals(saves), seed, &mut rng);
         let objects = stage.master.status().objects as usize;
-        assert!(objects <= 127, "seed {seed}");
+        // A victim takes all that follows it, so the last may leave much of the room free.
+        assert!((60..=127).contains(&objects), "seed {seed}: {objects}");
         assert_eq!(chains.iter().map(|keys| leading(&stage, keys)).sum::<usize>(), objects, "seed {seed}");
         loadable += objects;
     }

@@ -448,6 +448,7 @@ fn a_rack_that_returns_empty_takes_every_conversation_only_while_the_cluster_is_
     assert_eq!(taken(0, 150), 40);
     // Each count varies by two or three with where the disks' turns stand.
     let busy = Vec::from_iter((145..155).map(|earlier| taken(40, earlier)));
+    assert!(busy.iter().all(|taken| (9..=13).contains(taken)), "{busy:?}");
     assert!((9 * busy.len()..=12 * busy.len()).contains(&busy.iter().sum()), "{busy:?}");
 }
 

@@ -84,7 +84,7 @@ fn full_disks_stay_full_and_right_through_faults() {
         // Each disk reserves room for another's pinned copies.
         let room = crowd.stage.master.status().room_by_copies[0] / 3;
         for disk in (0..3).map(|disk| crowd.stage.namespace(disk)) {
-            assert!(disk.objects > 4096 && disk.used > room / 100 * 90 && room > DISK_BYTES / 100 * 90, "{disk:?}");
+            assert!(disk.objects > 4096 && disk.used > room / 100 * 94 && room > DISK_BYTES / 100 * 92, "{disk:?}");
         }
         evict_everything(&mut crowd);
     }

@@ -6,7 +6,8 @@ use std::{
 };
 
 use kvkeep_catalog::{
-    Catalog, Cause, Change, Command, DiskCommand, Name, ObjectCommand, Removal, Save, TenantCommand, WitnessCommand,
+    Catalog, Cause, Change, Command, DiskCommand, Name, NamespaceNumber, ObjectCommand, Removal, Save, TenantCommand,
+    WitnessCommand,
 };
 use kvkeep_protocol::{
     KeyDigest, NamespaceId, ObjectId, Principal, RequestId, TenantId, Time,
@@ -146,7 +147,7 @@ impl Judge {
         for command in Command::decode_entry(entry).expect("the master has read it") {
             self.before(&command);
             let must_accept = matches!(&command, Command::Object(ObjectCommand::Save(save)) if self.is_current(save));
-            let mut changes = Vec::new();
+            let (short_of_reserve, mut changes) = (self.disks_short_of_reserve(), Vec::new());
             self.catalog.apply(index, &command, &mut changes);
             for change in &changes {
                 match change {
@@ -158,7 +159,7 @@ impl Judge {
                         self.ended_at.insert(name, self.now);
                         self.count("a block's end within its run");
                     }
-                    Change::Removed(removal) => self.removed(removal, &command),
+                    Change::Removed(removal) => self.removed(removal, &command, &short_of_reserve),
                     _ => {}
                 }
             }
@@ -269,16 +270,19 @@ impl Judge {
             })
     }
 
-    /// Only two disks are large, so a small one must have room for what either keeps beside the other.
-    fn was_short_of_reserve(&self, removal: &Removal) -> bool {
+    /// Only two disks are large, so a small one must have room for what either keeps beside the other, in up to half of it.
+    /// Call it before the command is applied.
+    fn disks_short_of_reserve(&self) -> Vec<NamespaceNumber> {
         let disks = self.catalog.namespaces().map(|(_, disk)| disk.usage.pinned_by_copies);
         let held: u64 = disks.flat_map(|by_copies| by_copies.into_iter().skip(1)).map(|it| it.bytes).sum();
-        self.catalog.get_namespace(removal.namespace).is_some_and(|disk| {
-            disk.usage.bytes + removal.record.footprint() + held > disk.mounted.disk.geometry.data.length
-        })
+        let short = self.catalog.namespaces().filter(|(_, disk)| {
+            let size = disk.mounted.disk.geometry.data.length;
+            disk.usage.bytes + held.min(size / 2) > size
+        });
+        short.map(|(number, _)| number).collect()
     }
 
-    fn removed(&mut self, removal: &Removal, command: &Command) {
+    fn removed(&mut self, removal: &Removal, command: &Command, short_of_reserve: &[NamespaceNumber]) {
         let &Removal { ref record, cause, heir, .. } = removal;
         let name = Name { tenant: self.catalog.tenant(record.tenant).id, key: record.key };
         let disk = self.catalog.get_namespace(removal.namespace).map(|disk| &disk.mounted);
@@ -294,7 +298,7 @@ impl Judge {
                 !self.has_room
                     || heir.is_some()
                     || may_be_lent
-                    || self.was_short_of_reserve(removal)
+                    || short_of_reserve.contains(&removal.namespace)
                     || self.with_quota.contains(&name.tenant)
                     || self.catalog.doubts().is_lost_for(name.tenant)
             }

@@ -21,13 +21,14 @@ fn no_flood_of_a_lenders_puts_leaves_an_object_a_copy_short() {
 /// B2014.
 #[test]
 fn nothing_is_evicted_until_a_host_that_each_put_needs_is_full_and_status_says_how_much_fits() {
-    let layouts: [(&[u64], u8, u64); 4] = [
-        (&[320, 320, 170], 3, 170),
-        (&[320, 320, 170], 2, 405),
-        (&[600, 100, 100], 2, 200),
-        (&[300, 300, 100, 100], 3, 200),
+    // With what fits at best, and what fits even if puts are not steered to the largest hosts.
+    let layouts: [(&[u64], u8, u64, u64); 4] = [
+        (&[320, 320, 170], 3, 170, 170),
+        (&[320, 320, 170], 2, 405, 405),
+        (&[600, 100, 100], 2, 200, 150),
+        (&[300, 300, 100, 100], 3, 200, 133),
     ];
-    for (hosts, copies, fitting) in layouts {
+    for (hosts, copies, fitting, unsteered) in layouts {
         let mut stage = Stage::with_nodes(0);
         (0u128..).zip(hosts).for_each(|(disk, blocks)| stage.add_disk(disk.into(), blocks * 4096, 1000));
         set_quota(&mut stage, hosts.iter().sum());
@@ -42,6 +43,7 @@ fn nothing_is_evicted_until_a_host_that_each_put_needs_is_full_and_status_says_h
         let status = stage.master.status();
         let with_room = status.namespaces.iter().filter(|it| it.used < it.capacity * 94 / 100).count();
         assert!(with_room < copies.into(), "{hosts:?} {copies}: {with_room} hosts had room");
-        assert!(shown <= fitting && saved >= shown * 94 / 100, "{hosts:?} {copies}: {saved} saved, {shown} shown");
+        assert!(saved >= fitting * 94 / 100, "{hosts:?} {copies}: {saved} saved");
+        assert!((unsteered..=fitting).contains(&shown), "{hosts:?} {copies}: {shown} shown");
     }
 }

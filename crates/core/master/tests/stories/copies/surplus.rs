@@ -74,7 +74,7 @@ fn objects_whose_lent_copy_was_evicted_are_reported_until_there_is_room_to_repai
     stage.leave_copies_short(|stage| lender_puts_twice(stage, 0..300));
     stage.pass_ms(1000);
     assert!(with_copies(&mut stage, 0..300, 1) > 0);
-    assert!(problems(&stage).contains(&"copies_short".into()));
+    assert_eq!(problems(&stage), ["copies_short"]);
     stage.restart();
     stage.pass_ms(3000);
     assert_eq!(problems(&stage), ["copies_short"]);

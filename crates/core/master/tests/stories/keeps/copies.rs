@@ -425,9 +425,17 @@ fn kept_copies_past_the_reserve_evict_on_full_idle_disks_once_their_nodes_are_lo
     let count_short = |stage: &mut Stage, keys: Range<u128>| keys.filter(|&key| stage.homes(key).len() == 1).count();
     stage.pass_ms(3_590_000);
     assert!(count_short(&mut stage, 0..150) > 0 && stage.master.status().totals.evicted == evicted);
+    let unkept = Vec::from_iter((150..200).filter(|&key| stage.homes(key).len() == 1));
     stage.hits(150..200);
     stage.pass_ms(40_000);
-    assert!(count_short(&mut stage, 0..150) == 0 && count_short(&mut stage, 150..200) > 0);
+    assert_eq!(count_short(&mut stage, 0..150), 0);
+    assert!(!unkept.is_empty() && unkept.iter().all(|&key| stage.homes(key).len() == 1));
+
+    // The departed copies have their stand-ins, so another node's reboot evicts nothing.
+    let evicted = stage.master.status().totals.evicted;
+    stage.node(2).beating = false;
+    stage.pass_ms(20_000);
+    assert_eq!(stage.master.status().totals.evicted, evicted);
 }
 
 /// B2160.
