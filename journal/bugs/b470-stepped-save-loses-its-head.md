@@ -1,6 +1,6 @@
 # B470: a prompt that is saved in steps loses its head
 
-Fixed in two parts. The second is the hold and the decline of [whole subtrees](../whole-subtrees.md), in 0.6.0. **Found by** a test of pinned prompts (model-run), as a lead. 6b3d1a5 has it too.
+Open for a save that comes over 30 s after the eviction (`tests/known_bugs/room/late_save_behind_an_evicted_head.py`). The rest was fixed in two parts. The second is the hold and the decline of [whole subtrees](../whole-subtrees.md), in 0.6.0. **Found by** a test of pinned prompts (model-run), as a lead. 6b3d1a5 has it too.
 
 **How it showed.** A quota of 6,000 blocks is full of lone keys that were never read. Three prompts of 1,000 blocks are saved side by side, 64 blocks to a call. Each ended with 936 blocks stored, and its first 64 gone.
 
