@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kvkeep_catalog::{Cause, Name, Record, Removal};
+use kvkeep_catalog::{Absence, Cause, Name, Record, Removal};
 use kvkeep_protocol::{ObjectId, probe};
 
 use super::{Moment, Oracle, Promise};
@@ -73,7 +73,9 @@ impl Oracle {
         let has_expired =
             |&name: &Name| catalog.holder(name).is_some_and(|it| it.terms().expired(catalog.clock_unix_s()));
         let expired = self.keeps.until.keys().copied().filter(has_expired).find(|&name| !self.has_jumped_past(name));
-        self.keeps.until.retain(|&name, _| catalog.live_holder(name).is_some());
+        // Damage ends a keep, though the record stays.
+        let is_intact = |slot| catalog.absence(slot) != Some(Absence::Damaged);
+        self.keeps.until.retain(|&name, _| catalog.live_holder(name).is_some() && catalog.copies(name).any(is_intact));
         self.require(expired.is_none(), Promise::Kept, || format!("{expired:?} expired while it was kept"));
     }
 
