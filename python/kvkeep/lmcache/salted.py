@@ -60,11 +60,17 @@ def require_one_server(options: dict[str, Any]) -> None:
         raise Unsupported("with several lmcache.mp.server_urls, LMCache gives different ranks' state the same keys")
 
 
+class _HasNoName(Exception):
+    """A bug of kvkeep's, met within LMCache's constructor."""
+
+
 @contextlib.contextmanager
 def _lmcaches_own_errors() -> Iterator[None]:
     """They stop the start as they would without kvkeep, for instance if LMCache's server is not up yet."""
     try:
         yield
+    except _HasNoName:
+        raise
     except Exception as error:
         raise Unsupported(f"LMCache's connector could not start: {error}") from error
 
@@ -320,6 +326,19 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
 
     def create_lmcache_mp_worker_adapter(self, model_name: str, **options: Any) -> Any:
         config, cache = self._vllm_config, self._kv_cache_config
+        # Stages hold different layers, and all need one name.
+        name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(self._name_of(model_name)))
+        if name is None:
+            raise _HasNoName
+        setattr(find_caller("WorkerBase"), _NAME_METHOD, lambda: name)
+        longest = math.ceil(cache.num_blocks / get_max_concurrency_for_kv_cache_config(config, cache))
+        # One block is null, and one has the canary.
+        return WorkerAdapter(cache.num_blocks - longest - 2, model_name=name, **options)
+
+    # Even a rank that fails must take part in the broadcast, or the others would wait for it for ever.
+    @never_raises(None)
+    def _name_of(self, model_name: str) -> str:
+        config, cache = self._vllm_config, self._kv_cache_config
         chosen = config.kv_transfer_config.kv_connector_extra_config.get("lmcache.mp.mp_transfer_mode")
         layout = Keyspace().narrow(
             # Each mode numbers a chunk's objects in its own way.
@@ -333,12 +352,7 @@ class LMCacheConnector(LMCacheMPConnector):  # type: ignore[misc]
             layout = layout.narrow(revision=1)
         if hashes_parts_of_blocks(config, cache):
             layout = layout.narrow(revision=2)
-        # Stages hold different layers, and all need one name.
-        name = get_pp_group().broadcast_object(get_tp_group().broadcast_object(marked_name(model_name, layout)))
-        setattr(find_caller("WorkerBase"), _NAME_METHOD, lambda: name)
-        longest = math.ceil(cache.num_blocks / get_max_concurrency_for_kv_cache_config(config, cache))
-        # One block is null, and one has the canary.
-        return WorkerAdapter(cache.num_blocks - longest - 2, model_name=name, **options)
+        return marked_name(model_name, layout)
 
     @starts_connector
     def register_kv_caches(self, kv_caches: dict[str, Any]) -> None:

@@ -17,7 +17,7 @@ from ..adapter.intercept import find_caller
 from .calls import OWN_PREFIX
 from .uncached import Uncached
 
-#: The attribute of vLLM's worker that lists its connectors.
+#: The attribute of vLLM's worker, and of its engine, that lists their connectors. Both make them in the same order.
 _CONNECTORS = f"{OWN_PREFIX}connectors"
 
 F = TypeVar("F", bound=Callable[..., None])
@@ -29,11 +29,10 @@ def makes_connector(init: F) -> F:
     @functools.wraps(init)
     def guarded(self: Any, vllm_config: Any, role: KVConnectorRole, kv_cache_config: Any) -> None:
         KVConnectorBase_V1.__init__(self, vllm_config, role, kv_cache_config)
-        options = vllm_config.kv_transfer_config.kv_connector_extra_config
-        # This tells it from its siblings under `MultiConnector`.
-        self._kvkeep_name = type(self).__name__, options.get("masters"), options.get("tenant")
-        if worker := role == KVConnectorRole.WORKER and find_caller("WorkerBase"):
-            vars(worker).setdefault(_CONNECTORS, []).append(self)
+        owner = find_caller("WorkerBase" if role == KVConnectorRole.WORKER else "EngineCore")
+        siblings = vars(owner).setdefault(_CONNECTORS, []) if owner else []
+        self._kvkeep_number = len(siblings)
+        siblings.append(self)
         if role == KVConnectorRole.SCHEDULER and any(_call_workers(_has_failed)):
             log.error("kvkeep: RUNNING WITHOUT THE CACHE, as a worker's connector could not start")
             _turn_off(self)
@@ -56,7 +55,7 @@ def starts_connector(method: F) -> F:
 
 def _turn_off(connector: Any) -> None:
     if connector.role == KVConnectorRole.SCHEDULER:
-        _call_workers(_turn_off_worker, connector._kvkeep_name)
+        _call_workers(_turn_off_worker, connector._kvkeep_number)
     else:
         connector._kvkeep_has_failed = True
     connector.__class__ = Uncached
@@ -73,7 +72,7 @@ def _has_failed(worker: Any) -> bool:
     return any(hasattr(connector, "_kvkeep_has_failed") for connector in getattr(worker, _CONNECTORS, ()))
 
 
-def _turn_off_worker(worker: Any, name: object) -> None:
+def _turn_off_worker(worker: Any, number: int) -> None:
     for connector in getattr(worker, _CONNECTORS, ()):
-        if connector._kvkeep_name == name:
+        if connector._kvkeep_number == number:
             connector.__class__ = Uncached

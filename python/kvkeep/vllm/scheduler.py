@@ -143,10 +143,8 @@ class Scheduler:
     def take_plan(self, step: Any) -> Plan:
         self._tracker.note_step(step.num_scheduled_tokens)
         self._room.end_step(step.num_scheduled_tokens)
-        self._clock.step(step.num_scheduled_tokens)
-        self._queue.step(started=len(step.scheduled_new_reqs))
-        if self._written:
-            self._written.note_step(self._plan, self._tracker.requests, step)
+        if not self._watch_step(step):
+            self._tracker.turn_off("kvkeep has lost track of vLLM's steps")
         block_state = step.kv_connector_block_state
         for request_id in {**step.num_scheduled_tokens, **block_state.boundary_state_offloads}:
             if tracked := self._tracker.requests.get(request_id):
@@ -198,6 +196,14 @@ class Scheduler:
             self._events.close()
         self._lookups.close()
         self._store.close()
+
+    @never_raises(False)
+    def _watch_step(self, step: Any) -> bool:
+        self._clock.step(step.num_scheduled_tokens)
+        self._queue.step(started=len(step.scheduled_new_reqs))
+        if self._written:
+            self._written.note_step(self._plan, self._tracker.requests, step)
+        return True
 
     def _look_up(self, tracked: Tracked) -> None:
         if tracked.lookup is not None or not tracked.is_named:

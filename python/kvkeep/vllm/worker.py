@@ -158,6 +158,7 @@ class Worker:
         threads = self._save_threads if saving else self._load_threads
         deadline = time.monotonic() + timeout
 
+        @never_raises(0)
         def run(transfer: Transfer, pages: Pages, after: torch.cuda.Event | None) -> int:
             keys = object_keys(keyspace, self._inspector.shards[transfer.group], transfer.group, transfer.names)
             if saving and not self._is_sound(transfer, after):
