@@ -252,20 +252,22 @@ MEDDLINGS = {
 
 @pytest.mark.parametrize("when", ["within the prefill", "while decoding"])
 @pytest.mark.parametrize("name", MEDDLINGS)
-def test_another_thread_changes_the_model_and_restores_it(named, name, when):
+@pytest.mark.parametrize("is_named", [False, True])
+def test_another_thread_changes_the_model_and_restores_it(options, named, is_named, name, when):
     model, stack, (meddle, changes) = tuned(), contextlib.ExitStack(), MEDDLINGS[name]
+    options = named if is_named else options
     start, stop = ((0, 0), (0, 2)) if when == "within the prefill" else ((420, 0), (470, 0))
-    saved = 0 if changes and when == "within the prefill" else 512
+    saved = 0 if (changes or not is_named) and when == "within the prefill" else 512
 
     def begin():
         stack.enter_context(meddle(model))
 
-    with PrefixCache(model, **named) as cache:
+    with PrefixCache(model, **options) as cache:
         past = cache.load(IDS)
         with meddling((*start, begin), (*stop, stack.close)):
             output = model.generate(input_ids=IDS, past_key_values=past, **LONG)
         assert cache.save(output, past) == saved
-    assert_loads(tuned(), named, output, saved)
+    assert_loads(tuned(), options, output, saved)
 
 
 @contextlib.contextmanager
@@ -319,6 +321,17 @@ def test_without_a_name_nothing_is_saved_from_a_pass_beside_another_thread(optio
         assert cache.save(output, past) == 0
         assert run(model, cache)[0] == 0
     assert_loads(tiny_model(), options, IDS, 384)
+
+
+@pytest.mark.parametrize("name", flips(tiny_model()))
+def test_without_a_name_only_the_prompt_is_saved_if_another_thread_runs_while_save_computes(options, name):
+    model = tiny_model()
+    with PrefixCache(model, **options) as cache:
+        output = model.generate(IDS, past_key_values=(past := cache.load(IDS)), **LONG)
+        flip, held = flips(model)[name], IDS.shape[1]
+        with meddling((held, 0, flip), (held, 2, flip)):
+            assert cache.save(output, past) == 384
+    assert_loads(tiny_model(), options, output, 384)
 
 
 @pytest.mark.parametrize("is_in_a_thread", [True, False])

@@ -114,10 +114,7 @@ class Mixing(torch.nn.Module):
 def test_a_dependence_on_later_tokens_that_is_smaller_than_rounding(named, make, share, loaded, caplog):
     torch.manual_seed(0)
     layer = (model := make().bfloat16()).model.layers[1]
-    layer.input_layernorm = Mixing(
-        layer.input_layernorm,
-        share,
-    )
+    layer.input_layernorm = Mixing(layer.input_layernorm, share)
     with torch.inference_mode(), PrefixCache(model.eval(), **named) as cache:
         assert [run(model, cache)[0] for _ in range(2)] == [0, loaded]
     assert ("depends slightly" in caplog.text) == (not loaded)
