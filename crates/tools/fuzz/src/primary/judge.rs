@@ -51,6 +51,8 @@ pub struct Judge {
     ended_at: BTreeMap<Name, Time>,
     /// The keys whose last value was evicted.
     evicted: BTreeSet<Name>,
+    /// When each key last had a value evicted, whatever became of it since.
+    evicted_at: BTreeMap<Name, Time>,
     /// The objects that the present entry has evicted for no cause of their own, each with its parent, which must go too.
     followers: Vec<(Name, Name)>,
 }
@@ -80,6 +82,7 @@ impl Judge {
             kept_until: BTreeMap::new(),
             ended_at: BTreeMap::new(),
             evicted: BTreeSet::new(),
+            evicted_at: BTreeMap::new(),
             followers: Vec::new(),
         }
     }
@@ -92,6 +95,12 @@ impl Judge {
         self.is_untold = true;
         self.fenced.clear();
         self.commits_due.clear();
+    }
+
+    /// Whether the log has evicted this block within a minute, and does not hold it now. A put that follows it is ended at its commit.
+    pub fn is_gap(&self, block: Name) -> bool {
+        self.evicted_at.get(&block).is_some_and(|&at| (self.now - at).as_secs() < 60)
+            && self.catalog.holder(block).is_none()
     }
 
     pub fn answered_fence(&mut self, disk: NamespaceId) {
@@ -314,6 +323,7 @@ impl Judge {
             let block = Name { key, ..name };
             self.values.remove(&block);
             self.evicted.extend((cause == Cause::Evicted).then_some(block));
+            self.evicted_at.extend((cause == Cause::Evicted).then_some((block, self.now)));
             if cause == Cause::Evicted && !self.catalog.doubts().is_lost_for(name.tenant) {
                 assert!(
                     self.kept_until.get(&block).is_none_or(|&it| it <= self.now),

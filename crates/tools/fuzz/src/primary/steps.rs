@@ -155,7 +155,9 @@ fn commit(world: &mut World, draw: &mut Draw) {
     let puts: Vec<_> = world.granted.extract_if(.., |put| put.client == client && draw.0.random_ratio(7, 8)).collect();
     for put in &puts {
         let (until, connection) = put.held;
-        if client < HONEST_CLIENTS && world.host.now < until && connection == world.clients[client].connection {
+        let is_held = world.host.now < until && connection == world.clients[client].connection;
+        let is_gap = |key| world.judge.is_gap(Name { tenant: world.clients[client].tenant, key });
+        if client < HONEST_CLIENTS && is_held && !put.parent.is_some_and(is_gap) {
             world.judge.commits_due.insert(put.identity.object);
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kvkeep_consensus::MemoryFolder;
 use kvkeep_master::Config;
 use kvkeep_protocol::{
-    ConnectionId, Few, Identity, InstanceId, Principal, RequestId, TenantId, Time,
+    ConnectionId, Few, Identity, InstanceId, KeyDigest, Principal, RequestId, TenantId, Time,
     admin::AdminRequest,
     control::{FromMaster, ToMaster},
     data::Grant,
@@ -30,6 +30,7 @@ pub struct Put {
     pub client: usize,
     pub identity: Identity,
     pub grants: Few<Grant>,
+    pub parent: Option<KeyDigest>,
     /// Its reservation holds until then, while this connection stays open.
     pub held: (Time, ConnectionId),
 }
@@ -222,7 +223,8 @@ impl World {
                 let held = (asked_at + Duration::from_millis(reserve.hold_ms.into()), connection);
                 for (wanted, answer) in reserve.objects.iter().zip(answers) {
                     if let Reserved::Granted(grants) = answer {
-                        self.granted.push(Put { client, identity: wanted.identity, grants, held });
+                        let parent = wanted.link.and_then(|link| link.parent);
+                        self.granted.push(Put { client, identity: wanted.identity, grants, parent, held });
                     }
                 }
             }
