@@ -39,3 +39,8 @@ The checker was meant to allow that, but looked for a message that the client no
 
 An earlier run of `history` flagged one save as needlessly declined. Its tenant was at its quota, and the next load of that prompt ended 20 blocks before the save's first.
 So the block before it had been evicted, and `DECLINED` is the documented answer. The record does not name a save's parent, so the checker can't tell that case yet, and still flags it.
+
+## The fuzzer
+
+B2300's fix changed the course of seed 189, and the judge then said that a put had lost its reservation. The put's parent had been evicted three seconds before, saved again, and purged.
+So it followed a missing block that was lately evicted, and is ended at its commit by design. The judge did not know that rule. It now expects no save of a put whose parent the log evicted within a minute and does not hold.

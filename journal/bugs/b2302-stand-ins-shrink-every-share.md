@@ -12,5 +12,6 @@ so every share shrank by about a sixth, and the idle tenants were then over thei
 so spares may be forgiven too while a node is away. They go first in any eviction.
 
 **What is left.** A writer that is down to half of its share pays no more, with or without a fault. Tenants above 85% of theirs then do.
+In the scene above the writer was down to that, and the idle tenants lost 4 objects where they had lost 26.
 
 **Test.** `stand_ins_cost_an_idle_tenant_nothing_within_its_quota`. Without the fix, 108 of its 114 objects are left.
