@@ -197,7 +197,7 @@ impl Node {
         self.flusher.has_synced = true;
         self.monitor.flushed(now, !flush.covers.is_empty());
         if flush.zeroes.is_some() {
-            return self.finish_move(now);
+            return self.finish_move();
         }
         if let Some(superblock) = flush.superblock {
             self.superblock.sequence = superblock.sequence;
@@ -206,6 +206,9 @@ impl Node {
             self.flusher.older_recovery = older.recovery;
             if std::mem::replace(&mut self.flusher.older_mark, older.mark) != older.mark {
                 self.answer_witness();
+            }
+            if older.cluster.is_some() && older.cluster != self.flusher.durable.cluster {
+                self.follow_primary(now);
             }
             if self.is_report_due(now) {
                 self.report_afresh(now);

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use kvkeep_protocol::{ClusterId, Extent, NamespaceId, Time, probe};
+use kvkeep_protocol::{ClusterId, Extent, NamespaceId, probe};
 
 use crate::{Disk, Node, copies::Copies, flush::Flusher, popularity::Popularity, restored, trial_read::Trials};
 
@@ -34,7 +34,7 @@ impl Node {
     }
 
     /// The index is durably empty.
-    pub(crate) fn finish_move(&mut self, now: Time) {
+    pub(crate) fn finish_move(&mut self) {
         let cluster = self.moving_to.take().expect("only a move zeroes the index");
         probe::reached("node: moved to a successor");
         self.superblock = self.superblock.emptied(self.next_id(), cluster);
@@ -43,7 +43,11 @@ impl Node {
         (self.trials, self.popularity) = (Trials::default(), Popularity::default());
         self.session.start_over(restored::newest(&mut self.superblock, &self.copies));
         self.erase_free_space();
-        self.follow_primary(now);
+    }
+
+    /// It mounts only once its new id is durable. The masters may seat that id as a witness, so no crash may take it back.
+    pub(crate) fn is_moving(&self) -> bool {
+        self.moving_to.is_some() || self.flusher.durable.cluster.is_some_and(|stored| Some(stored) != self.cluster())
     }
 
     /// An id that no disk has had, since the instance is random for each start.

@@ -208,7 +208,7 @@ impl Node {
     }
 
     pub(crate) fn follow_primary(&mut self, now: Time) {
-        let primary = self.session.finder.primary().filter(|_| self.moving_to.is_none());
+        let primary = self.session.finder.primary().filter(|_| !self.is_moving());
         if primary != self.session.primary {
             self.session.primary = primary;
             self.mount(now);

@@ -113,3 +113,25 @@ fn it_waits_for_a_write_in_flight_and_for_a_failing_drive() {
     flush_to(&mut rig.node, rig.now, &rig.disk);
     assert_eq!(mounts(&mut rig.node).len(), 1);
 }
+
+#[test]
+fn no_crash_takes_back_an_id_that_the_successor_has_heard() {
+    let mut heard = 0;
+    for flushes in 0..4 {
+        let mut rig = Rig::open(1 << 20);
+        rig.put(0, 100);
+        meet(&mut rig, Some(successor()), successor());
+        for _ in 0..flushes {
+            let Some(flush) = rig.node.begin_flush(rig.now) else { break };
+            flush.run(&rig.disk).unwrap();
+            rig.node.finish_flush(rig.now, flush, true);
+        }
+        rig.disk.crash(|| false);
+        let reopened = Node::open(&rig.disk, config()).unwrap();
+        for (id, _) in mounts(&mut rig.node) {
+            assert_eq!(reopened.namespace(), id, "after {flushes} flushes");
+            heard += 1;
+        }
+    }
+    assert!(heard > 0);
+}
