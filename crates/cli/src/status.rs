@@ -147,7 +147,7 @@ fn render(status: &ClusterStatus, most_rows: usize) -> String {
     let header = |names: &str| names.split(' ').map(str::to_owned).collect::<Vec<_>>();
     let mut parts = Vec::new();
     if let Some(cluster) = status.cluster {
-        parts.push(format!("cluster {}, epoch {}, {} objects", cluster.name(), status.epoch, status.objects));
+        parts.push(format!("cluster {cluster}, epoch {}, {} objects", status.epoch, status.objects));
         parts[0] += &contents(status);
     }
     parts.extend(takeover(status));

@@ -78,6 +78,7 @@ fn status_dump_and_check_agree() -> Result<()> {
     rig.put("key", 3000, &[KB])?;
     let status = rig.run(&["status", "--json"]).json();
     assert_eq!(status["objects"], 3000);
+    assert!(rig.run(&["status"]).succeeds().starts_with(&format!("cluster {},", status["cluster"].as_str().unwrap())));
     let primary = status["masters"].as_array().unwrap().iter().find(|master| master["role"] == "primary").unwrap();
     assert_eq!(primary["address"], status["primary"]);
     let dump: Vec<serde_json::Value> =
