@@ -144,7 +144,7 @@ fn finishing_names_each_server_that_is_behind_and_one_that_returns_later_is_refu
     assert_eq!(fleet.status().level, Level::SUPPORTED);
     fleet.run(This, &skipping).succeeds();
 
-    // None of these has a file of the new format to stop it.
+    // Only the standby can have a file of the new format, since finishing writes a snapshot.
     let disk = fs::read(&fleet.process(Node(2)).data)?;
     assert!(fleet.refusal(Node(2))?.contains(TOO_OLD));
     assert!(fs::read(&fleet.process(Node(2)).data)? == disk, "the refused disk was written to");

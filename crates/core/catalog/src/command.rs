@@ -297,7 +297,10 @@ pub(crate) fn check_version(version: u8, what: &str) -> io::Result<()> {
     {
         return Ok(());
     }
-    let message =
-        format!("{what} has format version {version}, and this kvkeep reads versions 1 to 3 and 6 to {FORMAT_VERSION}");
+    let message = if version > FORMAT_VERSION {
+        format!("{what} has format version {version}, which this kvkeep does not support; install the later release")
+    } else {
+        format!("{what} has format version {version}, and this kvkeep reads versions 1 to 3 and 6 to {FORMAT_VERSION}")
+    };
     Err(io::Error::new(io::ErrorKind::Unsupported, message))
 }
