@@ -47,3 +47,5 @@ None of them hid a wrong answer or the loss of a kept object. They show these co
 | Seats, vouching, lost history, swapped files, chaos and the recorder | Rightly changed | Hits became misses or refusals where the rules of one history say so. The checks that no old value returns remain |
 | Recoveries of 0.5.0 during a roll | **Weaker** | The code that follows one remains, and no test in CI runs it against a real recovery |
 | The model's two widest searches | New, and narrowed for CI | Their budget went from three faults to two |
+
+One change came later, and another model read it: the fuzzer's judge excuses a refused commit if the log evicted its parent within a minute and does not hold it now. That is the documented rule, and no wider.

@@ -13,5 +13,7 @@ so spares may be forgiven too while a node is away. They go first in any evictio
 
 **What is left.** A writer that is down to half of its share pays no more, with or without a fault. Tenants above 85% of theirs then do.
 In the scene above the writer was down to that, and the idle tenants lost 4 objects where they had lost 26.
+That part is **open**. In `tests/known_bugs/room/idle_tenant_pays_for_a_reboot.py` the writer holds nothing when the larger node goes, and the idle tenant loses 34 of 270 objects.
+The other choice is to let the writer evict only its own objects, which leaves it almost no cache until the node returns.
 
 **Test.** `stand_ins_cost_an_idle_tenant_nothing_within_its_quota`. Without the fix, 108 of its 114 objects are left.
