@@ -125,6 +125,7 @@ Figures here are as of the commits that they name. [docs/figures.md](../docs/fig
 | | [Steady tests](steady-tests.md) | Why did tests fail by chance? |
 | | [Fuzzing the primary](fuzzing-the-primary.md) | What can a client, lender or node make a master do, and what stops a short cut? |
 | | [Yardstick](yardstick.md) | How is a deployment measured on one machine? |
+| | [Where the time goes](where-the-time-goes.md) | What limits the main job with the brief's sizes, before 0.6.0 is tuned? |
 | | [Mooncake](mooncake.md) | Which of its settings make a fair comparison? |
 | | [Capacity beside Mooncake](capacity-beside-mooncake.md) | What does each carry, and what is left past capacity? |
 | | [The figures of 0.4.0](figures-of-0.4.0.md) | Which figures held on new seeds and an idle machine? |
