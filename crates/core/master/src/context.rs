@@ -15,8 +15,8 @@ use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::{
     Config, Effect,
-    clock::Reading,
     job::{Job, JobId, Work},
+    log::clock::Reading,
     ranking::Ranking,
 };
 
@@ -31,7 +31,7 @@ const BACKED_UP_AFTER: Duration = Duration::from_millis(500);
 /// The catalog is read-only here: the primary changes it only by proposing.
 pub(crate) struct Context<'a> {
     pub now: Time,
-    /// See [`Clock`](crate::clock::Clock).
+    /// See [`Clock`](crate::log::clock::Clock).
     pub unix_s: u32,
     pub time: Reading,
     pub config: &'a Config,

@@ -10,7 +10,7 @@ use kvkeep_protocol::{
 };
 use rand::Rng;
 
-use crate::{Master, context::Context, lookups::Source, primary::Primary, secrets::derive};
+use crate::{Master, context::Context, primary::Primary, secrets::derive, serve::lookups::Source};
 
 /// Longer than an election or a change of voters takes, since each change of mind is a message to every client.
 const ABSTAIN_AFTER: Duration = Duration::from_millis(500);

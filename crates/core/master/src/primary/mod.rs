@@ -49,10 +49,10 @@ use self::{
 };
 pub(crate) use self::{pinning::keep_limits, room::placement::room_by_copies};
 use crate::{
-    briefing::{Briefer, Briefing, KnownSpares},
     context::Context,
-    lookups::{Hits, Source},
     secrets::derive_word,
+    serve::briefing::{Briefer, Briefing, KnownSpares},
+    serve::lookups::{Hits, Source},
 };
 
 /// How often leases, reservations and placement weights are looked over.

@@ -47,7 +47,7 @@ use super::{
     pin_lifetime::{LIFETIME_S, RENEWAL_S, new_end},
     room::reservations::{Reservation, Reservations},
 };
-use crate::{context::Context, departures::departed};
+use crate::{context::Context, recovery::departures::departed};
 
 /// The ends of a chain that is read over and over are looked at once in this time.
 const READ_PERIOD_S: u32 = 10;

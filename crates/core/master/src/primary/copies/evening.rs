@@ -17,7 +17,7 @@ use super::{
     CHECKS_PER_FLUSH, Copies, Parts, RETRY_GAP, Reason,
     found::{Found, disk_of},
 };
-use crate::{context::Context, departures::departed};
+use crate::{context::Context, recovery::departures::departed};
 
 const CONCURRENT_MOVES: usize = 4;
 /// The rest wait for the next audit.

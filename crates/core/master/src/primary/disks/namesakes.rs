@@ -1,12 +1,12 @@
 //! Nodes' disks that are up together under one host label and path, as in containers with one host name. The log notes them, so that
-//! neither is [taken for the other's replacement](crate::departures) when it dies.
+//! neither is [taken for the other's replacement](crate::recovery::departures) when it dies.
 
 use std::collections::BTreeMap;
 
 use kvkeep_catalog::{Command, DiskCommand};
 use kvkeep_namespace::Namespaces;
 
-use crate::{context::Context, departures::location};
+use crate::{context::Context, recovery::departures::location};
 
 pub(in crate::primary) fn note(cx: &mut Context, namespaces: &Namespaces) {
     let mut by_location = BTreeMap::<_, Vec<_>>::new();

@@ -24,7 +24,7 @@ use crate::{
         },
     },
     ranking::Advice,
-    requests::Asked,
+    serve::requests::Asked,
 };
 
 impl Primary {

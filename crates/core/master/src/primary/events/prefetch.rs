@@ -11,7 +11,7 @@ use kvkeep_protocol::{
 use kvkeep_space::WIDENING_BLOCKS;
 use smallvec::SmallVec;
 
-use crate::{context::Context, primary::Primary, requests::Asked};
+use crate::{context::Context, primary::Primary, serve::requests::Asked};
 
 impl Primary {
     pub(super) fn prefetch_requests(&self, cx: &Context, group: &[Asked]) {

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// A pin whose disks have been dormant for longer than a reboot no longer holds up a put that can't take it over. Nor does
-/// a keep, once they have also [departed](crate::departures).
+/// a keep, once they have also [departed](crate::recovery::departures).
 const REBOOT_S: u32 = 5 * 60;
 /// What the kept or pinned objects that a put would replace hand down to it.
 #[derive(Default)]

@@ -34,7 +34,7 @@ use crate::{
         pin_lifetime::new_end,
         pinning::Pins,
     },
-    saving::SavingLog,
+    serve::saving::SavingLog,
 };
 
 /// About as many as one batch ends, and 1 MB.

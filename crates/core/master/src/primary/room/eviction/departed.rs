@@ -1,4 +1,4 @@
-//! The records of [departed](crate::departures) disks can't be read, but count toward quotas and the record limit. So they
+//! The records of [departed](crate::recovery::departures) disks can't be read, but count toward quotas and the record limit. So they
 //! are the first to go there, unless they are pinned.
 //!
 //! A copy that its object still lacks a stand-in for stays. It holds the place in those limits that the repair will need.
@@ -9,7 +9,7 @@ use kvkeep_catalog::{Catalog, CopyName, NamespaceNumber, Record, Slot, TenantNum
 use rustc_hash::FxHashMap;
 
 use super::{Amount, Evictions};
-use crate::{context::Context, departures::departed, ranking::Scope};
+use crate::{context::Context, ranking::Scope, recovery::departures::departed};
 
 /// One scan of a disk finds this many at most.
 const RECORDS_PER_SCAN: usize = 1 << 14;

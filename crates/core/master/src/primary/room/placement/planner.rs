@@ -30,7 +30,7 @@ use crate::{
         queue::{Line, Step, Ticket, Waiter},
     },
     ranking::Scope,
-    record_limit::keeps_fill_records,
+    ranking::record_limit::keeps_fill_records,
 };
 
 /// One object that needs room.

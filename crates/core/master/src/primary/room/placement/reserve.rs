@@ -20,9 +20,9 @@ use kvkeep_space::{allowance, room_for_copies};
 
 use crate::{
     context::Context,
-    departures::is_long_gone,
     primary::room::eviction::{Effort, Evictions},
     ranking::Scope,
+    recovery::departures::is_long_gone,
 };
 
 const VICTIMS_PER_FLUSH: usize = 64;

@@ -31,7 +31,7 @@ pub use self::{
     usage::Uses,
 };
 pub(crate) use self::{source::Source, usage::Hits};
-use crate::{briefing::Briefed, clock::Reading, misses::Missed};
+use crate::{log::clock::Reading, serve::briefing::Briefed, status::misses::Missed};
 
 /// How long a standby keeps a lookup that it would answer with [`Found::Later`]. Mostly it is only a commit or a briefing
 /// behind the primary, and that is on its way.

@@ -12,7 +12,7 @@ use kvkeep_namespace::{Directory, DirectoryCopy, Listing};
 use kvkeep_protocol::{KeyDigest, NamespaceId, TenantId, Time, wire::Wire};
 use parking_lot::Mutex;
 
-use crate::saving::{Saving, SavingChanges};
+use crate::serve::saving::{Saving, SavingChanges};
 
 /// A briefing lists every disk this often, for a standby that has just started or has missed one. Others list changes.
 const WHOLE_EVERY: Duration = Duration::from_millis(250);

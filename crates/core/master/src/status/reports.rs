@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     outcomes::{Outcomes, REPORT_PERIOD},
 };
 
-use crate::counts::Counts;
+use crate::status::counts::Counts;
 
 /// Loads are late while less than this share of the found bytes comes on time.
 const ON_TIME_TARGET: f64 = 0.95;

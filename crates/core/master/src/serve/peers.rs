@@ -8,7 +8,7 @@ use kvkeep_protocol::{
     wire::Wire,
 };
 
-use crate::{Effect, Master, briefing::Briefing, lookups::Uses, role::Role};
+use crate::{Effect, Master, role::Role, serve::briefing::Briefing, serve::lookups::Uses};
 
 #[derive(Clone, Debug, Wire)]
 #[wire(ignore_unknown)]

@@ -1,7 +1,7 @@
 //! Serving beside masters of 0.5.0, which can still be recovered. This release makes no recovery.
 //!
 //! Such a recovery first stores a higher number on most witnesses, and **a master that finds a higher number on a disk stands
-//! down.** With the [lease on the witnesses](crate::primary) and the [deputies](crate::deputies), that keeps two histories from
+//! down.** With the [lease on the witnesses](crate::primary) and the [deputies](crate::recovery::deputies), that keeps two histories from
 //! serving at once. All three end at [`Level::ONE_HISTORY`], which no master of 0.5.0 can join.
 
 use std::collections::{BTreeMap, BTreeSet};

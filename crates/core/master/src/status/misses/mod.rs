@@ -15,7 +15,7 @@ use lru::LruCache;
 
 pub(crate) use self::sample::Missed;
 use self::sample::{Fingerprint, SAMPLED_OBJECTS, Sample, State};
-use crate::counts::Counts;
+use crate::status::counts::Counts;
 
 /// More than a fair sample holds. It bounds what a tenant can cause by choosing its keys.
 const MAX_STORED: usize = 3 * SAMPLED_OBJECTS as usize;

@@ -12,7 +12,7 @@ use kvkeep_protocol::{
     probe::{self, Guard},
 };
 
-use crate::{briefing::Briefed, saving::Saving};
+use crate::{serve::briefing::Briefed, serve::saving::Saving};
 
 /// A standby further behind than this answers nothing, rather than decode its backlog.
 const MAX_UNAPPLIED_BYTES: usize = 2 << 20;
@@ -160,7 +160,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{briefing::Briefing, saving::SavingLog};
+    use crate::{serve::briefing::Briefing, serve::saving::SavingLog};
 
     const NONCE: u64 = 7;
     /// How a briefing lists a disk.

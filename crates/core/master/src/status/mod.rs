@@ -1,5 +1,15 @@
 //! This master's view of the cluster, for operators.
 
+pub(crate) mod counts;
+pub(crate) mod key_spaces;
+pub(crate) mod master_racks;
+pub(crate) mod misses;
+pub(crate) mod reports;
+pub(crate) mod slack;
+pub(crate) mod slow_disks;
+pub(crate) mod status_reads;
+pub(crate) mod succession;
+
 use std::{collections::BTreeSet, mem, time::Duration};
 
 use kvkeep_catalog::{Catalog, Namespace};
@@ -11,8 +21,8 @@ use kvkeep_protocol::{
 
 use crate::{
     Master,
-    departures::departed,
     primary::{keep_limits, room_by_copies},
+    recovery::departures::departed,
     role::Role,
 };
 
@@ -58,7 +68,7 @@ impl Master {
 
     fn waiting_record_limit(&self, catalog: &Catalog) -> Option<Problem> {
         let message = "Kept objects take all of `--max-records`, so no put fits until they end. Raise the limit, or `kvkeep purge` their tenant.";
-        let is_full = crate::record_limit::keeps_fill_records(catalog, self.config.max_records);
+        let is_full = crate::ranking::record_limit::keeps_fill_records(catalog, self.config.max_records);
         is_full.then(|| Problem::new("record_limit_waits", "cluster", message))
     }
 

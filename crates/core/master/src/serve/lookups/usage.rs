@@ -12,7 +12,7 @@ use kvkeep_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-use crate::misses::Missed;
+use crate::status::misses::Missed;
 
 /// The most reads that wait for the eviction policy: a few milliseconds of its work. It never hears of the rest.
 const MAX_UNNOTED_KEYS: usize = 1 << 13;

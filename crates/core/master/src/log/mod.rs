@@ -1,5 +1,12 @@
 //! To and from the replicated log. Committed entries are applied here, in order, and the primary sees each change.
 
+pub(crate) mod clock;
+pub(crate) mod increments;
+pub(crate) mod snapshot;
+pub(crate) mod snapshotting;
+pub(crate) mod tenants;
+pub(crate) mod upgrade;
+
 use std::{io, mem};
 
 use kvkeep_catalog::{Catalog, Change, Command, ObjectCommand, PinCommand};

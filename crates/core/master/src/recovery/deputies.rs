@@ -1,6 +1,6 @@
 //! The disks that keep a primary's tenure going when one host or rack is lost with a master and most of the witnesses.
 //!
-//! While that master runs 0.5.0, it could be [recovered](crate::recoveries) with those witnesses. So where one host or rack has most seats, the disks that have been mounted
+//! While that master runs 0.5.0, it could be [recovered](crate::recovery::recoveries) with those witnesses. So where one host or rack has most seats, the disks that have been mounted
 //! longest outside it are deputies. **A recovery that leaves a quorum behind needs every deputy that its log names, and the primary
 //! counts only those that every member's log names.** One that still answers the primary then shows that there has been none.
 
@@ -10,7 +10,7 @@ use kvkeep_catalog::{Catalog, Change, Command, FailureDomain, Mounted, TermComma
 use kvkeep_protocol::{NamespaceId, Time};
 use rand::Rng;
 
-use crate::{Effect, Master, ToPeer, recoveries::may_be_recovered, role::Role};
+use crate::{Effect, Master, ToPeer, recovery::recoveries::may_be_recovered, role::Role};
 
 /// A second lets the first leave during an outage. Each more is one more whose loss would make a recovery cost the cache.
 const PER_DOMAIN: usize = 2;
