@@ -9,25 +9,18 @@ use kvkeep_protocol::{
 };
 
 use crate::{
-    CallError, Cause, Effect, Failure, Job, Outcome, masters::Masters, matches::Matches, peers::Peers, tally::Tally,
-    timing::Terms, transfers::Transfers,
+    CallError, Cause, Effect, Failure, Job, Outcome, group::Group, masters::Masters, matches::Matches, peers::Peers,
+    tally::Tally, timing::Terms, transfers::Transfers,
 };
 
 pub(crate) type FillRandom = dyn FnMut(&mut [u8]) + Send;
 
-/// The parts of the machine that calls share.
-pub(crate) struct Context {
+/// What calls share, whichever groups they are in.
+pub(crate) struct Process {
     pub now: Time,
-    /// The last that a master has named.
-    pub cluster: Option<ClusterId>,
-    pub masters: Masters,
     pub transfers: Transfers,
     pub peers: Peers,
-    pub matches: Matches,
-    pub tally: Tally,
     pub effects: Vec<Effect>,
-    pub own_disk: Option<NamespaceId>,
-    pub former_disk: Option<NamespaceId>,
     pub rack: RackId,
     pub has_local_cache: bool,
     /// Of all that this client has saved or found.
@@ -35,7 +28,47 @@ pub(crate) struct Context {
     pub fill_random: Box<FillRandom>,
 }
 
-impl Context {
+/// What a [`Task`] sees: the [`Process`], and one [`Group`]. So no load or save can span two groups.
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub transfers: &'a mut Transfers,
+    pub peers: &'a mut Peers,
+    pub effects: &'a mut Vec<Effect>,
+    pub rack: RackId,
+    pub has_local_cache: bool,
+    pub largest_block: &'a mut u64,
+    pub fill_random: &'a mut FillRandom,
+
+    pub cluster: Option<ClusterId>,
+    pub masters: &'a mut Masters,
+    pub matches: &'a mut Matches,
+    pub tally: &'a mut Tally,
+    pub own_disk: Option<NamespaceId>,
+    pub former_disk: Option<NamespaceId>,
+}
+
+impl Process {
+    pub fn with<'a>(&'a mut self, group: &'a mut Group) -> Context<'a> {
+        Context {
+            now: self.now,
+            transfers: &mut self.transfers,
+            peers: &mut self.peers,
+            effects: &mut self.effects,
+            rack: self.rack,
+            has_local_cache: self.has_local_cache,
+            largest_block: &mut self.largest_block,
+            fill_random: &mut *self.fill_random,
+            cluster: group.cluster,
+            masters: &mut group.masters,
+            matches: &mut group.matches,
+            tally: &mut group.tally,
+            own_disk: group.own_disk,
+            former_disk: group.former_disk,
+        }
+    }
+}
+
+impl Context<'_> {
     pub fn new_object(&mut self) -> ObjectId {
         let mut object = ObjectId::default();
         (self.fill_random)(&mut object.0);
@@ -54,11 +87,11 @@ impl Context {
     }
 
     pub fn begin_job(&mut self, terms: &Terms, job: Job) -> TransferId {
-        self.transfers.begin(self.now, terms, job, &mut self.effects)
+        self.transfers.begin(self.now, terms, job, self.effects)
     }
 
     pub fn stop(&mut self, id: TransferId) {
-        self.transfers.stop(self.now, id, &mut self.effects);
+        self.transfers.stop(self.now, id, self.effects);
     }
 }
 

@@ -88,7 +88,7 @@ impl KeptSave {
             seconds: whole_seconds(self.lifetime + lead),
             least_life_ms: millis(self.lifetime.saturating_sub(cx.now - self.terms.began)),
         };
-        self.asked = Some((cx.masters.ask_first(cx.now, self.terms.id, Request::Keep(keep), &mut cx.effects), count));
+        self.asked = Some((cx.masters.ask_first(cx.now, self.terms.id, Request::Keep(keep), cx.effects), count));
     }
 
     fn decided(&mut self, asked: usize, stretches: &[(Kept, u32)]) -> Result<(), CallError> {

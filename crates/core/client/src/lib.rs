@@ -8,6 +8,7 @@ pub mod chunks;
 mod context;
 mod effect;
 pub mod encryption;
+mod group;
 mod intake;
 mod keep;
 mod load;

@@ -303,7 +303,7 @@ impl Load {
         let yields = first == self.len() && cx.now - self.terms.began >= ON_TIME / 2;
         let asked = if self.goal == (Goal::Identity { readers: 0 }) { 0 } else { asked as u32 };
         let lookup = Lookup { keys, prefix: self.prefix, probe, asked, wait_ms, yields };
-        self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), &mut cx.effects), indexes));
+        self.lookup = Some((cx.masters.ask(cx.now, self.terms.id, Request::Lookup(lookup), cx.effects), indexes));
     }
 
     /// A slot's buffer, and the bytes before it by which its read is due.
@@ -370,7 +370,7 @@ impl Load {
     fn found(&mut self, cx: &mut Context, index: usize, stored: Stored) -> Result<(), CallError> {
         let (size, fits) = (stored.size, self.fits(index, stored.size));
         self.wants_only(index, size);
-        cx.largest_block = cx.largest_block.max(size);
+        *cx.largest_block = size.max(*cx.largest_block);
         let (slot, value) = (&mut self.slots[index], |it: &Stored| (it.object, it.size, it.first));
         if slot.stored.as_ref().is_some_and(|earlier| value(earlier) != value(&stored)) {
             probe::reached("client: the key changed during a read");

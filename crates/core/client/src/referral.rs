@@ -41,9 +41,9 @@ struct Asked {
 
 impl Referral {
     pub fn new(cx: &mut Context, node: Address, blocks: Blocks, peers: Vec<Address>) -> Self {
-        cx.peers.tidy(cx.now, &mut cx.transfers.nodes, &mut cx.effects);
+        cx.peers.tidy(cx.now, &mut cx.transfers.nodes, cx.effects);
         for peer in &peers {
-            cx.peers.named(cx.now, peer, &mut cx.effects);
+            cx.peers.named(cx.now, peer, cx.effects);
         }
         Self { node, blocks, untried: peers, gone: Vec::new(), asked: None, met_busy_peer: false, is_windowed: false }
     }

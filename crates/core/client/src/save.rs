@@ -182,7 +182,7 @@ impl Save {
     /// Drops a try whose commit has not been sent.
     fn abort(&mut self, cx: &mut Context, index: usize) {
         self.run(index).writes.drain(..).for_each(|(id, _)| cx.stop(id));
-        cx.masters.abort(&[self.name(index)], &mut cx.effects);
+        cx.masters.abort(&[self.name(index)], cx.effects);
     }
 
     /// Gives up a run that two nodes had no time for.
@@ -277,7 +277,7 @@ impl Save {
             fills_gap: self.fills_gap(indexes[0]),
         };
         let ask = if self.was_granted { Masters::ask_first } else { Masters::ask };
-        let id = ask(&mut cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), &mut cx.effects);
+        let id = ask(cx.masters, cx.now, self.terms.id, Request::Reserve(reserve), cx.effects);
         (self.reserve, self.asked_at) = (Some((id, indexes)), cx.now);
     }
 
@@ -409,7 +409,7 @@ impl Save {
         if let Some(first) = self.shed_from {
             let runs = packing::cut(&self.chain, first..self.answers.len().min(first + MAX_BATCH), usize::MAX);
             let unsaved = runs.into_iter().map(|buffers| self.chain.wanted(buffers, ObjectId::default()));
-            cx.masters.tell(Request::Unsaved(unsaved.collect()), &mut cx.effects);
+            cx.masters.tell(Request::Unsaved(unsaved.collect()), cx.effects);
         }
         let answers: Vec<_> = self.answers.iter().flatten().copied().collect();
         cx.tally.saved(cx.now, &answers);
@@ -432,8 +432,7 @@ impl Task for Save {
             let indexes = Vec::from_iter(self.written.extract_if(.., |&mut index| index < first_unwritten));
             self.furthest_committed = self.furthest_committed.max(indexes.iter().max().copied());
             let names = indexes.iter().filter_map(|index| self.runs[index].granted).collect();
-            self.commits
-                .insert(cx.masters.ask(cx.now, self.terms.id, Request::Commit(names), &mut cx.effects), indexes);
+            self.commits.insert(cx.masters.ask(cx.now, self.terms.id, Request::Commit(names), cx.effects), indexes);
         }
         let retry_at = self.backoff.pending(cx.now);
         if !self.waiting.is_empty() && self.reserve.is_none() && retry_at.is_none() {
@@ -501,7 +500,7 @@ impl Task for Save {
             indexes.iter().for_each(|index| _ = self.reserved.remove(index));
         }
         let names: Vec<_> = self.reserved.iter().map(|index| self.name(*index)).collect();
-        cx.masters.abort(&names, &mut cx.effects);
+        cx.masters.abort(&names, cx.effects);
         let unwritten =
             self.runs.keys().copied().find(|index| self.chain.is_prefix && !self.runs[index].writes.is_empty());
         self.shed_from = self.shed_from.into_iter().chain(unwritten).min();

@@ -112,7 +112,7 @@ impl Slot {
     /// Tells the primary that the copy being read can't keep up, for `status`.
     pub fn report_slow(&self, cx: &mut Context, key: KeyDigest) {
         if let Some((_, copy)) = &self.read {
-            cx.masters.tell_slow(cx.now, (key, copy.namespace), &mut cx.effects);
+            cx.masters.tell_slow(cx.now, (key, copy.namespace), cx.effects);
         }
     }
 

@@ -1,0 +1,53 @@
+//! What a client keeps for one group: a whole cluster, with its own masters and nodes.
+
+use std::collections::BTreeMap;
+
+use kvkeep_protocol::{ClusterId, ConnectionId, ExtentGeneration, NamespaceId, Time, objects::Request};
+
+use crate::{CallError, Effect, masters::Masters, matches::Matches, tally::Tally, timing::earliest};
+
+#[derive(Default)]
+pub(crate) struct Group {
+    /// The last that a master has named.
+    pub cluster: Option<ClusterId>,
+    pub masters: Masters,
+    pub matches: Matches,
+    pub tally: Tally,
+    pub own_disk: Option<NamespaceId>,
+    pub former_disk: Option<NamespaceId>,
+    /// No master has let the client in.
+    pub refusal: Option<CallError>,
+    /// Masters that may yet join another cluster, each with the purge that it has told of before naming its own.
+    pub empty_masters: BTreeMap<ConnectionId, Option<ExtentGeneration>>,
+    pub is_disputed: bool,
+}
+
+impl Group {
+    pub fn new(salt: [u8; 32]) -> Self {
+        Self { masters: Masters::new(salt), ..Self::default() }
+    }
+
+    /// A report waits for a primary, so that what a failover cost is not lost with it.
+    pub fn wake_at(&self) -> Option<Time> {
+        let tell_at = earliest([self.tally.report_at(), self.tally.key_space_at()]);
+        earliest([self.masters.wake_at(), tell_at.filter(|_| self.masters.has_primary())])
+    }
+
+    pub fn tick(&mut self, now: Time, out: &mut Vec<Effect>) {
+        if !self.masters.has_primary() {
+            return;
+        }
+        if self.tally.report_at().is_some_and(|at| at <= now) {
+            self.report(out);
+        }
+        if let Some(request) = self.tally.take_key_space(now) {
+            self.masters.tell(request, out);
+        }
+    }
+
+    pub fn report(&mut self, out: &mut Vec<Effect>) {
+        if let Some(outcomes) = self.tally.take_report() {
+            self.masters.tell(Request::Report(Box::new(outcomes)), out);
+        }
+    }
+}
