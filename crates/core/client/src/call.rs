@@ -9,7 +9,7 @@ use kvkeep_protocol::{
     objects::{CopyAt, Lead, NoRoom, NotKept, Stored},
 };
 
-use crate::encryption::{self, MAX_ENCRYPTED_BYTES, Secret};
+use crate::{choice::Chosen, encryption::{self, MAX_ENCRYPTED_BYTES, Secret}};
 
 /// A call, with the sizes of its buffers. The buffers stay with the driver.
 #[derive(Clone, Debug)]
@@ -71,7 +71,12 @@ pub enum Call {
         /// A block is `Saved` or `Exists` only if neither it nor any before it will be evicted for this long.
         keep: Option<Duration>,
     },
+    /// From every group.
     Remove {
+        keys: Vec<KeyDigest>,
+    },
+    /// The groups in which to load and to save this prompt. Does not count as a use.
+    Choose {
         keys: Vec<KeyDigest>,
     },
 }
@@ -188,6 +193,7 @@ pub enum Outcome {
     Located(Location),
     /// For each key, its object, or why there is none.
     Identified(Vec<Result<Location, Answer>>),
+    Chosen(Chosen),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -271,6 +277,8 @@ pub enum Cause {
     Disputed,
     #[error("it was found in another cluster than the one that the client now uses")]
     OtherCluster,
+    #[error("the settings list no such group, or it is pending or retired")]
+    NoGroup,
     #[error("no disk for it was open, or had room, for as long as the call could wait")]
     NotReady,
     #[error("it is held only on disks that are offline")]

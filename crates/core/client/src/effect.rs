@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use kvkeep_protocol::{
-    Address, Blocks, ConnectionId, ExtentGeneration,
+    Address, Blocks, ClusterId, ConnectionId, ExtentGeneration,
     control::ToMaster,
     data::{Begin, HolderNews, Refusal, TransferId},
 };
@@ -27,8 +27,8 @@ pub enum Effect {
     TryLocalCache(CallId, Vec<(usize, Blocks)>, Option<Duration>),
     /// From here on the local cache must not touch these buffers, and others must not wait for their blocks to be fetched.
     LeaveLocalCache(CallId, Range<usize>),
-    /// The tenant has been purged. Empty the local cache, if there is one and that has not been done for this purge.
-    PurgeLocalCache(ExtentGeneration),
+    /// The tenant has been purged in this cluster. Empty the local cache, if there is one and that has not been done for this purge.
+    PurgeLocalCache(Option<ClusterId>, ExtentGeneration),
     Start(Job),
     /// From here on the transfer must not touch its buffer. Its end need not be reported.
     Stop(TransferId),

@@ -157,6 +157,7 @@ impl Call {
             | Call::LocatePrefix { .. }
             | Call::Prefetch { .. }
             | Call::Locate { .. }
+            | Call::Choose { .. }
             | Call::Remove { .. } => (&mut [], &mut []),
         };
         sizes.iter_mut().for_each(|size| *size = stored_size(*size));
@@ -184,6 +185,6 @@ pub fn decrypted(result: Result<Outcome, CallError>, secrets: Vec<Secret>) -> Re
         Err(CallError::BufferSize { index, buffer, object }) => {
             Err(CallError::BufferSize { index, buffer: plain_size(buffer), object: plain_size(object) })
         }
-        Err(error) => Err(error),
+        Ok(Outcome::Chosen(_)) | Err(_) => result,
     }
 }

@@ -8,6 +8,8 @@ use crate::{CallError, Effect, masters::Masters, matches::Matches, tally::Tally,
 
 #[derive(Default)]
 pub(crate) struct Group {
+    /// The settings list it, and it is neither pending nor retired. The first group always counts as live.
+    pub is_live: bool,
     /// The last that a master has named.
     pub cluster: Option<ClusterId>,
     pub masters: Masters,
@@ -24,7 +26,7 @@ pub(crate) struct Group {
 
 impl Group {
     pub fn new(salt: [u8; 32]) -> Self {
-        Self { masters: Masters::new(salt), ..Self::default() }
+        Self { is_live: true, masters: Masters::new(salt), ..Self::default() }
     }
 
     /// A report waits for a primary, so that what a failover cost is not lost with it.

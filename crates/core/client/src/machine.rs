@@ -1,30 +1,36 @@
 //! Routes events to calls, and keeps their deadlines. Each call that starts ends in exactly one [`Effect::Done`].
 
+mod groups;
+mod work;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, NamespaceId, RackId, Time,
-    control::FromMaster,
+    Address, ConnectionId, NamespaceId, RackId, Time,
     data::{Backlog, Holder, HolderNews, MAX_PEERS, Refusal, TransferId},
     key_spaces::{KeySpace, Matches},
     limits::BULK_BYTES,
-    objects::{Reply, Request},
 };
 
+use self::work::Work;
 use crate::{
     Call, CallError, CallId, Cause, Effect, Failure, Job, Outcome, Recompute, Sign,
-    context::{Process, Step, Task},
+    choice::Search,
+    context::{Context, Process, Step, Task},
     group::Group,
     keep::KeptSave,
     load::{Goal, Load},
-    remove::Remove,
+    remove::Removal,
     save::{Chain, Save},
     timing::{Terms, earliest},
     transfers::{Ended, Transfers},
 };
+
+/// A choice waits this long only if no group answers. That is time for a new client's handshakes, and leaves a load its own.
+const LONGEST_CHOICE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -42,19 +48,23 @@ impl Default for Settings {
 
 /// One client. After any input, carry out [`Machine::take_effects`], and call [`Machine::tick`] at [`Machine::wake_at`].
 ///
-/// The driver keeps a connection to every master of one cluster, as a [`Binding`](kvkeep_protocol::binding::Binding) directs.
+/// The driver keeps a connection to every master of each group, as a [`Binding`](kvkeep_protocol::binding::Binding) directs.
 pub struct Machine {
     process: Process,
-    group: Group,
+    /// By their lines in the cluster file. There is always a first.
+    groups: Vec<Group>,
+    /// The groups of the connections, and of the disks that have been used. The first group's are not listed.
+    connections: BTreeMap<ConnectionId, usize>,
+    disks: BTreeMap<NamespaceId, usize>,
+    /// The group of the disk that this client lends.
+    lends_in: usize,
     calls: BTreeMap<CallId, Active>,
     timers: BTreeSet<(Time, CallId)>,
     last_call: u64,
 }
 
 struct Active {
-    task: Box<dyn Task>,
-    /// Whose answers or locations it holds.
-    cluster: Option<ClusterId>,
+    work: Work,
     terms: Terms,
     timer: Time,
 }
@@ -81,32 +91,38 @@ impl Machine {
             largest_block: 0,
             fill_random: Box::new(fill_random),
         };
-        Self { process, group: Group::new(salt), calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0 }
+        Self { process, groups: vec![Group::new(salt)], connections: BTreeMap::new(), disks: BTreeMap::new(), lends_in: 0, calls: BTreeMap::new(), timers: BTreeSet::new(), last_call: 0 }
     }
 
-    /// Names the disk that this client lends, which then takes its puts.
+    /// Has the lent disk belong to this group in place of the first. Call it before the disk is named.
+    pub fn lend_in(&mut self, group: usize) {
+        self.group(group);
+        self.lends_in = group;
+    }
+
+    /// Names the disk that this client lends, which then takes its puts in that disk's group.
     pub fn set_own_disk(&mut self, namespace: Option<NamespaceId>) {
-        self.group.own_disk = namespace;
+        self.groups[self.lends_in].own_disk = namespace;
     }
 
     /// Names the id that the lent disk had before it was restored, until it has opened under its new one.
     pub fn set_former_disk(&mut self, namespace: Option<NamespaceId>) {
-        self.group.former_disk = namespace;
+        self.groups[self.lends_in].former_disk = namespace;
     }
 
-    /// Whether a primary has announced itself, and so named its tenant's last purge.
+    /// Whether each group's primary has announced itself, and so named its tenant's last purge.
     pub fn has_primary(&self) -> bool {
-        self.group.masters.has_primary()
+        self.groups.iter().all(|group| group.masters.has_primary() || !group.is_live)
     }
 
     /// Tells operators which keys this client makes. It must have passed [`KeySpace::check`].
     pub fn set_key_space(&mut self, now: Time, key_space: KeySpace) {
-        self.group.tally.set_key_space(now, key_space);
+        self.groups.iter_mut().for_each(|group| group.tally.set_key_space(now, key_space.clone()));
     }
 
     /// The same for a worker on whose behalf this client has looked keys up.
     pub fn count_key_space(&mut self, now: Time, key_space: KeySpace, matches: Matches) {
-        self.group.tally.count_key_space(now, key_space, matches);
+        self.groups[0].tally.count_key_space(now, key_space, matches);
     }
 
     /// Has every load try the machine's cache before it reads from a node.
@@ -123,37 +139,66 @@ impl Machine {
         self.process.rack = RackId::of(label);
     }
 
+    /// Starts a call in the first group.
     pub fn start(&mut self, now: Time, call: Call, timeout: Duration) -> Result<CallId, CallError> {
-        self.start_against(now, call, timeout, None)
+        self.start_in(now, 0, call, timeout, None)
     }
 
     /// With `recompute`, a call that fills its caller's buffers also ends once it would be [late](Recompute).
-    pub fn start_against(
+    ///
+    /// A location is read in the group that gave it. A remove and a choice go to every group.
+    pub fn start_in(
         &mut self,
         now: Time,
+        group: usize,
         call: Call,
         timeout: Duration,
         recompute: Option<Recompute>,
     ) -> Result<CallId, CallError> {
         call.check()?;
-        self.group.refusal.clone().map_or(Ok(()), Err)?;
         self.process.now = now;
         self.last_call += 1;
         let id = CallId(self.last_call);
         let mut salt = [0; 8];
         (self.process.fill_random)(&mut salt);
         let is_locating = matches!(call, Call::Locate { .. } | Call::LocatePrefix { .. } | Call::Sizes { .. });
+        let is_put = matches!(call, Call::Put { .. });
         let is_reading = matches!(call, Call::Get { .. } | Call::Read { .. } | Call::ReadPrefix { .. });
         let recompute = recompute.filter(|_| is_locating || is_reading);
+        let timeout = if matches!(call, Call::Choose { .. }) { timeout.min(LONGEST_CHOICE) } else { timeout };
         let terms = Terms { id, began: now, deadline: now + timeout, recompute, salt: u64::from_le_bytes(salt) };
         let locations = match &call {
             Call::ReadPrefix { locations, .. } => &locations[..],
             Call::Read { location, .. } => std::slice::from_ref(location),
             _ => &[],
         };
-        let clusters = locations.iter().filter_map(|location| location.cluster);
-        let cluster = clusters.max_by_key(|&cluster| Some(cluster) != self.group.cluster);
-        let task: Box<dyn Task> = match call {
+        let clusters = || locations.iter().filter_map(|location| location.cluster);
+        let giver = clusters().next().and_then(|cluster| self.groups.iter().position(|it| it.cluster == Some(cluster)));
+        let group = giver.unwrap_or(group);
+        // A call in a group that is not listed only needs its answers, which any group's state will serve for.
+        let is_listed = self.groups.get(group).is_some_and(|group| group.is_live);
+        let group = if is_listed { group } else { 0 };
+        let cluster = clusters().max_by_key(|&cluster| Some(cluster) != self.groups[group].cluster);
+        let work = match call {
+            Call::Remove { keys } => Work::Removal(Removal::new(id, keys, self.live_groups())),
+            Call::Choose { keys } => Work::Search(Search::new(id, keys, self.live_groups())),
+            call => Work::InGroup { group, cluster, task: self.task(group, terms, call) },
+        };
+        let is_homeless = !is_listed && matches!(work, Work::InGroup { .. });
+        work.refusal(&self.groups).filter(|_| !is_homeless).map_or(Ok(()), Err)?;
+        self.calls.insert(id, Active { work, terms, timer: terms.deadline });
+        if is_homeless {
+            self.give_up(id, Some(Cause::NoGroup), None);
+        } else if is_put {
+            self.process.effects.push(Effect::Plan(id));
+        }
+        self.end_if_foreign(id);
+        self.advance(id);
+        Ok(id)
+    }
+
+    fn task(&mut self, group: usize, terms: Terms, call: Call) -> Box<dyn Task> {
+        match call {
             Call::Exists { keys, prefix } => Box::new(Load::new(terms, Goal::Existence, prefix, keys, &[])),
             Call::Identify { keys, prefix, readers } => {
                 Box::new(Load::new(terms, Goal::Identity { readers }, prefix, keys, &[]))
@@ -167,10 +212,9 @@ impl Machine {
                 Box::new(Load::new(terms, Goal::Bytes, prefix, keys, &capacities))
             }
             Call::Read { location, capacity, ends_a_get } => {
-                Box::new(Load::at(&self.process.with(&mut self.group), terms, location, capacity, ends_a_get))
+                Box::new(Load::at(&self.process.with(&mut self.groups[group]), terms, location, capacity, ends_a_get))
             }
             Call::Put { keys, skipped, beside, sizes, prefix, options, keep } => {
-                self.process.effects.push(Effect::Plan(id));
                 self.process.largest_block = sizes.iter().copied().fold(self.process.largest_block, u64::max);
                 let chain = Chain::new(keys, skipped, beside, sizes, prefix);
                 match keep {
@@ -178,12 +222,8 @@ impl Machine {
                     Some(keep) => Box::new(KeptSave::new(terms, chain, options, keep)),
                 }
             }
-            Call::Remove { keys } => Box::new(Remove::new(id, keys)),
-        };
-        self.calls.insert(id, Active { task, cluster, terms, timer: terms.deadline });
-        self.end_if_foreign(id);
-        self.advance(id);
-        Ok(id)
+            Call::Remove { .. } | Call::Choose { .. } => unreachable!("these go to every group"),
+        }
     }
 
     /// Ends a call now, with what it has so far. Does nothing if it has ended.
@@ -196,120 +236,28 @@ impl Machine {
         while let Some(&call) = self.calls.keys().next() {
             self.cancel(now, call);
         }
-        self.group.report(&mut self.process.effects);
-    }
-
-    /// The cluster that its masters have last named.
-    pub fn cluster(&self) -> Option<ClusterId> {
-        self.group.cluster
-    }
-
-    /// While the client has no cluster that it may use, that is why a call runs out of time.
-    pub fn set_disputed(&mut self, is_disputed: bool) {
-        self.group.is_disputed = is_disputed;
-    }
-
-    /// The nodes of a cluster that has been replaced may still serve what it held.
-    fn end_if_foreign(&mut self, call: CallId) {
-        let its_own = self.calls.get(&call).and_then(|active| active.cluster);
-        if its_own.zip(self.group.cluster).is_some_and(|(its_own, ours)| its_own != ours) {
-            self.give_up(call, Some(Cause::OtherCluster), None);
-        }
-    }
-
-    /// No master has let the client in. Until one lets it in, every call fails with this error.
-    pub fn turned_away(&mut self, now: Time, error: CallError) {
-        self.process.now = now;
-        if !self.group.masters.is_connected() {
-            while let Some(&call) = self.calls.keys().next() {
-                self.give_up(call, None, Some(error.clone()));
-            }
-            self.group.refusal = Some(error);
-        }
-    }
-
-    pub fn received(&mut self, now: Time, connection: ConnectionId, message: FromMaster) {
-        self.process.now = now;
-        self.group.refusal = None;
-        match message {
-            FromMaster::Announce(announce) => {
-                if announce.cluster.is_some() && announce.cluster != self.group.cluster {
-                    self.group.cluster = announce.cluster;
-                    Vec::from_iter(self.calls.keys().copied()).into_iter().for_each(|call| self.end_if_foreign(call));
-                }
-                if announce.cluster.is_none() {
-                    self.group.empty_masters.entry(connection).or_default();
-                } else if let Some(purge) = self.group.empty_masters.remove(&connection).flatten() {
-                    self.received(now, connection, FromMaster::Purged(purge));
-                }
-                self.process.effects.extend(announce.purged.map(Effect::PurgeLocalCache));
-                self.group.masters.announced(now, connection, announce, &mut self.process.effects)
-            }
-            FromMaster::Reply(_, Reply::Away(disks)) => self.process.transfers.nodes.stop_trying(&disks),
-            FromMaster::Reply(_, Reply::Calm) => self.group.masters.calmed(),
-            FromMaster::Reply(sending, reply) => {
-                let Some(answered) = self.group.masters.replied(now, connection, sending, reply) else { return };
-                let Some(active) = self.calls.get_mut(&answered.call) else { return };
-                active.cluster = self.group.cluster;
-                let handled = match answered.reply {
-                    Reply::Unsupported(why) => {
-                        tracing::warn!("a call is unavailable: {why}");
-                        return self.give_up(answered.call, Some(Cause::Unsupported), None);
-                    }
-                    Reply::Invalid(why) => Err(CallError::Refused(why)),
-                    reply => active.task.replied(
-                        &mut self.process.with(&mut self.group),
-                        answered.id,
-                        reply,
-                        answered.resent,
-                    ),
-                };
-                match handled {
-                    Ok(()) => self.advance(answered.call),
-                    Err(error) => self.give_up(answered.call, None, Some(error)),
-                }
-            }
-            FromMaster::Purged(purge) if self.group.empty_masters.contains_key(&connection) => {
-                self.group.empty_masters.insert(connection, Some(purge));
-            }
-            FromMaster::Purged(purge) => self.process.effects.push(Effect::PurgeLocalCache(purge)),
-            FromMaster::TryToReach(disk, node) => {
-                self.process.transfers.nodes.try_to_reach(disk, &node);
-                self.process.effects.push(Effect::Ping(node));
-            }
-            FromMaster::Node(..) | FromMaster::Admin(..) => {}
-        }
-    }
-
-    /// A connection to a master has closed.
-    pub fn closed(&mut self, now: Time, connection: ConnectionId) {
-        self.process.now = now;
-        self.group.empty_masters.remove(&connection);
-        self.group.masters.closed(now, connection, &mut self.process.effects);
+        self.groups.iter_mut().for_each(|group| group.report(&mut self.process.effects));
     }
 
     /// Answers an [`Effect::Plan`], with each buffer's [stored bytes](crate::chunks::Encoding::stored_bytes).
     pub fn planned(&mut self, now: Time, call: CallId, stored: &[u64]) {
         self.process.now = now;
-        let Some(active) = self.calls.get_mut(&call) else { return };
-        active.task.planned(stored);
-        self.advance(call);
+        self.with_task(call, |task, _| task.planned(stored));
+self.advance(call);
     }
 
     /// Answers an [`Effect::TryLocalCache`] for some buffers, which the local cache will not touch again.
     pub fn tried_local_cache(&mut self, now: Time, call: CallId, buffers: std::ops::Range<usize>, loaded: bool) {
         self.process.now = now;
-        let Some(active) = self.calls.get_mut(&call) else { return };
-        active.task.tried_local_cache(&mut self.process.with(&mut self.group), buffers, loaded);
-        self.advance(call);
+        self.with_task(call, |task, cx| task.tried_local_cache(cx, buffers, loaded));
+self.advance(call);
     }
 
     /// The local cache is slow to answer for these buffers, so they are read from the cluster as well. Its answer is still awaited.
     pub fn local_cache_is_slow(&mut self, now: Time, call: CallId, buffers: std::ops::Range<usize>) {
         self.process.now = now;
-        let Some(active) = self.calls.get_mut(&call) else { return };
-        active.task.local_cache_is_slow(buffers);
-        self.advance(call);
+        self.with_task(call, |task, _| task.local_cache_is_slow(buffers));
+self.advance(call);
     }
 
     /// Say what has come from each node at least before each [`Self::tick`].
@@ -318,7 +266,7 @@ impl Machine {
         if sign == Sign::Pong {
             self.process.peers.ponged(node);
             for disk in self.process.transfers.nodes.reached(node) {
-                self.group.masters.tell(Request::Reached(disk, node.clone()), &mut self.process.effects);
+                self.report_reached(disk, node);
             }
         }
     }
@@ -344,9 +292,8 @@ impl Machine {
     pub fn queued(&mut self, now: Time, id: TransferId, backlog: Backlog) {
         self.process.now = now;
         let Some((call, buffer)) = self.process.transfers.queued(now, id, backlog) else { return };
-        let Some(active) = self.calls.get_mut(&call) else { return };
-        active.task.queued(&mut self.process.with(&mut self.group), id, buffer, backlog);
-        self.advance(call);
+        self.with_task(call, |task, cx| task.queued(cx, id, buffer, backlog));
+self.advance(call);
     }
 
     /// A busy node has ended a read, and named peers that may have its object.
@@ -356,11 +303,10 @@ impl Machine {
         }
         self.process.now = now;
         let Some((call, buffer)) = self.process.transfers.queued(now, id, backlog) else { return };
-        let Some(active) = self.calls.get_mut(&call) else { return };
-        peers.truncate(MAX_PEERS);
+                peers.truncate(MAX_PEERS);
         let peers = peers.into_iter().map(|holder| self.process.peers.note_rack(holder, self.process.rack)).collect();
-        active.task.referred(&mut self.process.with(&mut self.group), buffer, peers);
-        self.advance(call);
+self.with_task(call, |task, cx| task.referred(cx, buffer, peers));
+self.advance(call);
     }
 
     /// So many leading blocks of each of these reads are whole. Say so before a tick or a failure, or a load that ends then loses them.
@@ -369,8 +315,7 @@ impl Machine {
         let mut calls = BTreeSet::new();
         for (id, whole) in reads.into_iter().filter(|&(_, whole)| whole > 0) {
             let Some(&Job { call, buffer, .. }) = self.process.transfers.get(id) else { continue };
-            let Some(active) = self.calls.get_mut(&call) else { continue };
-            active.task.progressed(&mut self.process.with(&mut self.group), buffer..buffer + whole);
+            self.with_task(call, |task, cx| task.progressed(cx, buffer..buffer + whole));
             calls.insert(call);
         }
         calls.into_iter().for_each(|call| self.advance(call));
@@ -406,7 +351,7 @@ impl Machine {
 
     pub fn wake_at(&self) -> Option<Time> {
         let (first_call, transfers) = (self.timers.first().map(|(at, _)| *at), &self.process.transfers);
-        earliest([first_call, self.group.wake_at(), transfers.tick_at(), transfers.nodes.probe_at()])
+        earliest([first_call, transfers.tick_at(), transfers.nodes.probe_at()].into_iter().chain(self.groups.iter().map(Group::wake_at)))
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -415,17 +360,14 @@ impl Machine {
         self.deliver_ends();
         if self.process.transfers.nodes.probe_at().is_some_and(|at| at <= now) {
             let disks = self.process.transfers.probe(now, &mut self.process.effects);
-            if self.process.transfers.nodes.is_shut_out() {
-                self.group.masters.tell(Request::ShutOut, &mut self.process.effects);
-            }
-            self.group.masters.tell(Request::Unreachable(disks), &mut self.process.effects);
+            self.report_unreachable(&disks);
         }
-        self.group.tick(now, &mut self.process.effects);
+        self.groups.iter_mut().for_each(|group| group.tick(now, &mut self.process.effects));
         let due: Vec<_> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, call)| *call).collect();
         for call in due {
             if self.calls[&call].terms.deadline <= now {
                 self.process.transfers.ran_out(call);
-                self.give_up(call, self.group.is_disputed.then_some(Cause::Disputed), None);
+                self.give_up(call, None, None);
             } else {
                 self.advance(call);
             }
@@ -435,7 +377,8 @@ impl Machine {
     /// What the driver must do now, in order.
     pub fn take_effects(&mut self) -> Vec<Effect> {
         self.deliver_ends();
-        self.group.masters.flush(self.process.now, &mut self.process.effects);
+        self.groups.iter_mut().for_each(|group| group.masters.flush(self.process.now, &mut self.process.effects));
+        self.note_groups_of_disks();
         std::mem::take(&mut self.process.effects)
     }
 
@@ -449,17 +392,23 @@ impl Machine {
             }
             let mut calls = BTreeSet::new();
             for Ended { id, call, buffer, result } in ended {
-                let Some(active) = self.calls.get_mut(&call) else { continue };
-                active.task.transferred(&mut self.process.with(&mut self.group), id, buffer, result);
+                self.with_task(call, |task, cx| task.transferred(cx, id, buffer, result));
                 calls.insert(call);
             }
             calls.into_iter().for_each(|call| self.advance(call));
         }
     }
 
+    /// Does nothing if the call has ended.
+    fn with_task(&mut self, call: CallId, event: impl FnOnce(&mut dyn Task, &mut Context)) {
+        if let Some(Active { work: Work::InGroup { group, task, .. }, .. }) = self.calls.get_mut(&call) {
+            event(task.as_mut(), &mut self.process.with(&mut self.groups[*group]));
+        }
+    }
+
     fn advance(&mut self, call: CallId) {
         let Some(active) = self.calls.get_mut(&call) else { return };
-        match active.task.advance(&mut self.process.with(&mut self.group)) {
+        match active.work.advance(&mut self.process, &mut self.groups) {
             Step::Wait(until) => {
                 self.timers.remove(&(active.timer, call));
                 active.timer = until.map_or(active.terms.deadline, |until| until.min(active.terms.deadline));
@@ -471,7 +420,7 @@ impl Machine {
 
     fn give_up(&mut self, call: CallId, cause: Option<Cause>, error: Option<CallError>) {
         let Some(active) = self.calls.get_mut(&call) else { return };
-        let outcome = active.task.give_up(&mut self.process.with(&mut self.group), cause);
+        let outcome = active.work.give_up(&mut self.process, &mut self.groups, cause);
         self.finish(call, error.map_or(Ok(outcome), Err));
     }
 

@@ -6,6 +6,7 @@
 
 mod lookups;
 mod pace;
+mod probes;
 mod route;
 mod suspicion;
 
@@ -23,7 +24,9 @@ use kvkeep_protocol::{
     probe,
 };
 
+pub(crate) use self::probes::PATIENCE as PROBE_PATIENCE;
 use self::{
+    probes::Probes,
     lookups::Lookups,
     pace::{LastAnswer, Pace},
     route::{DETOUR_FOR, MAX_FAILED_RELAYS, MAX_LATE_RESERVES, Relayed, Route},
@@ -57,6 +60,9 @@ pub(crate) struct Masters {
     relayed: Relayed,
     pace: Pace,
     lookups: Lookups,
+    probes: Probes,
+    /// The masters that take probes, in order of preference.
+    probed: Vec<ConnectionId>,
     last_reserve: LastAnswer,
     puts_rest_until: Time,
     /// By the id that the call knows, which is never sent.
@@ -167,6 +173,7 @@ impl Masters {
 
     pub fn closed(&mut self, now: Time, connection: ConnectionId, out: &mut Vec<Effect>) {
         self.finder.closed(connection);
+        self.probes.closed(connection);
         self.follow_primary(now, connection, out);
     }
 
@@ -209,7 +216,9 @@ impl Masters {
         if self.finder.primary().is_some() {
             self.pace.is_crowded = self.finder.masters().any(|(_, announce)| announce.ticket.is_some());
         }
-        self.lookups.follow(&self.preference(), changed);
+        let preference = self.preference();
+        self.lookups.follow(&preference, changed);
+        self.probed = preference.into_iter().filter(|&link| !self.is_behind(link)).collect();
         if self.route.as_ref().map(|route| route.primary) != self.finder.primary() {
             (self.slow_relays, self.failed_relays) = (0, 0);
         }
@@ -290,6 +299,28 @@ impl Masters {
         id
     }
 
+    /// Asks how many of these keys lead the prompt that the group holds. `None` if no master can be asked now.
+    pub fn probe(&mut self, now: Time, call: CallId, keys: Vec<KeyDigest>, out: &mut Vec<Effect>) -> Option<RequestId> {
+        let id = next_id(&mut self.last_id);
+        let master = self.probes.send(now, id, call, &self.probed)?;
+        out.push(Effect::Send(master, ToMaster::Request(id, Request::Probe(keys))));
+        Some(id)
+    }
+
+    /// False once it is answered, or its connection has closed.
+    pub fn owes_probe(&self, id: RequestId) -> bool {
+        self.probes.owes(id)
+    }
+
+    pub fn probe_overtaken(&mut self, now: Time, id: Option<RequestId>) {
+        self.probes.overtaken(now, id);
+    }
+
+    /// From when no choice waits for this group.
+    pub fn probes_late_at(&self) -> Option<Time> {
+        self.probes.late_at()
+    }
+
     /// Call after every batch of inputs.
     pub fn flush(&mut self, now: Time, out: &mut Vec<Effect>) {
         self.lookups.flush(now, self.pace, out);
@@ -344,6 +375,9 @@ impl Masters {
     }
 
     pub fn replied(&mut self, now: Time, from: ConnectionId, sending: RequestId, reply: Reply) -> Option<Answered> {
+        if let Some(call) = self.probes.replied(now, from, sending) {
+            return Some(Answered { call, id: sending, reply, resent: false });
+        }
         let was_relayed = self.relayed.heard(now, sending);
         if was_relayed && self.relayed.late_reserves == 0 {
             self.failed_relays = 0;

@@ -102,6 +102,10 @@ impl Tally {
         }
     }
 
+    pub fn key_space(&self) -> Option<&KeySpace> {
+        self.key_space.as_ref()
+    }
+
     pub fn count_key_space(&mut self, now: Time, key_space: KeySpace, matches: Matches) {
         if self.proxied.len() < MAX_KEY_SPACES || self.proxied.contains_key(&key_space) {
             let entry = self.proxied.entry(key_space).or_default();

@@ -1,0 +1,178 @@
+//! Learns how much of a prompt each group holds, from a few of its keys.
+//!
+//! Every group is sent a sample of the keys, and says how many leading ones it has. That bounds what it holds. Most of the sample
+//! is the prompt's end, where a conversation's last turn stopped, so one round is usually exact for the group that matters.
+//! Only a group that could be chosen is asked again, about the keys between its bounds.
+
+use std::time::Duration;
+
+use kvkeep_protocol::{KeyDigest, RequestId, Time, limits::MAX_PROBED_KEYS, objects::Probed};
+
+use super::{Chosen, Offer, choose};
+use crate::{
+    CallId, Outcome,
+    context::{Process, Step},
+    group::Group,
+    masters::PROBE_PATIENCE,
+    timing::earliest,
+};
+
+/// So many of a long prompt's last keys are all in the first sample.
+const DENSE_TAIL: usize = 40;
+/// How long the others are awaited if a group has nearly all of the prompt, so that little could be gained.
+const LEAST_PATIENCE: Duration = Duration::from_millis(3);
+
+pub(crate) struct Search {
+    call: CallId,
+    keys: Vec<KeyDigest>,
+    inquiries: Vec<Inquiry>,
+    first_answer: Option<Time>,
+}
+
+/// What is known of one group.
+struct Inquiry {
+    group: usize,
+    /// Its `held` is the least that the group holds.
+    offer: Option<Offer>,
+    most: usize,
+    stage: Stage,
+}
+
+enum Stage {
+    ToAsk,
+    /// With the positions of the sample.
+    Asked(RequestId, Vec<usize>),
+    Answered,
+    /// It is taken to hold no more than it has shown.
+    LeftOut,
+}
+
+impl Inquiry {
+    fn least(&self) -> usize {
+        self.offer.map_or(0, |offer| offer.held)
+    }
+
+    fn is_inexact(&self) -> bool {
+        matches!(self.stage, Stage::Answered) && self.least() < self.most
+    }
+
+    /// The positions of the keys to ask about, in order.
+    fn sample(&self) -> Vec<usize> {
+        let (from, to) = (self.least(), self.most);
+        if self.offer.is_some() || to <= MAX_PROBED_KEYS {
+            let count = (to - from).min(MAX_PROBED_KEYS);
+            return (1..=count).map(|step| from + step * (to - from) / count - 1).collect();
+        }
+        let tail = to - DENSE_TAIL;
+        // Each step from either end is four times the last.
+        let steps = (0..).map(|power| 1 << (2 * power)).take_while(|&step| step <= tail).take(MAX_PROBED_KEYS / 6);
+        let mut sample = Vec::from_iter(steps.flat_map(|step| [step - 1, tail - step]).chain(tail..to));
+        sample.sort_unstable();
+        sample.dedup();
+        sample
+    }
+}
+
+impl Search {
+    pub fn new(call: CallId, keys: Vec<KeyDigest>, groups: impl Iterator<Item = usize>) -> Self {
+        let inquiries = groups.map(|group| Inquiry { group, offer: None, most: keys.len(), stage: Stage::ToAsk });
+        Self { call, inquiries: inquiries.collect(), keys, first_answer: None }
+    }
+
+    /// With `None`, the group's masters can't answer probes.
+    pub fn replied(&mut self, now: Time, groups: &mut [Group], group: usize, answer: Option<Probed>) {
+        let Some(inquiry) = self.inquiries.iter_mut().find(|it| it.group == group) else { return };
+        let Stage::Asked(_, sample) = std::mem::replace(&mut inquiry.stage, Stage::LeftOut) else { return };
+        let Some(Probed { held: found, capacity, recent_writes }) = answer else { return };
+        let (present, absent) = sample.split_at(sample.len().min(found.into()));
+        let held = present.last().map_or(inquiry.least(), |last| last + 1);
+        inquiry.most = absent.first().copied().unwrap_or(inquiry.most);
+        (inquiry.offer, inquiry.stage) = (Some(Offer { group, held, capacity, recent_writes }), Stage::Answered);
+        self.first_answer.get_or_insert(now);
+        for other in &self.inquiries {
+            match other.stage {
+                Stage::ToAsk => groups[other.group].masters.probe_overtaken(now, None),
+                Stage::Asked(id, _) => groups[other.group].masters.probe_overtaken(now, Some(id)),
+                Stage::Answered | Stage::LeftOut => {}
+            }
+        }
+    }
+
+    pub fn advance(&mut self, process: &mut Process, groups: &mut [Group]) -> Step {
+        loop {
+            if let Some(until) = self.ask_and_await(process, groups) {
+                return Step::Wait(until);
+            }
+            if !self.ask_again_where_it_matters() {
+                return Step::Done(self.give_up());
+            }
+        }
+    }
+
+    /// Sends the probes that are due, and leaves out the groups that are late. If any other owes an answer, says until when to wait.
+    fn ask_and_await(&mut self, process: &mut Process, groups: &mut [Group]) -> Option<Option<Time>> {
+        let (now, worth_until) = (process.now, self.first_answer.map(|first| first + self.patience()));
+        let mut wait = None;
+        for inquiry in &mut self.inquiries {
+            let Group { masters, is_live, refusal, .. } = &mut groups[inquiry.group];
+            if matches!(inquiry.stage, Stage::Asked(id, _) if !masters.owes_probe(id)) {
+                inquiry.stage = Stage::ToAsk;
+            }
+            if let Stage::ToAsk = inquiry.stage {
+                let sample = inquiry.sample();
+                let keys = sample.iter().map(|&at| self.keys[at]).collect();
+                if let Some(id) = masters.probe(now, self.call, keys, &mut process.effects) {
+                    inquiry.stage = Stage::Asked(id, sample);
+                }
+            }
+            if let Stage::ToAsk | Stage::Asked(..) = inquiry.stage {
+                // Until some group answers there is nothing to choose from.
+                let until = self.first_answer.and_then(|_| {
+                    earliest([masters.probes_late_at(), worth_until.filter(|_| inquiry.offer.is_none())])
+                });
+                if !*is_live || refusal.is_some() || until.is_some_and(|until| until <= now) {
+                    inquiry.stage = Stage::LeftOut;
+                } else {
+                    wait = Some(earliest([wait.flatten(), until]));
+                }
+            }
+        }
+        wait
+    }
+
+    /// How long after the first answer another could still be worth its wait, by how much of the prompt is missing.
+    fn patience(&self) -> Duration {
+        let missing = (self.keys.len() - self.longest()) as f64 / self.keys.len().max(1) as f64;
+        PROBE_PATIENCE.mul_f64((2.0 * missing).min(1.0)).max(LEAST_PATIENCE)
+    }
+
+    fn longest(&self) -> usize {
+        self.inquiries.iter().map(Inquiry::least).max().unwrap_or(0)
+    }
+
+    /// First the groups that may hold most, and then the one that would be the target if it held all that it may.
+    /// Returns whether there is any.
+    fn ask_again_where_it_matters(&mut self) -> bool {
+        let longest = self.longest();
+        let may_lead = |it: &Inquiry| it.is_inexact() && it.most >= longest;
+        let target = (!self.inquiries.iter().any(may_lead))
+            .then(|| self.chosen(|it| if it.is_inexact() { it.most } else { it.least() }).target);
+        let mut asks = false;
+        for inquiry in self.inquiries.iter_mut().filter(|it| may_lead(it) || it.is_inexact() && target == Some(it.group)) {
+            (inquiry.stage, asks) = (Stage::ToAsk, true);
+        }
+        asks
+    }
+
+    fn chosen(&self, held: impl Fn(&Inquiry) -> usize) -> Chosen {
+        let offers = self.inquiries.iter().filter_map(|it| Some(Offer { held: held(it), ..it.offer? }));
+        choose(&self.keys, &Vec::from_iter(offers))
+    }
+
+    /// Chooses by what is known so far.
+    pub fn give_up(&self) -> Outcome {
+        let left_out = self.inquiries.iter().filter(|inquiry| inquiry.offer.is_none()).count();
+        metrics::counter!("kvkeep_client_groups_left_out_total").increment(left_out as u64);
+        Outcome::Chosen(self.chosen(Inquiry::least))
+    }
+}
