@@ -165,7 +165,7 @@ fn start(cluster: &mut Cluster, is_unfinished: bool) -> anyhow::Result<bool> {
 fn record_id(cluster: &Cluster, id: ClusterId, is_pending: bool) -> anyhow::Result<MasterList> {
     let file = cluster_file_of(cluster);
     // In a new cluster's directory it can only be left from a cluster whose data has been deleted.
-    if let Some(known) = cluster_file::read(&file)?.and_then(|line| line.id).filter(|_| !is_pending) {
+    if let Some(known) = cluster_file::read(&file)?.and_then(|it| it.first().id).filter(|_| !is_pending) {
         let is_meant = id == known || id.succeeds(known);
         ensure!(is_meant, "{} names cluster {known}, and the masters' folders are of cluster {id}", file.display());
     }

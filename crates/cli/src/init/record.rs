@@ -41,10 +41,10 @@ impl Place {
             Self::File(path) => (cluster_file::read(path)?, Value::Null),
             Self::ConfigMap(name) => {
                 let (text, version) = config_map::read(name)?;
-                (MasterList::from_file(&text).with_context(|| format!("in {self}"))?, version)
+                (kvkeep_protocol::GroupList::from_file(&text).with_context(|| format!("in {self}"))?, version)
             }
         };
-        Ok((MasterList { file: None, ..line.unwrap_or_default() }, version))
+        Ok((MasterList { file: None, ..line.unwrap_or_default().only()?.clone() }, version))
     }
 }
 

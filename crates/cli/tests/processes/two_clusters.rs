@@ -446,7 +446,7 @@ fn a_successors_id_in_the_credentials_moves_running_workers_and_nodes() -> Resul
     let init = || Ok(kvkeep([&["init", "--succeeds", &old, "--timeout", "60s"], &flags[..]].concat()).succeeds());
     let copy_the_id = || {
         eventually("the pending line", || Ok(file.exists()))?;
-        Ok(hand_out(&kvkeep_net::cluster_file::read(&file)?.unwrap().id.unwrap().to_string()))
+        Ok(hand_out(&kvkeep_net::cluster_file::read(&file)?.unwrap().first().id.unwrap().to_string()))
     };
     kvkeep_cluster::side_by_side(init, copy_the_id)?;
     assert!(objects.hits(&client)?.is_empty());

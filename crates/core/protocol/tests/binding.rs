@@ -1,7 +1,7 @@
 //! Which cluster a process uses, and how its settings are read. Addresses are single letters.
 
 use kvkeep_protocol::{
-    Address, BadList, ClusterId, Epoch, MasterList,
+    Address, BadList, ClusterId, Epoch, GroupList, MasterList,
     binding::{Binding, Disks, Word},
     control::Announce,
 };
@@ -224,13 +224,13 @@ fn a_list_gives_an_id_a_name_or_a_file() {
 
 #[test]
 fn a_file_reads_the_same_however_it_was_saved_and_every_line_needs_an_id() {
-    let read = |text: &str| MasterList::from_file(&text.replace("ID", &OURS.to_string()));
+    let read = |text: &str| GroupList::from_file(&text.replace("ID", &OURS.to_string()));
     for text in ["ID@a:1,b:1", "\u{feff}ID@a:1,b:1\r\n", "\r\n# Ours; keep it.\r\n  ID@a:1, b:1 \r\n\r\n"] {
-        assert_eq!(read(text).unwrap(), Some(MasterList::of(OURS, vec!["a:1".into(), "b:1".into()])), "{text}");
+        assert_eq!(read(text).unwrap(), Some(MasterList::of(OURS, vec!["a:1".into(), "b:1".into()]).into()), "{text}");
     }
     assert_eq!(read("\n# Nothing yet.\n").unwrap(), None);
     for text in ["a:1", "prod@a:1", "ID", "ID@", "ID@a:1,", "pending", "/etc/cluster", "\0\0\0"] {
         assert!(matches!(read(text), Err(BadList::Line(1))), "{text}");
     }
-    assert!(matches!(read("ID@a:1\nID@b:1\n"), Err(BadList::Groups(2))));
+    assert!(matches!(read("ID@a:1\nID@b:1\n"), Err(BadList::SameGroup(0, 1))));
 }

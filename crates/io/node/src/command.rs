@@ -12,7 +12,7 @@ use std::{
 };
 
 use kvkeep_net::{Endpoint, Role, SecurityArgs};
-use kvkeep_protocol::{Address, MasterList, limits::HEARTBEAT, parse_rack};
+use kvkeep_protocol::{Address, GroupList, MAX_GROUPS, limits::HEARTBEAT, parse_rack};
 use kvkeep_units::{parse_rate, parse_size};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
@@ -34,7 +34,10 @@ pub struct Args {
     witness: bool,
     /// The cluster file's absolute path, or the masters' addresses after the cluster's id. With no id, the node keeps to its disks' cluster.
     #[arg(long, value_name = "PATH|[ID@]HOST:PORT,...", required = true)]
-    masters: Vec<MasterList>,
+    masters: Vec<GroupList>,
+    /// Which group of masters to serve: the number of its line in the cluster file, from 0. The node waits for that line.
+    #[arg(long, value_name = "NUMBER", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..MAX_GROUPS as i64))]
+    group: u8,
     /// Where to listen. Anywhere but loopback needs credentials.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7110")]
     listen: Address,
@@ -96,9 +99,11 @@ pub fn run(args: Args, purge: fn()) -> anyhow::Result<()> {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
 
-    let masters = MasterList::join(&args.masters)?;
+    let (groups, group) = (GroupList::join(&args.masters)?, usize::from(args.group));
+    let masters = groups.line(group);
+    anyhow::ensure!(masters.file.is_some() || !masters.addresses.is_empty(), "--masters has no line for group {group}");
     let security = args.security.security().with_plaintext_bodies(args.plaintext_bodies);
-    let endpoint = Endpoint::new(&security.with_masters(&masters), Role::Node)?;
+    let endpoint = Endpoint::new(&security.with_groups(&groups), Role::Node)?.in_group(group);
     // Before the node listens, or a first request for its health would be taken for a bad handshake.
     let started = Arc::new(OnceLock::<Weak<Node>>::new());
     let watched = started.clone();

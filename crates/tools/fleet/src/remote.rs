@@ -25,7 +25,7 @@ use crate::{
 #[derive(Debug, clap::Args)]
 pub struct LoadArgs {
     #[arg(long, env = "KVKEEP_MASTERS", value_name = "[NAME@]HOST:PORT,...", required = true)]
-    masters: Vec<kvkeep::MasterList>,
+    masters: Vec<kvkeep_protocol::GroupList>,
     /// The tenant's file from `kvkeep credentials`, or the folder that holds it.
     #[arg(long, env = "KVKEEP_CREDENTIALS", value_name = "PATH")]
     credentials: Option<PathBuf>,
@@ -123,7 +123,7 @@ const LATEST_START_S: u64 = 86_400;
 pub fn load(args: LoadArgs) -> Result<()> {
     ensure!((0.0..=1.0).contains(&args.lone), "--lone must be from 0 to 1");
     ensure!(args.listen.is_none() || args.clients == 1, "--listen needs --clients 1");
-    let masters = kvkeep_net::cluster_file::resolve(&args.masters)?;
+    let masters = kvkeep_net::cluster_file::resolve(&args.masters)?.only()?.clone();
     Worker::check_room(args.clients, masters.addresses.len())?;
     let config = |client| Config {
         timeout: args.timeout,

@@ -168,7 +168,7 @@ pub struct Args {
     /// Replay against these masters. The blocks that it saves evict others
     #[arg(long, value_name = "[NAME@]HOST:PORT,...", help_heading = EXISTING)]
     #[arg(conflicts_with_all = Deployment::NEED_OWN_CLUSTER)]
-    pub masters: Vec<kvkeep::MasterList>,
+    pub masters: Vec<kvkeep_protocol::GroupList>,
     #[arg(long, env = "KVKEEP_TENANT", default_value = "replay", help_heading = EXISTING)]
     pub tenant: String,
     /// The size of the LRU cache to compare with [default: that of the open disks]

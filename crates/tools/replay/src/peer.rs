@@ -53,7 +53,7 @@ impl Peer {
         let mut peer = Self { child, output, sockets: Vec::new(), memory_address: arena.memory.as_ptr().addr() };
         peer.sockets = peer.ask(&json!({
             "machines": machines,
-            "masters": kvkeep_net::cluster_file::resolve(&args.masters)?.addresses,
+            "masters": kvkeep_net::cluster_file::resolve(&args.masters)?.only()?.clone().addresses,
             "dir": planned.map(Cluster::dir),
             "memory": format!("/proc/{}/fd/{memory}", process::id()),
             "node_size": args.disk_size * u64::from(args.deployment.disks_per_node),

@@ -11,7 +11,7 @@ use std::{
 };
 
 use kvkeep_protocol::{
-    Address, ClusterId, ConnectionId, MasterList,
+    Address, ClusterId, ConnectionId, GroupList, MasterList,
     binding::{Binding, Disks, Dispute, Word},
     control::{Announce, FromMaster},
 };
@@ -150,7 +150,7 @@ impl Dialler {
         endpoint: Endpoint,
         links: LinkSender,
         masters: Vec<Address>,
-        mut settings: watch::Receiver<MasterList>,
+        mut settings: watch::Receiver<GroupList>,
         own: Own,
         sink: Sink,
     ) -> Rc<Self> {
@@ -168,7 +168,7 @@ impl Dialler {
         let follower = dialler.clone();
         spawn_local(async move {
             loop {
-                let current = settings.borrow_and_update().clone();
+                let current = settings.borrow_and_update().line(follower.endpoint.group());
                 follower.take_settings(&current, &masters);
                 if settings.changed().await.is_err() {
                     break;
